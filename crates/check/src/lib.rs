@@ -1,0 +1,1 @@
+//! All that a third party must trust: evidence, verdicts and answers.

@@ -1,0 +1,1 @@
+//! Test clusters, loads, lies, the simulator and benchmarks.

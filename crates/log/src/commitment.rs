@@ -1,0 +1,72 @@
+//! What one end of a link signs for the other.
+//!
+//! A session is one direction of a link. It is named by the position of the sender's
+//! [`Entry::Open`](crate::Entry::Open), and carries every send to that peer from there on, so
+//! positions in the sender's log serve as sequence numbers.
+
+use inquest_roster::{Hash, NodeId, Position, Signed, Statement, Time};
+use inquest_rules::Tuple;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commitment {
+    pub to: NodeId,
+    pub time: Time,
+    /// The end of the signer's durable log.
+    pub position: Position,
+    /// "These are all my sends to you in this span." A bare acknowledgement has none.
+    pub sent: Option<Span>,
+    /// "At `position`, my last link record for your session is a batch that ends here."
+    pub received: Option<Cursor>,
+}
+
+impl Statement for Commitment {
+    const KIND: &'static str = "commitment";
+}
+
+/// The sends of one session at positions `from..until` of the sender's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub session: Position,
+    /// The previous span's `until`, or `session` in the first.
+    pub from: Position,
+    pub until: Position,
+    pub count: u32,
+    /// [`Message::hash_all`] of the `count` messages.
+    pub hash: Hash,
+}
+
+/// How much of a session a receiver has logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub session: Position,
+    pub until: Position,
+}
+
+/// A send as it travels: the tuple is in the receiver's form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    pub tuple: Tuple,
+    pub present: bool,
+    pub sent_at: Position,
+}
+
+impl Message {
+    pub fn hash_all(messages: &[Self]) -> Hash {
+        Hash::of_value("messages", messages)
+    }
+}
+
+/// A signed commitment with the messages that it covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub commitment: Signed<Commitment>,
+    pub messages: Vec<Message>,
+}
+
+/// A far ancestor of a message, for an asker to fetch early. Untrusted: it never changes an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hint {
+    pub node: NodeId,
+    pub position: Position,
+}

@@ -1,0 +1,1 @@
+//! Connections authenticated by roster keys.

@@ -1,0 +1,1 @@
+//! Sockets, disks and timers around the state machines.

@@ -1,0 +1,1 @@
+//! Recorder, links, witness and recovery as state machines.

@@ -1,0 +1,1 @@
+//! Asking a running cluster, and presenting its answers.

@@ -1,0 +1,83 @@
+//! Who is a notary, and who witnesses whom: pure functions of a roster.
+
+use std::collections::BTreeMap;
+
+use crate::{NodeId, Roster};
+
+/// How many witnesses keep a copy of each log.
+pub const COPIES: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Duties {
+    notaries: Vec<NodeId>,
+    /// Every node, dealt out host by host, so that neighbours in the ring fail apart.
+    ring: Vec<NodeId>,
+    seats: Vec<Seat>,
+    max_liars: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Seat {
+    ring_index: usize,
+    host: usize,
+    active: bool,
+}
+
+impl Duties {
+    pub(crate) fn of(roster: &Roster) -> Self {
+        let mut seats = vec![Seat::default(); roster.nodes.len()];
+        let mut hosts = BTreeMap::new();
+        let mut dealt = Vec::new();
+        for (node, member) in roster.members() {
+            let next_host = hosts.len();
+            let (host, rank) = hosts.entry(member.host()).or_insert((next_host, 0));
+            dealt.push((*rank, *host, node));
+            *rank += 1;
+        }
+        dealt.sort_unstable();
+        for (ring_index, &(_, host, node)) in dealt.iter().enumerate() {
+            seats[node.index()] = Seat { ring_index, host, active: roster.is_active(node) };
+        }
+
+        let mut by_host: Vec<_> = roster.active().collect();
+        by_host.sort_by_key(|node| seats[node.index()].host);
+        let max_liars = (by_host.len() / 20).max(1);
+        let crash_slack = (max_liars / 10).max(1);
+        let count = (3 * (max_liars + crash_slack) + 1).min(by_host.len());
+        let mut notaries: Vec<_> = (0..count).map(|i| by_host[i * by_host.len() / count]).collect();
+        notaries.sort_unstable();
+        let ring = dealt.into_iter().map(|(_, _, node)| node).collect();
+        Self { notaries, ring, seats, max_liars }
+    }
+
+    /// `f`: 5% of the active nodes, and at least one.
+    pub fn max_liars(&self) -> usize {
+        self.max_liars
+    }
+
+    /// In ascending order.
+    pub fn notaries(&self) -> &[NodeId] {
+        &self.notaries
+    }
+
+    pub fn is_notary(&self, node: NodeId) -> bool {
+        self.notaries.binary_search(&node).is_ok()
+    }
+
+    /// How many notaries must sign a seal: more than two thirds.
+    pub fn quorum(&self) -> usize {
+        self.notaries.len() * 2 / 3 + 1
+    }
+
+    /// Every other active node, in the order in which `owner` takes them as witnesses: the first
+    /// [`COPIES`] that respond hold its log. Nodes on the owner's own host come last.
+    pub fn witness_line(&self, owner: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        self.seats.get(owner.index()).into_iter().flat_map(move |own| {
+            let (before, after) = self.ring.split_at(own.ring_index);
+            let others = after[1..].iter().chain(before).copied();
+            let active = others.filter(move |node| self.seats[node.index()].active);
+            let at_home = move |node: &NodeId| self.seats[node.index()].host == own.host;
+            active.clone().filter(move |node| !at_home(node)).chain(active.filter(at_home))
+        })
+    }
+}

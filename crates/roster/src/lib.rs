@@ -1,0 +1,35 @@
+//! Who is in a cluster, and what they sign.
+//!
+//! An asker trusts its own machine and the [`Rosters`], nothing else. Every other crate builds on
+//! the names, times, hashes and signatures defined here.
+
+mod chain;
+mod duties;
+mod hash;
+mod ids;
+mod keys;
+mod roster;
+mod signed;
+mod time;
+
+pub use chain::{RosterError, Rosters};
+pub use duties::{COPIES, Duties};
+pub use hash::Hash;
+pub use ids::{Incarnation, NodeId, Position};
+pub use keys::{PublicKey, SecretKey, Signature};
+pub use roster::{Member, Operator, Roster, Standing, Timing, UnknownNode};
+pub use signed::{Forged, Signed, Signer, Statement};
+pub use time::Time;
+
+/// The canonical bytes of a value, as signed, hashed and sent.
+pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types always serialize")
+}
+
+/// The inverse of [`encode`]. Trailing bytes are an error.
+pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postcard::Error> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(postcard::Error::DeserializeBadEncoding),
+    }
+}

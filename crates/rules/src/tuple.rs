@@ -1,0 +1,80 @@
+//! Tuples as bytes, which is how the engine, the log and the wire all hold them.
+//!
+//! ```text
+//! tuple = key, value columns
+//! key   = space, key columns            a table of the node's own
+//!       | space, key columns, peer      a message; the peer is a big-endian u16
+//! space = 2 * table + outgoing          table 0 is reserved for the log's link records
+//! ```
+//!
+//! No column's encoding is a prefix of another's of the same type, so the keys that share leading
+//! columns are exactly those that share leading bytes.
+
+use inquest_roster::NodeId;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_TUPLE_BYTES: usize = 4096;
+
+/// A table's place among the program's declarations, from 1 to 127.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u8);
+
+/// A key with its value columns, or a key alone where the tuple goes away.
+///
+/// Tuples from peers hold arbitrary bytes until the program has validated them; no method panics.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tuple {
+    bytes: SmallVec<[u8; 32]>,
+    key_len: u16,
+}
+
+impl Tuple {
+    pub fn new(key: &[u8], value: &[u8]) -> Self {
+        let mut bytes = SmallVec::with_capacity(key.len() + value.len());
+        bytes.extend_from_slice(key);
+        bytes.extend_from_slice(value);
+        Self { bytes, key_len: u16::try_from(key.len()).unwrap_or(u16::MAX) }
+    }
+
+    pub fn key(&self) -> &[u8] {
+        &self.bytes[..self.split()]
+    }
+
+    pub fn value(&self) -> &[u8] {
+        &self.bytes[self.split()..]
+    }
+
+    pub fn table(&self) -> TableId {
+        TableId(self.space() / 2)
+    }
+
+    /// Whether this is a message as its sender holds it.
+    pub fn is_outgoing(&self) -> bool {
+        self.space() % 2 == 1
+    }
+
+    /// The other end of a message. Meaningless for other tuples.
+    pub fn peer(&self) -> NodeId {
+        NodeId(self.key().last_chunk().map_or(u16::MAX, |&peer| u16::from_be_bytes(peer)))
+    }
+
+    /// The message that `holder` holds as `self`, as the other end holds it.
+    pub fn mirrored(&self, holder: NodeId) -> Self {
+        let mut mirror = self.clone();
+        if let [space, .., high, low] = &mut mirror.bytes[..self.split()] {
+            *space ^= 1;
+            [*high, *low] = holder.0.to_be_bytes();
+        }
+        mirror
+    }
+
+    fn space(&self) -> u8 {
+        self.key().first().copied().unwrap_or(0)
+    }
+
+    fn split(&self) -> usize {
+        usize::from(self.key_len).min(self.bytes.len())
+    }
+}

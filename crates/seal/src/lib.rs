@@ -1,0 +1,1 @@
+//! The notary: agreement on one table of every node's head.

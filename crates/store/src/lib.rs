@@ -1,0 +1,1 @@
+//! Logs, copies and journals on disk.
