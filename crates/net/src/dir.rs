@@ -1,0 +1,138 @@
+//! The folder that `--dir` names.
+//!
+//! ```text
+//! roster.json      every version of the roster
+//! root.key         signs roster versions
+//! operator.key     asks questions
+//! keys/NAME.key    a node's key, apart from its data so that a lost disk does not lose it
+//! nodes/NAME/      a node's data
+//! pids/NAME, logs/NAME.log, sockets/NAME
+//! ```
+
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::{fs, process};
+
+use inquest_roster::{RosterError, Rosters, SecretKey};
+
+#[derive(Clone, Debug)]
+pub struct Dir(PathBuf);
+
+#[derive(Debug, thiserror::Error)]
+pub enum DirError {
+    #[error(
+        "there is no roster at {0}; point --dir at a cluster's folder, or make one with \
+         `inquest lab up` or `inquest roster init`"
+    )]
+    NoRoster(PathBuf),
+    #[error("there is no key at {0}; copy it there, or make one with `inquest keygen`")]
+    NoKey(PathBuf),
+    #[error("{0} is not a secret key, which is one line of 64 hex digits")]
+    NotAKey(PathBuf),
+    #[error("{0}: {1}")]
+    Roster(PathBuf, RosterError),
+    #[error("{0}: {1}")]
+    Io(PathBuf, io::Error),
+}
+
+impl Dir {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn rosters(&self) -> Result<Rosters, DirError> {
+        read_rosters(&self.roster_path())
+    }
+
+    pub fn operator_key(&self) -> Result<SecretKey, DirError> {
+        read_key(&self.operator_key_path())
+    }
+
+    pub fn roster_path(&self) -> PathBuf {
+        self.0.join("roster.json")
+    }
+
+    pub fn root_key_path(&self) -> PathBuf {
+        self.0.join("root.key")
+    }
+
+    pub fn operator_key_path(&self) -> PathBuf {
+        self.0.join("operator.key")
+    }
+
+    pub fn key_path(&self, name: &str) -> PathBuf {
+        self.0.join("keys").join(format!("{name}.key"))
+    }
+
+    pub fn data_path(&self, name: &str) -> PathBuf {
+        self.0.join("nodes").join(name)
+    }
+
+    pub fn pid_path(&self, name: &str) -> PathBuf {
+        self.0.join("pids").join(name)
+    }
+
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.0.join("logs").join(format!("{name}.log"))
+    }
+
+    pub fn socket_path(&self, name: &str) -> PathBuf {
+        self.0.join("sockets").join(name)
+    }
+}
+
+pub fn read_rosters(path: &Path) -> Result<Rosters, DirError> {
+    let text = read(path, DirError::NoRoster)?;
+    Rosters::from_json(&text).map_err(|error| DirError::Roster(path.into(), error))
+}
+
+/// Replaces the file in one step, so that a reader never sees half a roster.
+pub fn write_rosters(path: &Path, rosters: &Rosters) -> Result<(), DirError> {
+    let draft = path.with_extension(format!("{}.new", process::id()));
+    let _ = fs::remove_file(&draft);
+    create(&draft, rosters.to_json().as_bytes(), 0o644)
+        .and_then(|()| fs::rename(&draft, path))
+        .and_then(|()| sync_parent(path))
+        .map_err(|error| DirError::Io(path.into(), error))
+}
+
+pub fn read_key(path: &Path) -> Result<SecretKey, DirError> {
+    let mut seed = [0; 32];
+    hex::decode_to_slice(read(path, DirError::NoKey)?.trim(), &mut seed)
+        .map_err(|_| DirError::NotAKey(path.into()))?;
+    Ok(SecretKey::from_seed(seed))
+}
+
+/// Writes a key that only its owner can read. Never overwrites one.
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), DirError> {
+    create(path, (hex::encode(key.seed()) + "\n").as_bytes(), 0o600)
+        .and_then(|()| sync_parent(path))
+        .map_err(|error| DirError::Io(path.into(), error))
+}
+
+fn read(path: &Path, absent: fn(PathBuf) -> DirError) -> Result<String, DirError> {
+    fs::read_to_string(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => absent(path.into()),
+        _ => DirError::Io(path.into(), error),
+    })
+}
+
+fn create(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    fs::create_dir_all(parent(path))?;
+    let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    fs::File::open(parent(path))?.sync_all()
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

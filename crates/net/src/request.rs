@@ -1,0 +1,112 @@
+//! What an operator can ask of a node, and what comes back.
+
+use bytes::Bytes;
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Tuple;
+use serde::{Deserialize, Serialize};
+
+// Stand-ins until these types land.
+type ReadRequest = Bytes;
+type ReadReply = Bytes;
+type Evidence = Bytes;
+type Seal = Bytes;
+type Packed = Bytes;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
+    Read(ReadRequest),
+    /// The latest seal that the node can get, if it is higher than `after`. Notaries have it at
+    /// hand. Gives [`Response::Seal`].
+    Seal { after: Option<u64> },
+    /// Gives [`Response::Status`].
+    Status,
+    /// Inputs and choices, for writers only. Gives [`Response::Written`] once witnesses hold them.
+    Write { changes: Vec<Change>, why: String },
+    /// The evidence that the node keeps, from its `skip`th piece on. Notaries keep all of it.
+    /// Gives [`Response::Faults`].
+    Faults { skip: u64 },
+    /// Evidence for the node to check, keep and pass to the notaries. Gives [`Response::Done`].
+    Accuse(Box<Evidence>),
+    /// Every page of the blocks `from..until` of `owner`'s log, or of as many as fit one reply.
+    /// Gives [`Response::Blocks`].
+    Blocks { owner: NodeId, from: u64, until: u64 },
+    /// The node's `roster.json`, if it has a version after `known`. Gives [`Response::Roster`].
+    Roster { known: u32 },
+    /// A longer `roster.json`. The root's signature is its authority. Gives [`Response::Done`].
+    Adopt(String),
+    /// For a program that embeds a node, from writers only. `inquest node` refuses it.
+    Custom(Bytes),
+}
+
+/// Nothing in a response is to be believed until the caller has checked it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Read(ReadReply),
+    Seal(Option<Box<Seal>>),
+    Status(Box<Status>),
+    Written(Written),
+    /// If `total` is more than was skipped and sent, ask again for the rest.
+    Faults { evidence: Vec<Evidence>, total: u64 },
+    /// The pages of each block in turn, up to the first that the node lacks.
+    Blocks(Vec<Vec<Packed>>),
+    Roster(Option<String>),
+    Custom(Bytes),
+    Done,
+    /// [`Client::call`](crate::Client::call) turns this into an error.
+    Refused(Refusal),
+}
+
+/// An input or a choice, as the tuple's table says, given or taken back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The key alone unless `present`.
+    pub tuple: Tuple,
+    pub present: bool,
+}
+
+/// Where changes went in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    pub time: Time,
+    /// The end of the log after the last of them.
+    pub end: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this operator key is read-only; use a key that the roster allows to write")]
+    ReadOnly,
+    #[error("the node is too busy; try again")]
+    Busy,
+    #[error("the node is not recording yet: {0}")]
+    NotRecording(String),
+    /// The other changes of the same write were made.
+    #[error("{reason}")]
+    Rejected { index: u32, reason: String },
+    #[error("the node logged the change, but {0}, so it may be lost with that node's disk")]
+    Unconfirmed(String),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// A node's own word on how it is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The machine's clock.
+    pub clock: Time,
+    pub roster_version: u32,
+    /// Whether it takes inputs. It serves stored pages before that.
+    pub recording: bool,
+    /// Events in its own log.
+    pub events: u64,
+    /// The witnesses that hold its latest confirmed block.
+    pub holders: Vec<NodeId>,
+    /// The height and horizon of the latest seal that it knows of.
+    pub seal_height: u64,
+    pub horizon: Time,
+    /// The pieces of evidence that it keeps.
+    pub faults: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
