@@ -7,3 +7,5 @@ mod record;
 pub use commitment::{Batch, Commitment, Cursor, Hint, Message, Span};
 pub use head::Head;
 pub use record::{Entry, Key, LinkKey, Note, Record, ResetReason};
+mod api;
+pub use api::*;
