@@ -1,0 +1,164 @@
+//! The seal: a table of every node's head, under the signatures of a quorum of notaries.
+//!
+//! Notaries only accept a head that extends the last, so any later seal gives the same past.
+
+mod certificate;
+mod table;
+
+use std::sync::Arc;
+
+use inquest_roster::{Hash, NodeId, Rosters, Signer, Time};
+use serde::{Deserialize, Serialize};
+
+pub use certificate::{Certificate, Phase, Vote};
+pub use table::{Row, Table, Tree};
+
+/// What notaries agree on. A vote names its [`Header::hash`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Counts from 1.
+    pub height: u64,
+    /// Near the median of the notaries' clocks. Always increases.
+    pub time: Time,
+    /// Every node that is not overdue has sealed its log up to here. Never decreases.
+    pub horizon: Time,
+    /// The version whose notaries sign this seal.
+    pub roster_version: u32,
+    /// The version whose notaries sign the next one. No head in the table is under a later one.
+    pub next_roster_version: u32,
+    /// The root of the table's [`Tree`].
+    pub table: Hash,
+    /// The hash of the changes since the seal before. Only notaries use it.
+    pub changes: Hash,
+    /// The round in which `leader` first proposed this seal.
+    pub round: u32,
+    pub leader: NodeId,
+    /// Notaries that failed as leader, the latest last.
+    pub passed_over: Vec<NodeId>,
+}
+
+/// A seal as stored and sent. It means nothing until [`Seal::certify`] passes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub header: Header,
+    pub certificate: Certificate,
+    pub table: Table,
+}
+
+/// A seal whose certificate and table have been checked. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Certified(Arc<Seal>);
+
+/// One node's row of a seal, or the proof that it has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub header: Header,
+    pub certificate: Certificate,
+    pub node: NodeId,
+    pub row: Option<Row>,
+    /// From [`Tree::path`].
+    pub path: Vec<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Uncertified {
+    #[error("the seal is under roster version {0}, which this roster lacks")]
+    UnknownVersion(u32),
+    #[error("the seal has {signed} signatures and needs {quorum}")]
+    NoQuorum { signed: usize, quorum: usize },
+    #[error("the seal's signers are not distinct notaries of this roster")]
+    Signers,
+    #[error("a signature on the seal does not match the roster's key")]
+    Signature,
+    #[error("the table is not the one that the notaries signed")]
+    Table,
+}
+
+impl Header {
+    pub fn hash(&self) -> Hash {
+        Hash::of_value("seal", self)
+    }
+}
+
+impl Seal {
+    pub fn certify(self, rosters: &Rosters) -> Result<Certified, Uncertified> {
+        self.certificate.verify(&self.header, Phase::Precommit, rosters)?;
+        let next = self.header.next_roster_version;
+        rosters.version(next).ok_or(Uncertified::UnknownVersion(next))?;
+        if self.table.tree().root() != self.header.table {
+            return Err(Uncertified::Table);
+        }
+        Ok(Certified(Arc::new(self)))
+    }
+
+    /// A seal over `rows`, signed by those of `signers` that are notaries. For tests and tools that
+    /// hold the keys: it certifies if they make a quorum. Its time is its horizon.
+    pub fn signed_by<'a>(
+        signers: impl IntoIterator<Item = &'a Signer>,
+        rosters: &Rosters,
+        height: u64,
+        horizon: Time,
+        rows: impl IntoIterator<Item = Row>,
+    ) -> Self {
+        let table: Table = rows.into_iter().collect();
+        let version = rosters.latest().version;
+        let header = Header {
+            height,
+            time: horizon,
+            horizon,
+            roster_version: version,
+            next_roster_version: version,
+            table: table.tree().root(),
+            changes: Hash::default(),
+            round: 0,
+            leader: NodeId(0),
+            passed_over: Vec::new(),
+        };
+        let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
+        let notaries = signers.into_iter().filter(|signer| rosters.duties().is_notary(signer.node));
+        let votes =
+            notaries.map(|signer| Signer { roster_version: version, ..signer.clone() }.sign(vote));
+        Self { header, certificate: Certificate::of(0, votes), table }
+    }
+}
+
+impl Certified {
+    pub fn height(&self) -> u64 {
+        self.0.header.height
+    }
+
+    pub fn time(&self) -> Time {
+        self.0.header.time
+    }
+
+    pub fn horizon(&self) -> Time {
+        self.0.header.horizon
+    }
+
+    pub fn seal(&self) -> &Seal {
+        &self.0
+    }
+
+    pub fn row(&self, node: NodeId) -> Option<&Row> {
+        self.0.table.row(node)
+    }
+
+    /// In order of node.
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.0.table.rows()
+    }
+
+    /// Whether the horizon has moved on without this node.
+    pub fn is_overdue(&self, node: NodeId) -> bool {
+        self.row(node).is_none_or(|row| row.head.body.closed < self.horizon())
+    }
+}
+
+impl Excerpt {
+    pub fn verify(&self, rosters: &Rosters) -> Result<(), Uncertified> {
+        if Tree::root_from(self.node, self.row.as_ref(), &self.path) != Some(self.header.table) {
+            return Err(Uncertified::Table);
+        }
+        self.certificate.verify(&self.header, Phase::Precommit, rosters)
+    }
+}

@@ -1,0 +1,78 @@
+//! Votes, and a quorum of them.
+
+use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signature, Signed, Statement};
+use serde::{Deserialize, Serialize};
+
+use super::{Header, Uncertified};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Phase {
+    Prevote,
+    Precommit,
+}
+
+/// A correct notary signs one header at most for each height, round and phase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub height: u64,
+    pub round: u32,
+    pub phase: Phase,
+    pub header: Hash,
+}
+
+impl Statement for Vote {
+    const KIND: &'static str = "vote";
+}
+
+impl Vote {
+    /// Whether signing both is voting twice.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.header != other.header && *self == Self { header: self.header, ..*other }
+    }
+}
+
+/// Votes for one header in one round and phase.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    pub round: u32,
+    /// By ascending signer.
+    pub signatures: Vec<(NodeId, Incarnation, Signature)>,
+}
+
+impl Certificate {
+    pub fn of(round: u32, votes: impl IntoIterator<Item = Signed<Vote>>) -> Self {
+        let signature = |vote: Signed<Vote>| (vote.signer, vote.incarnation, vote.signature);
+        let mut signatures: Vec<_> = votes.into_iter().map(signature).collect();
+        signatures.sort_by_key(|&(signer, ..)| signer);
+        Self { round, signatures }
+    }
+
+    pub fn signers(&self) -> impl Iterator<Item = NodeId> {
+        self.signatures.iter().map(|&(signer, ..)| signer)
+    }
+
+    /// Checks that a quorum of the header's notaries voted for it in `phase`.
+    pub fn verify(
+        &self,
+        header: &Header,
+        phase: Phase,
+        rosters: &Rosters,
+    ) -> Result<(), Uncertified> {
+        let roster_version = header.roster_version;
+        let duties =
+            rosters.duties_at(roster_version).ok_or(Uncertified::UnknownVersion(roster_version))?;
+        let (signed, quorum) = (self.signatures.len(), duties.quorum());
+        if signed < quorum {
+            return Err(Uncertified::NoQuorum { signed, quorum });
+        }
+        let distinct = self.signers().is_sorted_by(|a, b| a < b);
+        if !distinct || !self.signers().all(|signer| duties.is_notary(signer)) {
+            return Err(Uncertified::Signers);
+        }
+        let body = Vote { height: header.height, round: self.round, phase, header: header.hash() };
+        self.signatures.iter().try_for_each(|&(signer, incarnation, signature)| {
+            let vote = Signed { signer, roster_version, incarnation, body, signature };
+            vote.verify(rosters).map_err(|_| Uncertified::Signature)
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! What reporters and notaries tell each other. The transport authenticates the sender, and may
+//! drop, duplicate and reorder.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::{Certificate, Excerpt, Header, Phase, Seal, Vote};
+use inquest_log::{Extension, Head};
+use inquest_roster::{Hash, NodeId, Signed, Statement, Time};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// A node's newest head, to one of its notaries.
+    Report(Arc<Report>),
+    /// Asks for a node's row in the first seal above height `after`.
+    AskRow {
+        node: NodeId,
+        after: u64,
+    },
+    Row(Arc<Excerpt>),
+    /// Asks for the latest seal, if it is above height `after`.
+    AskSeal {
+        after: u64,
+    },
+    Seal(Arc<Seal>),
+
+    /// Reports on their way to the leader.
+    Forward(Vec<Arc<Report>>),
+    /// A report that the leader keeps leaving out, to every notary.
+    Overlooked(Arc<Report>),
+    /// From the leader to every notary. The changes follow through relays.
+    Propose(Arc<Proposal>),
+    /// To the leader.
+    Vote(Signed<Vote>),
+    /// From the leader to every notary: its relays have the votes of this phase.
+    Ready {
+        height: u64,
+        phase: Phase,
+    },
+    /// Asks a notary for something, now or as soon as it has it.
+    Want {
+        height: u64,
+        item: Item,
+    },
+    /// The encoded changes that a header names.
+    Changes(Bytes),
+    Quorum(Phase, Arc<Quorum>),
+    /// To every notary: the sender has given up on all earlier rounds of this height.
+    Wish {
+        height: u64,
+        round: u32,
+    },
+    /// From a notary that is behind: asks for what follows its seal at height `after`.
+    Behind {
+        after: u64,
+    },
+    /// The seal after the asker's, as the changes that lead to it.
+    Decided(Arc<Quorum>, Bytes),
+    /// The latest seal, for a notary that is too far behind for [`Message::Decided`].
+    Latest(Arc<Seal>),
+    /// Asks for a [`Standing`]. The asker is at this height, locked in this round.
+    Hello {
+        nonce: u64,
+        height: u64,
+        locked: Option<u32>,
+    },
+    Standing(Box<Standing>),
+}
+
+/// A head, and the proof that it extends the sealed one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub head: Signed<Head>,
+    pub extension: Extension,
+    /// Only while the sealed row names other holders.
+    pub holding: Option<Signed<Holding>>,
+}
+
+/// The signer's witnesses, when its log had this many blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub blocks: u64,
+    pub holders: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub round: u32,
+    pub header: Header,
+    /// The prevotes that this header won in an earlier round, if it is proposed again.
+    pub prevotes: Option<Certificate>,
+}
+
+/// A header with a quorum of votes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub header: Header,
+    pub votes: Certificate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// The changes with this hash.
+    Changes(Hash),
+    Quorum(Phase),
+}
+
+/// How far a notary has come, and what its clock says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub nonce: u64,
+    pub clock: Time,
+    /// The height that it is working on.
+    pub height: u64,
+    /// The latest round that it has wished for or entered.
+    pub round: u32,
+    pub locked: bool,
+    /// The prevotes that it is locked on, unless the asker is as far.
+    pub lock: Option<Arc<Quorum>>,
+}
+
+impl Message {
+    /// Whether this is for the [`Reporter`](crate::Reporter), not the [`Notary`](crate::Notary).
+    pub fn is_for_reporter(&self) -> bool {
+        matches!(self, Self::Row(_) | Self::Seal(_))
+    }
+}
+
+impl Statement for Holding {
+    const KIND: &'static str = "holding";
+}
