@@ -1,0 +1,112 @@
+//! The few file operations that the store needs, and their real form.
+
+use std::any::Any;
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+/// The most space that [`Disk::has_room`] holds back.
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
+
+/// A file system. A change to a directory is durable only after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync {
+    /// Opens for reading and writing.
+    fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn DiskFile>>;
+    /// The names in a directory, in no order.
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Makes any missing parents too.
+    fn make_directory(&self, directory: &Path) -> io::Result<()>;
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+    /// Holds a directory until the guard is dropped or the process ends. Fails with
+    /// [`io::ErrorKind::WouldBlock`] while another holds it.
+    fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
+    /// Whether there is space beyond a reserve, which a node keeps for its own log.
+    fn has_room(&self, directory: &Path) -> bool;
+}
+
+/// An open file. A power loss may keep any of the sectors written since the last sync.
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn resize(&self, size: u64) -> io::Result<()>;
+    /// After a failure, what was written may still be readable and yet never reach the disk, even
+    /// if a later sync succeeds. Only writing it again helps.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// The machine's own file system.
+#[derive(Clone, Copy, Debug)]
+pub struct RealDisk;
+
+impl Disk for RealDisk {
+    fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(File::options().read(true).write(true).create(create).open(path)?))
+    }
+
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(directory)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn make_directory(&self, directory: &Path) -> io::Result<()> {
+        fs::create_dir_all(directory)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        File::open(directory)?.sync_all()
+    }
+
+    // The lock is on the directory itself, so there is no lock file to go stale or be deleted.
+    fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let handle = File::open(directory)?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Box::new(handle)),
+            Err(TryLockError::WouldBlock) => Err(io::ErrorKind::WouldBlock.into()),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn has_room(&self, directory: &Path) -> bool {
+        rustix::fs::statvfs(directory).map_or(true, |space| {
+            let reserve =
+                (space.f_blocks.saturating_mul(space.f_frsize) / 20).min(MAX_RESERVE_BYTES);
+            space.f_bavail.saturating_mul(space.f_frsize) >= reserve
+        })
+    }
+}
+
+impl DiskFile for File {
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,164 @@
+//! A write-ahead file that is emptied often: the records of the open block, or a notary's votes.
+//!
+//! The file is a run of entries: `length: u32`, `checksum: u32`, bytes. Each checksum covers the
+//! one before, and the first covers the *base*, a hash that names what the entries follow on from.
+//! Replay stops at the first entry that fails, so a torn tail, entries left over from another base,
+//! and anything after either are all ignored. Emptying the journal therefore costs no I/O, and
+//! writes land on space that is already allocated, which makes their syncs cheaper.
+
+use std::io;
+use std::sync::Arc;
+
+use inquest_roster::Hash;
+
+use crate::folder::read_all;
+use crate::{DiskFile, Folder};
+
+const ENTRY_HEADER_BYTES: usize = 8;
+
+/// After a burst, the file is cut back to this.
+const MAX_IDLE_BYTES: u64 = 16 << 20;
+
+/// Call [`Journal::replay`] or [`Journal::reset`] before the first append.
+pub struct Journal {
+    folder: Folder,
+    name: String,
+    file: Arc<dyn DiskFile>,
+    durable_bytes: u64,
+    unsynced: Vec<u8>,
+    checksum: u32,
+}
+
+impl Journal {
+    pub fn open(folder: &Folder, name: &str) -> io::Result<Self> {
+        let (file, folder, name) = (folder.file(name)?, folder.clone(), name.to_owned());
+        Ok(Self { folder, name, file, durable_bytes: 0, unsynced: Vec::new(), checksum: 0 })
+    }
+
+    /// The entries that were written after `base`, if any. Appends continue after them.
+    ///
+    /// They may have outlived only the process, so the next [`Journal::sync`] writes them again.
+    pub fn replay(&mut self, base: Hash) -> io::Result<Vec<Vec<u8>>> {
+        let bytes = read_all(&*self.file).map_err(self.folder.failed("read", &self.name))?;
+        self.start(base);
+        let (mut rest, mut entries) = (&bytes[..], Vec::new());
+        while let Some((entry, after)) = self.next_entry(rest) {
+            self.append(entry);
+            entries.push(entry.to_vec());
+            rest = after;
+        }
+        Ok(entries)
+    }
+
+    /// Forgets every entry. What they said must be durable elsewhere, and `base` must be new.
+    pub fn reset(&mut self, base: Hash) {
+        if self.durable_bytes > MAX_IDLE_BYTES {
+            // A failure only wastes space.
+            let _ = self.file.resize(MAX_IDLE_BYTES);
+        }
+        self.start(base);
+    }
+
+    /// Adds an entry, in memory until the next sync.
+    pub fn append(&mut self, entry: &[u8]) {
+        let length = u32::try_from(entry.len()).expect("an entry is under 4 GiB");
+        self.checksum = chained(self.checksum, entry);
+        self.unsynced.extend(length.to_le_bytes());
+        self.unsynced.extend(self.checksum.to_le_bytes());
+        self.unsynced.extend_from_slice(entry);
+    }
+
+    /// Makes every entry durable, with one write and one sync.
+    ///
+    /// After a failure it is safe to call again, since it writes the same bytes anew.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.unsynced.is_empty() {
+            return Ok(());
+        }
+        let synced =
+            self.file.write(self.durable_bytes, &self.unsynced).and_then(|()| self.file.sync());
+        synced.map_err(self.folder.failed("write", &self.name))?;
+        self.durable_bytes += self.unsynced.len() as u64;
+        self.unsynced.clear();
+        Ok(())
+    }
+
+    fn start(&mut self, base: Hash) {
+        self.durable_bytes = 0;
+        self.unsynced.clear();
+        self.checksum = crc32fast::hash(&base.0);
+    }
+
+    fn next_entry<'a>(&self, bytes: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+        let (header, rest) = bytes.split_first_chunk::<ENTRY_HEADER_BYTES>()?;
+        let header = u64::from_le_bytes(*header);
+        let (entry, rest) = rest.split_at_checked(header as u32 as usize)?;
+        (chained(self.checksum, entry) == (header >> 32) as u32).then_some((entry, rest))
+    }
+}
+
+fn chained(previous: u32, entry: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(previous);
+    hasher.update(&(entry.len() as u64).to_le_bytes());
+    hasher.update(entry);
+    hasher.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DiskFault, MemoryDisk};
+
+    const BASE: Hash = Hash([1; 32]);
+
+    fn entry(number: usize) -> Vec<u8> {
+        vec![number as u8; number * 211 % 1500]
+    }
+
+    fn replayed(disk: &MemoryDisk, base: Hash) -> Vec<Vec<u8>> {
+        Journal::open(&disk.folder(), "journal").unwrap().replay(base).unwrap()
+    }
+
+    #[test]
+    fn power_loss_at_any_write_keeps_a_prefix_with_all_that_was_synced() {
+        for seed in 0..300 {
+            let disk = MemoryDisk::new(seed);
+            let mut journal = Journal::open(&disk.folder(), "journal").unwrap();
+            journal.reset(Hash::default());
+            (0..20).for_each(|number| journal.append(&entry(number)));
+            journal.sync().unwrap();
+
+            journal.reset(BASE);
+            disk.fail_after(seed % 30, DiskFault::PowerLoss);
+            let synced = (0..20).take_while(|&number| {
+                journal.append(&entry(number));
+                journal.sync().is_ok()
+            });
+            let synced = synced.count();
+            disk.lose_power();
+            let entries = replayed(&disk, BASE);
+            assert!((synced..=synced + 1).contains(&entries.len()), "seed {seed}");
+            assert!(entries.iter().enumerate().all(|(number, found)| *found == entry(number)));
+        }
+    }
+
+    #[test]
+    fn a_retry_after_a_failed_sync_or_a_full_disk_is_durable() {
+        for seed in 0..50 {
+            let disk = MemoryDisk::new(seed);
+            let mut journal = Journal::open(&disk.folder(), "journal").unwrap();
+            journal.reset(BASE);
+            journal.append(&entry(5));
+            disk.set_full(true);
+            assert!(journal.sync().unwrap_err().to_string().ends_with("the disk is full"));
+            disk.set_full(false);
+            disk.fail_after(0, DiskFault::FailedSync);
+            assert!(journal.sync().is_err());
+            journal.append(&entry(6));
+            journal.sync().unwrap();
+            disk.lose_power();
+            assert_eq!(replayed(&disk, BASE), [entry(5), entry(6)]);
+            assert!(replayed(&disk, Hash::default()).is_empty());
+        }
+    }
+}
