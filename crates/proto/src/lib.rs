@@ -1,1 +1,4 @@
 //! Recorder, links, witness and recovery as state machines.
+
+mod auditor;
+pub use auditor::Auditor;

@@ -1,0 +1,53 @@
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use inquest_roster::{Roster, Rosters};
+use inquest_rules::{ParseError, Program};
+
+/// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    rosters: Rosters,
+    programs: Vec<Arc<Program>>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the program in roster version {version} is invalid: {error}")]
+pub struct BadProgram {
+    pub version: u32,
+    pub error: ParseError,
+}
+
+impl Cluster {
+    pub fn new(rosters: Rosters) -> Result<Self, BadProgram> {
+        let mut parsed: HashMap<&str, Arc<Program>> = HashMap::new();
+        let mut programs = Vec::new();
+        for Roster { version, program: text, .. } in rosters.versions() {
+            if !parsed.contains_key(text.as_str()) {
+                let program = Program::parse(text);
+                let program = program.map_err(|error| BadProgram { version: *version, error })?;
+                parsed.insert(text, Arc::new(program));
+            }
+            programs.push(parsed[text.as_str()].clone());
+        }
+        Ok(Self { rosters, programs })
+    }
+
+    pub fn rosters(&self) -> &Rosters {
+        &self.rosters
+    }
+
+    /// The latest roster.
+    pub fn roster(&self) -> &Roster {
+        self.rosters.latest()
+    }
+
+    /// Versions with the same text share one `Arc`.
+    pub fn program(&self, version: u32) -> Option<&Arc<Program>> {
+        self.programs.get(version as usize)
+    }
+
+    pub fn latest_program(&self) -> &Arc<Program> {
+        self.programs.last().expect("a chain is never empty")
+    }
+}

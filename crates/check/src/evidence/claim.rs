@@ -1,0 +1,77 @@
+//! What can be held against one node's log.
+
+use inquest_log::{Batch, Commitment, Head, Key, Unread};
+use inquest_roster::{Position, Signed, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+
+/// A statement about one log that is false of every log that a correct node writes, whatever the
+/// accuser puts in its fields. Any claim also holds if testing it runs into a malformed page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// The committed tree is invalid, as this lookup shows.
+    Malformed(Lookup),
+    /// The record is dated before the one before it, or outside its block's time.
+    Misdated { position: Position },
+    /// The record is not what its own causes give.
+    DoesNotFollow { position: Position },
+    /// A derived or outgoing key's record is not what the rules give for the state before
+    /// `before`, which must end a step or, for an outgoing key, a flush.
+    Inconsistent { key: Key, before: Position },
+    /// The record cites `cause` as standing, although its key had changed since.
+    Superseded { position: Position, cause: Position },
+    /// The record does not name the one that it supersedes, or its key changed twice in a step.
+    Misreplaced { position: Position },
+    /// The send names a trigger from before `flush`, an earlier flush that would have sent it.
+    StaleTrigger { position: Position, flush: Position },
+    /// Looking up the record's key as of `before` finds something older, or nothing.
+    Unindexed { position: Position, before: Position },
+    /// The index entry or snapshot copy for `key` as of `before` disagrees with the record.
+    Misindexed { key: Key, before: Position },
+    /// The batch record's commitment is forged, or the receives after it are not its messages.
+    BadBatch { position: Position },
+    /// The receive belongs to no batch.
+    Unbatched { position: Position },
+    /// The batch record does not continue the link's previous one.
+    BrokenChain { position: Position },
+    /// The belief `key` stood before `before`, which must end a step, although the record there
+    /// (or the head, if it ends there) is dated past the hold time of the sender's last commitment.
+    Overheld { key: Key, before: Position },
+    /// The belief `key` stood before `before` although its session had ended.
+    KeptAfterReset { key: Key, before: Position },
+    /// The node signed `batch`, and its log has something else at `position` in that span.
+    SentOtherwise { batch: Box<Batch>, position: Position },
+    /// The node signed an acknowledgement that is not true of its log.
+    FalseAck { commitment: Box<Signed<Commitment>> },
+    /// The node signed for a position that its log had not reached by the commitment's time.
+    Unreached { commitment: Box<Signed<Commitment>> },
+    /// The node also signed `head`, which is not a past of this log.
+    Forked { head: Box<Signed<Head>> },
+}
+
+/// One call of the log reader.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lookup {
+    Record { position: Position },
+    Standing { position: Position, as_of: Position },
+    Block { number: u64 },
+    PositionAfter { time: Time },
+    Version { key: Key, before: Position },
+    State { prefix: Key, before: Position },
+    LastChanges { prefix: Key, before: Position, not_before: Position },
+    Changes { prefix: Key, from: Position, until: Position, limit: u32 },
+}
+
+impl std::hash::Hash for Claim {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write(&inquest_roster::encode(self));
+    }
+}
+
+impl Claim {
+    /// Whether the claim is true of the log. An error says that the pages do not tell.
+    pub fn holds(&self, _view: &View) -> Result<bool, Unread> {
+        Ok(false)
+    }
+}

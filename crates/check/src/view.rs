@@ -1,0 +1,186 @@
+//! One node's log, read with the roster at hand.
+
+use inquest_log::{
+    Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Read, Record, Unread,
+};
+use inquest_roster::{NodeId, Position, Signed, Timing};
+use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
+
+use crate::Cluster;
+
+pub struct View<'a> {
+    pub cluster: &'a Cluster,
+    pub head: &'a Signed<Head>,
+    pub pages: &'a dyn Pages,
+    pub log: Log<'a>,
+    /// Causes before this position are read from a snapshot, so that their blocks may expire.
+    pub floor: Position,
+}
+
+/// An open session, as its receiver's log has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// Where the last batch was logged.
+    pub position: Position,
+    /// Not yet verified.
+    pub commitment: Box<Signed<Commitment>>,
+    /// Short of the batch's end while its receives are still being logged.
+    pub cursor: Cursor,
+}
+
+impl<'a> View<'a> {
+    pub fn new(cluster: &'a Cluster, head: &'a Signed<Head>, pages: &'a dyn Pages) -> Self {
+        Self { cluster, head, pages, log: Log::new(&head.body, pages), floor: 0 }
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.head.signer
+    }
+
+    /// The program and timing of the block that holds `position`.
+    ///
+    /// A block under a roster version that the checker lacks cannot be judged yet.
+    pub fn rules_at(&self, position: Position) -> Read<(&'a Program, Timing)> {
+        let version = self.log.block_at(position)?.roster_version;
+        match (self.cluster.program(version), self.cluster.rosters().version(version)) {
+            (Some(program), Some(roster)) => Ok((program, roster.timing)),
+            _ => Err(Unread::Unsealed),
+        }
+    }
+
+    /// A record that a later one cites.
+    pub fn cause(&self, position: Position) -> Read<Record> {
+        if position < self.floor {
+            self.log.standing(position, self.floor)
+        } else {
+            self.log.record(position)
+        }
+    }
+
+    /// The records that the index has as live under the pattern's keys, in key order.
+    ///
+    /// A liar's index can point at any record, so callers compare the keys.
+    pub fn live(
+        &self,
+        pattern: &Pattern,
+        before: Position,
+    ) -> Read<Vec<(inquest_log::Key, Record)>> {
+        let versions = match pattern.exact_key() {
+            Some(key) => Vec::from_iter(self.log.version(&key, before)?),
+            None => self.log.state(&pattern.prefix(), before)?,
+        };
+        let matching = versions.into_iter().filter(|version| pattern.matches_key(&version.key));
+        matching.map(|found| Ok((found.key, self.log.standing(found.position, before)?))).collect()
+    }
+
+    /// The state before a position, for the rules to read.
+    pub fn facts(&self, before: Position) -> FactsAt<'_> {
+        FactsAt { view: self, before }
+    }
+
+    /// The session from `peer` that is open before a position, if any.
+    pub fn link(&self, peer: NodeId, before: Position) -> Read<Option<Link>> {
+        let Some(version) = self.log.version(&LinkKey::Incoming.of(peer), before)? else {
+            return Ok(None);
+        };
+        let position = version.position;
+        let Entry::Batch(commitment) = self.log.standing(position, before)?.entry else {
+            return Ok(None);
+        };
+        let Some(span) = commitment.body.sent.filter(|_| commitment.signer == peer) else {
+            return Ok(None);
+        };
+        let mut cursor = Cursor { session: span.session, until: span.until };
+        if span.count > 0 {
+            let step = self.log.record(before.saturating_sub(1))?.step;
+            if step == position {
+                cursor.until = span.from;
+            } else if step > position {
+                let message = message_in(&self.log.record(step)?);
+                if let Some(message) = message.filter(|message| message.tuple.peer() == peer) {
+                    cursor.until = message.sent_at.saturating_add(1);
+                }
+            }
+        }
+        Ok(Some(Link { position, commitment, cursor }))
+    }
+
+    /// The batch logged at `position`, with the position of each receive, if its sender signed
+    /// exactly that.
+    pub fn batch(&self, position: Position) -> Read<Option<(Batch, Vec<Position>)>> {
+        let Entry::Batch(commitment) = self.log.record(position)?.entry else { return Ok(None) };
+        let Some(span) = commitment.body.sent else { return Ok(None) };
+        let (mut messages, mut positions) = (Vec::new(), Vec::new());
+        let mut next = position + 1;
+        while messages.len() < span.count as usize {
+            next = if messages.is_empty() { next } else { self.step_end(next)? };
+            if next >= self.head.body.end {
+                return Ok(None);
+            }
+            let Some(message) = message_in(&self.log.record(next)?) else { return Ok(None) };
+            messages.push(message);
+            positions.push(next);
+        }
+        let genuine = commitment.body.to == self.node()
+            && Message::hash_all(&messages) == span.hash
+            && commitment.verify(self.cluster.rosters()).is_ok();
+        Ok(genuine.then_some((Batch { commitment: *commitment, messages }, positions)))
+    }
+
+    /// The first position after the step that `position` is in.
+    pub fn step_end(&self, position: Position) -> Read<Position> {
+        let step = self.log.record(position)?.step;
+        let block_end = self.log.block_at(position)?.positions.end;
+        let in_step = |offset| Ok(self.log.record(position + offset)?.step == step);
+        Ok(position + gallop(block_end.saturating_sub(position), in_step)?)
+    }
+}
+
+/// See [`View::facts`].
+pub struct FactsAt<'a> {
+    view: &'a View<'a>,
+    before: Position,
+}
+
+impl Facts for FactsAt<'_> {
+    type Error = Unread;
+
+    fn matching(&mut self, pattern: &Pattern) -> Read<Vec<(Position, Tuple)>> {
+        let live = self.view.live(pattern, self.before)?;
+        Ok(tuples_matching(pattern, live.iter().map(|(_, record)| record)))
+    }
+}
+
+/// The present tuples among `records` that match.
+pub(crate) fn tuples_matching<'r>(
+    pattern: &Pattern,
+    records: impl IntoIterator<Item = &'r Record>,
+) -> Vec<(Position, Tuple)> {
+    let tuple = |record: &Record| {
+        let event = record.entry.event().filter(|e| e.present && pattern.matches(&e.tuple))?;
+        Some((record.position, event.tuple.clone()))
+    };
+    records.into_iter().filter_map(tuple).collect()
+}
+
+/// The message that a record receives.
+pub(crate) fn message_in(record: &Record) -> Option<Message> {
+    let event = record.entry.event()?;
+    let Cause::Receive { sent_at } = event.cause else { return None };
+    Some(Message { tuple: event.tuple.clone(), present: event.present, sent_at })
+}
+
+/// An offset in `1..=limit` at which `holds` first fails, given that it holds at 0 and taking it to
+/// fail at `limit`. Near offsets are tried first, so few pages are read when the answer is near.
+pub(crate) fn gallop(limit: u64, mut holds: impl FnMut(u64) -> Read<bool>) -> Read<u64> {
+    let (mut good, mut bad) = (0, 1);
+    while bad < limit && holds(bad)? {
+        (good, bad) = (bad, bad.saturating_mul(2));
+    }
+    bad = bad.min(limit.max(1));
+    while bad - good > 1 {
+        let middle = good + (bad - good) / 2;
+        if holds(middle)? { good = middle } else { bad = middle }
+    }
+    Ok(bad)
+}
