@@ -1,14 +1,31 @@
 //! An operator's calls to nodes.
 
-use std::time::Duration;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use inquest_roster::{NodeId, Rosters, SecretKey};
+use bytes::Bytes;
+use foldhash::HashMap;
+use inquest_roster::{Member, NodeId, Rosters, SecretKey};
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
 
+use crate::calls::{numbered, split_number};
+use crate::outbox::Outbox;
+use crate::tls::{Dialer, explain};
+use crate::wire::{MAX_MESSAGE_BYTES, Wire};
 use crate::{Refusal, Request, Response};
+
+/// For this long after a failure, calls fail without another attempt to connect.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// How often [`Client::lately_failed`] looks whether a node is back.
+const PROBE_AFTER: Duration = Duration::from_secs(1);
 
 /// Calls nodes over one warm connection each. Cheap to clone; clones share the connections.
 #[derive(Clone)]
-pub struct Client {}
+pub struct Client(Arc<Pool>);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClientOptions {
@@ -26,14 +43,53 @@ pub enum CallError {
     Refused(Refusal),
 }
 
-#[allow(unused_variables)]
+struct Pool {
+    /// Each line ends when this is dropped, or no longer lists its node as it did.
+    rosters: watch::Sender<Rosters>,
+    lines: RwLock<HashMap<NodeId, Arc<Line>>>,
+    transport: Arc<Transport>,
+}
+
+struct Transport {
+    dialer: Dialer,
+    wire: Wire,
+    options: ClientOptions,
+}
+
+/// One connection, from the first attempt until it fails.
+#[derive(Default)]
+struct Line {
+    outbox: Outbox,
+    state: Mutex<LineState>,
+}
+
+#[derive(Default)]
+struct LineState {
+    last_number: u32,
+    waiting: HashMap<u32, oneshot::Sender<Bytes>>,
+    /// Calls sent and not answered, cancelled ones included.
+    owed: u64,
+    /// Whether the line before this one failed, and this one is not yet up.
+    doubtful: bool,
+    failed: Option<(Instant, CallError)>,
+}
+
+/// Forgets a call when its caller does.
+struct Waiting<'a>(&'a Line, u32);
+
 impl Client {
     pub fn new(rosters: Rosters, key: SecretKey) -> Self {
         Self::with_options(rosters, key, ClientOptions::default())
     }
 
     pub fn with_options(rosters: Rosters, key: SecretKey, options: ClientOptions) -> Self {
-        todo!()
+        let dialer = Dialer::new(key, rosters.cluster());
+        let transport = Arc::new(Transport { dialer, wire: Wire::default(), options });
+        Self(Arc::new(Pool {
+            rosters: watch::Sender::new(rosters),
+            lines: RwLock::default(),
+            transport,
+        }))
     }
 
     /// Fails at once for a node that is down, but waits for a slow one as long as the caller does.
@@ -48,26 +104,196 @@ impl Client {
         node: NodeId,
         request: &Request,
     ) -> Result<(Response, usize), CallError> {
-        todo!()
+        let called = self.line(node, RETRY_AFTER).call(request).await;
+        self.0.transport.travel(1).await;
+        let (sent, reply) = called?;
+        match inquest_roster::decode(&reply).map_err(|_| CallError::Garbled)? {
+            Response::Refused(refusal) => Err(CallError::Refused(refusal)),
+            response => Ok((response, sent + reply.len())),
+        }
     }
 
     /// Starts connecting, so that a later call does not wait for the handshake.
     pub fn warm(&self, node: NodeId) {
-        todo!()
+        self.line(node, RETRY_AFTER);
     }
 
-    /// Whether the last connection to `node`, or attempt at one, failed in the last few seconds.
+    /// Whether the last connection to `node`, or attempt at one, failed. If so it tries again in
+    /// the background, so a caller that avoids the node still learns when it is back.
     pub fn lately_failed(&self, node: NodeId) -> bool {
-        todo!()
+        let failed = self.0.lines.read().get(&node).is_some_and(|line| {
+            let state = line.state.lock();
+            state.doubtful || state.failed.is_some()
+        });
+        if failed && Handle::try_current().is_ok() {
+            self.line(node, PROBE_AFTER);
+        }
+        failed
     }
 
     pub fn rosters(&self) -> Rosters {
-        todo!()
+        self.0.rosters.borrow().clone()
+    }
+
+    /// Takes `rosters` if it is a longer form of the chain that this client has.
+    pub fn adopt(&self, rosters: &Rosters) -> bool {
+        self.0.rosters.send_if_modified(|own| {
+            let longer = rosters.extends(own) && !own.extends(rosters);
+            if longer {
+                *own = rosters.clone();
+            }
+            longer
+        })
     }
 
     /// Asks `node` for roster versions that this client lacks, and adopts them if the root signed
     /// them. Returns the longer chain, if there is one.
     pub async fn refresh_rosters(&self, node: NodeId) -> Result<Option<Rosters>, CallError> {
-        todo!()
+        let known = self.0.rosters.borrow().latest().version;
+        match self.call(node, &Request::Roster { known }).await? {
+            Response::Roster(None) => Ok(None),
+            Response::Roster(Some(text)) => {
+                let offered = Rosters::from_json(&text).map_err(|_| CallError::Garbled)?;
+                self.adopt(&offered);
+                Ok(Some(self.rosters()).filter(|own| own.latest().version > known))
+            }
+            _ => Err(CallError::Garbled),
+        }
+    }
+
+    /// The line to `node`; a new one if there is none, or the last failed `patience` ago.
+    fn line(&self, node: NodeId, patience: Duration) -> Arc<Line> {
+        let usable = |line: &&Arc<Line>| {
+            line.state.lock().failed.as_ref().is_none_or(|(at, _)| at.elapsed() < patience)
+        };
+        if let Some(line) = self.0.lines.read().get(&node).filter(usable) {
+            return line.clone();
+        }
+        let mut lines = self.0.lines.write();
+        if let Some(line) = lines.get(&node).filter(usable) {
+            return line.clone();
+        }
+        let line = Arc::new(Line::default());
+        line.state.lock().doubtful = lines.insert(node, line.clone()).is_some();
+        drop(lines);
+        let (rosters, transport) = (self.0.rosters.subscribe(), self.0.transport.clone());
+        tokio::spawn(Running(line.clone()).run(node, rosters, transport));
+        line
+    }
+}
+
+impl Transport {
+    async fn travel(&self, round_trips: u32) {
+        if !self.options.round_trip.is_zero() {
+            sleep(self.options.round_trip * round_trips).await;
+        }
+    }
+}
+
+/// Fails its line when dropped, even by a runtime that shuts down.
+struct Running(Arc<Line>);
+
+impl Running {
+    async fn run(
+        self,
+        node: NodeId,
+        mut rosters: watch::Receiver<Rosters>,
+        transport: Arc<Transport>,
+    ) {
+        let Some(member) = rosters.borrow().latest().member(node).cloned() else {
+            return self.0.fail("not in the roster".into());
+        };
+        let moved = |rosters: &Rosters| {
+            let listed = rosters.latest().member(node);
+            listed.is_none_or(|now| now.key != member.key || now.address != member.address)
+        };
+        tokio::select! {
+            biased;
+            error = self.0.connect(&member, &transport) => self.0.fail(explain(&error)),
+            _ = rosters.wait_for(moved) => self.0.fail("its key or address has changed".into()),
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.fail("connection lost".into());
+    }
+}
+
+impl Line {
+    /// Gives the length of the request, and the reply.
+    async fn call(&self, request: &Request) -> Result<(usize, Bytes), CallError> {
+        let (sender, reply) = oneshot::channel();
+        let waiting = {
+            let mut state = self.state.lock();
+            if let Some((_, error)) = &state.failed {
+                return Err(error.clone());
+            }
+            let number = state.last_number.wrapping_add(1);
+            state.last_number = number;
+            state.owed += 1;
+            state.waiting.insert(number, sender);
+            Waiting(self, number)
+        };
+        let (lane, message) = numbered(waiting.1, request);
+        let sent = message.len();
+        if sent > MAX_MESSAGE_BYTES {
+            let reason = "the request is over the length limit; send less at a time";
+            return Err(CallError::Refused(Refusal::Invalid(reason.into())));
+        }
+        if !self.outbox.push(lane, message) {
+            return Err(CallError::Refused(Refusal::Busy));
+        }
+        reply.await.map(|reply| (sent, reply)).map_err(|_| {
+            self.state.lock().failed.as_ref().map_or(CallError::Garbled, |(_, error)| error.clone())
+        })
+    }
+
+    async fn connect(&self, member: &Member, transport: &Transport) -> io::Error {
+        transport.travel(2).await;
+        let (reader, writer) = match Box::pin(transport.dialer.dial(member)).await {
+            Ok(stream) => tokio::io::split(stream),
+            Err(error) => return error,
+        };
+        self.state.lock().doubtful = false;
+        let read = transport.wire.read(reader, |_, message| self.deliver(message));
+        let write = async {
+            // If the node has refused our key, the reader is about to learn that.
+            let failed = transport.wire.write(writer, &self.outbox).await;
+            sleep(Duration::from_millis(10)).await;
+            failed
+        };
+        let Err(error) = tokio::select! {
+            biased;
+            failed = write => failed,
+            failed = read => failed,
+        };
+        error
+    }
+
+    fn deliver(&self, message: Bytes) -> io::Result<bool> {
+        let (number, reply) = split_number(message)?;
+        let mut state = self.state.lock();
+        let unasked = || io::Error::other("sent replies that nobody asked for");
+        state.owed = state.owed.checked_sub(1).ok_or_else(unasked)?;
+        let caller = state.waiting.remove(&number);
+        drop(state);
+        if let Some(caller) = caller {
+            let _ = caller.send(reply);
+        }
+        Ok(true)
+    }
+
+    fn fail(&self, reason: String) {
+        let mut state = self.state.lock();
+        state.failed.get_or_insert((Instant::now(), CallError::Unreachable(reason)));
+        state.waiting.clear();
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().waiting.remove(&self.1);
     }
 }

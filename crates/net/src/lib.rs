@@ -1,11 +1,21 @@
 //! Connections authenticated by roster keys.
 //!
-//! Operators call nodes through a [`Client`], with the keys in a [`Dir`].
+//! A node's [`Mesh`] carries its messages to other nodes and takes calls from operators, who make
+//! them through a [`Client`] with the keys in a [`Dir`]. Every connection is mutual TLS 1.3.
 
+mod calls;
 mod client;
 mod dir;
+mod directory;
+mod mesh;
+mod outbox;
 mod request;
+mod tls;
+mod wire;
 
+pub use calls::{Call, Responder};
 pub use client::{CallError, Client, ClientOptions};
 pub use dir::{Dir, DirError, read_key, read_rosters, write_key, write_rosters};
+pub use mesh::{Handler, Mesh};
 pub use request::{Change, Refusal, Request, Response, Status, Written};
+pub use wire::{Lane, MAX_MESSAGE_BYTES, Traffic};

@@ -47,7 +47,10 @@ pub enum Response {
     Status(Box<Status>),
     Written(Written),
     /// If `total` is more than was skipped and sent, ask again for the rest.
-    Faults { evidence: Vec<Evidence>, total: u64 },
+    Faults {
+        evidence: Vec<Evidence>,
+        total: u64,
+    },
     /// The pages of each block in turn, up to the first that the node lacks.
     Blocks(Vec<Vec<Packed>>),
     Roster(Option<String>),

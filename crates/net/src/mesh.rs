@@ -1,0 +1,279 @@
+//! A node's connections: to other nodes, and from operators.
+//!
+//! A connection to a node is made when there is something to send, serves both directions, and is
+//! closed when idle. If both ends dial at once, each writes on the one that it got first.
+//! Delivery is at most once: a full queue or a failed connection loses messages.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Operator, PublicKey, Rosters, SecretKey};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::calls::{Call, Responder, split_number};
+use crate::directory::{Directory, Party};
+use crate::outbox::Outbox;
+use crate::tls::{Acceptor, Dialer, Stream, explain};
+use crate::wire::{Lane, Traffic, Wire};
+
+const MAX_DIALS: usize = 256;
+/// Connections that have not yet proved a key.
+const MAX_STRANGERS: usize = 2_048;
+const MAX_OPERATOR_CONNECTIONS: usize = 4_096;
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// Messages for an unreachable node are dropped at this age; their senders repeat what matters.
+const STALE: Duration = Duration::from_secs(1);
+/// A connection closes after one to two of these with nothing sent or received.
+const IDLE: Duration = Duration::from_secs(60);
+
+/// Takes what arrives. Its methods run on the network thread, so they must not block.
+pub trait Handler: Send + Sync + 'static {
+    /// Returns whether there was room for the message.
+    fn message(&self, from: NodeId, lane: Lane, message: Bytes) -> bool;
+    fn connected(&self, peer: NodeId);
+    fn call(&self, call: Call);
+}
+
+/// Cheap to clone, and usable from any thread.
+#[derive(Clone)]
+pub struct Mesh(Arc<Shared>);
+
+struct Shared {
+    runtime: Handle,
+    handler: Arc<dyn Handler>,
+    directory: watch::Sender<Arc<Directory>>,
+    dialer: Dialer,
+    acceptor: Acceptor,
+    dials: Semaphore,
+    operators: Semaphore,
+    last_operator: AtomicU64,
+    wire: Wire,
+    peers: Mutex<HashMap<NodeId, Arc<Peer>>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    outbox: Outbox,
+    /// Held by the connection that drains the outbox.
+    writing: tokio::sync::Mutex<()>,
+    /// Changes with each connection from this peer, which ends the one before.
+    accepted: watch::Sender<()>,
+    state: Mutex<PeerState>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    connections: usize,
+    dialing: bool,
+    backoff: Duration,
+}
+
+impl Mesh {
+    /// Call within the runtime that is to run the connections.
+    pub fn new(key: SecretKey, rosters: Rosters, handler: Arc<dyn Handler>) -> io::Result<Self> {
+        let dialer = Dialer::new(key.clone(), rosters.cluster());
+        let directory = watch::Sender::new(Arc::new(Directory::new(rosters)));
+        Ok(Self(Arc::new(Shared {
+            runtime: Handle::current(),
+            handler,
+            dialer,
+            acceptor: Acceptor::new(key, directory.subscribe())?,
+            directory,
+            dials: Semaphore::new(MAX_DIALS),
+            operators: Semaphore::new(MAX_OPERATOR_CONNECTIONS),
+            last_operator: AtomicU64::new(0),
+            wire: Wire::default(),
+            peers: Mutex::default(),
+        })))
+    }
+
+    /// Takes connections for as long as it is polled.
+    pub async fn listen(self, listener: TcpListener) {
+        let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+        while let Ok(permit) = strangers.clone().acquire_owned().await {
+            let socket = match listener.accept().await {
+                Ok((socket, _)) => socket,
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(LONGEST_BACKOFF / 10).await;
+                    continue;
+                }
+            };
+            let mesh = self.clone();
+            tokio::spawn(async move {
+                let accepted = Box::pin(mesh.0.acceptor.accept(socket)).await;
+                drop(permit);
+                match accepted {
+                    Ok((key, stream)) => mesh.welcome(key, stream).await,
+                    Err(error) => tracing::debug!("turned a connection away: {error}"),
+                }
+            });
+        }
+    }
+
+    /// Queues `message`, and connects if need be. Never blocks.
+    pub fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
+        let peer = self.peer(to);
+        if !peer.outbox.push(lane, message) {
+            self.traffic().dropped.fetch_add(1, Relaxed);
+        }
+        self.dial_if_needed(to, &peer);
+    }
+
+    /// Connections whose keys the new roster no longer admits are closed.
+    pub fn set_rosters(&self, rosters: Rosters) {
+        self.0.directory.send_replace(Arc::new(Directory::new(rosters)));
+    }
+
+    pub fn connected_peers(&self) -> Vec<NodeId> {
+        let peers = self.0.peers.lock();
+        let connected = peers.iter().filter(|(_, peer)| peer.state.lock().connections > 0);
+        connected.map(|(&node, _)| node).collect()
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.0.wire.traffic
+    }
+
+    fn peer(&self, node: NodeId) -> Arc<Peer> {
+        self.0.peers.lock().entry(node).or_default().clone()
+    }
+
+    fn dial_if_needed(&self, node: NodeId, peer: &Arc<Peer>) {
+        let mut state = peer.state.lock();
+        if state.connections == 0 && !state.dialing && !peer.outbox.is_empty() {
+            state.dialing = true;
+            let wait = state.backoff.mul_f64(rand::random_range(0.5..1.0));
+            drop(state);
+            self.0.runtime.spawn(self.clone().dial(node, peer.clone(), wait));
+        }
+    }
+
+    async fn dial(self, node: NodeId, peer: Arc<Peer>, wait: Duration) {
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        let directory = self.0.directory.borrow().clone();
+        let roster = directory.rosters.latest();
+        let member = roster.member(node).filter(|_| roster.is_active(node));
+        let permit = self.0.dials.acquire().await;
+        if peer.state.lock().connections == 0 {
+            {
+                // Reset by a connection that lasts, so that a peer which hangs up at once backs off.
+                let backoff = &mut peer.state.lock().backoff;
+                *backoff = (*backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+            }
+            if let Some(member) = member {
+                let dialed = Box::pin(self.0.dialer.dial(member)).await;
+                drop(permit);
+                match dialed {
+                    Ok(stream) => self.carry(node, member.key, &peer, stream, None).await,
+                    Err(error) => tracing::debug!("{}: {}", member.name, explain(&error)),
+                }
+            }
+            peer.outbox.drop_older_than(STALE);
+        }
+        peer.state.lock().dialing = false;
+        self.dial_if_needed(node, &peer);
+    }
+
+    async fn welcome(&self, key: PublicKey, stream: Stream) {
+        let party = self.0.directory.borrow().party(&key).cloned();
+        match party {
+            Some(Party::Node(node)) => {
+                let peer = self.peer(node);
+                peer.accepted.send_replace(());
+                self.carry(node, key, &peer, stream, Some(peer.accepted.subscribe())).await;
+                self.dial_if_needed(node, &peer);
+            }
+            Some(Party::Operator(operator)) => self.take_calls(operator, stream).await,
+            None => {}
+        }
+    }
+
+    /// Carries messages both ways until the connection ends.
+    async fn carry(
+        &self,
+        node: NodeId,
+        key: PublicKey,
+        peer: &Peer,
+        stream: Stream,
+        mut accepted: Option<watch::Receiver<()>>,
+    ) {
+        let Shared { wire, handler, .. } = &*self.0;
+        peer.state.lock().connections += 1;
+        wire.traffic.connections.fetch_add(1, Relaxed);
+        handler.connected(node);
+
+        let (reader, writer) = tokio::io::split(stream);
+        let (opened, heard) = (Instant::now(), AtomicBool::new(false));
+        let read = wire.read(reader, |lane, message| {
+            heard.store(true, Relaxed);
+            Ok(handler.message(node, lane, message))
+        });
+        let write = async {
+            let _turn = peer.writing.lock().await;
+            wire.write(writer, &peer.outbox).await
+        };
+        let idle = async {
+            loop {
+                let pushed = peer.outbox.pushed();
+                sleep(IDLE).await;
+                if !heard.swap(false, Relaxed) && pushed == peer.outbox.pushed() {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            Err(error) = write => tracing::debug!("node {}: {}", node.0, explain(&error)),
+            Err(error) = read => tracing::debug!("node {}: {}", node.0, explain(&error)),
+            Some(_) = async { Some(accepted.as_mut()?.changed().await) } => {}
+            () = self.revoked(key, Party::Node(node)) => {}
+            () = idle => {}
+        }
+
+        wire.traffic.connections.fetch_sub(1, Relaxed);
+        let mut state = peer.state.lock();
+        state.connections -= 1;
+        if opened.elapsed() > LONGEST_BACKOFF {
+            state.backoff = Duration::ZERO;
+        }
+    }
+
+    async fn take_calls(&self, operator: Arc<Operator>, stream: Stream) {
+        let Shared { wire, handler, operators, last_operator, .. } = &*self.0;
+        let Ok(_permit) = operators.try_acquire() else { return };
+        let connection = last_operator.fetch_add(1, Relaxed);
+        let outbox = Arc::new(Outbox::default());
+        let (reader, writer) = tokio::io::split(stream);
+        let read = wire.read(reader, |_, message| {
+            let (number, request) = split_number(message)?;
+            let responder = Responder { number, outbox: outbox.clone() };
+            handler.call(Call { operator: operator.clone(), connection, request, responder });
+            Ok(true)
+        });
+        tokio::select! {
+            biased;
+            _ = wire.write(writer, &outbox) => {}
+            _ = read => {}
+            () = self.revoked(operator.key, Party::Operator(operator.clone())) => {}
+        }
+        outbox.close();
+    }
+
+    /// Returns once the roster no longer gives `key` to `party`.
+    async fn revoked(&self, key: PublicKey, party: Party) {
+        let mut directory = self.0.directory.subscribe();
+        let _ = directory.wait_for(|directory| directory.party(&key) != Some(&party)).await;
+    }
+}

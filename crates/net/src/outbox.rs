@@ -1,0 +1,94 @@
+//! The messages that wait to go to one party.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::wire::{LANES, Lane, MAX_MESSAGE_BYTES};
+
+/// A lane that holds this much takes no more, so it never holds more than this and one message.
+const LANE_BYTES: usize = 8 << 20;
+/// What a message costs beyond its bytes.
+const OVERHEAD_BYTES: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    lanes: Mutex<[Queue; LANES]>,
+    filled: Notify,
+    closed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Queue {
+    messages: VecDeque<(Instant, Bytes)>,
+    bytes: usize,
+    pushed: u64,
+}
+
+impl Outbox {
+    /// Returns false, and drops the message, if it is too long or its lane is full.
+    pub fn push(&self, lane: Lane, message: Bytes) -> bool {
+        message.len() <= MAX_MESSAGE_BYTES && self.push_any_length(lane, message)
+    }
+
+    pub fn push_any_length(&self, lane: Lane, message: Bytes) -> bool {
+        let mut lanes = self.lanes.lock();
+        let queue = &mut lanes[lane as usize];
+        if queue.bytes >= LANE_BYTES {
+            return false;
+        }
+        queue.bytes += message.len() + OVERHEAD_BYTES;
+        queue.pushed += 1;
+        queue.messages.push_back((Instant::now(), message));
+        drop(lanes);
+        self.filled.notify_one();
+        true
+    }
+
+    pub fn pop(&self, lane: Lane) -> Option<Bytes> {
+        self.lanes.lock()[lane as usize].pop()
+    }
+
+    /// How many messages it has taken so far.
+    pub fn pushed(&self) -> u64 {
+        self.lanes.lock().iter().map(|queue| queue.pushed).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lanes.lock().iter().all(|queue| queue.messages.is_empty())
+    }
+
+    /// Notes that nobody will read what is pushed from now on.
+    pub fn close(&self) {
+        self.closed.store(true, Relaxed);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
+    }
+
+    pub fn drop_older_than(&self, age: Duration) {
+        for queue in self.lanes.lock().iter_mut() {
+            while queue.messages.front().is_some_and(|(queued, _)| queued.elapsed() >= age) {
+                queue.pop();
+            }
+        }
+    }
+
+    /// Returns after the next push, or at once if there was one since the last call.
+    pub async fn filled(&self) {
+        self.filled.notified().await;
+    }
+}
+
+impl Queue {
+    fn pop(&mut self) -> Option<Bytes> {
+        let (_, message) = self.messages.pop_front()?;
+        self.bytes -= message.len() + OVERHEAD_BYTES;
+        Some(message)
+    }
+}

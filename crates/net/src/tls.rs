@@ -1,0 +1,271 @@
+//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250). The roster is the only authority.
+
+use std::fmt;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inquest_roster::{Hash, Member, PublicKey, SecretKey, Signature};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
+use rustls::{
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    Error, ServerConfig, SignatureAlgorithm, SignatureScheme,
+};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::directory::Directory;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2_500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Without this, TCP backs off for minutes in a partition and stays silent after it heals.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// Keeps bulk data in our queues, where a small message can overtake it, and out of the kernel's.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 128 << 10;
+/// rustls alone reads 4 KiB a system call.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+/// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo.
+const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+
+pub(crate) struct Dialer {
+    key: Arc<CertifiedKey>,
+    cluster: Hash,
+    provider: Arc<CryptoProvider>,
+}
+
+impl Dialer {
+    pub fn new(key: SecretKey, cluster: Hash) -> Self {
+        Self { key: certified(key), cluster, provider: provider() }
+    }
+
+    /// Succeeds only if the other end holds `member`'s key.
+    pub async fn dial(&self, member: &Member) -> io::Result<Stream> {
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(io::Error::other)?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Expect(member.key)))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                self.key.clone(),
+            )));
+        config.alpn_protocols = protocols(self.cluster);
+        config.resumption = Resumption::disabled();
+
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.address)).await??;
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let handshake = TlsConnector::from(Arc::new(config)).connect(name, tuned(socket)?);
+        Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Acceptor(TlsAcceptor);
+
+impl Acceptor {
+    pub fn new(key: SecretKey, directory: watch::Receiver<Arc<Directory>>) -> io::Result<Self> {
+        let cluster = directory.borrow().rosters.cluster();
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(io::Error::other)?
+            .with_client_cert_verifier(Arc::new(Listed(directory)))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(key))));
+        config.alpn_protocols = protocols(cluster);
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Self(TlsAcceptor::from(Arc::new(config))))
+    }
+
+    /// Gives the key that the other end has proved it holds.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, Stream)> {
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.0.accept(tuned(socket)?)).await??;
+        let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let key = presented.ok_or(Error::NoCertificatesPresented).and_then(key_in);
+        Ok((key.map_err(io::Error::other)?, stream.into()))
+    }
+}
+
+/// Why a connection failed, in an operator's words.
+pub(crate) fn explain(error: &io::Error) -> String {
+    let text = match (error.kind(), error.get_ref().and_then(|inner| inner.downcast_ref())) {
+        (_, Some(Error::AlertReceived(AlertDescription::AccessDenied))) => {
+            "its roster does not list this key"
+        }
+        (_, Some(Error::AlertReceived(AlertDescription::NoApplicationProtocol))) => {
+            "it belongs to another cluster, or speaks another protocol version"
+        }
+        (_, Some(Error::InvalidCertificate(_))) => "it does not hold the key that the roster lists",
+        (io::ErrorKind::ConnectionRefused, _) => "connection refused",
+        (io::ErrorKind::TimedOut, _) => "timed out",
+        (io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset, _) => "connection lost",
+        _ => return error.to_string(),
+    };
+    text.to_owned()
+}
+
+fn tuned(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    // Some sandboxed kernels lack these two; connections work without them.
+    #[cfg(target_os = "linux")]
+    let _ = (
+        options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT)),
+        options.set_tcp_notsent_lowat(UNSENT_BYTES),
+    );
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+/// Naming the cluster keeps two clusters apart even if they share a key.
+fn protocols(cluster: Hash) -> Vec<Vec<u8>> {
+    vec![format!("inquest/1/{cluster}").into_bytes()]
+}
+
+fn certified(key: SecretKey) -> Arc<CertifiedKey> {
+    let presented = [&KEY_PREFIX[..], &key.public().0].concat();
+    Arc::new(CertifiedKey::new(vec![presented.into()], Arc::new(OwnKey(key))))
+}
+
+fn key_in(presented: &CertificateDer<'_>) -> Result<PublicKey, Error> {
+    let key = presented.strip_prefix(&KEY_PREFIX).and_then(|key| key.try_into().ok());
+    key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
+}
+
+fn check_signature(
+    message: &[u8],
+    presented: &CertificateDer<'_>,
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let key = key_in(presented)?;
+    Signature::from_bytes(signed.signature())
+        .filter(|_| signed.scheme == SignatureScheme::ED25519)
+        .filter(|signature| key.verifies(message, signature))
+        .map(|_| HandshakeSignatureValid::assertion())
+        .ok_or(CertificateError::BadSignature.into())
+}
+
+/// TLS 1.3 signs messages that start with 64 spaces, which no statement does.
+#[derive(Clone)]
+struct OwnKey(SecretKey);
+
+impl fmt::Debug for OwnKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.public().fmt(f)
+    }
+}
+
+impl SigningKey for OwnKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl Signer for OwnKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        Ok(self.0.sign(message).as_bytes().to_vec())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! verify_raw_ed25519 {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            presented: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            check_signature(message, presented, signed)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+/// Accepts one key.
+#[derive(Debug)]
+struct Expect(PublicKey);
+
+impl ServerCertVerifier for Expect {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let expected = key_in(presented)? == self.0;
+        expected.then(ServerCertVerified::assertion).ok_or(CertificateError::UnknownIssuer.into())
+    }
+
+    verify_raw_ed25519!();
+}
+
+/// Accepts the keys of active nodes and of operators.
+#[derive(Debug)]
+struct Listed(watch::Receiver<Arc<Directory>>);
+
+impl ClientCertVerifier for Listed {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let listed = self.0.borrow().party(&key_in(presented)?).is_some();
+        let denied = CertificateError::ApplicationVerificationFailure;
+        listed.then(ClientCertVerified::assertion).ok_or(denied.into())
+    }
+
+    verify_raw_ed25519!();
+}

@@ -1,0 +1,267 @@
+//! Messages on a byte stream.
+//!
+//! ```text
+//! fragment = length: u16 little-endian, lane: u8, last: u8, that many bytes
+//! message  = the fragments of one lane, up to and with one that is last
+//! ```
+//!
+//! Lanes take turns a fragment at a time, so a block on its way to a witness holds up a vote or a
+//! link's batch by one fragment, not by the block.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use crate::outbox::Outbox;
+
+/// A peer that sends a longer message loses its connection.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// What all connections together may hold in messages that have not fully arrived.
+const MAX_PARTIAL_BYTES: usize = 256 << 20;
+const FRAGMENT_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = 4;
+/// How long a sender goes unread after one of its messages found no room.
+const OVERFLOW_PAUSE: Duration = Duration::from_millis(5);
+
+pub(crate) const LANES: usize = 4;
+
+/// Messages keep their order within a lane, and each lane has its own queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Links between nodes; an operator's calls and short replies.
+    Quick,
+    Seal,
+    /// Copies of blocks; long replies.
+    Bulk,
+    Gossip,
+}
+
+impl Lane {
+    const ALL: [Self; LANES] = [Self::Quick, Self::Seal, Self::Bulk, Self::Gossip];
+}
+
+/// Totals over a process's connections, before encryption.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub bytes_sent: AtomicU64,
+    pub bytes_received: AtomicU64,
+    /// Messages that met a full queue, going out or coming in.
+    pub dropped: AtomicU64,
+    pub connections: AtomicU64,
+}
+
+/// What the connections of one node or client share.
+#[derive(Default)]
+pub(crate) struct Wire {
+    pub traffic: Traffic,
+    partials: Mutex<Partials>,
+}
+
+/// Unfinished messages, oldest first. Over the limit the oldest loses its connection: a correct
+/// sender finishes quickly, so those who hoard room cannot shut it out.
+#[derive(Default)]
+struct Partials {
+    by_age: BTreeMap<u64, (usize, Arc<Notify>)>,
+    next: u64,
+    bytes: usize,
+}
+
+/// One unfinished message, and its place in [`Partials`].
+struct Partial<'a> {
+    wire: &'a Wire,
+    age: u64,
+    bytes: Vec<u8>,
+}
+
+impl Wire {
+    /// Writes whatever comes into `outbox`, until the stream fails.
+    pub async fn write(
+        &self,
+        mut stream: impl AsyncWrite + Unpin,
+        outbox: &Outbox,
+    ) -> io::Result<Infallible> {
+        let mut unfinished: [Option<Bytes>; LANES] = Default::default();
+        loop {
+            let mut round = Vec::new();
+            for lane in Lane::ALL {
+                take_turn(lane, &mut unfinished[lane as usize], outbox, &mut round);
+            }
+            if round.is_empty() {
+                stream.flush().await?;
+                outbox.filled().await;
+            } else {
+                stream.write_all(&round).await?;
+                self.traffic.bytes_sent.fetch_add(round.len() as u64, Relaxed);
+            }
+        }
+    }
+
+    /// Hands each message to `deliver`, which says whether there was room for it.
+    pub async fn read(
+        &self,
+        stream: impl AsyncRead + Unpin,
+        deliver: impl FnMut(Lane, Bytes) -> io::Result<bool>,
+    ) -> io::Result<Infallible> {
+        let evicted = Arc::new(Notify::new());
+        tokio::select! {
+            biased;
+            () = evicted.notified() => Err(io::Error::other("left a long message unfinished")),
+            failed = self.read_fragments(stream, &evicted, deliver) => failed,
+        }
+    }
+
+    async fn read_fragments(
+        &self,
+        mut stream: impl AsyncRead + Unpin,
+        evicted: &Arc<Notify>,
+        mut deliver: impl FnMut(Lane, Bytes) -> io::Result<bool>,
+    ) -> io::Result<Infallible> {
+        let mut unfinished: [Option<Partial<'_>>; LANES] = Default::default();
+        loop {
+            let mut header = [0; HEADER_BYTES];
+            stream.read_exact(&mut header).await?;
+            let [low, high, lane, last] = header;
+            let lane = *Lane::ALL.get(usize::from(lane)).ok_or(io::ErrorKind::InvalidData)?;
+            let mut bytes = vec![0; usize::from(u16::from_le_bytes([low, high]))];
+            stream.read_exact(&mut bytes).await?;
+            self.traffic.bytes_received.fetch_add((HEADER_BYTES + bytes.len()) as u64, Relaxed);
+            tokio::task::consume_budget().await;
+
+            let slot = &mut unfinished[lane as usize];
+            if last == 0 || slot.is_some() {
+                let partial = slot.get_or_insert_with(|| Partial::new(self, evicted));
+                partial.extend(&bytes)?;
+                if last == 0 {
+                    continue;
+                }
+                bytes = std::mem::take(&mut partial.bytes);
+                *slot = None;
+            }
+            if !deliver(lane, bytes.into())? {
+                self.traffic.dropped.fetch_add(1, Relaxed);
+                tokio::time::sleep(OVERFLOW_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Appends up to one fragment's worth of `lane`'s messages to `round`.
+fn take_turn(lane: Lane, unfinished: &mut Option<Bytes>, outbox: &Outbox, round: &mut Vec<u8>) {
+    let mut room = FRAGMENT_BYTES;
+    while room > 0 {
+        let Some(mut message) = unfinished.take().or_else(|| outbox.pop(lane)) else { return };
+        let length = message.len().min(room);
+        let last = length == message.len();
+        let [low, high] = (length as u16).to_le_bytes();
+        round.reserve(HEADER_BYTES + length);
+        round.extend([low, high, lane as u8, last.into()]);
+        round.extend_from_slice(&message[..length]);
+        room = room.saturating_sub(HEADER_BYTES + length);
+        if !last {
+            message.advance(length);
+            *unfinished = Some(message);
+        }
+    }
+}
+
+impl<'a> Partial<'a> {
+    fn new(wire: &'a Wire, evicted: &Arc<Notify>) -> Self {
+        let mut partials = wire.partials.lock();
+        let age = partials.next;
+        partials.next += 1;
+        partials.by_age.insert(age, (0, evicted.clone()));
+        Self { wire, age, bytes: Vec::new() }
+    }
+
+    fn extend(&mut self, fragment: &[u8]) -> io::Result<()> {
+        if self.bytes.len() + fragment.len() > MAX_MESSAGE_BYTES {
+            return Err(io::Error::other("sent a message over the length limit"));
+        }
+        self.bytes.extend_from_slice(fragment);
+        let partials = &mut *self.wire.partials.lock();
+        if let Some((held, _)) = partials.by_age.get_mut(&self.age) {
+            *held += fragment.len();
+            partials.bytes += fragment.len();
+        }
+        while partials.bytes > MAX_PARTIAL_BYTES
+            && let Some((_, (held, evicted))) = partials.by_age.pop_first()
+        {
+            partials.bytes -= held;
+            evicted.notify_one();
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Partial<'_> {
+    fn drop(&mut self) {
+        let mut partials = self.wire.partials.lock();
+        if let Some((held, _)) = partials.by_age.remove(&self.age) {
+            partials.bytes -= held;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `outbox` through a pipe until `count` messages have come out.
+    async fn carry(outbox: &Outbox, count: usize) -> io::Result<Vec<(Lane, Bytes)>> {
+        let (wire, (near, far)) = (Wire::default(), tokio::io::duplex(4096));
+        let mut arrived = Vec::new();
+        let Err(error) = tokio::select! {
+            failed = wire.write(near, outbox) => failed,
+            failed = wire.read(far, |lane, message| {
+                arrived.push((lane, message));
+                if arrived.len() < count { Ok(true) } else { Err(io::ErrorKind::Other.into()) }
+            }) => failed,
+        };
+        assert_eq!(wire.partials.lock().bytes, 0);
+        if arrived.len() == count { Ok(arrived) } else { Err(error) }
+    }
+
+    #[tokio::test]
+    async fn a_lane_keeps_its_order_and_others_overtake_it() {
+        let lengths = [1 << 20, 0, 1, FRAGMENT_BYTES - 1, FRAGMENT_BYTES, FRAGMENT_BYTES + 1];
+        let bulk = lengths.map(|length| (0..length).map(|i| (i % 251) as u8).collect::<Bytes>());
+        let outbox = Outbox::default();
+        bulk.iter().for_each(|message| assert!(outbox.push(Lane::Bulk, message.clone())));
+        outbox.push(Lane::Gossip, Bytes::from("small"));
+
+        let arrived = carry(&outbox, bulk.len() + 1).await.unwrap();
+        assert_eq!(arrived[0], (Lane::Gossip, Bytes::from("small")));
+        assert!(arrived[1..].iter().map(|(_, message)| message).eq(&bulk));
+    }
+
+    #[tokio::test]
+    async fn a_message_over_the_limit_ends_the_connection() {
+        let (outbox, huge) = (Outbox::default(), Bytes::from(vec![0; MAX_MESSAGE_BYTES + 1]));
+        assert!(!outbox.push(Lane::Bulk, huge.clone()));
+        outbox.push_any_length(Lane::Bulk, huge);
+        assert!(carry(&outbox, 1).await.unwrap_err().to_string().contains("length limit"));
+    }
+
+    #[test]
+    fn the_oldest_unfinished_message_gives_way() {
+        let (wire, signal) = (Wire::default(), Arc::new(Notify::new()));
+        let fragment = vec![0; MAX_MESSAGE_BYTES];
+        let mut hoard = Vec::new();
+        for _ in 0..=MAX_PARTIAL_BYTES / MAX_MESSAGE_BYTES {
+            let mut partial = Partial::new(&wire, &signal);
+            partial.extend(&fragment).unwrap();
+            partial.bytes = Vec::new();
+            hoard.push(partial);
+        }
+        assert_eq!(wire.partials.lock().by_age.keys().next(), Some(&1));
+        assert_eq!(wire.partials.lock().bytes, MAX_PARTIAL_BYTES);
+    }
+}
