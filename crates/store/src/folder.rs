@@ -57,7 +57,7 @@ impl Folder {
         let attempt = || {
             let file = self.disk.open(&draft, true)?;
             file.resize(0)?;
-            file.write(0, &[content, &crc32fast::hash(content).to_le_bytes()].concat())?;
+            file.write(0, &with_checksum(content))?;
             file.sync()?;
             self.disk.rename(&draft, &self.path.join(name))?;
             self.disk.sync_directory(&self.path)
@@ -69,13 +69,11 @@ impl Folder {
     pub fn load(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Some(file) = self.existing(name)? else { return Ok(None) };
         let bytes = read_all(&*file).map_err(self.failed("read", name))?;
-        let intact = bytes.split_last_chunk().filter(|(content, checksum)| {
-            crc32fast::hash(content) == u32::from_le_bytes(**checksum)
-        });
-        if intact.is_none() {
+        let content = intact(&bytes);
+        if content.is_none() {
             tracing::warn!(file = %self.path.join(name).display(), "ignoring a damaged file");
         }
-        Ok(intact.map(|(content, _)| content.to_vec()))
+        Ok(content.map(<[u8]>::to_vec))
     }
 
     /// Removes a file durably, if it is there.
@@ -116,6 +114,16 @@ pub(crate) fn read_all(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; usize::try_from(file.size()?).map_err(io::Error::other)?];
     file.read(0, &mut bytes)?;
     Ok(bytes)
+}
+
+pub(crate) fn with_checksum(content: &[u8]) -> Vec<u8> {
+    [content, &crc32fast::hash(content).to_le_bytes()].concat()
+}
+
+/// The inverse of [`with_checksum`].
+pub(crate) fn intact(bytes: &[u8]) -> Option<&[u8]> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(content)
 }
 
 fn make_durably(disk: &dyn Disk, path: &Path) -> io::Result<()> {

@@ -1,13 +1,23 @@
 //! Logs, copies and journals on disk.
 //!
-//! A node keeps everything in one [`Folder`], on a real disk or on a [`MemoryDisk`].
+//! A node keeps everything in one [`Folder`], on a real disk or on a [`MemoryDisk`]. Its [`Shelf`]
+//! has a [`LogStore`] for its own log and for each that it witnesses. The records of the open
+//! block are in a [`Journal`].
 
+mod block;
 mod disk;
 mod folder;
 mod journal;
+mod log;
 mod memory;
+mod segment;
+mod shelf;
 
+pub use block::{Label, MAX_BLOCK_BYTES, SignedBlock};
 pub use disk::{Disk, DiskFile, RealDisk};
 pub use folder::Folder;
 pub use journal::Journal;
+pub use log::LogStore;
 pub use memory::{DiskFault, MemoryDisk};
+pub use segment::SEGMENT_BLOCKS;
+pub use shelf::Shelf;

@@ -1,0 +1,128 @@
+//! The blocks that a node has of one log.
+//!
+//! There may be gaps: a new witness starts at the newest block and works backwards, and a damaged
+//! block counts as missing until it is fetched again. Two things always hold. The tail is intact
+//! when the store opens, and a stored block extends the one before it if that is stored too.
+//!
+//! | found on opening | taken as |
+//! |---|---|
+//! | the last frames fail their checksums | a torn tail: dropped, and sent again by whoever has it |
+//! | an earlier frame fails, when it is read | damage: reported, and a gap from then on |
+
+mod read;
+mod write;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use inquest_log::Head;
+use inquest_roster::{NodeId, Signed};
+use parking_lot::Mutex;
+
+use crate::segment::Segment;
+use crate::shelf::Caches;
+use crate::{Folder, Label, SEGMENT_BLOCKS};
+
+const KEEPERS_FILE: &str = "keepers";
+
+/// Clones share one store. Any number of threads may read while one writes.
+#[derive(Clone)]
+pub struct LogStore(Arc<Shared>);
+
+struct Shared {
+    owner: NodeId,
+    folder: Folder,
+    caches: Arc<Caches>,
+    /// Held across a write and its sync, which `state` never is.
+    writing: Mutex<()>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    segments: BTreeSet<u64>,
+    tail: Option<Label>,
+    whole_from: u64,
+    floor: u64,
+    damaged: BTreeSet<u64>,
+    newly_damaged: Vec<u64>,
+    keepers: Vec<NodeId>,
+}
+
+impl LogStore {
+    /// Reads the list of files and the last block, whatever the length of the log.
+    pub(crate) fn open(owner: NodeId, folder: Folder, caches: Arc<Caches>) -> io::Result<Self> {
+        let names = folder.list()?;
+        let segments = names.iter().filter_map(|name| name.strip_suffix(".blocks")?.parse().ok());
+        let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
+        let keepers =
+            folder.load(KEEPERS_FILE)?.and_then(|bytes| inquest_roster::decode(&bytes).ok());
+        let state = State { segments, keepers: keepers.unwrap_or_default(), ..State::default() };
+        let (writing, state) = (Mutex::new(()), Mutex::new(state));
+        let store = Self(Arc::new(Shared { owner, folder, caches, writing, state }));
+        store.find_tail()?;
+        Ok(store)
+    }
+
+    pub fn owner(&self) -> NodeId {
+        self.0.owner
+    }
+
+    /// The label of the last block, which is durable.
+    pub fn tail(&self) -> Option<Label> {
+        self.0.state.lock().tail.clone()
+    }
+
+    pub fn head(&self) -> Option<Signed<Head>> {
+        self.tail().map(|label| label.head)
+    }
+
+    /// Every block from this one to the tail is stored. [`LogStore::survey`] may find more.
+    pub fn whole_from(&self) -> u64 {
+        self.0.state.lock().whole_from
+    }
+
+    /// Blocks before this one have expired, or may.
+    pub fn floor(&self) -> u64 {
+        self.0.state.lock().floor
+    }
+
+    /// The last block that is known to be damaged and is not yet repaired.
+    pub fn last_damaged(&self) -> Option<u64> {
+        self.0.state.lock().damaged.last().copied()
+    }
+
+    /// The blocks that reads have found damaged since the last call.
+    pub fn take_damage(&self) -> Vec<u64> {
+        std::mem::take(&mut self.0.state.lock().newly_damaged)
+    }
+
+    /// The witnesses that were last said to keep this log.
+    pub fn keepers(&self) -> Vec<NodeId> {
+        self.0.state.lock().keepers.clone()
+    }
+
+    /// Takes effect at once, but outlasts the process only after [`LogStore::save_keepers`].
+    pub fn set_keepers(&self, keepers: Vec<NodeId>) {
+        self.0.state.lock().keepers = keepers;
+    }
+
+    pub fn save_keepers(&self) -> io::Result<()> {
+        self.0.folder.save(KEEPERS_FILE, &inquest_roster::encode(&self.keepers()))
+    }
+
+    /// The file for a block, if there is one.
+    fn segment(&self, number: u64) -> io::Result<Option<Segment>> {
+        let index = number / SEGMENT_BLOCKS;
+        if !self.0.state.lock().segments.contains(&index) {
+            return Ok(None);
+        }
+        let open = || self.0.folder.existing(&segment_name(index));
+        self.0.caches.segment(self.owner(), index, open)
+    }
+}
+
+fn segment_name(index: u64) -> String {
+    format!("{index:08}.blocks")
+}

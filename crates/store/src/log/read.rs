@@ -1,0 +1,132 @@
+//! Reading pages and blocks, and noticing damage.
+
+use std::sync::Arc;
+
+use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
+
+use super::LogStore;
+use crate::segment::Segment;
+use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
+
+/// Further damage is noticed again once some of this has been repaired.
+const MAX_DAMAGED_BLOCKS: usize = 4096;
+
+/// A page is checked against its hash before it is given out. [`Unread::Wrong`] means that this
+/// disk has damaged it; a page that the store never had, or has replaced, is [`Unread::Missing`].
+impl Pages for LogStore {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let page = self.0.caches.page(self.owner(), reference, || {
+            let page = Page::unpack(&self.packed(reference.id)?).ok()?;
+            (page.reference() == *reference).then_some(page)
+        });
+        page.ok_or_else(|| match self.inspect(reference.id.block) {
+            true => Unread::Wrong(*reference),
+            false => Unread::Missing(*reference),
+        })
+    }
+}
+
+impl LogStore {
+    /// A page as it lies on the disk, unchecked.
+    pub fn packed(&self, id: PageId) -> Option<Packed> {
+        self.read(id.block, |segment| segment.page(id))
+    }
+
+    pub fn label(&self, number: u64) -> Option<Label> {
+        self.read_noting_damage(number, |segment| segment.label(number))
+    }
+
+    /// A whole block, checked against its checksum.
+    pub fn block(&self, number: u64) -> Option<SignedBlock> {
+        self.read_noting_damage(number, |segment| segment.block(number))
+    }
+
+    /// Whether the block that ends in `head` is stored.
+    pub fn has(&self, head: &Head) -> bool {
+        let label = head.blocks.checked_sub(1).and_then(|number| self.label(number));
+        label.is_some_and(|label| label.head.body.root == head.root)
+    }
+
+    /// Lowers [`LogStore::whole_from`] by up to one file. Whether it moved.
+    pub fn survey(&self) -> bool {
+        let _writing = self.0.writing.lock();
+        let before = self.whole_from();
+        let after = self.run_start(before);
+        self.0.state.lock().whole_from = after;
+        after < before
+    }
+
+    /// Where the run of stored blocks that ends before `number` starts, looking in one file only.
+    pub fn run_start(&self, number: u64) -> u64 {
+        let stored = number.checked_sub(1).map_or(Vec::new(), |last| self.stored_up_to(last));
+        let run = stored.iter().rev().zip((0..number).rev()).take_while(|(a, b)| *a == b);
+        number - run.count() as u64
+    }
+
+    /// The last stored block before `number`.
+    pub fn last_before(&self, number: u64) -> Option<u64> {
+        let last = number.checked_sub(1)?;
+        let segments = self.0.state.lock().segments.clone();
+        segments
+            .range(..=last / SEGMENT_BLOCKS)
+            .rev()
+            .find_map(|index| self.stored_up_to(last.min((index + 1) * SEGMENT_BLOCKS - 1)).pop())
+    }
+
+    /// The blocks in the file of `last`, up to that one, but not those known to be damaged.
+    fn stored_up_to(&self, last: u64) -> Vec<u64> {
+        let occupied = self.read(last, |segment| Some(segment.occupied())).unwrap_or_default();
+        let state = self.0.state.lock();
+        let slots = (last - last % SEGMENT_BLOCKS..=last).zip(occupied);
+        slots
+            .filter(|(number, used)| *used && !state.damaged.contains(number))
+            .map(|slot| slot.0)
+            .collect()
+    }
+
+    pub(super) fn read<T>(&self, number: u64, read: impl Fn(&Segment) -> Option<T>) -> Option<T> {
+        read(&self.segment(number).ok()??)
+    }
+
+    fn read_noting_damage<T>(
+        &self,
+        number: u64,
+        read: impl Fn(&Segment) -> Option<T>,
+    ) -> Option<T> {
+        let found = self.read(number, read);
+        if found.is_none() {
+            self.inspect(number);
+        }
+        found
+    }
+
+    /// After a read has failed: whether that is because the block is damaged.
+    fn inspect(&self, number: u64) -> bool {
+        // With writers held off, a block that is being replaced cannot look damaged.
+        let _writing = self.0.writing.lock();
+        let expected = {
+            let state = self.0.state.lock();
+            if state.damaged.contains(&number) {
+                return true;
+            }
+            if state.tail.as_ref().is_none_or(|tail| number > tail.number()) {
+                return false;
+            }
+            number >= state.whole_from
+        };
+        let damaged = match self.segment(number) {
+            Ok(Some(file)) if file.frame(number).is_some() => file.block(number).is_none(),
+            Ok(_) => expected,
+            Err(_) => false,
+        };
+        let mut state = self.0.state.lock();
+        if damaged && state.damaged.len() < MAX_DAMAGED_BLOCKS {
+            state.damaged.insert(number);
+            state.whole_from = state.whole_from.max(number + 1);
+            if state.newly_damaged.len() < MAX_DAMAGED_BLOCKS {
+                state.newly_damaged.push(number);
+            }
+        }
+        damaged
+    }
+}

@@ -1,0 +1,170 @@
+//! Adding, replacing and removing blocks. Each change is durable when it returns.
+
+use std::io::{self, ErrorKind};
+
+use super::{LogStore, segment_name};
+use crate::segment::Segment;
+use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
+
+impl LogStore {
+    /// Makes `block` the tail, with one sync if it follows the old one.
+    ///
+    /// Drops every block from [`LogStore::first_displaced`] on. After a failure the block is not
+    /// stored, and it is safe to try again.
+    pub fn append(&self, block: &SignedBlock) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        if let Some(first) = self.first_displaced(&block.label) {
+            self.truncate(first)?;
+        }
+        let number = block.number();
+        self.write(number, |segment| segment.write_last(block))?;
+        let mut state = self.0.state.lock();
+        if state.tail.as_ref().is_none_or(|tail| tail.number() + 1 != number) {
+            state.whole_from = number;
+        }
+        state.tail = Some(block.label.clone());
+        Ok(())
+    }
+
+    /// The first stored block that would have to go, for this one to be the tail.
+    pub fn first_displaced(&self, label: &Label) -> Option<u64> {
+        let tail = self.tail()?;
+        if tail.head.body.blocks == label.number() {
+            return (tail.head.body.root != label.previous.root).then_some(tail.number());
+        }
+        let overlap = (tail.number() >= label.number()).then_some(label.number());
+        overlap.map(|number| self.misfit(label).map_or(number, |misfit| misfit.number()))
+    }
+
+    /// The stored block just before this one, if this one does not extend it.
+    pub fn misfit(&self, label: &Label) -> Option<Label> {
+        let before = self.stored_label(label.number().checked_sub(1)?)?;
+        (before.head.body.root != label.previous.root).then_some(before)
+    }
+
+    /// Fills a gap, or repairs damage, with `blocks`: newest first, each extending the next.
+    ///
+    /// The first must be the tail, or what a stored block extends. Whatever is stored under their
+    /// numbers is replaced, and the [`LogStore::misfit`] of the last is dropped.
+    pub fn fill(&self, blocks: &[SignedBlock]) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        let same_file = |a: &SignedBlock, b: &SignedBlock| {
+            a.number() / SEGMENT_BLOCKS == b.number() / SEGMENT_BLOCKS
+        };
+        for run in blocks.chunk_by(same_file) {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            if !self.leads_to_stored(&first.label) {
+                return Err(io::Error::new(
+                    ErrorKind::InvalidInput,
+                    "no stored block follows these",
+                ));
+            }
+            // Removing first means that a crash can leave gaps, but no neighbours that disagree.
+            if let Some(misfit) = self.misfit(&last.label) {
+                self.forget(misfit.number())?;
+            }
+            let differs = |block: &&SignedBlock| {
+                self.stored_label(block.number())
+                    .is_some_and(|old| old.head.body.root != block.head().root)
+            };
+            run.iter().filter(differs).try_for_each(|block| self.forget(block.number()))?;
+            self.write(first.number(), |segment| segment.write_inner(run))?;
+            self.0.state.lock().damaged.retain(|n| !(last.number()..=first.number()).contains(n));
+        }
+        Ok(())
+    }
+
+    /// Removes the files that hold only blocks before `number`, and all files if that is past the tail.
+    pub fn expire(&self, number: u64) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        let (old, first_kept) = {
+            let mut state = self.0.state.lock();
+            let all = state.tail.take_if(|tail| tail.number() < number).is_some();
+            let first_kept = if all { u64::MAX } else { number - number % SEGMENT_BLOCKS };
+            state.floor = if all { 0 } else { number };
+            state.whole_from = if all { 0 } else { state.whole_from.max(first_kept) };
+            state.damaged.retain(|&damaged| damaged >= first_kept);
+            (state.segments.clone(), first_kept)
+        };
+        old.range(..first_kept / SEGMENT_BLOCKS).try_for_each(|&index| self.remove_segment(index))
+    }
+
+    /// Takes the last intact block as the tail, and drops what comes after it.
+    pub(super) fn find_tail(&self) -> io::Result<()> {
+        let mut end = u64::MAX;
+        let tail = loop {
+            let Some(number) = self.last_before(end) else { break None };
+            let Some(segment) = self.segment(number)? else { break None };
+            match segment.block(number) {
+                // It may have outlived only the process.
+                Some(block) => break segment.0.sync().map(|()| Some(block.label))?,
+                None => self.write(number, |segment| segment.clear(number..number + 1))?,
+            }
+            end = number;
+        };
+        let mut state = self.0.state.lock();
+        state.whole_from = tail.as_ref().map_or(0, Label::number);
+        state.tail = tail;
+        Ok(())
+    }
+
+    /// Drops the blocks from `first` on.
+    fn truncate(&self, first: u64) -> io::Result<()> {
+        let (index, segments) = (first / SEGMENT_BLOCKS, self.0.state.lock().segments.clone());
+        let dropped =
+            segments.range(index + 1..).rev().try_for_each(|&later| self.remove_segment(later));
+        let dropped = dropped.and_then(|()| {
+            self.write(first, |segment| segment.clear(first..(index + 1) * SEGMENT_BLOCKS))
+        });
+        self.0.state.lock().damaged.retain(|&damaged| damaged < first);
+        self.0.state.lock().tail = None;
+        self.find_tail().and(dropped)
+    }
+
+    fn forget(&self, number: u64) -> io::Result<()> {
+        {
+            let mut state = self.0.state.lock();
+            state.whole_from = state.whole_from.max(number + 1);
+        }
+        self.write(number, |segment| segment.clear(number..number + 1))
+    }
+
+    fn leads_to_stored(&self, label: &Label) -> bool {
+        self.tail().is_some_and(|tail| {
+            let next = label.number().saturating_add(1);
+            let next =
+                if next == tail.number() { Some(tail.clone()) } else { self.stored_label(next) };
+            next.map_or(tail.head.body, |next| next.previous).root == label.head.body.root
+        })
+    }
+
+    /// Unlike [`LogStore::label`], safe to call while writing.
+    fn stored_label(&self, number: u64) -> Option<Label> {
+        self.read(number, |segment| segment.label(number))
+    }
+
+    /// Changes the file for a block, making it if need be.
+    fn write(&self, number: u64, change: impl Fn(&Segment) -> io::Result<()>) -> io::Result<()> {
+        let index = number / SEGMENT_BLOCKS;
+        if index >= u64::MAX / SEGMENT_BLOCKS {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "no log is that long"));
+        }
+        let segment = match self.segment(number)? {
+            Some(segment) => segment,
+            None => {
+                let segment = Segment(self.0.folder.file(&segment_name(index))?);
+                self.0.caches.close(self.owner(), index);
+                self.0.state.lock().segments.insert(index);
+                segment
+            }
+        };
+        change(&segment).map_err(|error| self.0.folder.failed("write", &segment_name(index))(error))
+    }
+
+    fn remove_segment(&self, index: u64) -> io::Result<()> {
+        self.0.folder.remove(&segment_name(index))?;
+        self.0.state.lock().segments.remove(&index);
+        self.0.caches.close(self.owner(), index);
+        Ok(())
+    }
+}

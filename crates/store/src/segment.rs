@@ -1,0 +1,184 @@
+//! One file of a log: a table of slots, then frames in the order in which they were written.
+//!
+//! Slot `number % SEGMENT_BLOCKS` holds the offset of that block's frame, or 0. So blocks can be
+//! stored in any order, and a repair appends a frame and moves the slot. All integers are
+//! little-endian. A frame is:
+//!
+//! | bytes | content |
+//! |---|---|
+//! | 4 | CRC-32 of the rest of the frame |
+//! | 4 | the number of parts, `n` |
+//! | 4 × (`n` + 1) | where each part starts within the frame, and where the last one ends |
+//! | part 0 | the [`Label`], then its own CRC-32 |
+//! | part `i` + 1 | page `i`, as packed |
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_log::{MAX_PAGE_BYTES, Packed, PageId};
+
+use crate::folder::{intact, with_checksum};
+use crate::{DiskFile, Label, MAX_BLOCK_BYTES, SignedBlock};
+
+/// How many blocks share a file, and expire together.
+pub const SEGMENT_BLOCKS: u64 = 4096;
+
+const SLOT_BYTES: u64 = 8;
+const TABLE_BYTES: u64 = SEGMENT_BLOCKS * SLOT_BYTES;
+const FRAME_HEADER_BYTES: u64 = 8;
+
+/// Reads give None for whatever is absent, unreadable or damaged.
+#[derive(Clone)]
+pub(crate) struct Segment(pub Arc<dyn DiskFile>);
+
+impl Segment {
+    /// Whether each slot is in use.
+    pub fn occupied(&self) -> Vec<bool> {
+        let table = self.read(0, TABLE_BYTES).unwrap_or_else(|| vec![0; TABLE_BYTES as usize]);
+        table.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot) != 0).collect()
+    }
+
+    /// The offset of a block's frame.
+    pub fn frame(&self, number: u64) -> Option<u64> {
+        let mut slot = [0; SLOT_BYTES as usize];
+        self.0.read(slot_offset(number), &mut slot).ok()?;
+        Some(u64::from_le_bytes(slot)).filter(|&offset| offset != 0)
+    }
+
+    pub fn label(&self, number: u64) -> Option<Label> {
+        decode_label(&self.part(number, 0)?, number)
+    }
+
+    /// Unchecked: the caller has the page's hash.
+    pub fn page(&self, id: PageId) -> Option<Packed> {
+        Some(Packed { id, bytes: self.part(id.block, u64::from(id.index) + 1)?.into() })
+    }
+
+    pub fn block(&self, number: u64) -> Option<SignedBlock> {
+        let frame = self.frame(number)?;
+        let (checksum, parts) = self.pair(frame)?;
+        let (_, size) = self.bounds(frame, parts.checked_sub(1)?)?;
+        if size > MAX_BLOCK_BYTES as u64 || frame.checked_add(size)? > self.0.size().ok()? {
+            return None;
+        }
+        let bytes = Bytes::from(self.read(frame, size)?);
+        if u64::from(crc32fast::hash(bytes.get(4..)?)) != checksum {
+            return None;
+        }
+        let starts =
+            bytes.get(FRAME_HEADER_BYTES as usize..)?.as_chunks().0.get(..=parts as usize)?;
+        let mut parts = starts.windows(2).map(|pair| {
+            let range = u32::from_le_bytes(pair[0]) as usize..u32::from_le_bytes(pair[1]) as usize;
+            bytes.get(range).map(|part| bytes.slice_ref(part))
+        });
+        let label = decode_label(&parts.next()??, number)?;
+        let pages = parts.zip(0..).map(|(bytes, index)| {
+            Some(Packed { id: PageId { block: number, index }, bytes: bytes? })
+        });
+        Some(SignedBlock { label, pages: pages.collect::<Option<_>>()? })
+    }
+
+    /// Stores a block with one sync. A power loss can leave its slot pointing at a torn frame, so
+    /// this is only for the last block of a log, which is checked on opening.
+    pub fn write_last(&self, block: &SignedBlock) -> io::Result<()> {
+        self.extend(std::slice::from_ref(block), |frames| self.point(frames))
+    }
+
+    /// Stores blocks with two syncs, so that no slot ever points at a torn frame.
+    pub fn write_inner(&self, blocks: &[SignedBlock]) -> io::Result<()> {
+        self.extend(blocks, |frames| self.0.sync().and_then(|()| self.point(frames)))
+    }
+
+    /// Empties slots, durably. Their frames stay until the segment expires.
+    pub fn clear(&self, numbers: Range<u64>) -> io::Result<()> {
+        let zeros = vec![0; ((numbers.end - numbers.start) * SLOT_BYTES) as usize];
+        self.0.write(slot_offset(numbers.start), &zeros)?;
+        self.0.sync()
+    }
+
+    /// Appends frames and lets `commit` make them count. After a failure, none of them does.
+    fn extend(
+        &self,
+        blocks: &[SignedBlock],
+        commit: impl Fn(&[(u64, u64)]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let start = self.0.size()?.max(TABLE_BYTES);
+        let (mut bytes, mut frames) = (Vec::new(), Vec::new());
+        for block in blocks {
+            frames.push((block.number(), start + bytes.len() as u64));
+            encode_frame(block, &mut bytes)?;
+        }
+        self.0.write(start, &bytes).and_then(|()| commit(&frames)).inspect_err(|_| {
+            // What a failed sync covered can still be read, and must not pass for stored.
+            for &(number, _) in frames.iter().filter(|&&(n, at)| self.frame(n) == Some(at)) {
+                let _ = self.0.write(slot_offset(number), &[0; SLOT_BYTES as usize]);
+            }
+            let _ = self.0.resize(start);
+        })
+    }
+
+    fn point(&self, frames: &[(u64, u64)]) -> io::Result<()> {
+        for &(number, offset) in frames {
+            self.0.write(slot_offset(number), &offset.to_le_bytes())?;
+        }
+        self.0.sync()
+    }
+
+    fn part(&self, number: u64, part: u64) -> Option<Vec<u8>> {
+        let frame = self.frame(number)?;
+        let (start, end) = self.bounds(frame, part)?;
+        let size = end.checked_sub(start).filter(|&size| size <= MAX_PAGE_BYTES as u64)?;
+        self.read(frame.checked_add(start)?, size)
+    }
+
+    fn bounds(&self, frame: u64, part: u64) -> Option<(u64, u64)> {
+        self.pair(frame.checked_add(FRAME_HEADER_BYTES + 4 * part)?)
+    }
+
+    /// Two `u32`s.
+    fn pair(&self, offset: u64) -> Option<(u64, u64)> {
+        let mut bytes = [0; 8];
+        self.0.read(offset, &mut bytes).ok()?;
+        let both = u64::from_le_bytes(bytes);
+        Some((both & u64::from(u32::MAX), both >> 32))
+    }
+
+    fn read(&self, offset: u64, size: u64) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; size as usize];
+        self.0.read(offset, &mut bytes).ok().map(|()| bytes)
+    }
+}
+
+fn slot_offset(number: u64) -> u64 {
+    number % SEGMENT_BLOCKS * SLOT_BYTES
+}
+
+fn encode_frame(block: &SignedBlock, out: &mut Vec<u8>) -> io::Result<()> {
+    let label = with_checksum(&inquest_roster::encode(&block.label));
+    let parts =
+        || std::iter::once(&label[..]).chain(block.pages.iter().map(|page| &page.bytes[..]));
+    let mut end = FRAME_HEADER_BYTES as usize + 4 * (block.pages.len() + 2);
+    let size = end + label.len() + block.packed_bytes();
+    if size > MAX_BLOCK_BYTES {
+        return Err(io::Error::new(ErrorKind::FileTooLarge, "the block is over 1 GiB"));
+    }
+
+    let frame = out.len();
+    out.reserve(size);
+    out.extend([0, block.pages.len() as u32 + 1, end as u32].map(u32::to_le_bytes).as_flattened());
+    for part in parts() {
+        end += part.len();
+        out.extend((end as u32).to_le_bytes());
+    }
+    parts().for_each(|part| out.extend_from_slice(part));
+    let checksum = crc32fast::hash(&out[frame + 4..]);
+    out[frame..frame + 4].copy_from_slice(&checksum.to_le_bytes());
+    Ok(())
+}
+
+fn decode_label(part: &[u8], number: u64) -> Option<Label> {
+    let label: Label = inquest_roster::decode(intact(part)?).ok()?;
+    (label.number() == number).then_some(label)
+}

@@ -1,0 +1,132 @@
+//! Every log that a node has, with the caches that they share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use inquest_log::{Page, PageRef};
+use inquest_roster::NodeId;
+use parking_lot::RwLock;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+
+use crate::segment::Segment;
+use crate::{DiskFile, Folder, LogStore};
+
+const MAX_OPEN_SEGMENTS: usize = 64;
+const PAGE_CACHE_BYTES: usize = 24 << 20;
+const TYPICAL_PAGE_BYTES: usize = 16 << 10;
+
+/// The node's own log and its copies of others. Clones share one shelf.
+#[derive(Clone)]
+pub struct Shelf {
+    folder: Folder,
+    caches: Arc<Caches>,
+    logs: Arc<RwLock<BTreeMap<NodeId, LogStore>>>,
+}
+
+impl Shelf {
+    /// Opens every log in the node's data folder.
+    pub fn open(data: &Folder) -> io::Result<Self> {
+        let folder = data.subfolder("logs")?;
+        let shelf = Self { folder, caches: Arc::new(Caches::new()), logs: Arc::default() };
+        for owner in shelf.folder.list()?.iter().filter_map(|name| name.parse().ok()) {
+            shelf.log(NodeId(owner))?;
+        }
+        Ok(shelf)
+    }
+
+    /// The store for `owner`'s log, made if need be.
+    pub fn log(&self, owner: NodeId) -> io::Result<LogStore> {
+        if let Some(log) = self.pages(owner) {
+            return Ok(log);
+        }
+        let folder = self.folder.subfolder(&owner.0.to_string())?;
+        let mut logs = self.logs.write();
+        if !logs.contains_key(&owner) {
+            logs.insert(owner, LogStore::open(owner, folder, self.caches.clone())?);
+        }
+        Ok(logs[&owner].clone())
+    }
+
+    /// The store for `owner`'s log, if there is one. It implements [`inquest_log::Pages`].
+    pub fn pages(&self, owner: NodeId) -> Option<LogStore> {
+        self.logs.read().get(&owner).cloned()
+    }
+
+    /// In order of owner.
+    pub fn logs(&self) -> Vec<LogStore> {
+        self.logs.read().values().cloned().collect()
+    }
+
+    /// Whether the disk has space for copies, beyond what is held back for the node's own log.
+    pub fn has_room(&self) -> bool {
+        self.folder.has_room()
+    }
+}
+
+/// Bounds open files and decoded pages. The hasher is fixed, so that simulations repeat.
+pub(crate) struct Caches {
+    segments: Cache<(NodeId, u64), Segment, UnitWeighter, FixedState>,
+    pages: Cache<(NodeId, PageRef), Arc<Page>, PageWeight, FixedState>,
+}
+
+#[derive(Clone)]
+struct PageWeight;
+
+impl<K> Weighter<K, Arc<Page>> for PageWeight {
+    fn weight(&self, _: &K, page: &Arc<Page>) -> u64 {
+        page.weight().max(1) as u64
+    }
+}
+
+impl Caches {
+    fn new() -> Self {
+        let options = |shards, items, weight: usize| {
+            let mut options = OptionsBuilder::new();
+            options.shards(shards).estimated_items_capacity(items).weight_capacity(weight as u64);
+            options.build().expect("the options are complete")
+        };
+        let segments = options(1, MAX_OPEN_SEGMENTS, MAX_OPEN_SEGMENTS);
+        let pages = options(4, PAGE_CACHE_BYTES / TYPICAL_PAGE_BYTES, PAGE_CACHE_BYTES);
+        let hasher = FixedState::default;
+        Self {
+            segments: Cache::with_options(
+                segments,
+                UnitWeighter,
+                hasher(),
+                DefaultLifecycle::default(),
+            ),
+            pages: Cache::with_options(pages, PageWeight, hasher(), DefaultLifecycle::default()),
+        }
+    }
+
+    pub fn page(
+        &self,
+        owner: NodeId,
+        reference: &PageRef,
+        read: impl FnOnce() -> Option<Page>,
+    ) -> Option<Arc<Page>> {
+        let key = (owner, *reference);
+        self.pages
+            .get(&key)
+            .or_else(|| read().map(Arc::new).inspect(|page| self.pages.insert(key, page.clone())))
+    }
+
+    pub fn segment(
+        &self,
+        owner: NodeId,
+        index: u64,
+        open: impl FnOnce() -> io::Result<Option<Arc<dyn DiskFile>>>,
+    ) -> io::Result<Option<Segment>> {
+        if let Some(segment) = self.segments.get(&(owner, index)) {
+            return Ok(Some(segment));
+        }
+        Ok(open()?.map(Segment).inspect(|file| self.segments.insert((owner, index), file.clone())))
+    }
+
+    pub fn close(&self, owner: NodeId, index: u64) {
+        self.segments.remove(&(owner, index));
+    }
+}
