@@ -1,4 +1,23 @@
-//! Recorder, links, witness and recovery as state machines.
+//! A node as state machines without I/O.
+//!
+//! [`Node::start`] gives three [`Machine`]s, which take messages and the time and put out
+//! messages. The same machines run on real sockets and disks, and in the seeded simulator.
 
+mod app;
 mod auditor;
+mod clock;
+mod conduct;
+mod link;
+mod machine;
+mod message;
+mod node;
+mod recorder;
+
+pub use app::{Author, Change, Counters, MAX_WRITE_TUPLES, Outcome, Phase, Refusal, Status, Write};
 pub use auditor::Auditor;
+pub use conduct::{Conduct, Honest, Invention, Scene, Step};
+pub use inquest_seal::Now;
+pub use link::{Envelope, LinkMessage};
+pub use machine::{Input, Machine, Output, Role};
+pub use message::Message;
+pub use node::{Config, Node};

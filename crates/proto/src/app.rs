@@ -1,0 +1,110 @@
+//! What the application and the operator give to a node, and get back.
+
+use inquest_roster::{Incarnation, NodeId, Position, Time};
+use inquest_rules::Tuple;
+use serde::{Deserialize, Serialize};
+
+/// The most tuples in one [`Write`].
+pub const MAX_WRITE_TUPLES: usize = 16_384;
+
+/// Inputs and choices, each logged as a step of its own, in order. A tuple's table says which it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// The driver's name for it, repeated in each outcome.
+    pub id: u64,
+    /// Each tuple, and whether it is given (true) or taken back (false, the key alone).
+    pub tuples: Vec<(Tuple, bool)>,
+    pub author: Option<Author>,
+    /// Whether someone waits for the confirmation, so that the block should close early.
+    pub urgent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    pub who: String,
+    pub why: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Nothing was logged.
+    Refused(Refusal),
+    /// Durable on this node, apart from the tuples that the rules refused: each one's index in the
+    /// write, and the reason.
+    Logged { time: Time, refused: Vec<(usize, String)> },
+    /// Durable on the witnesses too.
+    Confirmed { time: Time },
+    /// The node's disk failed before the write was confirmed. It may or may not survive.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the node is not taking writes: it is starting or overloaded; try again")]
+    Busy,
+    #[error("a write holds at most {MAX_WRITE_TUPLES} tuples")]
+    TooLarge,
+}
+
+/// A tuple that appeared, changed or went away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub position: Position,
+    /// The key alone unless `present`.
+    pub tuple: Tuple,
+    pub present: bool,
+}
+
+/// How a node's own log is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub phase: Phase,
+    pub incarnation: Incarnation,
+    pub roster_version: u32,
+    /// The node's log time.
+    pub time: Time,
+    /// Log time minus the machine's wall clock, to match other logs from that machine.
+    pub clock_offset_ms: i64,
+    /// Events in the whole log.
+    pub events: u64,
+    pub blocks: u64,
+    /// How many blocks enough witnesses hold.
+    pub confirmed_blocks: u64,
+    pub sealed_blocks: u64,
+    /// The time of the last seal that the node has heard of.
+    pub seal_time: Time,
+    /// The witnesses that hold every confirmed block.
+    pub holders: Vec<NodeId>,
+    /// Peers whose beliefs may stand.
+    pub incoming_links: usize,
+    /// Messages that wait for an acknowledgement.
+    pub unacknowledged: usize,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Fetching what its witnesses hold beyond its own disk.
+    #[default]
+    CatchingUp,
+    /// Waiting for the first block of this incarnation to be sealed.
+    Announcing,
+    Recording,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub ticks: u64,
+    pub journal_syncs: u64,
+    pub commitments_signed: u64,
+    pub commitments_verified: u64,
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    pub retransmissions: u64,
+    pub resets: u64,
+    pub sessions_opened: u64,
+    /// Batches that no correct peer could have sent.
+    pub batches_rejected: u64,
+}

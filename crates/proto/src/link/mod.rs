@@ -1,0 +1,50 @@
+//! Both ends of a node's links: what to sign and send, and what to accept.
+//!
+//! The transport may drop, duplicate and reorder. A receiver takes only the span that continues
+//! its cursor, and answers any other with [`LinkMessage::Holding`]. A sender repeats messages only
+//! when told so; its timers send empty spans, so a slow receiver is never sent anything twice.
+
+mod receiver;
+mod sender;
+
+use inquest_log::{Batch, Cursor};
+use inquest_roster::Timing;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use receiver::{Fit, Receiver, check_batch};
+pub(crate) use sender::{Cut, Sender, Strain};
+
+/// The most messages in one span.
+pub const MAX_BATCH_MESSAGES: usize = 2_048;
+/// A span ends with the message that takes its tuples past this size.
+pub const MAX_BATCH_BYTES: usize = 256 << 10;
+/// The most messages on their way to one peer.
+pub const WINDOW_MESSAGES: usize = 4 * MAX_BATCH_MESSAGES;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkMessage {
+    /// Messages, a heartbeat or an acknowledgement.
+    Batch(Box<Envelope>),
+    /// "Are you there?" Sent to a peer whose session was given up, and answered by `Holding`.
+    Knock { serial: u64 },
+    /// "What you sent as `serial` did not fit. This is what I hold." It needs no signature,
+    /// because it only makes the sender repeat itself or open a new session.
+    Holding { serial: u64, held: Option<Cursor> },
+}
+
+/// A batch, with advice that is not signed because nothing is proved by it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub batch: Batch,
+    /// Counts what the sender has sent on this link, so that it can tell a stale `Holding`.
+    pub serial: u64,
+    /// Whether the sender holds messages that it cannot drop until they are acknowledged.
+    pub wants_ack: bool,
+    /// How many peers send to the sender.
+    pub fan_in: u16,
+}
+
+/// How often a quiet link carries an empty span.
+pub(crate) fn heartbeat_ms(timing: &Timing) -> u64 {
+    (timing.hold_ms / 6).max(1)
+}

@@ -1,0 +1,137 @@
+//! The receiving end of one link.
+
+use std::collections::VecDeque;
+
+use inquest_log::{Batch, Commitment, Cursor, Message};
+use inquest_roster::{Incarnation, NodeId, Signed, Time};
+use inquest_rules::{Kind, Program};
+
+use super::{Envelope, MAX_BATCH_MESSAGES, WINDOW_MESSAGES};
+
+/// The most batches from one peer that wait for this node's clock to reach their time.
+const MAX_PARKED_BATCHES: usize = 128;
+
+#[derive(Debug, Default)]
+pub(crate) struct Receiver {
+    /// What the last `Batch` record says, unless a `Reset` has followed it.
+    held: Option<Held>,
+    /// When an acknowledgement is due, on the steady clock.
+    pub ack_due: Option<Time>,
+    /// Messages logged since the last acknowledgement.
+    pub unacknowledged: usize,
+    parked: VecDeque<Box<Envelope>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Held {
+    incarnation: Incarnation,
+    cursor: Cursor,
+    time: Time,
+}
+
+/// How a span stands to what the receiver holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fit {
+    Continues,
+    Starts,
+    /// It starts a session while another is open.
+    Replaces,
+    /// It brings nothing new.
+    Repeats,
+    /// Something in between is missing.
+    Gap,
+}
+
+impl Receiver {
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.held.map(|held| held.cursor)
+    }
+
+    /// The time of the commitment that the peer's beliefs stand on.
+    pub fn committed(&self) -> Option<Time> {
+        self.held.map(|held| held.time)
+    }
+
+    /// `None` for a bare acknowledgement.
+    pub fn fit(&self, commitment: &Signed<Commitment>) -> Option<Fit> {
+        let span = commitment.body.sent?;
+        let starts = span.from == span.session;
+        let Some(held) = self.held else {
+            return Some(if starts { Fit::Starts } else { Fit::Gap });
+        };
+        let same =
+            held.incarnation == commitment.incarnation && held.cursor.session == span.session;
+        let newer = commitment.body.time > held.time;
+        Some(match same {
+            false if starts && commitment.body.time >= held.time => Fit::Replaces,
+            true if span.from == held.cursor.until
+                && (span.until > span.from || newer)
+                && !starts =>
+            {
+                Fit::Continues
+            }
+            true if span.until <= held.cursor.until => Fit::Repeats,
+            _ => Fit::Gap,
+        })
+    }
+
+    pub fn hold(&mut self, commitment: &Signed<Commitment>) {
+        self.held = commitment.body.sent.map(|span| Held {
+            incarnation: commitment.incarnation,
+            cursor: Cursor { session: span.session, until: span.until },
+            time: commitment.body.time,
+        });
+    }
+
+    /// The cursor to put in a commitment, after which no acknowledgement is owed.
+    pub fn acknowledge(&mut self) -> Option<Cursor> {
+        (self.ack_due, self.unacknowledged) = (None, 0);
+        self.cursor()
+    }
+
+    /// Whether so much is unacknowledged that the sender's window may be filling.
+    pub fn has_full_batch(&self) -> bool {
+        self.unacknowledged >= MAX_BATCH_MESSAGES
+    }
+
+    pub fn reset(&mut self) {
+        (self.held, self.ack_due, self.unacknowledged) = (None, None, 0);
+    }
+
+    /// Keeps a batch for later, if there is room. The sender repeats one that is dropped.
+    pub fn park(&mut self, envelope: Box<Envelope>) {
+        let parked: usize = self.parked.iter().map(|other| other.batch.messages.len()).sum();
+        let fits = parked + envelope.batch.messages.len() <= WINDOW_MESSAGES;
+        if fits && self.parked.len() < MAX_PARKED_BATCHES {
+            self.parked.push_back(envelope);
+        }
+    }
+
+    pub fn first_parked(&self) -> Option<Time> {
+        self.parked.front().map(|envelope| envelope.batch.commitment.body.time)
+    }
+
+    pub fn unpark(&mut self, up_to: Time) -> Option<Box<Envelope>> {
+        self.parked.pop_front_if(|envelope| envelope.batch.commitment.body.time <= up_to)
+    }
+}
+
+/// Whether the messages are the ones that the commitment covers, and ones that `from` can send.
+pub(crate) fn check_batch(program: &Program, from: NodeId, batch: &Batch) -> bool {
+    let Batch { commitment, messages } = batch;
+    let Some(span) = commitment.body.sent else { return messages.is_empty() };
+    let is_valid = |Message { tuple, present, sent_at }: &Message| {
+        (span.from..span.until).contains(sent_at)
+            && program.table(tuple.table()).is_some_and(|table| table.kind == Kind::Message)
+            && !tuple.is_outgoing()
+            && tuple.peer() == from
+            && program.validate(tuple, *present).is_ok()
+    };
+    [span.session, span.from, span.until, commitment.body.position].is_sorted()
+        && span.session < span.until
+        && messages.len() <= MAX_BATCH_MESSAGES
+        && messages.len() == span.count as usize
+        && messages.is_sorted_by(|earlier, later| earlier.sent_at < later.sent_at)
+        && messages.iter().all(is_valid)
+        && Message::hash_all(messages) == span.hash
+}

@@ -1,0 +1,312 @@
+//! The sending end of one link.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use inquest_log::{Cursor, Message};
+use inquest_roster::{Position, Time, Timing};
+
+use super::{MAX_BATCH_BYTES, MAX_BATCH_MESSAGES, WINDOW_MESSAGES, heartbeat_ms};
+
+/// A session is given up when it queues more than this, plus twice the node's live keys.
+const MAX_QUEUE_MESSAGES: usize = 1 << 18;
+/// A peer that keeps acknowledging may lag by this many hold times before it loses its session.
+const MAX_LAG_HOLDS: u64 = 4;
+/// The wait before a new session doubles with each one that fails, up to this many heartbeats.
+const MAX_BACKOFF_HEARTBEATS: u64 = 8;
+/// The wait before a repeat grows by this much with each one that brings no acknowledgement.
+const REPEAT_BACKOFF_MS: u64 = 50;
+
+/// All times are on the steady clock.
+#[derive(Debug, Default)]
+pub(crate) struct Sender {
+    state: State,
+    serial: u64,
+    /// A `Holding` about an earlier serial has been dealt with.
+    fresh_from: u64,
+    last_sent: Time,
+    last_opened: Time,
+    /// Sessions in a row that ended soon after they were opened.
+    failures: u32,
+}
+
+#[derive(Debug, Default)]
+enum State {
+    /// The next send opens a session.
+    #[default]
+    Closed,
+    Open(Box<Session>),
+    /// The session was given up. Sends are logged and not queued, until the peer answers a knock.
+    Knocking,
+    /// The peer is there, and gets a new session at this time.
+    Reopening(Time),
+}
+
+#[derive(Debug)]
+struct Session {
+    name: Position,
+    /// Every message that is not yet acknowledged.
+    queue: VecDeque<Message>,
+    /// For each flush with messages in the queue: its last one's position, and its time.
+    ages: VecDeque<(Position, Time)>,
+    acknowledged: Position,
+    /// Where the next span starts.
+    next: Position,
+    /// The end of the furthest span that was signed.
+    signed: Position,
+    /// When the peer last acknowledged a message, or the queue stopped being empty.
+    progress: Time,
+    repeats: u64,
+    resume_at: Time,
+    /// Whether a span is due even if it is empty.
+    owes_span: bool,
+}
+
+/// A span to sign.
+pub(crate) struct Cut {
+    pub session: Position,
+    pub span: Range<Position>,
+    pub messages: Vec<Message>,
+}
+
+/// How well a peer keeps up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Strain {
+    /// It has no session, or may be gone.
+    Unknown,
+    KeepingUp,
+    Lagging,
+}
+
+impl Sender {
+    /// The state after a restart, when the log has a session that memory does not.
+    pub fn knocking() -> Self {
+        Self { state: State::Knocking, ..Self::default() }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self.state, State::Closed)
+    }
+
+    pub fn wants_reopening(&self, now: Time) -> bool {
+        matches!(self.state, State::Reopening(at) if at <= now)
+    }
+
+    pub fn open(&mut self, now: Time, name: Position) {
+        self.last_opened = now;
+        self.fresh_from = self.serial + 1;
+        self.state = State::Open(Box::new(Session {
+            name,
+            queue: VecDeque::new(),
+            ages: VecDeque::new(),
+            acknowledged: name,
+            next: name,
+            signed: name,
+            progress: now,
+            repeats: 0,
+            resume_at: now,
+            owes_span: true,
+        }));
+    }
+
+    /// Makes a span due, whatever there is to send.
+    pub fn force(&mut self) {
+        if let State::Open(session) = &mut self.state {
+            session.owes_span = true;
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        if !self.is_closed() {
+            self.fresh_from = self.serial + 1;
+            self.state = State::Knocking;
+        }
+    }
+
+    pub fn push(&mut self, now: Time, message: Message) {
+        let State::Open(session) = &mut self.state else { return };
+        if session.queue.is_empty() {
+            session.progress = now;
+        }
+        match session.ages.back_mut() {
+            Some((last, time)) if *time == now => *last = message.sent_at,
+            _ => session.ages.push_back((message.sent_at, now)),
+        }
+        session.queue.push_back(message);
+    }
+
+    /// Whether `cursor` acknowledges a message for the first time.
+    pub fn acknowledge(&mut self, now: Time, cursor: Cursor) -> bool {
+        let State::Open(session) = &mut self.state else { return false };
+        if !session.covers(cursor) {
+            return false;
+        }
+        let count = session.count_before(cursor.until);
+        session.queue.drain(..count);
+        while session.ages.pop_front_if(|(last, _)| *last < cursor.until).is_some() {}
+        session.acknowledged = cursor.until;
+        session.next = session.next.max(cursor.until);
+        if count > 0 {
+            (session.progress, session.repeats) = (now, 0);
+        }
+        count > 0
+    }
+
+    /// Takes the peer's word on what it holds. Returns whether messages will be repeated.
+    pub fn holding(
+        &mut self,
+        now: Time,
+        timing: &Timing,
+        serial: u64,
+        held: Option<Cursor>,
+    ) -> bool {
+        if !(self.fresh_from..=self.serial).contains(&serial) {
+            return false;
+        }
+        self.fresh_from = self.serial + 1;
+        let resume = match (&self.state, held) {
+            (State::Closed | State::Reopening(_), _) => return false,
+            (State::Open(session), Some(held)) if session.covers(held) => Some(held.until),
+            (State::Open(session), _) if session.acknowledged == session.name => Some(session.name),
+            _ => None,
+        };
+        match (&mut self.state, resume) {
+            (State::Open(session), Some(resume)) => {
+                (session.next, session.owes_span) = (resume, true);
+                session.resume_at = now.plus_ms(session.repeats * REPEAT_BACKOFF_MS);
+                session.repeats += 1;
+            }
+            _ => self.state = State::Reopening(now.plus_ms(self.backoff_ms(now, timing))),
+        }
+        resume.is_some()
+    }
+
+    /// Ends a session that has stalled or outgrown its bounds, or that nothing needs any more.
+    pub fn review(&mut self, now: Time, timing: &Timing, stands: bool, live_keys: usize) {
+        match &self.state {
+            State::Open(session) if !session.queue.is_empty() => {
+                let stalled = now.ms_since(session.progress) > timing.hold_ms;
+                let behind = session.lag_ms(now) > timing.hold_ms.saturating_mul(MAX_LAG_HOLDS);
+                if stalled || behind || session.queue.len() > MAX_QUEUE_MESSAGES + 2 * live_keys {
+                    self.give_up();
+                }
+            }
+            _ if !stands && now.ms_since(self.last_sent) > timing.hold_ms => {
+                self.state = State::Closed
+            }
+            _ => {}
+        }
+    }
+
+    /// The serial of a knock, if one is due.
+    pub fn knock(&mut self, now: Time, timing: &Timing, stands: bool) -> Option<u64> {
+        let due = now.ms_since(self.last_sent) >= heartbeat_ms(timing) / 2;
+        (matches!(self.state, State::Knocking) && stands && due).then(|| self.stamp(now))
+    }
+
+    /// When there are next messages to send, no sooner than `pace_ms` after the last, or a
+    /// session to open.
+    pub fn deadline(&self, pace_ms: u64) -> Option<Time> {
+        match &self.state {
+            State::Open(session) => {
+                let (unsent, room) = session.unsent_and_room();
+                let pace_ms = if self.has_full_batch() { 0 } else { pace_ms };
+                (unsent.min(room) > 0 || session.owes_span)
+                    .then(|| session.resume_at.max(self.last_sent.plus_ms(pace_ms)))
+            }
+            State::Reopening(at) => Some(*at),
+            State::Closed | State::Knocking => None,
+        }
+    }
+
+    /// When an empty span may go out with another tick, and when it needs a tick of its own. The
+    /// peer needs one to keep its beliefs, or to find that it has missed a span.
+    pub fn heartbeat(&self, timing: &Timing, stands: bool) -> Option<Range<Time>> {
+        let State::Open(session) = &self.state else { return None };
+        let after = |quarters: u64| self.last_sent.plus_ms(heartbeat_ms(timing) * quarters / 4);
+        match session.queue.is_empty() {
+            true => stands.then(|| after(3)..after(5)),
+            false => Some(after(2)..after(2)),
+        }
+    }
+
+    /// Whether a whole batch waits, and has room in the window.
+    pub fn has_full_batch(&self) -> bool {
+        let State::Open(session) = &self.state else { return false };
+        let (unsent, room) = session.unsent_and_room();
+        unsent.min(room) >= MAX_BATCH_MESSAGES
+    }
+
+    /// The next span, which is empty if the window is full. The log is durable up to `end`.
+    pub fn cut(&mut self, end: Position) -> Option<Cut> {
+        let State::Open(session) = &mut self.state else { return None };
+        let first = session.count_before(session.next);
+        let (_, room) = session.unsent_and_room();
+        let mut bytes = 0;
+        let fitting =
+            session.queue.range(first..).take(room.min(MAX_BATCH_MESSAGES)).take_while(|m| {
+                let fits = bytes < MAX_BATCH_BYTES;
+                bytes += m.tuple.key().len() + m.tuple.value().len();
+                fits
+            });
+        let messages: Vec<_> = fitting.cloned().collect();
+        let in_flight = first + messages.len();
+        let until = session.queue.get(in_flight).map_or(end, |message| message.sent_at);
+        let span = std::mem::replace(&mut session.next, until)..until;
+        (session.signed, session.owes_span) = (session.signed.max(until), false);
+        Some(Cut { session: session.name, span, messages })
+    }
+
+    /// Notes that a span or a knock goes out, and numbers it.
+    pub fn stamp(&mut self, now: Time) -> u64 {
+        self.last_sent = now;
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn unacknowledged(&self) -> usize {
+        match &self.state {
+            State::Open(session) => session.queue.len(),
+            _ => 0,
+        }
+    }
+
+    pub fn strain(&self, now: Time, timing: &Timing) -> Strain {
+        let State::Open(session) = &self.state else { return Strain::Unknown };
+        if session.lag_ms(now) <= heartbeat_ms(timing) {
+            Strain::KeepingUp
+        } else if now.ms_since(session.progress) < session.lag_ms(now).min(timing.hold_ms / 2) {
+            Strain::Lagging
+        } else {
+            Strain::Unknown
+        }
+    }
+
+    /// Reopening resends all that stands, which an overloaded peer can least afford.
+    fn backoff_ms(&mut self, now: Time, timing: &Timing) -> u64 {
+        let lasted = now.ms_since(self.last_opened) > timing.hold_ms.saturating_mul(MAX_LAG_HOLDS);
+        self.failures = if lasted { 0 } else { self.failures.saturating_add(1) };
+        let heartbeats = 2u64.saturating_pow(self.failures) / 4;
+        heartbeats.min(MAX_BACKOFF_HEARTBEATS) * heartbeat_ms(timing)
+    }
+}
+
+impl Session {
+    /// Whether `cursor` could be what the peer holds.
+    fn covers(&self, cursor: Cursor) -> bool {
+        cursor.session == self.name && (self.acknowledged..=self.signed).contains(&cursor.until)
+    }
+
+    fn count_before(&self, position: Position) -> usize {
+        self.queue.partition_point(|message| message.sent_at < position)
+    }
+
+    fn unsent_and_room(&self) -> (usize, usize) {
+        let in_flight = self.count_before(self.next);
+        (self.queue.len() - in_flight, WINDOW_MESSAGES.saturating_sub(in_flight))
+    }
+
+    fn lag_ms(&self, now: Time) -> u64 {
+        self.ages.front().map_or(0, |&(_, queued)| now.ms_since(queued))
+    }
+}

@@ -1,0 +1,96 @@
+//! The one shape in which the runtime and the simulator drive a node.
+
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster, Evidence};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::TableId;
+
+use crate::{Change, Message, Now, Outcome, Status, Write};
+
+/// A part of a node that can run on a thread of its own.
+///
+/// The driver hands it every input that is ready, and then [`Input::Timer`] if the deadline has
+/// come. Work is batched by that order: a machine never syncs or signs before the timer.
+pub trait Machine: Send {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>);
+
+    /// When [`Input::Timer`] is next due, on the [`Now::steady`] clock. It may lie in the past.
+    fn next_deadline(&self) -> Time;
+
+    /// Whether an [`Input::Write`] would be taken. While it is false the driver leaves writes in
+    /// the application's queue, which is how overload pushes back.
+    fn has_room(&self) -> bool {
+        true
+    }
+}
+
+/// Which of a node's machines something is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// Keeps the node's own log.
+    Owner,
+    /// Keeps and replays copies of other logs, and collects evidence.
+    Witness,
+    /// Votes on seals. Idle while the roster gives the node no such duty.
+    Notary,
+}
+
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Owner, Self::Witness, Self::Notary];
+}
+
+pub enum Input {
+    Timer,
+    /// `from` is authenticated by the transport, which may drop, duplicate and reorder.
+    Message {
+        from: NodeId,
+        message: Message,
+    },
+    /// Answered by [`Output::Written`].
+    Write(Write),
+    /// Asks for [`Output::Standing`], and from then on for the changes to these tables.
+    Watch {
+        id: u64,
+        tables: Vec<TableId>,
+    },
+    /// A longer roster chain.
+    Cluster(Arc<Cluster>),
+    /// Asks for an [`Output::Seal`], which comes once a notary has answered.
+    WantSeal,
+    /// From the owner machine, for the witness.
+    Seal(Certified),
+}
+
+impl Input {
+    /// The machines that take this input. A timer goes to the machine whose deadline came.
+    pub fn roles(&self) -> &'static [Role] {
+        match self {
+            Self::Timer | Self::Cluster(_) => &Role::ALL,
+            Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
+            Self::Seal(_) => &[Role::Witness],
+            Self::Message { message, .. } => message.roles(),
+        }
+    }
+}
+
+pub enum Output {
+    /// `to` may be this node, and the driver then hands the message back as an input.
+    Send { to: NodeId, message: Message },
+    /// A write gets `Refused`, or `Logged` and later `Confirmed`.
+    Written { id: u64, outcome: Outcome },
+    /// The watched tables as they are now. Every later change comes as [`Output::Changed`].
+    Standing { id: u64, tuples: Vec<Change> },
+    /// Durable changes to any table that has been watched, in log order.
+    Changed(Vec<Change>),
+    /// Comes with every block, and whenever the phase changes.
+    Status(Box<Status>),
+    /// A whole seal, as new as any that the node has heard of.
+    Seal(Certified),
+    /// Proof of a fault, to be kept and passed on.
+    Evidence(Box<Evidence>),
+    /// For the driver to hand to [another machine](Input::roles) of this node.
+    Local(Input),
+    /// The machine cannot go on, and takes no more inputs. The process should exit.
+    Stop(String),
+}

@@ -1,0 +1,199 @@
+//! What peers send, and when it stops counting.
+
+use inquest_log::{Batch, Entry, ResetReason};
+use inquest_roster::{NodeId, Time};
+
+use super::{Moment, NEVER, Recorder};
+use crate::link::{Envelope, Fit, LinkMessage, check_batch, heartbeat_ms};
+use crate::{Message, Output, Step};
+
+/// How far a peer can drag this node's log time past its clock. A batch dated later than that
+/// waits for the clock, because refusing it would let a liar cut two correct nodes apart.
+const MAX_DRAG_MS: u64 = 1_000;
+/// A batch dated further ahead than this comes from no correct node.
+const MAX_AHEAD_MS: u64 = 10_000;
+
+impl Recorder {
+    pub fn receive(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        message: LinkMessage,
+        out: &mut Vec<Output>,
+    ) {
+        if !self.scribe.cluster.roster().is_active(from) {
+            return;
+        }
+        match message {
+            LinkMessage::Batch(envelope) => self.receive_batch(now, from, envelope, out),
+            LinkMessage::Knock { serial } => self.say_holding(from, serial, out),
+            LinkMessage::Holding { serial, held } => {
+                let timing = self.timing();
+                let Some(link) = self.links.get_mut(&from) else { return };
+                let repeats = link.sender.holding(now.steady, &timing, serial, held);
+                self.counters.retransmissions += u64::from(repeats);
+                if let Some(deadline) = link.sender.deadline(0) {
+                    self.want(deadline);
+                }
+            }
+        }
+    }
+
+    /// Moves log time up to `time`, logging on the way the reset of each peer whose hold time ran out.
+    pub(super) fn advance(&mut self, time: Time) {
+        let time = time.max(self.scribe.time).max(self.scribe.closed.plus_ms(1));
+        if self.next_expiry <= time {
+            let hold_ms = self.hold_ms();
+            let committed = self
+                .links
+                .iter()
+                .filter_map(|(&peer, link)| Some((link.receiver.committed()?, peer)));
+            let believed = committed.filter(|&(_, peer)| self.scribe.engine.has_beliefs(peer));
+            let mut expiries: Vec<_> =
+                believed.map(|(at, peer)| (at.plus_ms(hold_ms), peer)).collect();
+            expiries.sort_unstable();
+            let (past, coming) = expiries.split_at(expiries.partition_point(|&(at, _)| at <= time));
+            self.next_expiry = coming.first().map_or(NEVER, |&(at, _)| at);
+            for &(expiry, peer) in past {
+                self.scribe.date(expiry);
+                self.reset(peer, ResetReason::Silent);
+            }
+        }
+        self.scribe.date(time);
+    }
+
+    /// Ends the session from `peer`, if there is one.
+    pub(super) fn reset(&mut self, peer: NodeId, reason: ResetReason) {
+        let Some(link) = self.links.get_mut(&peer).filter(|link| link.receiver.cursor().is_some())
+        else {
+            return;
+        };
+        link.receiver.reset();
+        self.counters.resets += 1;
+        self.scribe.append(Entry::Reset { peer, reason });
+        self.scribe.apply(&Step::Reset { peer });
+        self.want(Time(0));
+    }
+
+    /// Takes the batches whose time has come.
+    pub(super) fn unpark(&mut self, now: Moment, out: &mut Vec<Output>) {
+        let horizon = now.clock.plus_ms(MAX_DRAG_MS);
+        let mut due = Vec::new();
+        for (&peer, link) in &mut self.links {
+            due.extend(std::iter::from_fn(|| Some((peer, link.receiver.unpark(horizon)?))));
+        }
+        for (peer, envelope) in due {
+            if self.scribe.cluster.roster().is_active(peer) {
+                self.take(now, peer, *envelope, out);
+            }
+        }
+    }
+
+    pub(super) fn want_parked(&mut self, now: Moment, dated: Time) {
+        self.want_at_log_time(now, dated.minus_ms(MAX_DRAG_MS));
+    }
+
+    pub(super) fn log_batch(&mut self, batch: Batch) {
+        self.counters.messages_received += batch.messages.len() as u64;
+        self.scribe.append(Entry::Batch(Box::new(batch.commitment)));
+        for message in &batch.messages {
+            self.scribe.apply(&Step::Receive(message));
+        }
+    }
+
+    pub(super) fn fan_in(&self) -> usize {
+        self.links.values().filter(|link| link.receiver.cursor().is_some()).count()
+    }
+
+    /// The hold time of the open block's roster, which is the one that a checker applies.
+    fn hold_ms(&self) -> u64 {
+        let roster = self.scribe.cluster.rosters().version(self.scribe.version);
+        roster.map_or(self.timing(), |roster| roster.timing).hold_ms
+    }
+
+    fn receive_batch(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        envelope: Box<Envelope>,
+        out: &mut Vec<Output>,
+    ) {
+        let commitment = &envelope.batch.commitment;
+        if commitment.roster_version > self.scribe.version {
+            // The sender repeats it, by when this node will have the new roster too.
+            return;
+        }
+        self.counters.commitments_verified += 1;
+        let dated = commitment.body.time;
+        let genuine = commitment.signer == from
+            && commitment.body.to == self.scribe.signer.node
+            && dated <= now.clock.plus_ms(MAX_AHEAD_MS)
+            && check_batch(self.scribe.engine.program(), from, &envelope.batch)
+            && commitment.verify(self.scribe.cluster.rosters()).is_ok();
+        if !genuine {
+            self.counters.batches_rejected += 1;
+            return;
+        }
+        let receiver = &mut self.links.entry(from).or_default().receiver;
+        if dated > now.clock.plus_ms(MAX_DRAG_MS) || receiver.first_parked().is_some() {
+            receiver.park(envelope);
+            self.want_parked(now, dated);
+        } else {
+            self.take(now, from, *envelope, out);
+        }
+    }
+
+    /// Logs what a genuine batch brings.
+    fn take(&mut self, now: Moment, from: NodeId, envelope: Envelope, out: &mut Vec<Output>) {
+        let Envelope { mut batch, serial, wants_ack, fan_in } = envelope;
+        let said = batch.commitment.body;
+        self.advance(now.clock.max(said.time));
+        let expiry = said.time.plus_ms(self.hold_ms());
+        let ack_at = now.steady.plus_ms(heartbeat_ms(&self.timing()) / 5);
+
+        let link = self.links.entry(from).or_default();
+        link.fan_in = fan_in;
+        let acknowledges =
+            said.received.is_some_and(|cursor| link.sender.acknowledge(now.steady, cursor));
+        self.hurried |= acknowledges && link.sender.has_full_batch();
+        let sendable = link.sender.deadline(0).filter(|_| acknowledges);
+        let fit = link.receiver.fit(&batch.commitment);
+        let accepted = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
+            && expiry > self.scribe.time;
+
+        if accepted {
+            if fit == Some(Fit::Replaces) {
+                self.reset(from, ResetReason::Reopened);
+            }
+            let receiver = &mut self.links.entry(from).or_default().receiver;
+            receiver.hold(&batch.commitment);
+            receiver.unacknowledged += batch.messages.len();
+            self.hurried |= receiver.has_full_batch();
+            self.next_expiry = self.next_expiry.min(expiry);
+            self.scribe.seam(|conduct, scene, _| conduct.accept(scene, &mut batch));
+            self.log_batch(batch);
+        } else {
+            if fit.is_some_and(|fit| fit != Fit::Repeats) {
+                self.say_holding(from, serial, out);
+            }
+            if acknowledges {
+                self.scribe.append(Entry::Ack(Box::new(batch.commitment)));
+            }
+        }
+
+        let receiver = &mut self.links.entry(from).or_default().receiver;
+        let owes_ack = wants_ack && (accepted || fit == Some(Fit::Repeats));
+        let ack_due = owes_ack.then(|| *receiver.ack_due.get_or_insert(ack_at));
+        let has_effects = self.scribe.engine.has_pending() || !self.scribe.changes.is_empty();
+        let reasons = [ack_due, sendable, has_effects.then_some(now.steady)];
+        self.want(reasons.into_iter().flatten().min().unwrap_or(NEVER));
+    }
+
+    fn say_holding(&self, to: NodeId, serial: u64, out: &mut Vec<Output>) {
+        let held = self.links.get(&to).and_then(|link| link.receiver.cursor());
+        out.push(Output::Send {
+            to,
+            message: Message::Link(LinkMessage::Holding { serial, held }),
+        });
+    }
+}

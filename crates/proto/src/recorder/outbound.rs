@@ -1,0 +1,161 @@
+//! Sessions to peers: opening them, queueing sends, and signing spans.
+
+use inquest_log::{Batch, Commitment, Entry, Message, Span};
+use inquest_roster::{NodeId, Time};
+
+use super::pace::link_pace_ms;
+use super::scribe::Scribe;
+use super::{Link, Moment, NEVER, Recorder};
+use crate::link::{Cut, Envelope, LinkMessage, heartbeat_ms};
+use crate::{Counters, Output, Step};
+
+impl Recorder {
+    /// Gives up the sessions that have stalled, and opens those that are due.
+    pub(super) fn review_sessions(&mut self, now: Moment) {
+        let (timing, live_keys) = (self.timing(), self.scribe.engine.live_keys());
+        let mut reopening = Vec::new();
+        for (&peer, link) in &mut self.links {
+            link.sender.review(now.steady, &timing, self.scribe.engine.has_sends(peer), live_keys);
+            if !self.scribe.cluster.roster().is_active(peer) {
+                link.sender.give_up();
+            }
+            if link.sender.wants_reopening(now.steady) {
+                reopening.push(peer);
+            }
+        }
+        for &peer in &reopening {
+            self.open(now, peer);
+        }
+        if !reopening.is_empty() {
+            self.flush(now, true);
+        }
+    }
+
+    /// Logs every pending send, and queues it on its link.
+    pub(super) fn flush(&mut self, now: Moment, even_if_idle: bool) {
+        if !even_if_idle && !self.scribe.engine.has_pending() {
+            return;
+        }
+        for peer in self.scribe.engine.pending_peers() {
+            if self.links.get(&peer).is_none_or(|link| link.sender.is_closed()) {
+                self.open(now, peer);
+            }
+        }
+        self.scribe.append(Entry::Flush);
+        let (first, me) = (self.scribe.unsynced.len(), self.scribe.signer.node);
+        self.scribe.apply(&Step::Flush);
+        let sends = &self.scribe.unsynced[first..];
+        let peer_of =
+            |record: &inquest_log::Record| record.entry.event().map(|event| event.tuple.peer());
+        for group in sends.chunk_by(|one, next| peer_of(one) == peer_of(next)) {
+            let Some(link) = peer_of(&group[0]).and_then(|peer| self.links.get_mut(&peer)) else {
+                continue;
+            };
+            for (sent_at, event) in
+                group.iter().filter_map(|r| Some((r.position, r.entry.event()?)))
+            {
+                let tuple = event.tuple.mirrored(me);
+                link.sender.push(now.steady, Message { tuple, present: event.present, sent_at });
+            }
+        }
+    }
+
+    /// Signs and sends what is due on each link. Everything logged so far is durable.
+    pub(super) fn send(&mut self, now: Moment, out: &mut Vec<Output>) {
+        let (timing, peers) = (self.timing(), self.links.len());
+        let fan_in = u16::try_from(self.fan_in()).unwrap_or(u16::MAX);
+        let (mut wanted, mut parked) = (NEVER, NEVER);
+        let mut post = Post {
+            scribe: &mut self.scribe,
+            counters: &mut self.counters,
+            now: now.steady,
+            fan_in,
+            out,
+        };
+        for (&peer, link) in &mut self.links {
+            if !post.scribe.cluster.roster().is_active(peer) {
+                continue;
+            }
+            let stands = post.scribe.engine.has_sends(peer);
+            let pace_ms = link_pace_ms(peers.max(link.fan_in.into())).min(heartbeat_ms(&timing));
+            while link.sender.deadline(pace_ms).is_some_and(|at| at <= now.steady)
+                && post.span(peer, link)
+            {}
+            if link.sender.heartbeat(&timing, stands).is_some_and(|due| due.start <= now.steady) {
+                post.span(peer, link);
+            }
+            if link.receiver.ack_due.is_some_and(|at| at <= now.steady)
+                || link.receiver.has_full_batch()
+            {
+                post.commit(peer, link, None);
+            }
+            if let Some(serial) = link.sender.knock(now.steady, &timing, stands) {
+                post.link_message(peer, LinkMessage::Knock { serial });
+            }
+            let heartbeat = link.sender.heartbeat(&timing, stands).map(|due| due.end);
+            let deadlines = [link.sender.deadline(pace_ms), heartbeat, link.receiver.ack_due];
+            wanted = deadlines.into_iter().flatten().fold(wanted, Time::min);
+            parked = parked.min(link.receiver.first_parked().unwrap_or(NEVER));
+        }
+        self.want(wanted);
+        self.want_parked(now, parked);
+    }
+
+    /// Makes the next round of sends include a span to `peer`.
+    pub(super) fn force_span(&mut self, now: Moment, peer: NodeId) {
+        if self.links.get(&peer).is_none_or(|link| link.sender.is_closed()) {
+            self.open(now, peer);
+            self.flush(now, true);
+        }
+        self.links.entry(peer).or_default().sender.force();
+    }
+
+    fn open(&mut self, now: Moment, peer: NodeId) {
+        let session = self.scribe.append(Entry::Open { peer });
+        self.scribe.engine.reopen(peer, session);
+        self.links.entry(peer).or_default().sender.open(now.steady, session);
+        self.counters.sessions_opened += 1;
+    }
+}
+
+/// One tick's round of signing and sending.
+struct Post<'a> {
+    scribe: &'a mut Scribe,
+    counters: &'a mut Counters,
+    now: Time,
+    fan_in: u16,
+    out: &'a mut Vec<Output>,
+}
+
+impl Post<'_> {
+    /// Whether the link has a session to send a span of.
+    fn span(&mut self, to: NodeId, link: &mut Link) -> bool {
+        let Some(cut) = link.sender.cut(self.scribe.position()) else { return false };
+        self.commit(to, link, Some(cut));
+        true
+    }
+
+    fn commit(&mut self, to: NodeId, link: &mut Link, cut: Option<Cut>) {
+        let (mut messages, mut serial) = (Vec::new(), 0);
+        let sent = cut.map(|Cut { session, span, messages: cut }| {
+            (messages, serial) = (cut, link.sender.stamp(self.now));
+            self.scribe.seam(|conduct, scene, _| conduct.messages(scene, to, &span, &mut messages));
+            let (count, hash) = (messages.len() as u32, Message::hash_all(&messages));
+            Span { session, from: span.start, until: span.end, count, hash }
+        });
+        let (time, position) = (self.scribe.time, self.scribe.position());
+        let mut commitment =
+            Commitment { to, time, position, sent, received: link.receiver.acknowledge() };
+        self.scribe.seam(|conduct, scene, _| conduct.commitment(scene, &mut commitment));
+        self.counters.commitments_signed += 1;
+        self.counters.messages_sent += messages.len() as u64;
+        let batch = Batch { commitment: self.scribe.signer.sign(commitment), messages };
+        let wants_ack = sent.is_some() && link.sender.unacknowledged() > 0;
+        let envelope = Envelope { batch, serial, wants_ack, fan_in: self.fan_in };
+        self.link_message(to, LinkMessage::Batch(Box::new(envelope)));
+    }
+
+    fn link_message(&mut self, to: NodeId, message: LinkMessage) {
+        self.out.push(Output::Send { to, message: crate::Message::Link(message) });
+    }
+}

@@ -1,0 +1,127 @@
+//! Turns steps into records, and records into blocks.
+
+use std::sync::Arc;
+
+use inquest_check::Cluster;
+use inquest_log::{Block, Entry, Note, Packer, Record};
+use inquest_roster::{Position, Signer, Time};
+use inquest_rules::{Engine, Event, Refused, TableId};
+
+use crate::{Change, Conduct, Scene, Step};
+
+pub(super) struct Scribe {
+    pub cluster: Arc<Cluster>,
+    pub signer: Signer,
+    pub conduct: Arc<dyn Conduct>,
+    pub engine: Engine,
+    pub packer: Packer,
+    /// The roster version of the open block, whose program the engine runs.
+    pub version: u32,
+    /// The date of the next step. It never decreases.
+    pub time: Time,
+    pub closed: Time,
+    /// The records that neither the journal nor a block holds yet.
+    pub unsynced: Vec<Record>,
+    /// Changes to watched tables among those records.
+    pub changes: Vec<Change>,
+    step: Position,
+    events: Vec<Event>,
+    watched: u128,
+}
+
+/// Borrows only the fields that a scene needs, so that the engine can be lent beside it.
+macro_rules! scene {
+    ($scribe:expr) => {
+        &Scene {
+            cluster: &$scribe.cluster,
+            signer: &$scribe.signer,
+            time: $scribe.time,
+            closed: $scribe.closed,
+            position: $scribe.packer.next_position(),
+        }
+    };
+}
+
+impl Scribe {
+    pub fn new(author: super::Identity, engine: Engine, packer: Packer, version: u32) -> Self {
+        let super::Identity { cluster, signer, conduct } = author;
+        let closed = packer.head().closed;
+        Self {
+            cluster,
+            signer,
+            conduct,
+            engine,
+            step: packer.next_position(),
+            packer,
+            version,
+            time: closed,
+            closed,
+            unsynced: Vec::new(),
+            changes: Vec::new(),
+            events: Vec::new(),
+            watched: 0,
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.packer.next_position()
+    }
+
+    /// Dates the next steps at `time`, or as soon after it as the log allows.
+    pub fn date(&mut self, time: Time) {
+        self.time = self.time.max(time).max(self.closed.plus_ms(1));
+    }
+
+    pub fn watch(&mut self, table: TableId) {
+        self.watched |= bit(table);
+    }
+
+    /// Lets the conduct see or change something.
+    pub fn seam<T>(&mut self, call: impl FnOnce(&dyn Conduct, &Scene, &mut Engine) -> T) -> T {
+        call(&*self.conduct, scene!(self), &mut self.engine)
+    }
+
+    /// Runs a step and logs its events, with the note on the first.
+    pub fn run(&mut self, step: &Step, mut note: Option<Box<Note>>) -> Result<(), Refused> {
+        let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
+        let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
+        for event in events.drain(..) {
+            if self.watched & bit(event.tuple.table()) != 0 && !event.tuple.is_outgoing() {
+                let (tuple, present) = (event.tuple.clone(), event.present);
+                self.changes.push(Change { position: self.position(), tuple, present });
+            }
+            self.append(Entry::Event { event, note: note.take() });
+        }
+        self.events = events;
+        result
+    }
+
+    /// Runs a step that the rules cannot refuse.
+    pub fn apply(&mut self, step: &Step) {
+        let _ = self.run(step, None);
+    }
+
+    pub fn append(&mut self, entry: Entry) -> Position {
+        let position = self.position();
+        if entry.opens_step() {
+            self.step = position;
+        }
+        let mut record = Record { position, time: self.time, step: self.step, entry };
+        self.conduct.record(scene!(self), &mut record);
+        self.packer.push(&record);
+        self.unsynced.push(record);
+        position
+    }
+
+    /// The caller has flushed, and has logged every reset that is due by `self.time`.
+    pub fn close(&mut self) -> Block {
+        self.date(self.time);
+        self.closed = self.time;
+        self.unsynced.clear();
+        self.packer.close(self.closed, self.signer.incarnation, self.version)
+    }
+}
+
+fn bit(table: TableId) -> u128 {
+    1 << (table.0 % 128)
+}

@@ -1,0 +1,145 @@
+//! The application's side: writes in; outcomes and changes out; pushing back.
+
+use std::collections::VecDeque;
+
+use inquest_log::{Head, Note};
+use inquest_roster::Time;
+use inquest_rules::{Facts, Kind, Refused, TableId, Tuple};
+
+use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
+use crate::link::Strain;
+use crate::{Author, Change, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Write};
+
+/// The most writes that wait for witnesses, as they do in a partition.
+const MAX_UNCONFIRMED_WRITES: usize = 1 << 20;
+/// While its peers lag, a node takes one write in this time. Not taking any would let a liar that
+/// acknowledges slowly silence the application.
+const STRAINED_WRITE_MS: u64 = 250;
+/// The most bytes of `who`, and of `why`, that are logged.
+const MAX_NOTE_BYTES: usize = 1_024;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// Outcomes to give once the records are durable.
+    unsynced: Vec<Output>,
+    unconfirmed: VecDeque<(u64, Time)>,
+    watches: Vec<(u64, Vec<TableId>)>,
+    last_taken: Time,
+    /// Whether most peers lag.
+    strained: bool,
+    resting: bool,
+}
+
+impl Recorder {
+    pub fn has_room(&self) -> bool {
+        !self.writes.resting
+            && self.scribe.unsynced.len() < MAX_TICK_RECORDS
+            && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
+    }
+
+    pub fn write(&mut self, now: Moment, write: Write) -> Result<(), Refusal> {
+        let Write { id, tuples, author, urgent } = write;
+        if tuples.len() > MAX_WRITE_TUPLES {
+            return Err(Refusal::TooLarge);
+        }
+        if self.writes.unconfirmed.len() >= MAX_UNCONFIRMED_WRITES {
+            return Err(Refusal::Busy);
+        }
+        self.advance(now.clock);
+        let note = author
+            .map(|Author { who, why }| Box::new(Note::Author { who: clip(who), why: clip(why) }));
+        let mut refused = Vec::new();
+        for (index, (tuple, present)) in tuples.iter().enumerate() {
+            if let Err(reason) = self.give(tuple, *present, note.clone()) {
+                refused.push((index, reason.to_string()));
+            }
+        }
+        let time = self.scribe.time;
+        self.writes
+            .unsynced
+            .push(Output::Written { id, outcome: Outcome::Logged { time, refused } });
+        self.writes.unconfirmed.push_back((id, time));
+        (self.writes.last_taken, self.writes.resting) = (now.steady, self.writes.strained);
+        if urgent {
+            self.next_close = self.next_close.min(self.last_close.plus_ms(EARLY_CLOSE_MS));
+        }
+        self.want(now.steady);
+        Ok(())
+    }
+
+    pub fn watch(&mut self, id: u64, tables: Vec<TableId>) {
+        self.writes.watches.push((id, tables));
+        self.want(Time(0));
+    }
+
+    /// Enough witnesses hold the log up to `head`.
+    pub fn confirm(&mut self, head: &Head, out: &mut Vec<Output>) {
+        while let Some((id, time)) =
+            self.writes.unconfirmed.pop_front_if(|(_, time)| *time <= head.closed)
+        {
+            out.push(Output::Written { id, outcome: Outcome::Confirmed { time } });
+        }
+    }
+
+    /// Every write whose fate is still open, for a recorder that is being dropped.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = u64> {
+        self.writes.unconfirmed.iter().map(|&(id, _)| id)
+    }
+
+    pub(super) fn give(
+        &mut self,
+        tuple: &Tuple,
+        present: bool,
+        note: Option<Box<Note>>,
+    ) -> Result<(), Refused> {
+        let step = match self.scribe.engine.program().table(tuple.table()) {
+            Some(table) if table.kind == Kind::Choice => Step::Choice { tuple, present },
+            _ => Step::Input { tuple, present },
+        };
+        self.scribe.run(&step, note)
+    }
+
+    /// Tells the application what has just become durable.
+    pub(super) fn report(&mut self, now: Moment, out: &mut Vec<Output>) {
+        if !self.scribe.changes.is_empty() {
+            out.push(Output::Changed(std::mem::take(&mut self.scribe.changes)));
+        }
+        out.append(&mut self.writes.unsynced);
+        for (id, tables) in std::mem::take(&mut self.writes.watches) {
+            let tuples = tables.iter().flat_map(|&table| self.start_watching(table)).collect();
+            out.push(Output::Standing { id, tuples });
+        }
+
+        let timing = self.timing();
+        let count = |strain| {
+            self.links
+                .values()
+                .filter(|link| link.sender.strain(now.steady, &timing) == strain)
+                .count()
+        };
+        let rested = self.writes.last_taken.plus_ms(STRAINED_WRITE_MS);
+        self.writes.strained = count(Strain::Lagging) >= count(Strain::KeepingUp).max(1);
+        self.writes.resting = self.writes.strained && now.steady < rested;
+        if self.writes.resting {
+            self.want(rested);
+        }
+    }
+
+    fn start_watching(&mut self, table: TableId) -> Vec<Change> {
+        self.scribe.watch(table);
+        let program = self.scribe.engine.program();
+        let columns = program.table(table).map_or(0, |table| table.columns.len());
+        let Ok(everything) = program.pattern(table, &vec![None; columns]) else {
+            return Vec::new();
+        };
+        let Ok(live) = self.scribe.engine.matching(&everything);
+        live.into_iter()
+            .map(|(position, tuple)| Change { position, tuple, present: true })
+            .collect()
+    }
+}
+
+fn clip(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(MAX_NOTE_BYTES));
+    text
+}
