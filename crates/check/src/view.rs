@@ -73,6 +73,17 @@ impl<'a> View<'a> {
         matching.map(|found| Ok((found.key, self.log.standing(found.position, before)?))).collect()
     }
 
+    /// The record that the index has as live under one key.
+    pub fn standing(&self, key: &[u8], before: Position) -> Read<Option<Record>> {
+        let version = self.log.version(key, before)?;
+        version.map(|version| self.log.standing(version.position, before)).transpose()
+    }
+
+    /// Whether the records before a position are whole steps.
+    pub fn ends_step(&self, before: Position) -> Read<bool> {
+        Ok(before == self.head.body.end || self.log.record(before)?.entry.opens_step())
+    }
+
     /// The state before a position, for the rules to read.
     pub fn facts(&self, before: Position) -> FactsAt<'_> {
         FactsAt { view: self, before }

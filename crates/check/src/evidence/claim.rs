@@ -1,9 +1,11 @@
 //! What can be held against one node's log.
 
-use inquest_log::{Batch, Commitment, Head, Key, Unread};
+use inquest_log::{Batch, Commitment, Head, Key, Log, Probe, Read, Unread};
 use inquest_roster::{Position, Signed, Time};
 use serde::{Deserialize, Serialize};
 
+use super::fault::{Fault, Found};
+use super::{index, received, state, steps, told};
 use crate::View;
 
 /// A statement about one log that is false of every log that a correct node writes, whatever the
@@ -61,6 +63,7 @@ pub enum Lookup {
     State { prefix: Key, before: Position },
     LastChanges { prefix: Key, before: Position, not_before: Position },
     Changes { prefix: Key, from: Position, until: Position, limit: u32 },
+    Page(Probe),
 }
 
 impl std::hash::Hash for Claim {
@@ -71,7 +74,84 @@ impl std::hash::Hash for Claim {
 
 impl Claim {
     /// Whether the claim is true of the log. An error says that the pages do not tell.
-    pub fn holds(&self, _view: &View) -> Result<bool, Unread> {
-        Ok(false)
+    pub fn holds(&self, view: &View) -> Read<bool> {
+        Ok(self.test(view)?.is_some())
+    }
+
+    /// The name that [`Fault::offence`](super::Fault::offence) has for it.
+    pub fn offence(&self) -> &'static str {
+        match self {
+            Self::Malformed(_) => MALFORMED,
+            Self::Misdated { .. } => "misdated",
+            Self::DoesNotFollow { .. } => "does-not-follow",
+            Self::Inconsistent { .. } => "inconsistent",
+            Self::Superseded { .. } => "superseded",
+            Self::Misreplaced { .. } => "misreplaced",
+            Self::StaleTrigger { .. } => "stale-trigger",
+            Self::Unindexed { .. } => "unindexed",
+            Self::Misindexed { .. } => "misindexed",
+            Self::BadBatch { .. } => "bad-batch",
+            Self::Unbatched { .. } => "unbatched",
+            Self::BrokenChain { .. } => "broken-chain",
+            Self::Overheld { .. } => "overheld",
+            Self::KeptAfterReset { .. } => "kept-after-reset",
+            Self::SentOtherwise { .. } => "sent-otherwise",
+            Self::FalseAck { .. } => "false-ack",
+            Self::Unreached { .. } => "unreached",
+            Self::Forked { .. } => "forked",
+        }
+    }
+
+    pub(super) fn test(&self, view: &View) -> Read<Option<Fault>> {
+        let (offence, finding) = match self.find(view) {
+            Err(Unread::Malformed(flaw)) => (MALFORMED, Some(index::malformed(flaw))),
+            finding => (self.offence(), finding?),
+        };
+        Ok(finding.map(|finding| finding.against(view.cluster, view.node(), offence)))
+    }
+
+    fn find(&self, view: &View) -> Found {
+        match self {
+            Self::Malformed(lookup) => lookup.run(&view.log).map(|()| None),
+            Self::Misdated { position } => steps::misdated(view, *position),
+            Self::DoesNotFollow { position } => steps::does_not_follow(view, *position),
+            Self::Inconsistent { key, before } => state::inconsistent(view, key, *before),
+            Self::Superseded { position, cause } => state::superseded(view, *position, *cause),
+            Self::Misreplaced { position } => state::misreplaced(view, *position),
+            Self::StaleTrigger { position, flush } => steps::stale_trigger(view, *position, *flush),
+            Self::Unindexed { position, before } => index::unindexed(view, *position, *before),
+            Self::Misindexed { key, before } => index::misindexed(view, key, *before),
+            Self::BadBatch { position } => received::bad_batch(view, *position),
+            Self::Unbatched { position } => received::unbatched(view, *position),
+            Self::BrokenChain { position } => received::broken_chain(view, *position),
+            Self::Overheld { key, before } => received::overheld(view, key, *before),
+            Self::KeptAfterReset { key, before } => received::kept_after_reset(view, key, *before),
+            Self::SentOtherwise { batch, position } => told::sent_otherwise(view, batch, *position),
+            Self::FalseAck { commitment } => told::false_ack(view, commitment),
+            Self::Unreached { commitment } => told::unreached(view, commitment),
+            Self::Forked { head } => told::forked(view, head),
+        }
     }
 }
+
+impl Lookup {
+    fn run(&self, log: &Log) -> Read<()> {
+        match self {
+            Self::Record { position } => log.record(*position).map(drop),
+            Self::Standing { position, as_of } => log.standing(*position, *as_of).map(drop),
+            Self::Block { number } => log.block(*number).map(drop),
+            Self::PositionAfter { time } => log.position_after(*time).map(drop),
+            Self::Version { key, before } => log.version(key, *before).map(drop),
+            Self::State { prefix, before } => log.state(prefix, *before).map(drop),
+            Self::LastChanges { prefix, before, not_before } => {
+                log.last_changes(prefix, *before, *not_before).map(drop)
+            }
+            Self::Changes { prefix, from, until, limit } => {
+                log.changes(prefix, *from..*until, *limit as usize).map(drop)
+            }
+            Self::Page(probe) => log.probe(probe),
+        }
+    }
+}
+
+const MALFORMED: &str = "malformed";

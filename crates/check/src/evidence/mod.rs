@@ -5,24 +5,38 @@
 
 mod claim;
 mod fault;
+mod index;
+mod pairs;
+mod received;
+mod reply;
+mod state;
 mod statements;
+mod steps;
+mod told;
+mod words;
 
 pub use claim::{Claim, Lookup};
 pub use fault::{Fault, FaultKind};
 pub use statements::{Damaged, Served};
 
-use inquest_log::{Commitment, Head, Packed, PageId, PageRef, Pages, Unread};
-use inquest_roster::{Forged, Hash, NodeId, Signed};
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use inquest_log::{Commitment, Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Touched, Unread};
+use inquest_roster::{Forged, Hash, NodeId, Position, Signed};
 use serde::{Deserialize, Serialize};
 
-use crate::Cluster;
 use crate::seal::Vote;
+use crate::{Cluster, View};
+
+/// The most memory that the pages of one piece of evidence may take once unpacked.
+const MAX_UNPACKED_BYTES: usize = 256 << 20;
 
 /// An accusation. It means nothing until [`Evidence::verify`] passes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Evidence {
-    /// `claim` holds of the log under `head`.
-    Log { head: Signed<Head>, claim: Claim, pages: Vec<Packed> },
+    /// `claim` holds of the log under `head`, read with this [`View::floor`].
+    Log { head: Signed<Head>, claim: Claim, floor: Position, pages: Vec<Packed> },
     /// Two heads that no one log has.
     TwoHeads(Box<[Signed<Head>; 2]>),
     /// Two commitments that no one log gives.
@@ -51,28 +65,43 @@ pub enum Unproven {
     False,
 }
 
+impl Unproven {
+    fn unless(true_of_it: bool) -> Result<(), Self> {
+        if true_of_it { Ok(()) } else { Err(Self::False) }
+    }
+}
+
 impl Evidence {
     /// Tests `claim` on the log under `head`, and keeps the pages that this read. `None` if the
     /// claim is false.
     pub fn prove(
-        _cluster: &Cluster,
-        _head: &Signed<Head>,
-        _pages: &dyn Pages,
-        _claim: Claim,
-    ) -> Result<Option<Self>, Unread> {
-        Ok(None)
+        cluster: &Cluster,
+        head: &Signed<Head>,
+        pages: &dyn Pages,
+        claim: Claim,
+    ) -> Read<Option<Self>> {
+        Self::prove_in(&View::new(cluster, head, pages), claim)
+    }
+
+    /// As [`Evidence::prove`], reading old causes from snapshots just as `view` does.
+    pub fn prove_in(view: &View, claim: Claim) -> Read<Option<Self>> {
+        let (head, floor, touched) = (view.head, view.floor, Touched::new(view.pages));
+        let holds = claim.holds(&View { floor, ..View::new(view.cluster, head, &touched) })?;
+        Ok(holds.then(|| Self::Log { head: head.clone(), claim, floor, pages: touched.packed() }))
     }
 
     /// Evidence from an owner's reply, which listed other content for `wrong`. `pages` must hold
     /// the true pages above it, as it does after a lookup that ended in [`Unread::Wrong`].
     pub fn false_reply(
-        _head: &Signed<Head>,
-        _served: &Signed<Served>,
-        _listed: &[(PageId, Hash)],
-        _pages: &dyn Pages,
-        _wrong: &PageRef,
+        head: &Signed<Head>,
+        served: &Signed<Served>,
+        listed: &[(PageId, Hash)],
+        pages: &dyn Pages,
+        wrong: &PageRef,
     ) -> Option<Self> {
-        None
+        let path = reply::path_to(&head.body, pages, wrong)?;
+        let served = Box::new(served.clone());
+        Some(Self::FalseReply { head: head.clone(), served, listed: listed.to_vec(), path })
     }
 
     /// Whom it accuses, whether or not it is true.
@@ -86,7 +115,46 @@ impl Evidence {
         }
     }
 
-    pub fn verify(&self, _cluster: &Cluster) -> Result<Fault, Unproven> {
-        Err(Unproven::False)
+    /// Checks the evidence with nothing but the roster.
+    pub fn verify(&self, cluster: &Cluster) -> Result<Fault, Unproven> {
+        let (offence, finding) = match self {
+            Self::Log { head, claim, floor, pages } => {
+                head.verify(cluster.rosters())?;
+                let pages = Metered::new(pages);
+                let view = View { floor: *floor, ..View::new(cluster, head, &pages) };
+                return claim.test(&view)?.ok_or(Unproven::False);
+            }
+            Self::TwoHeads(heads) => ("two-heads", pairs::heads(cluster, heads)?),
+            Self::TwoCommitments(both) => ("two-commitments", pairs::commitments(cluster, both)?),
+            Self::TwoVotes(votes) => ("two-votes", pairs::votes(cluster, votes)?),
+            Self::FalseReply { head, served, listed, path } => {
+                ("false-reply", reply::false_reply(cluster, head, served, listed, path)?)
+            }
+            Self::Damage(damaged) => ("damage", reply::damage(cluster, damaged)?),
+        };
+        Ok(finding.against(cluster, self.accused(), offence))
+    }
+}
+
+/// The pages of one piece of evidence, of which a checker unpacks only so much.
+struct Metered {
+    pages: PageSet,
+    read: Mutex<(HashSet<PageId>, usize)>,
+}
+
+impl Metered {
+    fn new(pages: &[Packed]) -> Self {
+        Self { pages: pages.iter().cloned().collect(), read: Mutex::default() }
+    }
+}
+
+impl Pages for Metered {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let page = self.pages.page(reference)?;
+        let (seen, weight) = &mut *self.read.lock().unwrap_or_else(PoisonError::into_inner);
+        if seen.insert(reference.id) {
+            *weight += page.weight();
+        }
+        if *weight > MAX_UNPACKED_BYTES { Err(Unread::TooLarge) } else { Ok(page) }
     }
 }

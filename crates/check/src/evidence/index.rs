@@ -1,0 +1,116 @@
+//! Claims that the runs and snapshots of a log disagree with its records.
+
+use inquest_log::{Read, Record, Unread, Version};
+use inquest_roster::Position;
+
+use super::fault::{Finding, Found};
+use super::words::{self, Words};
+use crate::View;
+
+/// How many snapshots may lie between a record and the lookup that hides it. A record that is
+/// hidden for longer went missing at one of them, which is `Misindexed`.
+const MAX_SNAPSHOTS_CROSSED: usize = 64;
+
+pub(super) fn malformed(flaw: &str) -> Finding {
+    let statements = ["its signed head commits to these pages".into(), format!("in them, {flaw}")];
+    Finding::lie("signed a log that is not well formed", statements)
+}
+
+pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Found {
+    if position >= before {
+        return Ok(None);
+    }
+    let record = view.log.record(position)?;
+    let Some((key, live)) = record.entry.key() else { return Ok(None) };
+    if lost_since(view, position, before)? {
+        return Ok(None);
+    }
+    let own = Version { key: key.clone(), position, live };
+    let last = view.log.last_change(&key, before, position)?;
+    let found = view.log.version(&key, before)?;
+    let agrees = last.as_ref().is_some_and(|last| last.position > position || *last == own)
+        && found == last.filter(|last| last.live)
+        && view.log.changes(&key, position..position + 1, 1)? == [own]
+        && !view.log.changes(&key, position..before, 1)?.is_empty();
+    Ok((!agrees).then(|| {
+        let words = Words(view.cluster);
+        let found = words::positions(found.map(|found| found.position).as_slice());
+        let lookup = format!("before position {before}, its index passes over that, and has {found} standing");
+        let deed = format!("committed to a state that hides a change to {}", words.key(&key));
+        Finding::lie(deed, [words.record(&record), lookup])
+    }))
+}
+
+pub(super) fn misindexed(view: &View, key: &[u8], before: Position) -> Found {
+    let Some(last) = before.checked_sub(1) else { return Ok(None) };
+    let start = view.log.block_at(last)?.positions.start;
+    if lost_since(view, start.saturating_sub(1), before)? {
+        return Ok(None);
+    }
+    let change = view.log.changes(key, start..before, 1)?.pop();
+    if change.as_ref().is_some_and(|change| *change.key != *key) {
+        return Ok(None);
+    }
+    let found = view.log.version(key, before)?;
+    let conflict = match change {
+        Some(change) => match false_entry(view, &change, before)? {
+            None => unexplained(&found, &Some(change).filter(|change| change.live)),
+            conflict => conflict,
+        },
+        None => unexplained(&found, &view.log.version(key, start)?),
+    };
+    let conflict = match (conflict, &found) {
+        (None, Some(found)) => false_entry(view, found, before)?,
+        (conflict, _) => conflict,
+    };
+    Ok(conflict.map(|conflict| {
+        let key = Words(view.cluster).key(key);
+        let found = words::positions(found.map(|found| found.position).as_slice());
+        let lookup = format!("before position {before}, its index has {found} standing for {key}");
+        let deed = format!("committed to a state of {key} that its log does not give");
+        Finding::lie(deed, [lookup, conflict])
+    }))
+}
+
+fn unexplained(found: &Option<Version>, expected: &Option<Version>) -> Option<String> {
+    (found != expected).then(|| {
+        let expected = expected.as_ref().map(|version| version.position);
+        format!("the changes in that block leave {} standing", words::positions(expected.as_slice()))
+    })
+}
+
+/// How an entry, or the snapshot's copy of its record, differs from the record.
+fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<String>> {
+    let words = Words(view.cluster);
+    if entry.position >= before {
+        return Ok(Some(format!("record {} lies in the future", entry.position)));
+    }
+    let copy = view.log.standing(entry.position, before)?;
+    if copy.entry.key() != Some((entry.key.clone(), entry.live)) {
+        return Ok(Some(format!("in fact {}", words.record(&copy))));
+    }
+    let original = view.log.record(entry.position)?;
+    let same = |one: &Record, other: &Record| {
+        one.time == other.time && one.entry.event() == other.entry.event()
+            && (one.entry.event().is_some() || one.entry == other.entry)
+    };
+    Ok((!same(&copy, &original)).then(|| {
+        format!("in its snapshot, {}; in its log, {}", words.record(&copy), words.record(&original))
+    }))
+}
+
+/// Whether the state started empty again after `position` and by `before`.
+fn lost_since(view: &View, position: Position, before: Position) -> Read<bool> {
+    let mut at = before;
+    for _ in 0..MAX_SNAPSHOTS_CROSSED {
+        let snapshot = view.log.snapshot_before(at)?;
+        if snapshot.end <= position {
+            return Ok(false);
+        }
+        if snapshot.block.is_none() {
+            return Ok(true);
+        }
+        at = snapshot.end - 1;
+    }
+    Err(Unread::TooLarge)
+}

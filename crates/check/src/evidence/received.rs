@@ -1,0 +1,159 @@
+//! Claims that a node's beliefs are not what its peers signed.
+
+use inquest_log::{Commitment, Entry, LinkKey, Read, Record, Span, Unread};
+use inquest_roster::{Forged, NodeId, Position, Signed};
+
+use super::fault::{Finding, Found};
+use super::words::Words;
+use crate::View;
+use crate::view::message_in;
+
+pub(super) fn bad_batch(view: &View, position: Position) -> Found {
+    let record = view.log.record(position)?;
+    let Entry::Batch(commitment) = &record.entry else { return Ok(None) };
+    let words = Words(view.cluster);
+    let peer = words.node(commitment.signer);
+    // The node may know a newer roster than the checker, but says so in its blocks.
+    view.rules_at(position)?;
+    let newer = commitment.roster_version > view.log.block_at(position)?.roster_version;
+    let conflict = match commitment.verify(view.cluster.rosters()) {
+        Err(Forged::UnknownVersion(_)) if !newer => return Err(Unread::Unsealed),
+        Err(forged) => format!("{peer} never signed that: {forged}"),
+        Ok(()) if record.time < commitment.body.time => "it is dated before that".to_owned(),
+        Ok(()) => match (view.batch(position)?, commitment.body.sent) {
+            (Some((batch, _)), Some(span)) => {
+                let mut earliest = span.from;
+                let in_order = batch.messages.iter().all(|message| {
+                    let within = (earliest..span.until).contains(&message.sent_at);
+                    earliest = message.sent_at.saturating_add(1);
+                    within && message.tuple.peer() == commitment.signer
+                });
+                if in_order {
+                    return Ok(None);
+                }
+                "its messages name another sender, or lie outside that span".to_owned()
+            }
+            _ => format!("the receives after it are not the messages that {peer} signed for it"),
+        },
+    };
+    let deed = format!("logged something other than what {peer} sent it");
+    Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
+}
+
+pub(super) fn unbatched(view: &View, position: Position) -> Found {
+    let record = view.log.record(position)?;
+    let Some(message) = message_in(&record) else { return Ok(None) };
+    let (words, peer) = (Words(view.cluster), message.tuple.peer());
+    let conflict = match session(view, peer, position)? {
+        None => "no session from that peer was open".to_owned(),
+        Some(last) if last.covers(view, position, message.sent_at)? => return Ok(None),
+        Some(last) => format!("it is not part of the last batch: {}", words.record(&last.record)),
+    };
+    let (peer, tuple) = (words.node(peer), words.tuple(&message.tuple));
+    let deed = format!("logged {tuple} as received from {peer}, without {peer}'s signature");
+    Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
+}
+
+pub(super) fn broken_chain(view: &View, position: Position) -> Found {
+    let record = view.log.record(position)?;
+    let Entry::Batch(commitment) = &record.entry else { return Ok(None) };
+    let Some(span) = commitment.body.sent else { return Ok(None) };
+    let words = Words(view.cluster);
+    let conflict = match session(view, commitment.signer, position)? {
+        None if span.from == span.session => return Ok(None),
+        None => "that session was not open, and this is not its first span".to_owned(),
+        Some(last) if (last.span.session, last.span.until) == (span.session, span.from) => {
+            return Ok(None);
+        }
+        Some(last) => format!("it does not continue the last: {}", words.record(&last.record)),
+    };
+    let deed = format!("skipped or repeated part of what {} sent it", words.node(commitment.signer));
+    Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
+}
+
+pub(super) fn overheld(view: &View, key: &[u8], before: Position) -> Found {
+    let Some((belief, peer, _)) = belief(view, key, before)? else { return Ok(None) };
+    let Some(last) = session(view, peer, before)? else { return Ok(None) };
+    let now = if before == view.head.body.end {
+        view.head.body.closed
+    } else {
+        match view.log.record(before)? {
+            Record { entry: Entry::Lost, .. } => return Ok(None),
+            next => next.time,
+        }
+    };
+    // The hold time may have changed with the roster, so the node gets the longest that it knew.
+    let version = view.log.block_at(before.min(view.head.body.end - 1))?.roster_version;
+    view.cluster.rosters().version(version).ok_or(Unread::Unsealed)?;
+    let known = view.cluster.rosters().versions().take(version as usize + 1);
+    let hold_ms = known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX);
+    let expiry = last.commitment.body.time.plus_ms(hold_ms);
+    Ok((now > expiry).then(|| {
+        let words = Words(view.cluster);
+        let statements = [
+            format!("{}, and that still stood at {now}", words.record(&belief)),
+            format!("the last word from that peer ran out at {expiry}: {}", words.record(&last.record)),
+        ];
+        let deed = format!("kept {} after it had stopped hearing {}", words.key(key), words.node(peer));
+        Finding::lie(deed, statements)
+    }))
+}
+
+pub(super) fn kept_after_reset(view: &View, key: &[u8], before: Position) -> Found {
+    let Some((belief, peer, sent_at)) = belief(view, key, before)? else { return Ok(None) };
+    let words = Words(view.cluster);
+    let conflict = match session(view, peer, before)? {
+        None => "no session from that peer was open".to_owned(),
+        Some(last) if (last.span.session..last.span.until).contains(&sent_at) => return Ok(None),
+        Some(last) => format!("the open session does not include it: {}", words.record(&last.record)),
+    };
+    let stood = format!("{}, and that still stood before position {before}", words.record(&belief));
+    let deed = format!("kept {} outside its session with {}", words.key(key), words.node(peer));
+    Ok(Some(Finding::lie(deed, [stood, conflict])))
+}
+
+/// The last batch of an open session.
+pub(super) struct LastBatch {
+    pub record: Record,
+    pub commitment: Signed<Commitment>,
+    pub span: Span,
+}
+
+impl LastBatch {
+    /// Whether the receive at `position` is one of the `count` that follow this batch.
+    fn covers(&self, view: &View, position: Position, sent_at: Position) -> Read<bool> {
+        let start = self.record.position;
+        if !(self.span.from..self.span.until).contains(&sent_at)
+            || start < view.log.block_at(position)?.positions.start
+        {
+            return Ok(false);
+        }
+        let mut next = start + 1;
+        for _ in 0..self.span.count {
+            if next >= position || message_in(&view.log.record(next)?).is_none() {
+                return Ok(next == position);
+            }
+            next = view.step_end(next)?;
+        }
+        Ok(false)
+    }
+}
+
+pub(super) fn session(view: &View, peer: NodeId, before: Position) -> Read<Option<LastBatch>> {
+    Ok(view.standing(&LinkKey::Incoming.of(peer), before)?.and_then(|record| {
+        let Entry::Batch(commitment) = &record.entry else { return None };
+        let (span, commitment) = (commitment.body.sent?, (**commitment).clone());
+        Some(LastBatch { record, commitment, span })
+    }))
+}
+
+/// The receive that stands under `key` at the end of a step, its sender, and where that logged it.
+fn belief(view: &View, key: &[u8], before: Position) -> Read<Option<(Record, NodeId, Position)>> {
+    if before == 0 || !view.ends_step(before)? {
+        return Ok(None);
+    }
+    Ok(view.standing(key, before)?.and_then(|record| {
+        let message = message_in(&record)?;
+        Some((record, message.tuple.peer(), message.sent_at))
+    }))
+}

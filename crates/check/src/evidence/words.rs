@@ -1,0 +1,89 @@
+//! Records and statements in words.
+
+use inquest_log::{Commitment, Entry, Message, Record};
+use inquest_roster::{NodeId, Position, Signed};
+use inquest_rules::{Cause, Tuple};
+
+use crate::Cluster;
+
+/// How many positions a sentence lists before it says how many more there are.
+const MAX_LISTED: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(super) struct Words<'a>(pub &'a Cluster);
+
+impl Words<'_> {
+    pub fn node(self, node: NodeId) -> String {
+        self.0.roster().name(node)
+    }
+
+    /// Tables keep their numbers through upgrades, so the latest program can show any tuple.
+    pub fn tuple(self, tuple: &Tuple) -> String {
+        self.0.latest_program().show(tuple, self.0.roster())
+    }
+
+    pub fn key(self, key: &[u8]) -> String {
+        match *key {
+            [0, _, high, low] => {
+                format!("its link with {}", self.node(NodeId(u16::from_be_bytes([high, low]))))
+            }
+            _ => self.tuple(&Tuple::new(key, &[])),
+        }
+    }
+
+    /// "record 12 (2027-01-04T03:12:07.412Z) derives route(...)".
+    pub fn record(self, record: &Record) -> String {
+        format!("record {} ({}) {}", record.position, record.time, self.deed(&record.entry))
+    }
+
+    /// What a record does, as a verb phrase.
+    pub fn deed(self, entry: &Entry) -> String {
+        match entry {
+            Entry::Event { event, .. } => {
+                let verb = match (&event.cause, event.present, event.tuple.is_outgoing()) {
+                    (Cause::Input, true, _) => "takes the input",
+                    (Cause::Choice { .. }, true, _) => "chooses",
+                    (Cause::Receive { .. }, true, _) => "receives",
+                    (Cause::Receive { .. }, false, _) => "receives the withdrawal of",
+                    (Cause::Rule { .. }, true, true) => "sends",
+                    (Cause::Rule { .. }, false, true) => "withdraws",
+                    (Cause::Rule { .. }, true, false) => "derives",
+                    _ => "drops",
+                };
+                format!("{verb} {}", self.tuple(&event.tuple))
+            }
+            Entry::Batch(commitment) => format!("logs {}", self.commitment(commitment)),
+            Entry::Ack(ack) => format!("logs an acknowledgement from {}", self.node(ack.signer)),
+            Entry::Reset { peer, .. } => format!("ends the session from {}", self.node(*peer)),
+            Entry::Open { peer } => format!("opens a session to {}", self.node(*peer)),
+            Entry::Flush => "ends a tick".into(),
+            Entry::Upgrade { roster_version } => format!("takes up roster {roster_version}"),
+            Entry::Lost => "admits the loss of its log".into(),
+        }
+    }
+
+    pub fn commitment(self, commitment: &Signed<Commitment>) -> String {
+        let Commitment { to, time, sent, .. } = commitment.body;
+        let span = sent.map_or_else(String::new, |span| {
+            let (count, from, until, session) = (span.count, span.from, span.until, span.session);
+            format!(" for {count} messages at positions {from}..{until} of session {session}")
+        });
+        format!("{}'s commitment to {} of {time}{span}", self.node(commitment.signer), self.node(to))
+    }
+
+    /// A message from `sender` to `to`, as its sender's log would have it.
+    pub fn message(self, message: &Message, to: NodeId) -> String {
+        let verb = if message.present { "sends" } else { "withdraws" };
+        format!("{verb} {}", self.tuple(&message.tuple.mirrored(to)))
+    }
+}
+
+pub(super) fn positions(positions: &[Position]) -> String {
+    let listed: Vec<_> = positions.iter().take(MAX_LISTED).map(Position::to_string).collect();
+    match positions.len() {
+        0 => "no record".into(),
+        1 => format!("record {}", listed[0]),
+        2..=MAX_LISTED => format!("records {}", listed.join(", ")),
+        all => format!("records {} and {} more", listed.join(", "), all - MAX_LISTED),
+    }
+}
