@@ -47,6 +47,12 @@ impl Cluster {
         self.programs.get(version as usize)
     }
 
+    /// The hold time may change with the roster, so a node is held to the longest that it knew.
+    pub fn longest_hold_ms(&self, version: u32) -> u64 {
+        let known = self.rosters.versions().filter(|roster| roster.version <= version);
+        known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX)
+    }
+
     pub fn latest_program(&self) -> &Arc<Program> {
         self.programs.last().expect("a chain is never empty")
     }

@@ -52,6 +52,13 @@ pub struct Message {
 }
 
 impl Message {
+    /// Whether the messages are from `sender`, and lie in the span in ascending order.
+    pub fn all_within(messages: &[Self], sender: NodeId, span: &Span) -> bool {
+        let fits =
+            |it: &Self| it.tuple.peer() == sender && (span.from..span.until).contains(&it.sent_at);
+        messages.iter().all(fits) && messages.is_sorted_by(|one, next| one.sent_at < next.sent_at)
+    }
+
     pub fn hash_all(messages: &[Self]) -> Hash {
         Hash::of_value("messages", messages)
     }

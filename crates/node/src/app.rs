@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use inquest_roster::Rosters as Cluster; // Stand-in until it lands.
 use inquest_net::{Change, Refusal, Written};
+use inquest_roster::Rosters as Cluster; // Stand-in until it lands.
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{TableId, Tuple};
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inquest_roster::Rosters as Cluster; // Stand-in until it lands.
-use std::any::Any as Pages; // Stand-in until it lands.
 use inquest_net::{Request, Response};
+use inquest_roster::Rosters as Cluster; // Stand-in until it lands.
 use inquest_roster::{NodeId, Signer};
+use std::any::Any as Pages; // Stand-in until it lands.
 
 pub trait Serving: Send + Sync {
     /// Decides what becomes of the response that a correct node gives. Must not block for long.

@@ -35,7 +35,9 @@ pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Fo
     Ok((!agrees).then(|| {
         let words = Words(view.cluster);
         let found = words::positions(found.map(|found| found.position).as_slice());
-        let lookup = format!("before position {before}, its index passes over that, and has {found} standing");
+        let lookup = format!(
+            "before position {before}, its index passes over that, and has {found} standing"
+        );
         let deed = format!("committed to a state that hides a change to {}", words.key(&key));
         Finding::lie(deed, [words.record(&record), lookup])
     }))
@@ -75,7 +77,10 @@ pub(super) fn misindexed(view: &View, key: &[u8], before: Position) -> Found {
 fn unexplained(found: &Option<Version>, expected: &Option<Version>) -> Option<String> {
     (found != expected).then(|| {
         let expected = expected.as_ref().map(|version| version.position);
-        format!("the changes in that block leave {} standing", words::positions(expected.as_slice()))
+        format!(
+            "the changes in that block leave {} standing",
+            words::positions(expected.as_slice())
+        )
     })
 }
 
@@ -91,7 +96,8 @@ fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<St
     }
     let original = view.log.record(entry.position)?;
     let same = |one: &Record, other: &Record| {
-        one.time == other.time && one.entry.event() == other.entry.event()
+        one.time == other.time
+            && one.entry.event() == other.entry.event()
             && (one.entry.event().is_some() || one.entry == other.entry)
     };
     Ok((!same(&copy, &original)).then(|| {

@@ -22,7 +22,9 @@ pub use statements::{Damaged, Served};
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use inquest_log::{Commitment, Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Touched, Unread};
+use inquest_log::{
+    Commitment, Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Touched, Unread,
+};
 use inquest_roster::{Forged, Hash, NodeId, Position, Signed};
 use serde::{Deserialize, Serialize};
 

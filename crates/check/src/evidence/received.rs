@@ -1,7 +1,7 @@
 //! Claims that a node's beliefs are not what its peers signed.
 
-use inquest_log::{Commitment, Entry, LinkKey, Read, Record, Span, Unread};
-use inquest_roster::{Forged, NodeId, Position, Signed};
+use inquest_log::{Commitment, Entry, LinkKey, Message, Read, Record, Span, Unread};
+use inquest_roster::{NodeId, Position, Signed};
 
 use super::fault::{Finding, Found};
 use super::words::Words;
@@ -13,22 +13,15 @@ pub(super) fn bad_batch(view: &View, position: Position) -> Found {
     let Entry::Batch(commitment) = &record.entry else { return Ok(None) };
     let words = Words(view.cluster);
     let peer = words.node(commitment.signer);
-    // The node may know a newer roster than the checker, but says so in its blocks.
+    // A correct node accepts no roster version newer than its block's, so a checker that has the
+    // block's version can judge the signature.
     view.rules_at(position)?;
-    let newer = commitment.roster_version > view.log.block_at(position)?.roster_version;
     let conflict = match commitment.verify(view.cluster.rosters()) {
-        Err(Forged::UnknownVersion(_)) if !newer => return Err(Unread::Unsealed),
         Err(forged) => format!("{peer} never signed that: {forged}"),
         Ok(()) if record.time < commitment.body.time => "it is dated before that".to_owned(),
         Ok(()) => match (view.batch(position)?, commitment.body.sent) {
             (Some((batch, _)), Some(span)) => {
-                let mut earliest = span.from;
-                let in_order = batch.messages.iter().all(|message| {
-                    let within = (earliest..span.until).contains(&message.sent_at);
-                    earliest = message.sent_at.saturating_add(1);
-                    within && message.tuple.peer() == commitment.signer
-                });
-                if in_order {
+                if Message::all_within(&batch.messages, commitment.signer, &span) {
                     return Ok(None);
                 }
                 "its messages name another sender, or lie outside that span".to_owned()
@@ -67,7 +60,8 @@ pub(super) fn broken_chain(view: &View, position: Position) -> Found {
         }
         Some(last) => format!("it does not continue the last: {}", words.record(&last.record)),
     };
-    let deed = format!("skipped or repeated part of what {} sent it", words.node(commitment.signer));
+    let deed =
+        format!("skipped or repeated part of what {} sent it", words.node(commitment.signer));
     Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
 }
 
@@ -82,19 +76,21 @@ pub(super) fn overheld(view: &View, key: &[u8], before: Position) -> Found {
             next => next.time,
         }
     };
-    // The hold time may have changed with the roster, so the node gets the longest that it knew.
     let version = view.log.block_at(before.min(view.head.body.end - 1))?.roster_version;
-    view.cluster.rosters().version(version).ok_or(Unread::Unsealed)?;
-    let known = view.cluster.rosters().versions().take(version as usize + 1);
-    let hold_ms = known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX);
+    view.cluster.program(version).ok_or(Unread::Unsealed)?;
+    let hold_ms = view.cluster.longest_hold_ms(version);
     let expiry = last.commitment.body.time.plus_ms(hold_ms);
     Ok((now > expiry).then(|| {
         let words = Words(view.cluster);
         let statements = [
             format!("{}, and that still stood at {now}", words.record(&belief)),
-            format!("the last word from that peer ran out at {expiry}: {}", words.record(&last.record)),
+            format!(
+                "the last word from that peer ran out at {expiry}: {}",
+                words.record(&last.record)
+            ),
         ];
-        let deed = format!("kept {} after it had stopped hearing {}", words.key(key), words.node(peer));
+        let deed =
+            format!("kept {} after it had stopped hearing {}", words.key(key), words.node(peer));
         Finding::lie(deed, statements)
     }))
 }
@@ -105,7 +101,9 @@ pub(super) fn kept_after_reset(view: &View, key: &[u8], before: Position) -> Fou
     let conflict = match session(view, peer, before)? {
         None => "no session from that peer was open".to_owned(),
         Some(last) if (last.span.session..last.span.until).contains(&sent_at) => return Ok(None),
-        Some(last) => format!("the open session does not include it: {}", words.record(&last.record)),
+        Some(last) => {
+            format!("the open session does not include it: {}", words.record(&last.record))
+        }
     };
     let stood = format!("{}, and that still stood before position {before}", words.record(&belief));
     let deed = format!("kept {} outside its session with {}", words.key(key), words.node(peer));

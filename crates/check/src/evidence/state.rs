@@ -17,9 +17,9 @@ pub(super) fn inconsistent(view: &View, key: &[u8], before: Position) -> Found {
     let by_rule = program.table(subject.table()).is_some_and(|table| {
         table.kind == if subject.is_outgoing() { Kind::Message } else { Kind::Derived }
     });
-    let pattern = program.pattern_of_key(key).filter(|pattern| {
-        by_rule && pattern.exact_key().is_some_and(|exact| exact == key)
-    });
+    let pattern = program
+        .pattern_of_key(key)
+        .filter(|pattern| by_rule && pattern.exact_key().is_some_and(|exact| exact == key));
     let Some(pattern) = pattern else { return Ok(None) };
     let owed = program.evaluate(view.node(), &pattern, &mut view.facts(before))?.into_iter().next();
     let held = view.standing(key, before)?;
@@ -47,7 +47,11 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
         Some(version) => format!("record {} had taken its place", version.position),
         None => "it was gone".to_owned(),
     };
-    let deed = format!("{}, relying on {}, which no longer stood", words.deed(&record.entry), words.key(&key));
+    let deed = format!(
+        "{}, relying on {}, which no longer stood",
+        words.deed(&record.entry),
+        words.key(&key)
+    );
     let statements = [
         words.record(&record),
         format!("it cites {}", words.record(&cited)),
@@ -58,12 +62,14 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
 
 pub(super) fn misreplaced(view: &View, position: Position) -> Found {
     let record = view.log.record(position)?;
-    let Some(Event { tuple, cause: Cause::Rule { replaces, .. }, .. }) = record.entry.event() else {
+    let Some(Event { tuple, cause: Cause::Rule { replaces, .. }, .. }) = record.entry.event()
+    else {
         return Ok(None);
     };
     let live = view.log.version(tuple.key(), position)?.map(|version| version.position);
     let conflict = if live != *replaces {
-        let (named, live) = (words::positions(replaces.as_slice()), words::positions(live.as_slice()));
+        let (named, live) =
+            (words::positions(replaces.as_slice()), words::positions(live.as_slice()));
         format!("it supersedes {named}, yet the node's own index has {live} for that key")
     } else if let Some(twin) = view.log.last_change(tuple.key(), position, record.step)? {
         format!("record {} changes the same key in the same step", twin.position)
@@ -104,7 +110,10 @@ fn not_sent_again(view: &View, held: &Record, before: Position) -> Found {
         let peer = words.node(sent.peer());
         let statements = [
             format!("{}, and that still stood before position {before}", words.record(held)),
-            format!("record {} opens a new session to {peer}, which does not repeat it", open.position),
+            format!(
+                "record {} opens a new session to {peer}, which does not repeat it",
+                open.position
+            ),
         ];
         Finding::lie(format!("did not send {}, which it owed", words.tuple(sent)), statements)
     }))
@@ -128,17 +137,27 @@ fn differs(
         (Some(given), Some(kept)) => format!("{holds} {kept}, although its own log gives {given}"),
         (Some(given), None) => format!("{lacks} {given}, although its own log gives it"),
         (None, kept) => {
-            format!("{holds} {}, although nothing in its log gives it", kept.as_ref().unwrap_or(&key))
+            format!(
+                "{holds} {}, although nothing in its log gives it",
+                kept.as_ref().unwrap_or(&key)
+            )
         }
     };
-    let logged = held.map_or_else(|| format!("no record of {key} stands"), |held| words.record(held));
+    let logged =
+        held.map_or_else(|| format!("no record of {key} stands"), |held| words.record(held));
     let ruled = match owed.zip(given) {
         Some((owed, given)) => format!("{given}, from {}", words::positions(&owed.support)),
         None => format!("no {key}"),
     };
     let last = view.log.record(before - 1)?;
     let when = format!("before position {before} ({})", last.time);
-    let finding = Finding::lie(deed, [format!("{when}, {logged}"), format!("on the state that it had logged by then, the rules give {ruled}")]);
+    let finding = Finding::lie(
+        deed,
+        [
+            format!("{when}, {logged}"),
+            format!("on the state that it had logged by then, the rules give {ruled}"),
+        ],
+    );
     // An older record may have been true when it was made.
     Ok(match held {
         Some(held) if held.position >= last.step => finding.disproving(held.position),

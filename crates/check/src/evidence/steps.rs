@@ -77,7 +77,8 @@ pub(super) fn stale_trigger(view: &View, position: Position, flush: Position) ->
             format!("{}, set off by record {trigger}", words.record(&record)),
             format!("in between, {}, which sends all that is pending", words.record(&earlier)),
         ];
-        let deed = format!("{}, and blames a change from an earlier tick", words.deed(&record.entry));
+        let deed =
+            format!("{}, and blames a change from an earlier tick", words.deed(&record.entry));
         Finding::lie(deed, statements).disproving(position)
     }))
 }
@@ -109,7 +110,9 @@ fn misplaced<'a>(
     Ok(match event.cause {
         Cause::Input | Cause::Choice { .. } | Cause::Receive { .. } => None,
         Cause::Reset { reset } => match entry(reset) {
-            Some(Entry::Reset { peer: ended, .. }) if *ended == peer && reset == record.step => None,
+            Some(Entry::Reset { peer: ended, .. }) if *ended == peer && reset == record.step => {
+                None
+            }
             _ => Some("its step is not a reset of that peer's session"),
         },
         Cause::Rule { trigger, .. } if event.tuple.is_outgoing() => match entry(trigger) {

@@ -28,7 +28,9 @@ pub(super) fn sent_otherwise(view: &View, batch: &Batch, position: Position) -> 
     let mut told = messages.iter().filter(|message| message.sent_at == position).peekable();
     let first_told = told.peek().copied();
     let opens = position != span.session || record.entry == Entry::Open { peer: to };
-    if opens && told.eq(&logged) || Message::hash_all(messages) != span.hash || !own(view, commitment)
+    if opens && told.eq(&logged)
+        || Message::hash_all(messages) != span.hash
+        || !own(view, commitment)
     {
         return Ok(None);
     }
@@ -40,7 +42,10 @@ pub(super) fn sent_otherwise(view: &View, batch: &Batch, position: Position) -> 
         }
         None if opens => {
             let logged = words.deed(&record.entry);
-            (format!("logged that it {logged}, and kept that from {peer}"), format!("sends {peer} nothing"))
+            (
+                format!("logged that it {logged}, and kept that from {peer}"),
+                format!("sends {peer} nothing"),
+            )
         }
         None => (format!("told {peer} of a session that it never opened"), "opens it".to_owned()),
     };
@@ -58,7 +63,8 @@ pub(super) fn false_ack(view: &View, commitment: &Signed<Commitment>) -> Found {
         return Ok(None);
     };
     let last = session(view, to, position)?;
-    let logged = last.as_ref().map(|last| Cursor { session: last.span.session, until: last.span.until });
+    let logged =
+        last.as_ref().map(|last| Cursor { session: last.span.session, until: last.span.until });
     if logged == Some(cursor) || !own(view, commitment) {
         return Ok(None);
     }
@@ -70,7 +76,9 @@ pub(super) fn false_ack(view: &View, commitment: &Signed<Commitment>) -> Found {
             words.commitment(commitment)
         ),
         match last {
-            Some(last) => format!("in its log, the last batch by then is: {}", words.record(&last.record)),
+            Some(last) => {
+                format!("in its log, the last batch by then is: {}", words.record(&last.record))
+            }
             None => format!("in its log, no session from {peer} is open by then"),
         },
     ];

@@ -68,7 +68,11 @@ impl Words<'_> {
             let (count, from, until, session) = (span.count, span.from, span.until, span.session);
             format!(" for {count} messages at positions {from}..{until} of session {session}")
         });
-        format!("{}'s commitment to {} of {time}{span}", self.node(commitment.signer), self.node(to))
+        format!(
+            "{}'s commitment to {} of {time}{span}",
+            self.node(commitment.signer),
+            self.node(to)
+        )
     }
 
     /// A message from `sender` to `to`, as its sender's log would have it.

@@ -1,38 +1,148 @@
 //! Replays a log as it grows, and turns what a correct node would not have logged into evidence.
+//!
+//! The replay only suspects. Each suspicion is a [`Claim`], tested on the log just as a third party
+//! will test it, so a mistake here can miss a lie but cannot accuse a correct node.
 
-use inquest_check::{Cluster, Evidence};
-use inquest_log::{Head, Pages, Record, Unread};
+mod diagnose;
+mod links;
+mod replay;
+
+use std::collections::BTreeSet;
+
+use inquest_check::{Claim, Cluster, Evidence, Lookup, View};
+use inquest_log::{Head, Opened, Pages, Read, Unread};
 use inquest_roster::{NodeId, Signed};
+
+use replay::Replay;
+
+/// How many missed blocks are replayed before the auditor prefers to start from a snapshot.
+const MAX_CATCH_UP_BLOCKS: u64 = 64;
+/// How many claims are tested for one block, which bounds what a liar can make its witness do.
+const MAX_CLAIMS_PER_BLOCK: usize = 4_096;
+/// The same, once the owner is a proven liar.
+const MAX_CLAIMS_ONCE_PROVEN: usize = 64;
 
 /// The replay of one log.
 pub struct Auditor {
     owner: NodeId,
+    /// The state after the last block, with the head that the log had then.
+    replay: Option<(Replay, Head)>,
+    proven: BTreeSet<&'static str>,
+    unexplained: u64,
 }
 
 impl Auditor {
     /// An auditor with no state. It takes that from the last snapshot before the first block
     /// that it is given.
     pub fn new(owner: NodeId) -> Self {
-        Self { owner }
+        Self { owner, replay: None, proven: BTreeSet::new(), unexplained: 0 }
     }
 
     pub fn owner(&self) -> NodeId {
         self.owner
     }
 
-    /// Audits the block `number`, whose `records` the caller has already decoded. `head` covers
-    /// the block, and `pages` hold it and what is kept of the blocks before it.
+    /// How many times the log departed from the replay in a way that no claim could prove, before
+    /// any fault was proven. A correct node never does.
+    pub fn unexplained(&self) -> u64 {
+        self.unexplained
+    }
+
+    /// Audits a block. `head` covers it, and `pages` hold it and what is kept of earlier blocks.
     ///
     /// If the block does not follow the last one audited (a gap, a rollback, an earlier error),
-    /// the auditor first takes its state from `pages`. Any evidence returned has been verified.
+    /// the auditor first catches up from `pages`. It returns verified evidence, and each kind of
+    /// offence only once in its life.
     pub fn block(
         &mut self,
-        _cluster: &Cluster,
-        _head: &Signed<Head>,
-        _pages: &dyn Pages,
-        _number: u64,
-        _records: &[Record],
-    ) -> Result<Vec<Evidence>, Unread> {
-        Ok(Vec::new())
+        cluster: &Cluster,
+        head: &Signed<Head>,
+        pages: &dyn Pages,
+        block: &Opened,
+    ) -> Read<Vec<Evidence>> {
+        let (mut view, mut found) = (View::new(cluster, head, pages), Vec::new());
+        let number = block.info.number;
+        let resumes = self.replay.as_ref().and_then(|(_, after)| {
+            let missed = after.blocks..number;
+            let near = (1..=MAX_CATCH_UP_BLOCKS).contains(&number.saturating_sub(after.blocks));
+            near.then_some(missed)
+        });
+        for missed in resumes.into_iter().flatten() {
+            let audited =
+                view.log.open(missed).and_then(|it| self.next(&mut view, &it, &mut found));
+            if audited.is_err() {
+                break;
+            }
+        }
+        match self.next(&mut view, block, &mut found) {
+            Err(unread) if found.is_empty() => Err(unread),
+            _ => Ok(found),
+        }
+    }
+
+    /// Reads and audits the block `number`.
+    pub fn read_block(
+        &mut self,
+        cluster: &Cluster,
+        head: &Signed<Head>,
+        pages: &dyn Pages,
+        number: u64,
+    ) -> Read<Vec<Evidence>> {
+        let view = View::new(cluster, head, pages);
+        match view.log.open(number) {
+            Err(flaw @ Unread::Malformed(_)) => {
+                let probe = view.log.find_flaw(number)?;
+                let lookup = probe.map_or(Lookup::Block { number }, Lookup::Page);
+                Ok(vec![Evidence::prove_in(&view, Claim::Malformed(lookup))?.ok_or(flaw)?])
+            }
+            block => self.block(cluster, head, pages, &block?),
+        }
+    }
+
+    fn next(&mut self, view: &mut View, block: &Opened, found: &mut Vec<Evidence>) -> Read<()> {
+        view.cluster.program(block.info.roster_version).ok_or(Unread::Unsealed)?;
+        view.floor = block.info.positions.start;
+        let mut replay = match self.replay.take() {
+            Some((replay, after)) if block.follows(&after) => replay,
+            _ => Replay::before(view, &block.info)?,
+        };
+        let mut court = Court { view, auditor: self, found, tested: 0 };
+        replay.block(block, &mut court)?;
+        let blocks = block.info.number + 1;
+        let latest = view.head.body;
+        let after = if latest.blocks == blocks { latest } else { view.log.head_at(blocks)? };
+        self.replay = Some((replay, after));
+        Ok(())
+    }
+}
+
+/// Where the suspicions about one block are tested.
+struct Court<'a> {
+    view: &'a View<'a>,
+    auditor: &'a mut Auditor,
+    found: &'a mut Vec<Evidence>,
+    tested: usize,
+}
+
+impl Court<'_> {
+    /// Takes the claims that could explain one departure, likeliest first, until one holds.
+    fn hear(&mut self, claims: impl IntoIterator<Item = Claim>) {
+        let proven = &mut self.auditor.proven;
+        let limit = if proven.is_empty() { MAX_CLAIMS_PER_BLOCK } else { MAX_CLAIMS_ONCE_PROVEN };
+        for claim in claims.into_iter().take(limit.saturating_sub(self.tested)) {
+            self.tested += 1;
+            if !claim.holds(self.view).unwrap_or(false) {
+                continue;
+            }
+            if !proven.contains(claim.offence()) {
+                let offence = claim.offence();
+                let evidence = Evidence::prove_in(self.view, claim).ok().flatten();
+                let evidence = evidence.filter(|it| it.verify(self.view.cluster).is_ok());
+                proven.extend(evidence.is_some().then_some(offence));
+                self.found.extend(evidence);
+            }
+            return;
+        }
+        self.auditor.unexplained += u64::from(proven.is_empty());
     }
 }

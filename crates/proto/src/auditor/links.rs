@@ -1,0 +1,123 @@
+//! Checks that a log's receives are what its peers signed, and that they expire in time.
+
+use std::collections::BTreeMap;
+
+use inquest_check::{Claim, View};
+use inquest_log::{BlockInfo, Cursor, Entry, Key, Message, Record, Span};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Cause, Engine, Facts, Kind};
+
+use super::Court;
+
+#[derive(Default)]
+pub(super) struct Links {
+    /// For each open session, how far it is logged and the time of its last commitment.
+    sessions: BTreeMap<NodeId, (Cursor, Time)>,
+    hold_ms: u64,
+    /// No peer whose beliefs stand runs out before this.
+    first_expiry: Time,
+    /// The batch whose receives are being logged.
+    batch: Option<(Position, NodeId, Span)>,
+    messages: Vec<Message>,
+}
+
+impl Links {
+    /// Takes a record as it is.
+    pub fn restore(&mut self, record: &Record) {
+        match &record.entry {
+            Entry::Batch(commitment) => {
+                let Some(Span { session, until, .. }) = commitment.body.sent else { return };
+                let time = commitment.body.time;
+                self.sessions.insert(commitment.signer, (Cursor { session, until }, time));
+                self.first_expiry = self.first_expiry.min(time.plus_ms(self.hold_ms));
+            }
+            Entry::Reset { peer, .. } => drop(self.sessions.remove(peer)),
+            Entry::Lost => self.sessions.clear(),
+            _ => {}
+        }
+    }
+
+    pub fn start_block(&mut self, view: &View, block: &BlockInfo) {
+        self.hold_ms = view.cluster.longest_hold_ms(block.roster_version);
+        self.first_expiry = Time(0);
+    }
+
+    /// Takes the record that opens a step.
+    pub fn step(&mut self, opener: &Record, court: &mut Court) {
+        let position = opener.position;
+        if let Some(event) = opener.entry.event()
+            && let Cause::Receive { sent_at } = event.cause
+        {
+            match self.batch {
+                Some((_, _, span)) if self.messages.len() < span.count as usize => {
+                    let (tuple, present) = (event.tuple.clone(), event.present);
+                    self.messages.push(Message { tuple, present, sent_at });
+                }
+                _ => court.hear([Claim::Unbatched { position }]),
+            }
+            return;
+        }
+        self.end_batch(court);
+        if let Entry::Batch(commitment) = &opener.entry {
+            let genuine = commitment.body.to == court.view.node()
+                && commitment.body.time <= opener.time
+                && commitment.verify(court.view.cluster.rosters()).is_ok();
+            let Some(span) = commitment.body.sent.filter(|_| genuine) else {
+                court.hear([Claim::BadBatch { position }]);
+                self.batch = commitment.body.sent.map(|span| (position, commitment.signer, span));
+                return self.restore(opener);
+            };
+            let continues = match self.sessions.get(&commitment.signer) {
+                Some((cursor, _)) => *cursor == Cursor { session: span.session, until: span.from },
+                None => span.from == span.session,
+            };
+            if !continues {
+                court.hear([Claim::BrokenChain { position }]);
+            }
+            self.batch = Some((position, commitment.signer, span));
+        }
+        self.restore(opener);
+    }
+
+    pub fn end_batch(&mut self, court: &mut Court) {
+        let Some((position, peer, span)) = self.batch.take() else { return };
+        let whole = self.messages.len() == span.count as usize
+            && Message::all_within(&self.messages, peer, &span)
+            && Message::hash_all(&self.messages) == span.hash;
+        if !whole {
+            court.hear([Claim::BadBatch { position }]);
+        }
+        self.messages.clear();
+    }
+
+    /// Looks for beliefs that stand before `before` although the log has reached `time`.
+    pub fn check_holds(
+        &mut self,
+        time: Time,
+        before: Position,
+        engine: &mut Engine,
+        court: &mut Court,
+    ) {
+        if time <= self.first_expiry {
+            return;
+        }
+        self.first_expiry = Time(u64::MAX);
+        for (&peer, (_, committed)) in &self.sessions {
+            let expiry = committed.plus_ms(self.hold_ms);
+            if expiry >= time {
+                self.first_expiry = self.first_expiry.min(expiry);
+            } else if engine.has_beliefs(peer) {
+                court.hear(a_belief(engine, peer).map(|key| Claim::Overheld { key, before }));
+            }
+        }
+    }
+}
+
+fn a_belief(engine: &mut Engine, peer: NodeId) -> Option<Key> {
+    let program = engine.program().clone();
+    let mut messages = program.tables().iter().filter(|table| table.kind == Kind::Message);
+    messages.find_map(|table| {
+        let Ok(beliefs) = engine.matching(&program.pattern(table.id, &[]).ok()?.with_peer(peer));
+        beliefs.first().map(|(_, tuple)| Key::from_slice(tuple.key()))
+    })
+}
