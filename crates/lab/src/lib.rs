@@ -1,1 +1,47 @@
 //! Test clusters, loads, lies, the simulator and benchmarks.
+//!
+//! Nothing here runs in `inquest node`.
+
+pub mod agent;
+pub mod cluster;
+pub mod lies;
+pub mod load;
+pub mod mrt;
+pub mod oracle;
+pub mod orders;
+pub mod scheduler;
+pub mod topology;
+pub mod workflow;
+
+use std::path::Path;
+
+use anyhow::Context;
+use inquest_roster::Hash;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+/// Reads a text file in UTF-8, or in whatever its byte order mark names.
+pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+}
+
+/// A fresh seed, short enough to type and to pass through JSON.
+pub fn new_seed() -> u64 {
+    rand::random::<u32>().into()
+}
+
+/// One of a seed's independent streams of random numbers.
+fn seeded(seed: u64, purpose: &str, index: usize) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(Hash::of_value("lab", &(seed, purpose, index as u64)).0)
+}
+
+/// A file of the public test data beside the repository, if it is there.
+#[cfg(test)]
+fn shared_data(name: &str) -> Option<std::path::PathBuf> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data").join(name);
+    path.exists().then_some(path).or_else(|| {
+        eprintln!("skipped: this test needs ../shared/data/{name}");
+        None
+    })
+}

@@ -1,0 +1,109 @@
+//! `inquest lab up`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use inquest_lab::cluster::{Blueprint, Hosts, Lab, Plan, Site, draw_liars};
+use inquest_lab::load::prefix_count;
+use inquest_lab::topology::{MAX_NODES, Topology};
+use inquest_net::Dir;
+use inquest_roster::Timing;
+use inquest_rules::{Program, STANDARD};
+use serde_json::json;
+
+use super::Outcome;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("shape").required(true).args(["nodes", "topology"]))]
+pub struct Up {
+    /// How many nodes, in a scale-free topology
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_NODES as i64))]
+    nodes: Option<u16>,
+    /// GraphML, GML, or lines of `r-0 r-1 COST`
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// The rules [default: routing and jobs]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// Gives the topology, the load and the liars [default: a new one]
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// Run the standard load
+    #[arg(long, value_name = "EVENTS_PER_NODE_PER_S", default_value_t = 0)]
+    rate: u32,
+    /// How many prefixes the load churns [default: half the rate, and at most 10,000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=4_000_000))]
+    prefixes: Option<u32>,
+    /// The share of nodes that lie, in mixed ways
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = percent)]
+    liars: f64,
+    /// Spread the nodes over these machines, one HOST or HOST:FIRST_PORT a line. Run the same
+    /// command on each. The seed then gives every key, so keep it secret
+    #[arg(long, value_name = "FILE", requires = "seed")]
+    hosts: Option<PathBuf>,
+    /// Which of the hosts this machine is [default: none; only prepare to drive the cluster]
+    #[arg(long, value_name = "HOST", requires = "hosts")]
+    host: Option<String>,
+    /// Treat this machine as several, each with a loopback address
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "hosts")]
+    machines: u8,
+    /// The longest that a tick lasts under load
+    #[arg(long, value_name = "MS", default_value_t = Timing::default().tick_ms, value_parser = clap::value_parser!(u64).range(1..=1_000))]
+    tick_ms: u64,
+}
+
+impl Up {
+    pub async fn run(self, dir: &Dir) -> Result<Outcome> {
+        let lab = Lab::up(dir, &self.blueprint()?).await?;
+        let Plan { seed, topology, rate, liars, .. } = &*lab.plan;
+        let (nodes, links, here) = (topology.names.len(), topology.links.len(), lab.share().len());
+        let folder = dir.path().display();
+        let mut text = format!("{nodes} nodes and {links} links in {folder}, seed {seed}; ");
+        text += &if here == nodes { "all are up".into() } else { format!("{here} run here") };
+        let prefixes = if *rate > 0 { prefix_count(&lab.plan, *rate) } else { 0 };
+        if *rate > 0 {
+            text += &format!("\nload: {rate} events a node a second, over {prefixes} prefixes");
+        }
+        let mut named = Vec::new();
+        for (&node, kind) in liars {
+            text += &format!("\nliar: {} ({kind})", topology.names[node]);
+            named.push(json!({"node": topology.names[node], "kind": kind.to_string()}));
+        }
+        let value = json!({
+            "nodes": nodes, "links": links, "started": here, "seed": seed, "rate": rate,
+            "prefixes": prefixes, "liars": named,
+        });
+        Ok((text, value))
+    }
+
+    fn blueprint(self) -> Result<Blueprint> {
+        let seed = self.seed.unwrap_or_else(inquest_lab::new_seed);
+        let topology = match &self.topology {
+            Some(path) => Topology::read(path)?,
+            None => Topology::scale_free(self.nodes.unwrap_or(1).into(), seed),
+        };
+        let program = match &self.program {
+            Some(path) => {
+                let text = inquest_lab::read_text(path)?;
+                Program::parse(&text).with_context(|| path.display().to_string())?;
+                text
+            }
+            None => STANDARD.to_owned(),
+        };
+        let nodes = topology.names.len();
+        let (hosts, site) = match &self.hosts {
+            Some(path) => (Hosts::read(path)?, self.host.map_or(Site::Driver, Site::Host)),
+            None => (Hosts::local(self.machines, nodes)?, Site::All),
+        };
+        let liars = draw_liars(nodes, self.liars, seed);
+        let plan = Plan { seed, topology, rate: self.rate, prefixes: self.prefixes, liars, site };
+        let timing = Timing { tick_ms: self.tick_ms, ..Timing::default() };
+        Ok(Blueprint { plan, program, timing, hosts })
+    }
+}
+
+/// Reads `5` or `5%`.
+pub fn percent(text: &str) -> Result<f64, String> {
+    let number = text.trim_end_matches('%').parse().ok();
+    number.filter(|share| (0.0..=100.0).contains(share)).ok_or("give a number from 0 to 100".into())
+}

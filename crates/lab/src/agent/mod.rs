@@ -1,0 +1,195 @@
+//! The process of one lab node: a real node, with the lab's application inside it.
+
+mod application;
+mod standing;
+mod usage;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use application::Application;
+use inquest_net::{Change, Dir, Request, Response};
+use inquest_node::{App, Config, Desk, Hooks, Reply, Serving, Update};
+use inquest_roster::{NodeId, Time, decode, encode};
+use inquest_rules::Value;
+use parking_lot::Mutex;
+use standing::Standing;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Lab, Plan, listen_address};
+use crate::lies::Liar;
+use crate::load::jobs::JOB_PREFIX;
+use crate::load::pace::{ROUND_MS, superiors};
+use crate::orders::{Order, Report};
+
+/// The most changes handed to the recorder at once, so that a large job does not hold up a tick.
+const MAX_BATCH: usize = 512;
+const RETRY: Duration = Duration::from_millis(100);
+const PACE_WAIT: Duration = Duration::from_secs(2);
+const FOLDER_CHECK: Duration = Duration::from_secs(5);
+
+/// Runs the node `name` of the lab cluster in `dir` until it is stopped.
+pub fn run(dir: &Dir, name: &str) -> Result<()> {
+    let lab = Lab::open(dir)?;
+    let me = lab.roster().find(name)?;
+    let address = &lab.roster().nodes[me.index()].address;
+    let config = Config { listen: listen_address(address), ..Config::in_dir(dir, name) };
+
+    let standing = Standing::load(dir, name)?;
+    let liar = Liar::new(dir, me)?;
+    standing.lies.iter().for_each(|lie| liar.tell(lie.clone()));
+    let agent = Arc::new(Agent {
+        application: Mutex::new(Application::new(&lab, me, &standing, Time::now())),
+        standing: Mutex::new(standing),
+        app: std::sync::OnceLock::new(),
+        woken: Notify::new(),
+        liar: liar.clone(),
+        lab,
+        me,
+    });
+    let node = inquest_node::start(config, Hooks { serving: agent.clone(), ..liar.hooks() })?;
+    let app = agent.app.get_or_init(|| node.app());
+    node.runtime().spawn(agent.clone().work(app.clone()));
+    node.runtime().spawn(agent.clone().keep_pace(app.clone()));
+    node.runtime().spawn(end_with_folder(dir.clone()));
+    node.wait()
+}
+
+struct Agent {
+    lab: Lab,
+    me: NodeId,
+    app: std::sync::OnceLock<App>,
+    liar: Liar,
+    application: Mutex<Application>,
+    standing: Mutex<Standing>,
+    woken: Notify,
+}
+
+impl Serving for Agent {
+    fn reply(&self, desk: &Desk, request: &Request, response: Response) -> Reply {
+        let Request::Custom(bytes) = request else {
+            return self.liar.reply(desk, request, response);
+        };
+        let order = decode(bytes).map_err(|_| "this node runs another version of the lab".into());
+        let report = order.and_then(|order| self.obey(order));
+        Reply::Now(Response::Custom(encode(&report).into()))
+    }
+}
+
+impl Agent {
+    fn obey(&self, order: Order) -> Result<Report, String> {
+        let now = Time::now();
+        match &order {
+            Order::Rate(rate) => self.application.lock().set_rate(*rate, now),
+            Order::Lie(lie) => self.liar.tell(lie.clone()),
+            Order::Submit(job) => self.application.lock().scheduler()?.submit(now, job.clone())?,
+            Order::Stage { job, run_ms } => {
+                self.application.lock().scheduler()?.stage(job.clone(), run_ms.clone());
+            }
+            Order::Progress { job } => {
+                let name = |node| self.lab.name(node);
+                let progress = self.application.lock().scheduler()?.progress(job, name);
+                return progress.map(Report::Progress).ok_or(format!("there is no job `{job}`"));
+            }
+            Order::Tally(tally) => return Ok(Report::Pace(self.application.lock().count(*tally))),
+            Order::Usage => {
+                let status = self.app.get().ok_or("the node is starting")?.status();
+                let data = self.lab.dir.data_path(&self.lab.name(self.me));
+                let mut usage = usage::measure(&status, &data, self.me);
+                usage.filling = self.application.lock().is_filling();
+                usage.lying = !self.standing.lock().lies.is_empty();
+                return Ok(Report::Usage(usage));
+            }
+            Order::Die => std::process::exit(137),
+        }
+        self.woken.notify_one();
+        let kept = self.standing.lock().keep(order);
+        kept.map(|()| Report::Done).map_err(|error| format!("{error:#}"))
+    }
+
+    /// Feeds the application what the node derives, and the node what the application decides.
+    async fn work(self: Arc<Self>, app: App) {
+        app.recording().await;
+        self.clear_old_jobs(&app).await;
+        let followed = self.application.lock().followed();
+        let mut updates = app.subscribe(&followed);
+        let mut update = updates.next().await;
+        loop {
+            let changes = self.application.lock().step(Time::now(), update.take());
+            self.give(&app, &changes).await;
+            let deadline = self.application.lock().next_deadline();
+            let pause = deadline.map_or(u32::MAX.into(), |due| due.ms_since(Time::now()));
+            tokio::select! {
+                next = updates.next() => match next {
+                    Some(next) => update = Some(next),
+                    None => return,
+                },
+                () = self.woken.notified() => {}
+                () = sleep(Duration::from_millis(pause)) => {}
+            }
+        }
+    }
+
+    async fn give(&self, app: &App, changes: &[Change]) {
+        for batch in changes.chunks(MAX_BATCH) {
+            let applied = loop {
+                match app.apply(batch.to_vec(), None).await {
+                    Ok(applied) => break applied,
+                    Err(_) => sleep(RETRY).await,
+                }
+            };
+            for change in applied.rejected.iter().filter_map(|(index, _)| batch.get(*index)) {
+                if let Ok(scheduler) = self.application.lock().scheduler() {
+                    scheduler.refused(Time::now(), change);
+                }
+            }
+        }
+    }
+
+    /// Retracts the load's jobs that were in flight when this node last stopped.
+    async fn clear_old_jobs(&self, app: &App) {
+        let program = &self.lab.program;
+        for table in ["job", "place", "needs", "task"].map(|name| program.table_named(name)) {
+            let Some(table) = table else { return };
+            let Some(Update::State(state)) = app.subscribe(&[table.id]).next().await else { return };
+            let of_the_load = state.into_iter().filter(|held| {
+                let job = program.values(&held.tuple).into_iter().next().flatten();
+                matches!(job, Some(Value::Text(job)) if job.starts_with(JOB_PREFIX))
+            });
+            let keys = of_the_load.map(|held| inquest_rules::Tuple::new(held.tuple.key(), &[]));
+            let changes: Vec<_> = keys.map(|tuple| Change { tuple, present: false }).collect();
+            self.give(app, &changes).await;
+        }
+    }
+
+    async fn keep_pace(self: Arc<Self>, app: App) {
+        app.recording().await;
+        let mut counted = app.status().events;
+        loop {
+            sleep(Duration::from_millis(ROUND_MS)).await;
+            let events = app.status().events;
+            let recorded = events.saturating_sub(std::mem::replace(&mut counted, events));
+            let Some((tally, pace)) = self.application.lock().take_tally(recorded) else { continue };
+            let mut ordered = None;
+            for superior in superiors(self.me) {
+                let order = Order::Tally(tally);
+                let reply = timeout(PACE_WAIT, self.lab.order(superior, &order)).await;
+                if let Ok(Ok(Report::Pace(pace))) = reply {
+                    ordered = Some(pace);
+                    break;
+                }
+            }
+            self.application.lock().set_pace(ordered.unwrap_or_else(|| tally.adjust(pace)));
+        }
+    }
+}
+
+/// Once the folder is deleted `lab down` cannot find this process, so it ends by itself.
+async fn end_with_folder(dir: Dir) {
+    while Plan::path(&dir).try_exists().unwrap_or(true) {
+        sleep(FOLDER_CHECK).await;
+    }
+    std::process::exit(1);
+}

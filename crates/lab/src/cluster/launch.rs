@@ -1,0 +1,138 @@
+//! `lab up`, `lab start` and `lab down`.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+use inquest_net::{Dir, Status};
+use inquest_roster::{NodeId, Time};
+
+use super::{Blueprint, Lab, POLL, Plan, STEP_WAIT, Site, process};
+use crate::lies::Lie;
+use crate::orders::Order;
+
+/// Ends the nodes that run from `dir`, and returns how many there were. Their data stays.
+pub async fn down(dir: &Dir) -> Result<usize> {
+    process::stop(dir, &Plan::read(dir)?.names()).await
+}
+
+impl Lab {
+    /// Makes the cluster and starts this machine's share of it. Returns once the links are sealed.
+    pub async fn up(dir: &Dir, blueprint: &Blueprint) -> Result<Self> {
+        blueprint.write(dir)?;
+        let lab = Self::open(dir)?;
+        if let Err(error) = lab.bring_up().await {
+            down(dir).await?;
+            return Err(error);
+        }
+        Ok(lab)
+    }
+
+    /// The nodes that run from this folder.
+    pub fn share(&self) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|&node| self.is_local(node)).collect()
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        process::is_running(&self.dir, &self.name(node))
+    }
+
+    /// Starts nodes that are down, and returns once they answer. They record a seal later.
+    pub async fn start(&self, nodes: &[NodeId]) -> Result<()> {
+        for &node in nodes {
+            let name = self.name(node);
+            ensure!(self.is_local(node), "{name} belongs to another machine; start it there");
+            process::spawn(&self.dir, &name).await?;
+        }
+        self.each(nodes, |node| self.await_status(node, |_| true)).await.into_iter().collect()
+    }
+
+    pub async fn recording(&self, nodes: &[NodeId]) -> Result<()> {
+        let waits = self.each(nodes, |node| self.await_status(node, |status| status.recording));
+        waits.await.into_iter().collect()
+    }
+
+    /// Kills nodes without warning, wherever they run.
+    pub async fn kill(&self, nodes: &[NodeId]) -> Result<()> {
+        let (local, remote): (Vec<_>, Vec<_>) = nodes.iter().partition(|&&node| self.is_local(node));
+        let names: Vec<_> = local.into_iter().map(|node| self.name(node)).collect();
+        process::kill(&self.dir, &names.iter().map(String::as_str).collect::<Vec<_>>()).await?;
+        // A node that obeys never replies.
+        self.each(&remote, |node| self.order(node, &Order::Die)).await;
+        Ok(())
+    }
+
+    pub(super) async fn await_status(
+        &self,
+        node: NodeId,
+        wanted: impl Fn(&Status) -> bool,
+    ) -> Result<()> {
+        let (name, started) = (self.name(node), Instant::now());
+        loop {
+            let status = self.status(node).await;
+            if status.as_ref().is_ok_and(&wanted) {
+                return Ok(());
+            }
+            if self.is_local(node) && !self.is_running(node) {
+                let (log, words) = (self.dir.log_path(&name), process::last_words(&self.dir, &name));
+                bail!("{name} has stopped; {} ends with:\n{words}", log.display());
+            }
+            if started.elapsed() > STEP_WAIT {
+                status?;
+                bail!(
+                    "{name} saw no new seal in {} s; are two thirds of the notaries up, and can \
+                     they reach one another?",
+                    STEP_WAIT.as_secs()
+                );
+            }
+            tokio::time::sleep(POLL + started.elapsed() / 50).await;
+        }
+    }
+
+    fn is_local(&self, node: NodeId) -> bool {
+        let member = self.roster().member(node);
+        match &self.plan.site {
+            Site::All => true,
+            Site::Host(host) => member.is_some_and(|member| member.host() == host),
+            Site::Driver => false,
+        }
+    }
+
+    async fn bring_up(&self) -> Result<()> {
+        let share = self.share();
+        self.start(&share).await?;
+        self.recording(&share).await?;
+        let neighbours = self.plan.topology.neighbours();
+        let linked = self.each(&share, |node| self.give_links(node, &neighbours[node.index()]));
+        let linked: Vec<_> = linked.await.into_iter().collect::<Result<_>>()?;
+        if let Some((&node, time)) = share.first().zip(linked.into_iter().max()) {
+            self.sealed(node, time).await?;
+        }
+        self.each(&share, |node| self.give_first_orders(node)).await.into_iter().collect()
+    }
+
+    async fn give_links(&self, node: NodeId, peers: &[(usize, u32)]) -> Result<Time> {
+        // A program of the user's own need not have links, or costs on them.
+        let columns = self.program.table_named("link").map_or(0, |table| table.columns.len());
+        let names = &self.plan.topology.names;
+        let link = |&(peer, cost): &(usize, u32)| match columns {
+            1 => Some(format!("link({})", names[peer])),
+            2 => Some(format!("link({}, {cost})", names[peer])),
+            _ => None,
+        };
+        let links: Vec<_> = peers.iter().filter_map(link).collect();
+        if links.is_empty() {
+            return Ok(self.status(node).await?.clock);
+        }
+        self.write(node, &links, true).await
+    }
+
+    async fn give_first_orders(&self, node: NodeId) -> Result<()> {
+        if self.plan.rate > 0 {
+            self.order(node, &Order::Rate(self.plan.rate)).await?;
+        }
+        if let Some(&kind) = self.plan.liars.get(&node.index()) {
+            self.order(node, &Order::Lie(Lie { kind, about: None, to: None })).await?;
+        }
+        Ok(())
+    }
+}

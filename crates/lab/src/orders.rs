@@ -1,0 +1,53 @@
+//! What an operator can tell a lab node, over the node's own authenticated port.
+
+use serde::{Deserialize, Serialize};
+
+use crate::lies::Lie;
+use crate::load::pace::Tally;
+use crate::scheduler::{Job, Progress};
+
+/// Rates, lies and jobs are kept on disk, and taken up again after `lab start`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Make your part of a standard load of this many events a node a second.
+    Rate(u32),
+    Lie(Lie),
+    /// Coordinate this job.
+    Submit(Job),
+    /// How long each task of a job runs, should it be placed with you.
+    Stage { job: String, run_ms: Vec<(String, u32)> },
+    /// Gives [`Report::Progress`].
+    Progress { job: String },
+    /// From a node further down the pacing tree. Gives [`Report::Pace`].
+    Tally(Tally),
+    /// Gives [`Report::Usage`].
+    Usage,
+    /// End as if the power had gone.
+    Die,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    Done,
+    Progress(Progress),
+    Pace(f64),
+    Usage(Usage),
+}
+
+/// What a node's process has used since it started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub events: u64,
+    /// User and system time.
+    pub cpu_us: u64,
+    /// Zero where the system does not tell.
+    pub resident_bytes: u64,
+    /// All its files, and those of its own log.
+    pub disk_bytes: u64,
+    pub own_log_bytes: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// Whether the load has yet to originate some of its prefixes.
+    pub filling: bool,
+    pub lying: bool,
+}
