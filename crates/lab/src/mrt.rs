@@ -97,7 +97,11 @@ mod tests {
         let changes = read(&path, 40).unwrap();
         let mut live = HashSet::new();
         for Origination { node, prefix, present, .. } in &changes {
-            assert!(if *present { live.insert((node, prefix)) } else { live.remove(&(node, prefix)) });
+            assert!(if *present {
+                live.insert((node, prefix))
+            } else {
+                live.remove(&(node, prefix))
+            });
         }
         assert!(changes.iter().any(|change| !change.present));
         assert!(live.iter().any(|(_, prefix)| prefix.addr().is_ipv6()));

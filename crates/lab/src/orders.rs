@@ -15,9 +15,14 @@ pub enum Order {
     /// Coordinate this job.
     Submit(Job),
     /// How long each task of a job runs, should it be placed with you.
-    Stage { job: String, run_ms: Vec<(String, u32)> },
+    Stage {
+        job: String,
+        run_ms: Vec<(String, u32)>,
+    },
     /// Gives [`Report::Progress`].
-    Progress { job: String },
+    Progress {
+        job: String,
+    },
     /// From a node further down the pacing tree. Gives [`Report::Pace`].
     Tally(Tally),
     /// Gives [`Report::Usage`].

@@ -101,7 +101,8 @@ fn parents(list: &Value, places: &HashMap<String, usize>) -> Result<Vec<usize>> 
     let place = |parent: &Value| {
         let id = name(parent).with_context(|| format!("the parent {parent} is not an id"))?;
         places.get(&id).copied().ok_or_else(|| {
-            let nearest = places.keys().min_by_key(|other| (strsim::levenshtein(&id, other), *other));
+            let nearest =
+                places.keys().min_by_key(|other| (strsim::levenshtein(&id, other), *other));
             anyhow!("the parent `{id}` is no task; the nearest is `{}`", nearest.unwrap_or(&id))
         })
     };
@@ -154,7 +155,10 @@ fn sorted(tasks: Vec<Task>) -> Result<Vec<Task>> {
         // Going up from any task that waits ends in the cycle that holds it back.
         let up = |task: usize| tasks[task].parents.iter().copied().find(|&up| waiting[up] > 0);
         let on_cycle = (0..tasks.len()).fold(stuck, |task, _| up(task).unwrap_or(task));
-        bail!("task `{}` is its own ancestor; remove a parent to break the cycle", tasks[on_cycle].id);
+        bail!(
+            "task `{}` is its own ancestor; remove a parent to break the cycle",
+            tasks[on_cycle].id
+        );
     }
     let renumbered = |task: &Task| Task {
         parents: task.parents.iter().map(|&parent| places[parent]).collect(),

@@ -86,7 +86,9 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
 async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
     match command {
         Command::Up(up) => up.run(dir).await,
-        Command::Lie { node, kind, about, to } => lie(&Lab::open(dir)?, &node, kind, about, to).await,
+        Command::Lie { node, kind, about, to } => {
+            lie(&Lab::open(dir)?, &node, kind, about, to).await
+        }
         Command::Submit { node, file, job, no_retry, no_wait } => {
             let lab = Lab::open(dir)?;
             let coordinator = lab.roster().find(&node)?;
@@ -100,7 +102,10 @@ async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
             let retries = lab.finish(coordinator, &job).await?.retries;
             let seconds = started.elapsed().as_secs_f64();
             (value["retries"], value["seconds"]) = (json!(retries), json!(seconds));
-            Ok((format!("job {job} is done: {tasks} tasks, {retries} retries, {seconds:.1} s"), value))
+            Ok((
+                format!("job {job} is done: {tasks} tasks, {retries} retries, {seconds:.1} s"),
+                value,
+            ))
         }
         Command::Replay { file, speed } => {
             ensure!(speed.is_none_or(|speed| speed > 0.0), "--speed must be above 0");
@@ -110,11 +115,15 @@ async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
             let given = changes.iter().filter(|change| change.present).count();
             let dropped = changes.len() - given;
             let value = json!({"originations": given, "withdrawals": dropped, "time": time});
-            Ok((format!("{given} originations and {dropped} withdrawals, the last at {time}"), value))
+            Ok((
+                format!("{given} originations and {dropped} withdrawals, the last at {time}"),
+                value,
+            ))
         }
         Command::Rate { events_per_node_per_s: rate } => {
             let lab = Lab::open(dir)?;
-            let untold: Vec<_> = lab.set_rate(rate).await.into_iter().map(|node| lab.name(node)).collect();
+            let untold: Vec<_> =
+                lab.set_rate(rate).await.into_iter().map(|node| lab.name(node)).collect();
             ensure!(untold.is_empty(), "all but these have the new rate: {}", untold.join(", "));
             Ok((format!("the load is {rate} events a node a second"), json!({"rate": rate})))
         }
@@ -138,11 +147,15 @@ async fn lie(
     let about = about.map(|text| lab.program.parse_pattern(&text, roster)).transpose()?;
     let to = to.map(|name| roster.find(&name)).transpose()?;
     lab.order(roster.find(node)?, &Order::Lie(Lie { kind, about, to })).await?;
-    Ok((format!("{node} lies from now on: {kind}"), json!({"node": node, "kind": kind.to_string()})))
+    Ok((
+        format!("{node} lies from now on: {kind}"),
+        json!({"node": node, "kind": kind.to_string()}),
+    ))
 }
 
 async fn start(lab: &Lab, names: &[String], all: bool) -> Result<Outcome> {
-    let mut nodes = names.iter().map(|name| lab.roster().find(name)).collect::<Result<Vec<_>, _>>()?;
+    let mut nodes =
+        names.iter().map(|name| lab.roster().find(name)).collect::<Result<Vec<_>, _>>()?;
     if all {
         nodes.extend(lab.share().into_iter().filter(|&node| !lab.is_running(node)));
     }

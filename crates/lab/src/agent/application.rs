@@ -35,7 +35,8 @@ impl Application {
                 let _ = scheduler.submit(now, job.clone());
             }
         }
-        let mut application = Self { plan, program, me, scheduler, load: None, pending: Vec::new() };
+        let mut application =
+            Self { plan, program, me, scheduler, load: None, pending: Vec::new() };
         application.set_rate(standing.rate, now);
         application
     }
@@ -66,7 +67,9 @@ impl Application {
         match update {
             Some(Update::State(all)) => scheduler.restore(now, all.iter().map(|held| &held.tuple)),
             Some(Update::Changes(changed)) => {
-                changed.iter().for_each(|event| scheduler.observe(now, &event.tuple, event.present));
+                changed
+                    .iter()
+                    .for_each(|event| scheduler.observe(now, &event.tuple, event.present));
             }
             None => {}
         }

@@ -153,7 +153,9 @@ impl Agent {
         let program = &self.lab.program;
         for table in ["job", "place", "needs", "task"].map(|name| program.table_named(name)) {
             let Some(table) = table else { return };
-            let Some(Update::State(state)) = app.subscribe(&[table.id]).next().await else { return };
+            let Some(Update::State(state)) = app.subscribe(&[table.id]).next().await else {
+                return;
+            };
             let of_the_load = state.into_iter().filter(|held| {
                 let job = program.values(&held.tuple).into_iter().next().flatten();
                 matches!(job, Some(Value::Text(job)) if job.starts_with(JOB_PREFIX))
@@ -171,7 +173,9 @@ impl Agent {
             sleep(Duration::from_millis(ROUND_MS)).await;
             let events = app.status().events;
             let recorded = events.saturating_sub(std::mem::replace(&mut counted, events));
-            let Some((tally, pace)) = self.application.lock().take_tally(recorded) else { continue };
+            let Some((tally, pace)) = self.application.lock().take_tally(recorded) else {
+                continue;
+            };
             let mut ordered = None;
             for superior in superiors(self.me) {
                 let order = Order::Tally(tally);

@@ -32,7 +32,8 @@ impl Hosts {
                 None => (row, Some(FIRST_PORT)),
             };
             let is_name = host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
-            let Some(port) = port.filter(|_| is_name || ip(host).is_some() && host.starts_with('['))
+            let Some(port) =
+                port.filter(|_| is_name || ip(host).is_some() && host.starts_with('['))
             else {
                 bail!("line {line}: write one HOST or HOST:FIRST_PORT a line, not `{row}`");
             };
@@ -52,7 +53,8 @@ impl Hosts {
         let mut rng = rand::rng();
         for _ in 0..100 {
             let [a, b] = [rng.random_range(1..=254), rng.random()];
-            let mut ips: Vec<_> = (1..=machines.max(1)).map(|c| Ipv4Addr::new(127, a, b, c)).collect();
+            let mut ips: Vec<_> =
+                (1..=machines.max(1)).map(|c| Ipv4Addr::new(127, a, b, c)).collect();
             if TcpListener::bind((ips[0], 0)).is_err() {
                 ips = vec![Ipv4Addr::LOCALHOST];
             }

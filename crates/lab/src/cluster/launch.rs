@@ -53,7 +53,8 @@ impl Lab {
 
     /// Kills nodes without warning, wherever they run.
     pub async fn kill(&self, nodes: &[NodeId]) -> Result<()> {
-        let (local, remote): (Vec<_>, Vec<_>) = nodes.iter().partition(|&&node| self.is_local(node));
+        let (local, remote): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|&&node| self.is_local(node));
         let names: Vec<_> = local.into_iter().map(|node| self.name(node)).collect();
         process::kill(&self.dir, &names.iter().map(String::as_str).collect::<Vec<_>>()).await?;
         // A node that obeys never replies.
@@ -73,7 +74,8 @@ impl Lab {
                 return Ok(());
             }
             if self.is_local(node) && !self.is_running(node) {
-                let (log, words) = (self.dir.log_path(&name), process::last_words(&self.dir, &name));
+                let (log, words) =
+                    (self.dir.log_path(&name), process::last_words(&self.dir, &name));
                 bail!("{name} has stopped; {} ends with:\n{words}", log.display());
             }
             if started.elapsed() > STEP_WAIT {

@@ -119,7 +119,9 @@ impl Lab {
         let name = self.name(node);
         match reply.with_context(|| format!("{name} does not answer"))? {
             Err(CallError::Unreachable(cause)) => {
-                bail!("cannot reach {name} ({cause}); if it was killed, run `inquest lab start {name}`")
+                bail!(
+                    "cannot reach {name} ({cause}); if it was killed, run `inquest lab start {name}`"
+                )
             }
             reply => reply.context(name),
         }
@@ -133,5 +135,8 @@ pub fn node_id(index: usize) -> NodeId {
 
 fn passes(error: &anyhow::Error) -> bool {
     use Refusal::{Busy, NotRecording, Unconfirmed};
-    matches!(error.downcast_ref(), Some(CallError::Refused(Busy | NotRecording(_) | Unconfirmed(_))))
+    matches!(
+        error.downcast_ref(),
+        Some(CallError::Refused(Busy | NotRecording(_) | Unconfirmed(_)))
+    )
 }

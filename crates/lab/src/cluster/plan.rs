@@ -65,7 +65,10 @@ impl Plan {
     pub fn read(dir: &Dir) -> Result<Self> {
         let path = Self::path(dir);
         let folder = dir.path().display();
-        ensure!(path.exists(), "{folder} holds no lab cluster; check --dir, or run `inquest lab up`");
+        ensure!(
+            path.exists(),
+            "{folder} holds no lab cluster; check --dir, or run `inquest lab up`"
+        );
         serde_json::from_str(&crate::read_text(&path)?)
             .with_context(|| format!("{} is damaged", path.display()))
     }
@@ -105,9 +108,13 @@ impl Blueprint {
         let (root, operator) = (key("root key", 0), key("operator key", 0));
         let keys: Vec<_> = (0..topology.names.len()).map(|node| key("node key", node)).collect();
         let addresses = self.hosts.addresses(keys.len())?;
-        let members = topology.names.iter().zip(&keys).zip(addresses).map(|((name, key), address)| {
-            Member { name: name.clone(), key: key.public(), address, standing: Standing::Active }
-        });
+        let members =
+            topology.names.iter().zip(&keys).zip(addresses).map(|((name, key), address)| Member {
+                name: name.clone(),
+                key: key.public(),
+                address,
+                standing: Standing::Active,
+            });
         let writer = Operator { name: "operator".into(), key: operator.public(), may_write: true };
         let roster = Roster {
             version: 0,
@@ -184,7 +191,8 @@ mod tests {
 
     #[test]
     fn five_percent_never_exceeds_what_the_cluster_tolerates() {
-        let counts = [0.0, 5.0].map(|percent| [8, 39, 2_400].map(|n| draw_liars(n, percent, 1).len()));
+        let counts =
+            [0.0, 5.0].map(|percent| [8, 39, 2_400].map(|n| draw_liars(n, percent, 1).len()));
         assert_eq!(counts, [[0, 0, 0], [1, 1, 120]]);
     }
 }

@@ -33,7 +33,10 @@ impl Lab {
         retry: bool,
     ) -> Result<()> {
         check_name(name)?;
-        ensure!(!name.starts_with(JOB_PREFIX), "`{JOB_PREFIX}` names the load's own jobs; pick another");
+        ensure!(
+            !name.starts_with(JOB_PREFIX),
+            "`{JOB_PREFIX}` names the load's own jobs; pick another"
+        );
         let mut others = self.nodes();
         others.retain(|&node| node != coordinator && self.roster().is_active(node));
         others.shuffle(&mut crate::seeded(self.plan.seed, name, 0));
@@ -48,12 +51,14 @@ impl Lab {
         let timed = workflow.tasks.iter().filter(|task| task.run_ms > 0);
         let run_ms: Vec<_> = timed.clone().map(|task| (task.id.clone(), task.run_ms)).collect();
         if !run_ms.is_empty() {
-            let mut hosts: Vec<_> = timed.filter_map(|task| task.worker).chain(workers.clone()).collect();
+            let mut hosts: Vec<_> =
+                timed.filter_map(|task| task.worker).chain(workers.clone()).collect();
             hosts.sort_unstable();
             hosts.dedup();
             // A worker that misses this runs its tasks in no time, which does no harm.
             let stage = Order::Stage { job: name.to_owned(), run_ms };
-            self.each(&hosts, |node| tokio::time::timeout(PROBE_WAIT, self.order(node, &stage))).await;
+            self.each(&hosts, |node| tokio::time::timeout(PROBE_WAIT, self.order(node, &stage)))
+                .await;
         }
         let job = Job { name: name.to_owned(), workflow, workers, retry, passing: false };
         self.order(coordinator, &Order::Submit(job)).await.map(drop)
@@ -64,7 +69,9 @@ impl Lab {
         let (mut most, mut advanced) = (0, Instant::now());
         loop {
             let report = self.order(coordinator, &Order::Progress { job: job.to_owned() }).await?;
-            let Report::Progress(progress) = report else { bail!("the coordinator gave no progress") };
+            let Report::Progress(progress) = report else {
+                bail!("the coordinator gave no progress")
+            };
             if progress.done {
                 return Ok(progress);
             }
@@ -118,6 +125,11 @@ impl Lab {
     pub async fn set_rate(&self, rate: u32) -> Vec<NodeId> {
         let (nodes, order) = (self.nodes(), Order::Rate(rate));
         let told = self.each(&nodes, |node| self.order(node, &order)).await;
-        nodes.into_iter().zip(told).filter(|(_, told)| told.is_err()).map(|(node, _)| node).collect()
+        nodes
+            .into_iter()
+            .zip(told)
+            .filter(|(_, told)| told.is_err())
+            .map(|(node, _)| node)
+            .collect()
     }
 }

@@ -122,7 +122,8 @@ mod tests {
 
     #[test]
     fn bursts_leave_the_mean_alone() {
-        let factors: Vec<_> = (7..7 + BURST_PERIOD_S).map(|s| burst_factor(Time(s * 1_000))).collect();
+        let factors: Vec<_> =
+            (7..7 + BURST_PERIOD_S).map(|s| burst_factor(Time(s * 1_000))).collect();
         assert!(factors.contains(&3.0));
         assert!((factors.iter().sum::<f64>() - BURST_PERIOD_S as f64).abs() < 1e-9);
     }

@@ -156,7 +156,8 @@ impl Coordinator {
 
     pub fn progress(&self, job: &str, name: impl Fn(NodeId) -> String) -> Option<Progress> {
         let Running { job, tasks, done, .. } = self.jobs.get(job)?;
-        let unfinished = || tasks.iter().zip(&job.workflow.tasks).filter(|(state, _)| !state.has_output);
+        let unfinished =
+            || tasks.iter().zip(&job.workflow.tasks).filter(|(state, _)| !state.has_output);
         let lost = unfinished().find(|(state, _)| matches!(state.hosting, Hosting::LostAt(_)));
         let waiting = lost.or(unfinished().next()).and_then(|(state, task)| {
             let (id, worker) = (&task.id, name(state.place?.worker));
@@ -216,7 +217,11 @@ impl Coordinator {
                 let place = Some(Place { worker, attempt });
                 running.tasks[index] = TaskState { place, hosting: Hosting::AskedAt(now), ..task };
                 let names = [running.job.name.as_str(), &running.job.workflow.tasks[index].id];
-                out.push(out.tables.place, &names, Some(&[Value::Node(worker), Value::Int(attempt)]));
+                out.push(
+                    out.tables.place,
+                    &names,
+                    Some(&[Value::Node(worker), Value::Int(attempt)]),
+                );
             }
             let due = self.retry_at(running, running.tasks[index]);
             running.wake = running.wake.into_iter().chain(due).min();
@@ -240,7 +245,8 @@ impl Coordinator {
     fn pick_worker(&self, now: Time, running: &mut Running, index: usize) -> NodeId {
         let workers = &running.job.workers;
         running.job.workflow.tasks[index].worker.unwrap_or_else(|| {
-            let turns = (running.next_worker..).take(workers.len()).map(|turn| turn % workers.len());
+            let turns =
+                (running.next_worker..).take(workers.len()).map(|turn| turn % workers.len());
             let free_at = |&turn: &usize| self.shunned_until.get(&workers[turn]).max(Some(&now));
             let turn = turns.min_by_key(free_at).unwrap_or(0);
             running.next_worker = turn + 1;

@@ -21,7 +21,11 @@ struct Node {
 }
 
 impl Node {
-    fn step(&mut self, now: Time, act: impl FnOnce(&mut Engine, u64, &mut Vec<Event>)) -> Vec<Event> {
+    fn step(
+        &mut self,
+        now: Time,
+        act: impl FnOnce(&mut Engine, u64, &mut Vec<Event>),
+    ) -> Vec<Event> {
         let mut events = Vec::new();
         act(&mut self.engine, self.end, &mut events);
         self.end += events.len() as u64;
@@ -77,7 +81,14 @@ impl Fleet {
             let alive: Vec<_> = (0..self.nodes.len()).filter(|&i| !self.nodes[i].dead).collect();
             alive.into_iter().for_each(|index| self.tick(index));
         }
-        let none = Progress { done: false, tasks: 0, finished: 0, retries: 0, waiting: None, failed: false };
+        let none = Progress {
+            done: false,
+            tasks: 0,
+            finished: 0,
+            retries: 0,
+            waiting: None,
+            failed: false,
+        };
         self.nodes[0].scheduler.progress("j", |node| format!("r-{}", node.0)).unwrap_or(none)
     }
 
@@ -89,13 +100,15 @@ impl Fleet {
         for send in node.step(now, |engine, at, out| engine.flush(at, out)) {
             assert!(matches!(send.cause, Cause::Rule { .. }));
             let (peer, tuple) = (send.tuple.peer().index(), send.tuple.mirrored(node_id(index)));
-            self.nodes[peer].step(now, |engine, at, out| engine.receive(at, tuple, send.present, 0, out));
+            self.nodes[peer]
+                .step(now, |engine, at, out| engine.receive(at, tuple, send.present, 0, out));
         }
     }
 
     fn input(&mut self, node: usize, table: &str, names: &[&str]) {
         let values: Vec<_> = names.iter().map(|&name| Value::Text(name.into())).collect();
-        let tuple = self.program.tuple(self.program.table_named(table).unwrap().id, &values).unwrap();
+        let tuple =
+            self.program.tuple(self.program.table_named(table).unwrap().id, &values).unwrap();
         self.nodes[node].apply(self.now, Change { tuple, present: true });
     }
 

@@ -8,7 +8,9 @@ use super::{COST_NAMES, Draft, DraftEdge, DraftNode};
 
 pub(super) fn recognises(text: &str) -> bool {
     let tokens = || Tokens { rest: text, line: 1 }.map(|(_, token)| token);
-    tokens().zip(tokens().skip(1)).any(|(key, next)| key.eq_ignore_ascii_case("graph") && next == "[")
+    tokens()
+        .zip(tokens().skip(1))
+        .any(|(key, next)| key.eq_ignore_ascii_case("graph") && next == "[")
 }
 
 pub(super) fn parse(text: &str) -> Result<Draft> {
@@ -51,8 +53,9 @@ impl List {
     fn add_to(self, draft: &mut Draft) -> Result<()> {
         let Self { line, key, values } = self;
         let optional = |name: &str| values.get(name).cloned();
-        let required =
-            |name| optional(name).with_context(|| format!("line {line}: this {key} needs `{name}`"));
+        let required = |name| {
+            optional(name).with_context(|| format!("line {line}: this {key} needs `{name}`"))
+        };
         match key.as_str() {
             "node" => {
                 draft.nodes.push(DraftNode { line, id: required("id")?, label: optional("label") })
