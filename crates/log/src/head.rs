@@ -1,6 +1,8 @@
 use inquest_roster::{Hash, Position, Statement, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::{PageId, PageRef};
+
 /// A node's commitment to its whole log, up to the end of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -13,6 +15,18 @@ pub struct Head {
     pub root: Hash,
     /// How many of the records are events. The node's own word.
     pub events: u64,
+}
+
+impl Head {
+    /// The head of a log without blocks.
+    pub const EMPTY: Self =
+        Self { blocks: 0, end: 0, closed: Time(0), root: Hash([0; 32]), events: 0 };
+
+    /// The page at which every descent starts. None if there are no blocks.
+    pub fn root_page(&self) -> Option<PageRef> {
+        let block = self.blocks.checked_sub(1)?;
+        Some(PageRef { id: PageId { block, index: 0 }, hash: self.root })
+    }
 }
 
 impl Statement for Head {

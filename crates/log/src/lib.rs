@@ -1,11 +1,40 @@
 //! A node's log as a tree of hashed pages, without I/O.
+//!
+//! A [`Packer`] turns records into [`Block`]s of pages under a [`Head`]. A [`Log`] reads them back
+//! by deterministic descents from a head, so the pages that it touched are the proof of what it
+//! read. `docs/formats.md` has the bytes.
 
+mod audit;
+mod block;
+mod chunk;
 mod commitment;
+mod extension;
 mod head;
+mod header;
+mod history;
+mod index;
+mod lookup;
+mod packer;
+mod page;
+mod pages;
+mod reader;
 mod record;
+mod row;
+mod run;
+mod tree;
+mod wire;
+mod writer;
 
+pub use audit::{Discrepancy, IndexAudit};
+pub use block::{Block, Opened, Outline, Probe};
 pub use commitment::{Batch, Commitment, Cursor, Hint, Message, Span};
+pub use extension::Extension;
 pub use head::Head;
+pub use header::BlockInfo;
+pub use lookup::Version;
+pub use packer::Packer;
+pub use page::{Damaged, MAX_PAGE_BYTES, Packed, Page, PageId, PageRef};
+pub use pages::{PageSet, Pages, Read, Touched, Unread};
+pub use reader::{Log, Records, Snapshot};
 pub use record::{Entry, Key, LinkKey, Note, Record, ResetReason};
-mod api;
-pub use api::*;
+pub use row::{decode_records, encode_records};

@@ -1,0 +1,142 @@
+//! Checks that the runs and snapshots of a log are what its records give.
+
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
+
+use foldhash::quality::RandomState;
+use inquest_roster::Position;
+
+use crate::header::{Digest, Part, Run};
+use crate::index::Index;
+use crate::row::{Row, Rows, put_body};
+use crate::{Key, Log, Opened, Read, Record};
+
+/// Follows a log block by block, with the last version of every key in memory.
+#[derive(Clone, Debug)]
+pub struct IndexAudit {
+    index: Index,
+}
+
+/// At `before`, the index answers wrongly for `key`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Discrepancy {
+    pub key: Key,
+    pub before: Position,
+    /// The position of the record that the index should have there, if any.
+    pub expected: Option<Position>,
+    /// What it has instead. The same position if only the live flag or the snapshot's copy differs.
+    pub found: Option<Position>,
+}
+
+impl Default for IndexAudit {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl IndexAudit {
+    /// Ready for block 0, or for a block that starts with `Entry::Lost`.
+    pub fn new() -> Self {
+        Self { index: Index::new(put_fingerprint) }
+    }
+
+    /// Ready for the block numbered `next_block`.
+    pub fn resume(log: &Log, next_block: u64) -> Read<Self> {
+        Ok(Self { index: Index::resume(put_fingerprint, log, log.head_at(next_block)?.end)? })
+    }
+
+    /// Takes the next block, whatever it finds.
+    pub fn check(&mut self, block: &Opened) -> Option<Discrepancy> {
+        let (positions, header) = (&block.info.positions, &block.located);
+        self.index.begin(block.records.first()?);
+        block.records.iter().for_each(|record| self.index.push(record));
+        let own = self.index.close(positions.start, block.info.closed);
+        let in_own = first_difference(&own, &block.own, true).map(|mut wrong| {
+            wrong.before = wrong.expected.max(wrong.found).map_or(0, |position| position + 1);
+            wrong
+        });
+        let masked = masked(block, &own);
+        let in_digest = match (header.digest, self.index.merged()) {
+            (Digest::Snapshot { .. }, _) => {
+                let run = self.index.snapshot(positions.end);
+                first_difference(&run, &block.digest, false).or_else(|| miscopied(&run, block))
+            }
+            (Digest::Merged { from, .. }, Some((due, rows))) if from == due => {
+                first_difference(rows, &block.digest, false)
+            }
+            (Digest::Merged { from, .. }, _) => {
+                let (all, mut rows) = (self.index.flattened(), Rows::default());
+                all.iter().filter(|row| row.position >= from).for_each(|row| rows.push_row(row));
+                first_difference(&rows, &block.digest, false)
+            }
+            (Digest::None, _) => None,
+        };
+        let at_end = |wrong| Discrepancy { before: positions.end, ..wrong };
+        in_own.or(masked).or(in_digest.or_else(|| self.cut_off(block)).map(at_end))
+    }
+
+    /// A live key that lookups no longer reach, because the header claims a loss that never was.
+    fn cut_off(&self, block: &Opened) -> Option<Discrepancy> {
+        let all = (block.info.origin > self.index.origin).then(|| self.index.flattened())?;
+        let row = all.iter().find(|row| row.live && row.position < block.info.origin)?;
+        Some(hidden(row, 0))
+    }
+}
+
+/// A key that is in its run, but that the header's mask of tables hides.
+fn masked(block: &Opened, own: &Rows) -> Option<Discrepancy> {
+    let hides = |part, row: &Row| {
+        let spaces = block.located.header.run(part).map_or(0, |run| run.spaces);
+        spaces & Run::spaces_of(row.key) == 0
+    };
+    let in_own = own.iter().find(|row| hides(Part::Own, row));
+    let in_digest = || block.digest.iter().find(|row| hides(Part::Digest, row));
+    (in_own.map(|row| hidden(row, row.position + 1)))
+        .or_else(|| in_digest().map(|row| hidden(row, block.info.positions.end)))
+}
+
+/// The first entry that only one of two runs has. In an own run, a key can have several.
+fn first_difference(expected: &Rows, found: &Rows, own: bool) -> Option<Discrepancy> {
+    fn entry(row: Row<'_>) -> (&[u8], Position, bool) {
+        (row.key, row.position, row.live)
+    }
+    let same = expected.iter().zip(found.iter()).take_while(|&(a, b)| entry(a) == entry(b)).count();
+    let (expected, found) = (expected.get(same), found.get(same));
+    let place = |row: Row| (Key::from_slice(row.key), if own { row.position } else { 0 });
+    let first = expected.into_iter().chain(found).map(place).min()?;
+    let position = |row: Option<Row>| row.filter(|&row| place(row) == first).map(|r| r.position);
+    let (expected, found) = (position(expected), position(found));
+    Some(Discrepancy { key: first.0, before: 0, expected, found })
+}
+
+/// A live record whose copy in the snapshot is wrong or missing.
+fn miscopied(run: &Rows, block: &Opened) -> Option<Discrepancy> {
+    let mut copies = block.copies.iter().peekable();
+    let row = run.live_by_position().find(|row| {
+        while copies.next_if(|(position, _)| *position < row.position).is_some() {}
+        let copy = copies.next_if(|(position, _)| *position == row.position);
+        copy.is_none_or(|(_, fingerprint)| fingerprint != row.payload())
+    })?;
+    Some(Discrepancy { found: Some(row.position), ..hidden(row, 0) })
+}
+
+fn hidden(row: Row, before: Position) -> Discrepancy {
+    Discrepancy { key: Key::from_slice(row.key), before, expected: Some(row.position), found: None }
+}
+
+/// Stands in for a record in a witness's memory. The seed is secret, so that a liar cannot aim for
+/// a collision; no result depends on it otherwise.
+pub(crate) fn fingerprint(record: &Record, scratch: &mut Vec<u8>) -> [u8; 8] {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    let start = scratch.len();
+    put_body(record, scratch);
+    let key = record.entry.event().map(|event| event.tuple.key());
+    let hash = HASHER.hash_one((key, &scratch[start..]));
+    scratch.truncate(start);
+    hash.to_le_bytes()
+}
+
+fn put_fingerprint(record: &Record, out: &mut Vec<u8>) {
+    let fingerprint = fingerprint(record, out);
+    out.extend_from_slice(&fingerprint);
+}

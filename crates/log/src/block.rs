@@ -1,0 +1,193 @@
+//! Whole blocks, as witnesses copy and check them.
+
+use inquest_roster::{Hash, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::audit::fingerprint;
+use crate::header::{Located, Part};
+use crate::history::Summary;
+use crate::page::Kind;
+use crate::pages::fetch;
+use crate::reader::SKIPS;
+use crate::row::Rows;
+use crate::tree::{Leaf, Tree};
+use crate::{BlockInfo, Head, Key, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
+
+/// The most memory that an opened block may take: about 25 million records.
+const MAX_OPENED_BYTES: u64 = 4 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub number: u64,
+    /// The head that ends with this block.
+    pub head: Head,
+    /// `pages[i].id` is `(number, i)`.
+    pub pages: Vec<Packed>,
+}
+
+/// What a block's history pages and header say.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outline {
+    pub info: BlockInfo,
+    /// The head that this block extends, by its own account.
+    pub previous: Head,
+}
+
+/// A block whose every page has been decoded and checked.
+#[derive(Clone, Debug)]
+pub struct Opened {
+    pub info: BlockInfo,
+    pub records: Vec<Record>,
+    previous: Summary,
+    pub(crate) located: Located,
+    pub(crate) own: Rows,
+    pub(crate) digest: Rows,
+    /// The position and fingerprint of each of a snapshot's copies.
+    pub(crate) copies: Vec<(Position, [u8; 8])>,
+}
+
+/// The way from a head to one leaf of a block.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    pub block: u64,
+    part: Part,
+    key: Key,
+    position: Position,
+}
+
+impl Block {
+    /// Checks that the pages are exactly those of the head's last block, none missing or stray.
+    /// Needs no earlier block, and decodes no leaf.
+    pub fn outline(&self) -> Read<Outline> {
+        self.outline_from(&self.pages.iter().cloned().collect())
+    }
+
+    /// As `outline`, and then decodes and checks every page.
+    pub fn open(&self) -> Read<Opened> {
+        let pages = self.pages.iter().cloned().collect();
+        self.outline_from(&pages)?;
+        Log::new(&self.head, &pages).open(self.number)
+    }
+
+    pub fn packed_bytes(&self) -> usize {
+        self.pages.iter().map(|page| page.bytes.len()).sum()
+    }
+
+    fn outline_from(&self, pages: &PageSet) -> Read<Outline> {
+        let root = self.head.root_page().filter(|root| root.id.block == self.number);
+        let mut reached = vec![None::<Hash>; self.pages.len()];
+        let mut pending = vec![root.ok_or(Unread::Unsealed)?];
+        while let Some(reference) = pending.pop() {
+            let page = fetch(pages, &reference)?;
+            let slot = reached.get_mut(reference.id.index as usize);
+            if slot.ok_or(Unread::Wrong(reference))?.replace(reference.hash).is_none() {
+                pending.extend(page.refs().into_iter().filter(|r| r.id.block == self.number));
+            }
+        }
+        let (peaks, block) = Log::new(&self.head, pages).numbered(self.number)?;
+        for ((page, reached), index) in self.pages.iter().zip(reached).zip(0..) {
+            if reached.is_none() || page.id != (PageId { block: self.number, index }) {
+                return Err(Unread::Wrong(PageRef { id: page.id, hash: Hash::default() }));
+            }
+        }
+        Ok(Outline { previous: peaks.head(block.header.events_before), info: block.info })
+    }
+}
+
+impl Opened {
+    /// Whether this is the next block after `previous`, which is `Head::EMPTY` for block 0.
+    pub fn follows(&self, previous: &Head) -> bool {
+        previous.blocks == self.info.number && Summary::of(previous) == self.previous
+    }
+}
+
+impl Log<'_> {
+    /// Reads and checks every page of a block.
+    pub fn open(&self, number: u64) -> Read<Opened> {
+        self.open_from(&mut Probe::start(number, Part::Records))
+    }
+
+    /// If `open` is `Malformed`, the short way there.
+    pub fn find_flaw(&self, number: u64) -> Read<Option<Probe>> {
+        let mut at = Probe::start(number, Part::Records);
+        match self.open_from(&mut at) {
+            Ok(_) => Ok(None),
+            Err(Unread::Malformed(_)) => Ok(Some(at)),
+            Err(unread) => Err(unread),
+        }
+    }
+
+    /// Reads and checks the pages on the way to one leaf.
+    pub fn probe(&self, probe: &Probe) -> Read<()> {
+        let (_, block) = self.numbered(probe.block)?;
+        let Some(tree) = block.tree(probe.part, self.pages) else { return Ok(()) };
+        let leaf = tree.floor(&probe.key, probe.position)?;
+        check_start(&tree, probe, tree.rows(&leaf)?.at(0).position)
+    }
+
+    /// Keeps `at` on the leaf that is being read.
+    fn open_from(&self, at: &mut Probe) -> Read<Opened> {
+        let (peaks, located) = self.numbered(at.block)?;
+        let (records, own, digest, copies) = Default::default();
+        let (info, previous) = (located.info.clone(), peaks.summary());
+        let mut opened = Opened { info, records, previous, located, own, digest, copies };
+        let expected = opened.info.positions.end - opened.info.positions.start;
+        opened.records.reserve(expected.min(1 << 16) as usize);
+        let mut weight = 0;
+        for part in [Part::Records, Part::Own, Part::Digest, Part::Copies] {
+            let Some(tree) = opened.located.tree(part, self.pages) else { continue };
+            *at = Probe::start(at.block, part);
+            loop {
+                let leaf = tree.floor(&at.key, at.position)?;
+                weight += opened.absorb(&tree, &leaf, at)? as u64;
+                if weight > MAX_OPENED_BYTES {
+                    return Err(Unread::TooLarge);
+                }
+                let Some(next) = leaf.next else { break };
+                (at.key, at.position) = (next.key, next.position);
+            }
+        }
+        Ok(opened)
+    }
+}
+
+impl Opened {
+    /// Takes in a leaf, and says roughly how much memory that took.
+    fn absorb(&mut self, tree: &Tree, leaf: &Leaf, at: &Probe) -> Read<usize> {
+        if tree.kind == Kind::Run {
+            let run = if at.part == Part::Own { &mut self.own } else { &mut self.digest };
+            let before = run.weight();
+            let extent = leaf.page.stream_run(run)?;
+            return tree.check(leaf, &extent).map(|()| run.weight() - before);
+        }
+        let (mut scratch, mut tuple_bytes) = (Vec::new(), 0);
+        let extent = leaf.page.stream(tree.kind, |record| {
+            let tuple = record.entry.event().map(|event| &event.tuple);
+            tuple_bytes += tuple.map_or(0, |tuple| tuple.key().len() + tuple.value().len());
+            match at.part {
+                Part::Copies => {
+                    self.copies.push((record.position, fingerprint(&record, &mut scratch)))
+                }
+                _ => self.records.push(record),
+            }
+        })?;
+        tree.check(leaf, &extent)?;
+        check_start(tree, at, extent.least)?;
+        Ok(match at.part {
+            Part::Copies => 16 * extent.count,
+            _ => size_of::<Record>() * extent.count + tuple_bytes + 8 * leaf.page.content().len(),
+        })
+    }
+}
+
+impl Probe {
+    fn start(block: u64, part: Part) -> Self {
+        Self { block, part, key: Key::new(), position: 0 }
+    }
+}
+
+/// The first chunk of a block is the only one whose start no separator fixes.
+fn check_start(tree: &Tree, probe: &Probe, least: Position) -> Read<()> {
+    let is_first = tree.kind == Kind::Records && probe.key.is_empty() && probe.position == 0;
+    if is_first && least != tree.positions.start { Err(SKIPS) } else { Ok(()) }
+}

@@ -1,0 +1,130 @@
+//! Proof that a head extends an earlier one, for a notary that keeps nothing but heads.
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Fork, Peaks, Summary, peaks_of, seek};
+use crate::{Block, Head, Log, Page, Read, Unread};
+
+/// The latest blocks are listed one by one, and older ones in as few subtrees as possible.
+const RECENT_BLOCKS: usize = 32;
+const MAX_STEPS: usize = RECENT_BLOCKS + 2 * 64;
+
+/// Proves a head against its base, and against any of the 32 heads before the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extension {
+    base: Peaks,
+    /// The subtrees since, with their levels.
+    steps: Vec<(u32, Summary)>,
+}
+
+impl Extension {
+    pub(crate) fn at(base: Peaks) -> Self {
+        Self { base, steps: Vec::new() }
+    }
+
+    /// Whether `new` is `old` with one or more blocks appended.
+    pub fn proves(&self, old: Option<&Head>, new: &Head) -> bool {
+        let is = |peaks: &Peaks, head: &Head| {
+            peaks.blocks == head.blocks && peaks.summary() == Summary::of(head)
+        };
+        let grows = old.is_none_or(|old| old.blocks < new.blocks);
+        if !grows || !self.base.is_valid() || self.steps.len() > MAX_STEPS {
+            return false;
+        }
+        let mut peaks = self.base.clone();
+        let mut met_old = old.is_none_or(|old| *old == Head::EMPTY || is(&peaks, old));
+        for &(level, summary) in &self.steps {
+            if peaks.push(level, summary, |_, _| {}).is_none() {
+                return false;
+            }
+            met_old = met_old || old.is_some_and(|old| is(&peaks, old));
+        }
+        met_old && is(&peaks, new)
+    }
+
+    /// Adds the next block, which this node packed.
+    pub fn push(&mut self, block: &Block) {
+        let Some(Ok(header)) = block.pages.get(1).map(Page::unpack) else { return };
+        self.steps.push((0, Summary { hash: header.hash(), ..Summary::of(&block.head) }));
+        if let Some(aged) = self.steps.len().checked_sub(RECENT_BLOCKS + 1) {
+            self.merge_back(aged, block.head.blocks.saturating_sub(RECENT_BLOCKS as u64));
+        }
+    }
+
+    /// Moves the base up to `blocks`. False if that head is no longer provable: use
+    /// [`Log::extension`] then.
+    pub fn rebase(&mut self, blocks: u64) -> bool {
+        let (mut base, mut steps) = (self.base.clone(), self.steps.iter());
+        while base.blocks < blocks {
+            let step = steps.next();
+            if step.and_then(|&(level, summary)| base.push(level, summary, |_, _| {})).is_none() {
+                return false;
+            }
+        }
+        let exact = base.blocks == blocks;
+        if exact {
+            *self = Self { base, steps: steps.copied().collect() };
+        }
+        exact
+    }
+
+    /// The smallest extension that proves the same head against exactly `old`.
+    pub fn narrowed(&self, old: Option<&Head>) -> Self {
+        let lengths = self.steps.iter().map(|&(level, _)| 1 << level.min(63));
+        let end = lengths.fold(self.base(), u64::saturating_add);
+        let mut narrow = self.clone();
+        if self.base.is_valid()
+            && narrow.rebase(old.filter(|old| old.blocks > 0).map_or(end, |old| old.blocks))
+        {
+            let mut blocks = narrow.base();
+            for (level, summary) in std::mem::take(&mut narrow.steps) {
+                blocks = blocks.saturating_add(1 << level.min(63));
+                narrow.steps.push((level, summary));
+                narrow.merge_back(narrow.steps.len() - 1, blocks);
+            }
+        }
+        narrow
+    }
+
+    /// The number of blocks in the base.
+    pub fn base(&self) -> u64 {
+        self.base.blocks
+    }
+
+    /// Merges the step at `index`, which ends at `blocks`, with its left siblings.
+    fn merge_back(&mut self, mut index: usize, blocks: u64) {
+        let since_loss = blocks.saturating_sub(self.base.blocks - self.base.since_loss());
+        while index > 0 && self.steps[index].0 < since_loss.max(1).trailing_zeros() {
+            let ((left_level, left), (level, right)) = (self.steps[index - 1], self.steps[index]);
+            if left_level != level {
+                break;
+            }
+            self.steps.remove(index);
+            index -= 1;
+            self.steps[index] = (level + 1, Fork(left, right).seal(blocks, level + 1).0.summary);
+        }
+    }
+}
+
+impl Log<'_> {
+    /// Proves this head to a notary whose row has `base` blocks, or is one of the latest heads.
+    /// No extension reaches back over a total loss.
+    pub fn extension(&self, base: u64) -> Read<Extension> {
+        let latest = peaks_of(self.head(), self.pages)?;
+        let loss = latest.blocks - latest.since_loss();
+        if base >= latest.blocks {
+            return (base == latest.blocks).then(|| Extension::at(latest)).ok_or(Unread::Unsealed);
+        }
+        let from = |level, start| seek(self.head(), self.pages, level, |blocks, _| blocks > start);
+        let mut extension = Extension::at(from(0, base.max(loss))?.0);
+        let recent = latest.blocks.saturating_sub(RECENT_BLOCKS as u64);
+        let mut at = extension.base();
+        while at < latest.blocks {
+            let fits = recent.saturating_sub(at).max(1).ilog2();
+            let (_, subtree) = from(fits.min((at - loss).trailing_zeros()), at)?;
+            extension.steps.push((subtree.level, subtree.summary));
+            at = subtree.blocks;
+        }
+        Ok(extension)
+    }
+}

@@ -1,0 +1,226 @@
+//! The history tree: a Merkle mountain range over block headers.
+//!
+//! A block starts with the root page of its head (index 0), its header (1), and each fork that it
+//! completes (1 + level). So the way to a block only passes through that block and later ones, and
+//! expiry never breaks a proof.
+
+use inquest_roster::{Hash, Position, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::page::{Body, Kind, WRONG_KIND, content_of, hash_of};
+use crate::pages::{fetch, require};
+use crate::{Head, PageId, PageRef, Pages, Read, Unread};
+
+/// How many total losses a descent follows back.
+const MAX_LOSSES: usize = 256;
+
+/// A subtree, and where its last block ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub end: Position,
+    pub closed: Time,
+    pub hash: Hash,
+}
+
+impl Summary {
+    pub fn of(head: &Head) -> Self {
+        Self { end: head.end, closed: head.closed, hash: head.root }
+    }
+
+    fn precedes(&self, later: &Self) -> bool {
+        self.end <= later.end && self.closed <= later.closed
+    }
+
+    fn ends_with(&self, other: &Self) -> bool {
+        (self.end, self.closed) == (other.end, other.closed)
+    }
+}
+
+/// A complete subtree of `2^level` blocks, whose last is block `blocks - 1`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Subtree {
+    pub blocks: u64,
+    pub level: u32,
+    pub summary: Summary,
+}
+
+impl Subtree {
+    pub fn reference(&self) -> PageRef {
+        let id = PageId { block: self.blocks - 1, index: 1 + self.level };
+        PageRef { id, hash: self.summary.hash }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fork(pub Summary, pub Summary);
+
+impl Fork {
+    /// The subtree that this fork makes, and the content of its page.
+    pub fn seal(&self, blocks: u64, level: u32) -> (Subtree, Vec<u8>) {
+        let content = content_of(Kind::Fork, self);
+        let mut subtree = Subtree { blocks, level, summary: self.1 };
+        subtree.summary.hash = hash_of(subtree.reference().id, &content);
+        (subtree, content)
+    }
+
+    pub fn refs(&self, id: PageId) -> Vec<PageRef> {
+        self.halves(id).iter().flatten().map(Subtree::reference).collect()
+    }
+
+    fn halves(&self, id: PageId) -> Option<[Subtree; 2]> {
+        let (blocks, level) = (id.block.checked_add(1)?, id.index.checked_sub(2)?);
+        let middle = id.block.checked_sub(1u64.checked_shl(level)?)? + 1;
+        let half = |blocks, summary| Subtree { blocks, level, summary };
+        Some([half(middle, self.0), half(blocks, self.1)])
+    }
+}
+
+/// The content of a root page: all that is needed to append a block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Peaks {
+    /// A head that was extended without any of its pages: its blocks, and its root.
+    pub lost: Option<(u64, Summary)>,
+    pub blocks: u64,
+    /// One for each set bit in the number of blocks since `lost`, tallest first.
+    pub peaks: Vec<Summary>,
+}
+
+impl Peaks {
+    pub fn after_loss(head: &Head) -> Self {
+        let lost = (head.blocks > 0).then(|| (head.blocks, Summary::of(head)));
+        Self { lost, blocks: head.blocks, peaks: Vec::new() }
+    }
+
+    /// Must hold before any other method is called on peaks that came from outside.
+    pub fn is_valid(&self) -> bool {
+        let base = self.lost.iter().map(|(_, summary)| summary);
+        self.lost.is_none_or(|(blocks, _)| (1..=self.blocks).contains(&blocks))
+            && self.since_loss().count_ones() as usize == self.peaks.len()
+            && base.chain(&self.peaks).is_sorted_by(|a, b| a.precedes(b))
+    }
+
+    pub fn is_root_at(&self, id: PageId) -> bool {
+        self.is_valid() && !self.peaks.is_empty() && id == self.root_id()
+    }
+
+    /// The tallest subtree that can be appended.
+    pub fn room(&self) -> u32 {
+        self.since_loss().trailing_zeros().min(63)
+    }
+
+    pub fn since_loss(&self) -> u64 {
+        self.blocks - self.lost.map_or(0, |(blocks, _)| blocks)
+    }
+
+    /// Where the last block ends.
+    pub fn last(&self) -> Summary {
+        self.peaks.last().copied().or(self.lost.map(|(_, summary)| summary)).unwrap_or_default()
+    }
+
+    /// What a head over these blocks says.
+    pub fn summary(&self) -> Summary {
+        if self.peaks.is_empty() {
+            return self.last();
+        }
+        Summary { hash: hash_of(self.root_id(), &content_of(Kind::Root, self)), ..self.last() }
+    }
+
+    pub fn head(&self, events: u64) -> Head {
+        let Summary { end, closed, hash: root } = self.summary();
+        Head { blocks: self.blocks, end, closed, root, events }
+    }
+
+    /// Appends a subtree, and hands out the fork pages that it completes. None if it does not fit.
+    pub fn push(
+        &mut self,
+        level: u32,
+        mut summary: Summary,
+        mut fork_page: impl FnMut(PageId, &[u8]),
+    ) -> Option<()> {
+        (level <= self.room() && self.last().precedes(&summary)).then_some(())?;
+        self.blocks = self.blocks.checked_add(1 << level)?;
+        for taller in level + 1..=self.room() {
+            let (subtree, content) = Fork(self.peaks.pop()?, summary).seal(self.blocks, taller);
+            fork_page(subtree.reference().id, &content);
+            summary = subtree.summary;
+        }
+        self.peaks.push(summary);
+        Some(())
+    }
+
+    pub fn refs(&self) -> Vec<PageRef> {
+        let lost = self.lost.and_then(|lost| lost_head(lost).root_page());
+        lost.into_iter().chain(self.subtrees().map(|peak| peak.reference())).collect()
+    }
+
+    fn root_id(&self) -> PageId {
+        PageId { block: self.blocks - 1, index: 0 }
+    }
+
+    fn subtrees(&self) -> impl Iterator<Item = Subtree> {
+        let mut rest = self.since_loss();
+        self.peaks.iter().map(move |&summary| {
+            let level = rest.ilog2();
+            rest -= 1 << level;
+            Subtree { blocks: self.blocks - rest, level, summary }
+        })
+    }
+
+    fn keep(&mut self, subtree: &Subtree) {
+        self.blocks = subtree.blocks;
+        self.peaks.push(subtree.summary);
+    }
+}
+
+fn lost_head((blocks, Summary { end, closed, hash: root }): (u64, Summary)) -> Head {
+    Head { blocks, end, closed, root, events: 0 }
+}
+
+pub(crate) fn peaks_of(head: &Head, pages: &dyn Pages) -> Read<Peaks> {
+    let peaks = match head.root_page() {
+        None => Peaks::default(),
+        Some(root) => match fetch(pages, &root)?.body()? {
+            Body::Root(peaks) => peaks.clone(),
+            _ => return Err(WRONG_KIND),
+        },
+    };
+    require(peaks.last().ends_with(&Summary::of(head)), "a head disagrees with its root")?;
+    Ok(peaks)
+}
+
+/// Descends to the first subtree of `level` by whose end the goal is `reached`, and gives it with
+/// the peaks of everything before it.
+pub(crate) fn seek(
+    head: &Head,
+    pages: &dyn Pages,
+    level: u32,
+    reached: impl Fn(u64, &Summary) -> bool,
+) -> Read<(Peaks, Subtree)> {
+    let mut root = peaks_of(head, pages)?;
+    let mut losses = 0..MAX_LOSSES;
+    while let Some(lost) = root.lost.filter(|(blocks, summary)| reached(*blocks, summary)) {
+        losses.next().ok_or(Unread::TooLarge)?;
+        root = peaks_of(&lost_head(lost), pages)?;
+    }
+    let blocks = root.blocks - root.since_loss();
+    let mut before = Peaks { lost: root.lost, blocks, peaks: Vec::with_capacity(16) };
+    let mut pick = |subtrees: &mut dyn Iterator<Item = Subtree>| {
+        for subtree in subtrees {
+            require(before.last().precedes(&subtree.summary), "history runs backwards")?;
+            if reached(subtree.blocks, &subtree.summary) {
+                return Ok(subtree);
+            }
+            before.keep(&subtree);
+        }
+        Err(Unread::Unsealed)
+    };
+    let mut at = pick(&mut root.subtrees())?;
+    while at.level > level {
+        let page = fetch(pages, &at.reference())?;
+        let Body::Fork(fork) = page.body()? else { return Err(WRONG_KIND) };
+        let fits = fork.0.precedes(&fork.1) && fork.1.ends_with(&at.summary);
+        require(fits, "a fork disagrees with its parent")?;
+        at = pick(&mut fork.halves(page.id()).into_iter().flatten())?;
+    }
+    Ok((before, at))
+}

@@ -1,0 +1,144 @@
+//! The last version of every key, in memory, in the shape that merged runs and snapshots need.
+//!
+//! Blocks that have records are counted from the last snapshot. Block 8 of them carries a merged
+//! run over 8, block 64 over 64, and so on. In memory the runs merge as a binary counter carries.
+
+use inquest_roster::{Position, Time};
+
+use crate::row::Rows;
+use crate::{Entry, Log, Read, Record};
+
+/// A snapshot comes after at most this many blocks with records.
+pub(crate) const MAX_AGE: u64 = 4096;
+/// A lookup passes at most 7 runs on each of 4 levels, part of a block, and a snapshot.
+pub(crate) const MAX_RUNS: usize = 32;
+
+/// Writes what is kept with a live key.
+pub(crate) type Payload = fn(&Record, &mut Vec<u8>);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Index {
+    payload: Payload,
+    pub origin: Position,
+    /// The end of the last snapshot, or `origin`.
+    pub epoch: Position,
+    /// The number of blocks with records since `epoch`, and when the first of them closed.
+    pub age: u64,
+    pub since: Time,
+    /// The live keys at `epoch`.
+    base: Rows,
+    /// Oldest first.
+    layers: Vec<Layer>,
+    open: Rows,
+}
+
+#[derive(Clone, Debug)]
+struct Layer {
+    from: Position,
+    blocks: u64,
+    rows: Rows,
+}
+
+impl Index {
+    pub fn new(payload: Payload) -> Self {
+        let (base, layers, open) = Default::default();
+        Self { payload, origin: 0, epoch: 0, age: 0, since: Time(0), base, layers, open }
+    }
+
+    /// The index of `log` at `end`, which is the end of a block.
+    pub fn resume(payload: Payload, log: &Log, end: Position) -> Read<Self> {
+        let snapshot = log.snapshot_before(end)?;
+        let origin = snapshot.block.map_or(snapshot.end, |block| block.origin);
+        let mut index = Self { origin, epoch: snapshot.end, ..Self::new(payload) };
+        for record in snapshot.records {
+            index.push(&record?);
+        }
+        index.open.sort_by_key();
+        index.base = std::mem::take(&mut index.open).last_of_each_key();
+        let mut next = snapshot.end;
+        while next < end {
+            let block = log.block_at(next)?;
+            for record in log.records(block.positions.clone()) {
+                index.push(&record?);
+            }
+            index.close(next, block.closed);
+            next = block.positions.end;
+        }
+        Ok(index)
+    }
+
+    /// Call with the first record of each block, before `push`.
+    pub fn begin(&mut self, first: &Record) {
+        if first.entry == Entry::Lost {
+            let (origin, epoch) = (first.position, first.position);
+            *self = Self { origin, epoch, ..Self::new(self.payload) };
+        }
+    }
+
+    pub fn push(&mut self, record: &Record) {
+        let mut file = |key: &[u8], live: bool| {
+            self.open.push(key, record.position, live, |out| {
+                if live {
+                    (self.payload)(record, out);
+                }
+            });
+        };
+        if let Some(event) = record.entry.event() {
+            file(event.tuple.key(), event.present);
+        } else if let Some((key, live)) = record.entry.key() {
+            file(&key, live);
+        }
+    }
+
+    /// Ends a block that has records, and gives its own run.
+    pub fn close(&mut self, start: Position, closed: Time) -> Rows {
+        let next = Rows::with_capacity(self.open.len(), self.open.byte_len());
+        let mut own = std::mem::replace(&mut self.open, next);
+        own.sort_by_key();
+        if self.age == 0 {
+            self.since = closed;
+        }
+        self.age += 1;
+        self.carry(u64::MAX);
+        self.layers.push(Layer { from: start, blocks: 1, rows: own.last_of_each_key() });
+        self.carry(1 << (self.age.trailing_zeros() / 3 * 3));
+        own
+    }
+
+    /// The merged run of the block just closed, with the position that it starts from.
+    pub fn merged(&self) -> Option<(Position, &Rows)> {
+        self.layers.last().filter(|top| top.blocks > 1).map(|top| (top.from, &top.rows))
+    }
+
+    pub fn live_at_epoch(&self) -> usize {
+        self.base.len()
+    }
+
+    /// The live keys, and the tombstones since `epoch`.
+    pub fn flattened(&self) -> Rows {
+        let layers = self.layers.iter().rev().map(|layer| &layer.rows).chain([&self.base]);
+        layers.fold(Rows::default(), |newer, older| older.overlaid(&newer))
+    }
+
+    /// Starts a new epoch at `end`, and gives the snapshot's run.
+    pub fn snapshot(&mut self, end: Position) -> Rows {
+        let run = self.flattened();
+        (self.epoch, self.age, self.layers) = (end, 0, Vec::new());
+        self.base = Rows::with_capacity(run.len(), run.byte_len());
+        run.iter().filter(|row| row.live).for_each(|row| self.base.push_row(row));
+        self.base.shrink_to_fit();
+        run
+    }
+
+    /// Merges layers of equal length, until the newest covers `most` blocks.
+    fn carry(&mut self, most: u64) {
+        while let [.., older, newer] = &mut self.layers[..]
+            && older.blocks == newer.blocks
+            && newer.blocks < most
+        {
+            older.rows = older.rows.overlaid(&newer.rows);
+            older.blocks *= 2;
+            self.layers.pop();
+        }
+    }
+}

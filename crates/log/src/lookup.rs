@@ -1,0 +1,213 @@
+//! Lookups by key: walks back over the runs, from a position to the last snapshot or beyond.
+
+use std::ops::Range;
+
+use inquest_roster::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::header::{Digest, Located, Part, Run};
+use crate::index::MAX_RUNS;
+use crate::pages::require;
+use crate::row::Row;
+use crate::tree::Tree;
+use crate::{Key, Log, Read, Unread};
+
+/// What a visit to a leaf counts for against the limit on entries.
+const LEAF_COST: usize = 64;
+
+/// One record of a key, as the index has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub key: Key,
+    pub position: Position,
+    pub live: bool,
+}
+
+impl Log<'_> {
+    /// The live keys with this prefix, in key order. For a whole key, `version` is much cheaper.
+    pub fn state(&self, prefix: &[u8], before: Position) -> Read<Vec<Version>> {
+        let mut versions = Walk::new(self, prefix, before, None)?.last_of_each()?;
+        versions.retain(|version| version.live);
+        Ok(versions)
+    }
+
+    /// None unless the key is live.
+    pub fn version(&self, key: &[u8], before: Position) -> Read<Option<Version>> {
+        Ok(Walk::new(self, key, before, None)?.last_of_key()?.filter(|version| version.live))
+    }
+
+    /// The key's last version in `not_before..before`, tombstone or not.
+    pub fn last_change(
+        &self,
+        key: &[u8],
+        before: Position,
+        not_before: Position,
+    ) -> Read<Option<Version>> {
+        let last = Walk::new(self, key, before, Some(not_before))?.last_of_key()?;
+        Ok(last.filter(|version| version.position >= not_before))
+    }
+
+    /// As `last_change`, for each key with this prefix, in key order. Reads a run for each
+    /// snapshot in the span, so keep that short.
+    pub fn last_changes(
+        &self,
+        prefix: &[u8],
+        before: Position,
+        not_before: Position,
+    ) -> Read<Vec<Version>> {
+        let mut versions = Walk::new(self, prefix, before, Some(not_before))?.last_of_each()?;
+        versions.retain(|version| version.position >= not_before);
+        Ok(versions)
+    }
+
+    /// The newest `limit` versions of the keys with this prefix, by ascending position.
+    pub fn changes(
+        &self,
+        prefix: &[u8],
+        positions: Range<Position>,
+        limit: usize,
+    ) -> Read<Vec<Version>> {
+        let mut walk = Walk::new(self, prefix, positions.end, Some(positions.start))?;
+        let mut found = Vec::new();
+        while walk.cursor > walk.floor && found.len() < limit {
+            let block = self.locate(walk.cursor - 1)?;
+            let (had, wanted) = (found.len(), positions.start..walk.cursor);
+            walk.scan(&block, Part::Own, |row| {
+                found.extend(wanted.contains(&row.position).then(|| Version::of(row)));
+            })?;
+            let (part, from) = walk.widest(&block);
+            let mut next = block.info.positions.start;
+            if found.len() == had && part == Part::Digest && next > walk.floor {
+                // A quiet key: the digest says where it last changed, if it did.
+                let mut latest = from;
+                walk.scan(&block, part, |row| latest = latest.max(row.position + 1))?;
+                next = next.min(latest);
+            }
+            walk.step(&block, next)?;
+        }
+        found.sort_by_key(|version| version.position);
+        found.drain(..found.len().saturating_sub(limit));
+        Ok(found)
+    }
+}
+
+impl Version {
+    fn of(row: Row) -> Self {
+        Self { key: Key::from_slice(row.key), position: row.position, live: row.live }
+    }
+}
+
+struct Walk<'a> {
+    log: &'a Log<'a>,
+    prefix: &'a [u8],
+    /// Everything from here on has been looked at.
+    cursor: Position,
+    floor: Position,
+    /// How many more runs may come before a snapshot, if the walk ends at one.
+    runs_left: Option<usize>,
+    budget: usize,
+}
+
+impl<'a> Walk<'a> {
+    /// Without a `floor`, the walk ends at the first snapshot.
+    fn new(
+        log: &'a Log<'a>,
+        prefix: &'a [u8],
+        cursor: Position,
+        floor: Option<Position>,
+    ) -> Read<Self> {
+        if cursor > log.head().end {
+            return Err(Unread::Unsealed);
+        }
+        let runs_left = floor.is_none().then_some(MAX_RUNS);
+        Ok(Self { log, prefix, cursor, floor: floor.unwrap_or(0), runs_left, budget: log.limit })
+    }
+
+    fn last_of_key(mut self) -> Read<Option<Version>> {
+        while self.cursor > self.floor {
+            let block = self.log.locate(self.cursor - 1)?;
+            let (part, from) = self.widest(&block);
+            if let Some(tree) = self.tree(&block, part) {
+                let goal = (self.prefix, self.cursor - 1);
+                let leaf = tree.floor(goal.0, goal.1)?;
+                let rows = tree.rows(&leaf)?;
+                let after = rows.partition_point(|row| (row.key, row.position) <= goal);
+                let last = after.checked_sub(1).map(|index| rows.at(index));
+                if let Some(row) = last.filter(|row| row.key == self.prefix) {
+                    return Ok(Some(Version::of(row)));
+                }
+            }
+            self.step(&block, from)?;
+        }
+        Ok(None)
+    }
+
+    fn last_of_each(mut self) -> Read<Vec<Version>> {
+        let mut found: Vec<Version> = Vec::new();
+        while self.cursor > self.floor {
+            let block = self.log.locate(self.cursor - 1)?;
+            let (part, from) = self.widest(&block);
+            let (had, before) = (found.len(), self.cursor);
+            self.scan(&block, part, |row| match found[had..].last_mut() {
+                _ if row.position >= before => {}
+                Some(last) if *last.key == *row.key => *last = Version::of(row),
+                _ => found.push(Version::of(row)),
+            })?;
+            self.step(&block, from)?;
+        }
+        // The sort is stable, so the newest run's version of a key comes first.
+        found.sort_by(|a, b| a.key.cmp(&b.key));
+        found.dedup_by(|later, first| later.key == first.key);
+        Ok(found)
+    }
+
+    /// The run that covers the most before the cursor, and where it starts.
+    fn widest(&self, block: &Located) -> (Part, Position) {
+        let whole = self.cursor == block.info.positions.end;
+        match block.digest {
+            Digest::Merged { from, .. } if whole => (Part::Digest, from),
+            Digest::Snapshot { .. } if whole && self.runs_left.is_some() => (Part::Digest, 0),
+            Digest::Snapshot { .. } if whole => (Part::Digest, block.epoch),
+            _ => (Part::Own, block.info.positions.start),
+        }
+    }
+
+    fn step(&mut self, block: &Located, to: Position) -> Read<()> {
+        self.cursor = if to <= block.info.origin { 0 } else { to };
+        if let Some(left) = &mut self.runs_left {
+            *left -= 1;
+            require(*left > 0, "too many runs lie between snapshots")?;
+        }
+        self.spend(LEAF_COST)
+    }
+
+    fn tree(&self, block: &Located, part: Part) -> Option<Tree<'a>> {
+        let relevant = block.header.run(part)?.spaces & Run::spaces_of(self.prefix) != 0;
+        relevant.then(|| block.tree(part, self.log.pages))?
+    }
+
+    /// Visits the run's entries that have the prefix, in order.
+    fn scan(&mut self, block: &Located, part: Part, mut visit: impl FnMut(Row)) -> Read<()> {
+        let Some(tree) = self.tree(block, part) else { return Ok(()) };
+        let prefix = self.prefix;
+        let mut leaf = tree.floor(prefix, 0)?;
+        loop {
+            let rows = tree.rows(&leaf)?;
+            let start = rows.partition_point(|row| row.key < prefix);
+            let end = rows.partition_point(|row| row.key < prefix || row.key.starts_with(prefix));
+            // Long keys cost more, since the caller keeps them.
+            let cost = (start..end).map(|index| 1 + rows.at(index).key.len() / 32).sum::<usize>();
+            self.spend(cost + LEAF_COST)?;
+            (start..end).for_each(|index| visit(rows.at(index)));
+            match leaf.next.as_ref().filter(|next| next.key.starts_with(prefix)) {
+                Some(next) => leaf = tree.floor(&next.key, next.position)?,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn spend(&mut self, entries: usize) -> Read<()> {
+        self.budget = self.budget.checked_sub(entries).ok_or(Unread::TooLarge)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! Records in, blocks out.
+
+use inquest_roster::{Incarnation, Position, Time};
+
+use crate::header::{Contents, Digest, Header};
+use crate::history::{Peaks, Summary, peaks_of};
+use crate::index::{Index, MAX_AGE};
+use crate::page::{Kind, content_of, hash_of};
+use crate::row::{Rows, put_body};
+use crate::writer::{ChunkTree, PageWriter};
+use crate::{Block, Extension, Head, Log, Packed, PageId, Read, Record};
+
+/// A snapshot is due after this many records for each key that was live at the last one.
+const RECORDS_PER_LIVE_KEY: u64 = 8;
+const DEFAULT_SNAPSHOT_FLOOR: u64 = 1 << 18;
+/// A large state gets snapshots sooner than that, to keep a restart short.
+const SNAPSHOT_CEILING: u64 = 1 << 24;
+const MAX_EPOCH_MS: u64 = 6 * MAX_QUIET_MS;
+const MAX_QUIET_MS: u64 = 3_600_000;
+
+/// The writing end of a log. Its pages depend only on the records and on the calls to `close`, so
+/// a resumed packer goes on exactly as the first would have.
+#[derive(Clone, Debug)]
+pub struct Packer {
+    head: Head,
+    peaks: Peaks,
+    index: Index,
+    chunks: ChunkTree,
+    out: PageWriter,
+    next: Position,
+    step: Position,
+    events: u64,
+    /// When the last block with records closed.
+    active: Time,
+    snapshot_floor: u64,
+}
+
+impl Default for Packer {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Packer {
+    pub fn new() -> Self {
+        Self::after_loss(&Head::EMPTY)
+    }
+
+    /// Goes on from the log's head. Reads no block before the last snapshot.
+    pub fn resume(log: &Log) -> Read<Self> {
+        let head = log.head();
+        let index = Index::resume(put_body, log, head.end)?;
+        let mut packer = Self::at(head, peaks_of(head, log.pages)?, index);
+        if let Some(last) = head.end.checked_sub(1) {
+            packer.active = log.block_at(last)?.closed;
+        }
+        Ok(packer)
+    }
+
+    /// Extends a head of which no page is left. Push `Entry::Lost` first.
+    pub fn after_loss(head: &Head) -> Self {
+        let mut index = Index::new(put_body);
+        (index.origin, index.epoch) = (head.end, head.end);
+        Self::at(head, Peaks::after_loss(head), index)
+    }
+
+    /// Sets the fewest records that make a snapshot due. Tests want few.
+    pub fn with_snapshot_floor(self, records: u64) -> Self {
+        Self { snapshot_floor: records, ..self }
+    }
+
+    /// As of the last closed block.
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    pub fn next_position(&self) -> Position {
+        self.next
+    }
+
+    /// True after an hour without a record. Log a `Flush` then: only a block with records can
+    /// carry a snapshot, and old blocks cannot expire without one.
+    pub fn wants_record(&self, now: Time) -> bool {
+        self.next == self.head.end && self.next > 0 && now.ms_since(self.active) >= MAX_QUIET_MS
+    }
+
+    /// An extension based at `head()`, to push later blocks on.
+    pub fn extension(&self) -> Extension {
+        Extension::at(self.peaks.clone())
+    }
+
+    /// Appends a record. Its position and step follow from the records before it, whatever it says.
+    pub fn push(&mut self, record: &Record) {
+        self.append(record, true);
+    }
+
+    /// Appends a record that lookups will not find. Only a liar has a use for this.
+    #[doc(hidden)]
+    pub fn push_unindexed(&mut self, record: &Record) {
+        self.append(record, false);
+    }
+
+    /// Ends the open block, at the time of the last if that is later than `closed`.
+    pub fn close(&mut self, closed: Time, incarnation: Incarnation, roster_version: u32) -> Block {
+        let (number, closed) = (self.head.blocks, closed.max(self.head.closed));
+        let contents = self.contents(closed);
+        let (events_before, origin) = (self.head.events, self.index.origin);
+        let header = Header { incarnation, roster_version, events_before, origin, contents };
+        let (id, header) = (PageId { block: number, index: 1 }, content_of(Kind::Header, &header));
+        let leaf = Summary { end: self.next, closed, hash: hash_of(id, &header) };
+
+        let mut pages = vec![Packed::new(id, &header)];
+        let pushed = self.peaks.push(0, leaf, |id, fork| pages.push(Packed::new(id, fork)));
+        pushed.expect("positions and times never decrease");
+        let root = content_of(Kind::Root, &self.peaks);
+        pages.insert(0, Packed::new(PageId { block: number, index: 0 }, &root));
+        pages.append(&mut self.out.pages);
+
+        self.head = self.peaks.head(self.events);
+        (self.out, self.step) = (page_writer(&self.peaks), self.next);
+        Block { number, head: self.head, pages }
+    }
+
+    fn at(head: &Head, peaks: Peaks, index: Index) -> Self {
+        Self {
+            head: *head,
+            out: page_writer(&peaks),
+            peaks,
+            index,
+            chunks: ChunkTree::new(Kind::Records),
+            next: head.end,
+            step: head.end,
+            events: head.events,
+            active: head.closed,
+            snapshot_floor: DEFAULT_SNAPSHOT_FLOOR,
+        }
+    }
+
+    fn append(&mut self, record: &Record, indexed: bool) {
+        let position = self.next;
+        let step = if record.entry.opens_step() { position } else { self.step };
+        if (record.position, record.step) != (position, step) {
+            return self.append(&Record { position, step, ..record.clone() }, indexed);
+        }
+        if position == self.head.end {
+            self.index.begin(record);
+        }
+        self.chunks.push(record, self.step, &mut self.out);
+        if indexed {
+            self.index.push(record);
+        }
+        self.events = self.events.saturating_add(record.entry.event().is_some().into());
+        (self.next, self.step) = (position + 1, step);
+    }
+
+    fn contents(&mut self, closed: Time) -> Option<Contents> {
+        let records = self.chunks.finish(&mut self.out)?;
+        let own = self.out.run(&self.index.close(self.head.end, closed));
+        let epoch = self.index.epoch;
+        let digest = if self.snapshot_is_due(closed) {
+            let run = self.index.snapshot(self.next);
+            self.snapshot(&run)
+        } else if let Some((from, rows)) = self.index.merged() {
+            Digest::Merged { from, run: self.out.run(rows) }
+        } else {
+            Digest::None
+        };
+        self.active = closed;
+        Some(Contents { epoch, records, own, digest })
+    }
+
+    fn snapshot_is_due(&self, closed: Time) -> bool {
+        let live = self.index.live_at_epoch() as u64;
+        let volume = (RECORDS_PER_LIVE_KEY * live).min(SNAPSHOT_CEILING.max(live));
+        self.next - self.index.epoch >= volume.max(self.snapshot_floor)
+            || self.index.age >= MAX_AGE
+            || closed.ms_since(self.index.since) >= MAX_EPOCH_MS
+    }
+
+    fn snapshot(&mut self, run: &Rows) -> Digest {
+        let mut tree = ChunkTree::new(Kind::Copies);
+        run.live_by_position().for_each(|row| tree.push(&row.record(), 0, &mut self.out));
+        let copies = tree.finish(&mut self.out);
+        Digest::Snapshot { run: self.out.run(run), copies }
+    }
+}
+
+/// For the block after `peaks`: its root, header and forks come first.
+fn page_writer(peaks: &Peaks) -> PageWriter {
+    let next = PageId { block: peaks.blocks, index: 2 + peaks.since_loss().trailing_ones() };
+    PageWriter { next, pages: Vec::new() }
+}

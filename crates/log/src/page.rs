@@ -1,0 +1,234 @@
+//! Pages: the units that are hashed, compressed, stored and sent.
+
+use std::cell::RefCell;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use inquest_roster::{Hash, decode, encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::header::Header;
+use crate::history::{Fork, Peaks};
+use crate::row::{Rows, put_body};
+use crate::tree::{Branch, Extent};
+use crate::wire::{Input, Put};
+use crate::{Read, Record, Unread, chunk, run};
+
+/// The most that one page may hold, packed or unpacked.
+pub const MAX_PAGE_BYTES: usize = 16 << 20;
+/// Content may be this many times its packed size, plus [`FREE_BYTES`].
+const MAX_RATIO: usize = 64;
+const FREE_BYTES: usize = 32 << 10;
+/// Below this, compression saves nothing.
+const MIN_COMPRESSED_BYTES: usize = 128;
+const ZSTD_LEVEL: i32 = 1;
+
+/// Where a page is. A block's pages are numbered from 0 without gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageId {
+    pub block: u64,
+    pub index: u32,
+}
+
+/// The id locates a page, and the hash decides whether it is the right one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageRef {
+    pub id: PageId,
+    pub hash: Hash,
+}
+
+/// A page as it is stored and sent. Anyone can pack the same content in another way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed {
+    pub id: PageId,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bytes are damaged")]
+pub struct Damaged;
+
+/// A page whose hash is known. It is decoded when first read.
+#[derive(Debug)]
+pub struct Page {
+    packed: Packed,
+    hash: Hash,
+    content: Bytes,
+    body: OnceLock<Option<Body>>,
+}
+
+/// The first byte of a page's content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Root = 0,
+    Fork = 1,
+    Header = 2,
+    Branch = 3,
+    Records = 4,
+    Copies = 5,
+    Run = 6,
+}
+
+#[derive(Debug)]
+pub(crate) enum Body {
+    Root(Peaks),
+    Fork(Fork),
+    Header(Header),
+    Branch(Branch),
+    Leaf(Kind, Rows, Extent),
+}
+
+impl Packed {
+    /// Compresses any content, whether or not it makes sense.
+    pub fn new(id: PageId, content: &[u8]) -> Self {
+        let worthwhile = content.len() >= MIN_COMPRESSED_BYTES
+            && content.first().is_some_and(|&kind| kind >= Kind::Records as u8);
+        let frame = worthwhile.then(|| compress(content)).flatten().filter(|frame| {
+            frame.len() + 4 < content.len() && content.len() <= most_content(frame.len())
+        });
+        let stored = frame.as_deref().unwrap_or(content);
+        let mut bytes = Vec::with_capacity(stored.len() + 4);
+        bytes.varint(if frame.is_some() { content.len() as u64 } else { 0 });
+        bytes.extend_from_slice(stored);
+        Self { id, bytes: bytes.into() }
+    }
+}
+
+impl Page {
+    /// Fails only if there is no content to hash. Nonsense unpacks, and reads as `Malformed`.
+    pub fn unpack(packed: &Packed) -> Result<Self, Damaged> {
+        let mut input = Input(&packed.bytes);
+        let length = input.number().filter(|_| packed.bytes.len() <= MAX_PAGE_BYTES);
+        let content = match length.ok_or(Damaged)? {
+            0 => packed.bytes.slice_ref(input.0),
+            length if length > most_content(input.0.len()) => return Err(Damaged),
+            length => decompress(input.0, length).ok_or(Damaged)?.into(),
+        };
+        let hash = hash_of(packed.id, &content);
+        Ok(Self { packed: packed.clone(), hash, content, body: OnceLock::new() })
+    }
+
+    pub fn id(&self) -> PageId {
+        self.packed.id
+    }
+
+    /// Covers the id and the uncompressed content.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn reference(&self) -> PageRef {
+        PageRef { id: self.id(), hash: self.hash }
+    }
+
+    pub fn packed(&self) -> &Packed {
+        &self.packed
+    }
+
+    pub fn content(&self) -> &[u8] {
+        &self.content
+    }
+
+    /// Bytes of memory, for caches. Decodes the page.
+    pub fn weight(&self) -> usize {
+        let decoded = match self.body() {
+            Ok(Body::Leaf(_, rows, _)) => rows.weight(),
+            _ => 2 * self.content.len(),
+        };
+        size_of::<Self>() + self.packed.bytes.len() + self.content.len() + decoded
+    }
+
+    /// Every page that this one points at. A malformed page points at none.
+    pub fn refs(&self) -> Vec<PageRef> {
+        if self.content.first().is_none_or(|&kind| kind >= Kind::Records as u8) {
+            return Vec::new();
+        }
+        let block = self.id().block;
+        match self.body() {
+            Ok(Body::Root(peaks)) => peaks.refs(),
+            Ok(Body::Fork(fork)) => fork.refs(self.id()),
+            Ok(Body::Header(header)) => header.tops().map(|top| top.link.within(block)).collect(),
+            Ok(Body::Branch(branch)) => branch.iter().map(|c| c.link.within(block)).collect(),
+            Ok(Body::Leaf(..)) | Err(_) => Vec::new(),
+        }
+    }
+
+    pub(crate) fn body(&self) -> Read<&Body> {
+        self.body.get_or_init(|| self.decode()).as_ref().ok_or(UNDECODABLE)
+    }
+
+    /// Decodes a chunk straight to records, which is cheaper for a single pass.
+    pub(crate) fn stream(&self, kind: Kind, sink: impl FnMut(Record)) -> Read<Extent> {
+        let rest = self.content.strip_prefix(&[kind as u8]);
+        rest.and_then(|rest| chunk::decode(kind, Input(rest), sink)).ok_or(UNDECODABLE)
+    }
+
+    /// Decodes a leaf of a run onto the end of `rows`.
+    pub(crate) fn stream_run(&self, rows: &mut Rows) -> Read<Extent> {
+        let rest = self.content.strip_prefix(&[Kind::Run as u8]);
+        rest.and_then(|rest| run::decode(Input(rest), rows)).ok_or(UNDECODABLE)
+    }
+
+    fn decode(&self) -> Option<Body> {
+        use Kind::{Branch, Copies, Fork, Header, Records, Root, Run};
+        let (&kind, rest) = self.content.split_first()?;
+        match *[Root, Fork, Header, Branch, Records, Copies, Run].get(usize::from(kind))? {
+            Root => canonical(rest).filter(|p: &Peaks| p.is_root_at(self.id())).map(Body::Root),
+            Fork => canonical(rest).map(Body::Fork),
+            Header => canonical(rest).map(Body::Header),
+            Branch => canonical(rest).filter(crate::tree::is_ordered).map(Body::Branch),
+            kind @ (Records | Copies | Run) => {
+                let mut rows = Rows::with_capacity(512, 8 << 10);
+                let keep = |record: Record| {
+                    let key = record.entry.event().map_or(&[][..], |event| event.tuple.key());
+                    rows.push(key, record.position, true, |out| put_body(&record, out));
+                };
+                let extent =
+                    if kind == Run { self.stream_run(&mut rows) } else { self.stream(kind, keep) };
+                rows.shrink_to_fit();
+                Some(Body::Leaf(kind, rows, extent.ok()?))
+            }
+        }
+    }
+}
+
+const UNDECODABLE: Unread = Unread::Malformed("a page does not decode");
+pub(crate) const WRONG_KIND: Unread = Unread::Malformed("a page is of the wrong kind");
+
+/// The content of a page that is not a leaf.
+pub(crate) fn content_of(kind: Kind, value: &impl Serialize) -> Vec<u8> {
+    encode(&(kind as u8, value))
+}
+
+pub(crate) fn hash_of(id: PageId, content: &[u8]) -> Hash {
+    Hash::of("page", &[&id.block.to_le_bytes()[..], &id.index.to_le_bytes(), content].concat())
+}
+
+/// Notaries compute the hashes of forks and roots, so a value must have only one encoding.
+fn canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    const MAX_INNER_BYTES: usize = 2 << 20;
+    let value = (bytes.len() <= MAX_INNER_BYTES).then(|| decode(bytes).ok())??;
+    (encode(&value) == bytes).then_some(value)
+}
+
+fn most_content(frame_bytes: usize) -> usize {
+    (FREE_BYTES + MAX_RATIO * frame_bytes).min(MAX_PAGE_BYTES)
+}
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+fn compress(content: &[u8]) -> Option<Vec<u8>> {
+    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(content).ok())
+}
+
+fn decompress(frame: &[u8], length: usize) -> Option<Vec<u8>> {
+    let mut content = Vec::with_capacity(length);
+    let written = DECOMPRESSOR.with_borrow_mut(|z| z.decompress_to_buffer(frame, &mut content));
+    (written.ok()? == length).then_some(content)
+}

@@ -1,0 +1,234 @@
+//! Where a reader gets pages from, and why a read can fail.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use crate::{Packed, Page, PageId, PageRef};
+
+pub type Read<T> = Result<T, Unread>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unread {
+    #[error("page {} of block {} is missing", .0.id.index, .0.id.block)]
+    Missing(PageRef),
+    /// There is other content under that id. Whoever supplied it may be at fault.
+    #[error("page {} of block {} does not match its hash", .0.id.index, .0.id.block)]
+    Wrong(PageRef),
+    #[error("the log's head does not reach that far")]
+    Unsealed,
+    /// The committed tree itself is invalid. Only the head's signer can be at fault.
+    #[error("the log is malformed: {0}")]
+    Malformed(&'static str),
+    #[error("the read is over a limit")]
+    TooLarge,
+}
+
+/// The pages of one log.
+pub trait Pages: Sync {
+    /// The reader checks the hash of what it is given again.
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>>;
+}
+
+impl<P: Pages + ?Sized> Pages for &P {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        (**self).page(reference)
+    }
+}
+
+impl<P: Pages + Send + ?Sized> Pages for Arc<P> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        (**self).page(reference)
+    }
+}
+
+/// Pages of one log in memory, each unpacked on first use.
+///
+/// Several pages may share an id, so junk never hides a good page. The set has no limit of its
+/// own: whoever fills it from the network watches [`packed_bytes`](Self::packed_bytes).
+#[derive(Debug, Default)]
+pub struct PageSet(RwLock<Shelved>);
+
+#[derive(Clone, Debug, Default)]
+struct Shelved {
+    by_id: BTreeMap<PageId, SmallVec<[Arc<Lazy>; 1]>>,
+    count: usize,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+struct Lazy {
+    packed: Packed,
+    page: OnceLock<Option<Arc<Page>>>,
+}
+
+impl PageSet {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Whether it was new. Readers may be running meanwhile.
+    pub fn insert(&self, packed: Packed) -> bool {
+        self.add(Lazy { packed, page: OnceLock::new() })
+    }
+
+    pub fn insert_page(&self, page: Arc<Page>) -> bool {
+        self.add(Lazy { packed: page.packed().clone(), page: Some(page).into() })
+    }
+
+    pub fn contains(&self, id: PageId) -> bool {
+        self.0.read().by_id.contains_key(&id)
+    }
+
+    /// In order of id.
+    pub fn packed(&self) -> Vec<Packed> {
+        self.0.read().by_id.values().flatten().map(|lazy| lazy.packed.clone()).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.read().count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn packed_bytes(&self) -> usize {
+        self.0.read().bytes
+    }
+
+    fn add(&self, lazy: Lazy) -> bool {
+        let Shelved { by_id, count, bytes } = &mut *self.0.write();
+        let rivals = by_id.entry(lazy.packed.id).or_default();
+        let new = rivals.iter().all(|rival| rival.packed != lazy.packed);
+        if new {
+            *count += 1;
+            *bytes += lazy.packed.bytes.len();
+            rivals.push(Arc::new(lazy));
+        }
+        new
+    }
+}
+
+impl Pages for PageSet {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let rivals = self.0.read().by_id.get(&reference.id).cloned();
+        let rivals = rivals.ok_or(Unread::Missing(*reference))?;
+        let mut pages = rivals.iter().filter_map(|lazy| {
+            lazy.page.get_or_init(|| Page::unpack(&lazy.packed).ok().map(Arc::new)).as_ref()
+        });
+        pages.find(|page| page.hash() == reference.hash).cloned().ok_or(Unread::Wrong(*reference))
+    }
+}
+
+impl Clone for PageSet {
+    fn clone(&self) -> Self {
+        Self(RwLock::new(self.0.read().clone()))
+    }
+}
+
+impl PartialEq for PageSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.packed() == other.packed()
+    }
+}
+
+impl Eq for PageSet {}
+
+impl Extend<Packed> for PageSet {
+    fn extend<I: IntoIterator<Item = Packed>>(&mut self, pages: I) {
+        for packed in pages {
+            self.insert(packed);
+        }
+    }
+}
+
+impl FromIterator<Packed> for PageSet {
+    fn from_iter<I: IntoIterator<Item = Packed>>(pages: I) -> Self {
+        let mut set = Self::new();
+        set.extend(pages);
+        set
+    }
+}
+
+impl Serialize for PageSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.packed().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PageSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Vec::<Packed>::deserialize(deserializer)?.into_iter().collect())
+    }
+}
+
+/// Remembers the pages that were read through it: the proof of those reads.
+pub struct Touched<P> {
+    source: P,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    pages: BTreeMap<PageRef, Arc<Page>>,
+    bytes: usize,
+}
+
+impl<P: Pages> Touched<P> {
+    pub fn new(source: P) -> Self {
+        Self { source, seen: Mutex::default() }
+    }
+
+    /// The pages read so far, in order of id.
+    pub fn pages(&self) -> Vec<Arc<Page>> {
+        self.seen.lock().pages.values().cloned().collect()
+    }
+
+    pub fn packed(&self) -> Vec<Packed> {
+        self.seen.lock().pages.values().map(|page| page.packed().clone()).collect()
+    }
+
+    pub fn to_set(&self) -> PageSet {
+        let set = PageSet::new();
+        for page in self.pages() {
+            set.insert_page(page);
+        }
+        set
+    }
+
+    pub fn packed_bytes(&self) -> usize {
+        self.seen.lock().bytes
+    }
+}
+
+impl<P: Pages> Pages for Touched<P> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        if let Some(page) = self.seen.lock().pages.get(reference) {
+            return Ok(page.clone());
+        }
+        let page = fetch(&self.source, reference)?;
+        let mut seen = self.seen.lock();
+        if seen.pages.insert(*reference, page.clone()).is_none() {
+            seen.bytes += page.packed().bytes.len();
+        }
+        Ok(page)
+    }
+}
+
+/// The one way in which the reader gets a page, so that no source can make a log look malformed.
+pub(crate) fn fetch(pages: &dyn Pages, reference: &PageRef) -> Read<Arc<Page>> {
+    match pages.page(reference) {
+        Ok(page) if page.reference() == *reference => Ok(page),
+        Ok(_) | Err(Unread::Malformed(_)) => Err(Unread::Wrong(*reference)),
+        Err(unread) => Err(unread),
+    }
+}
+
+/// `Malformed` unless the condition holds.
+pub(crate) fn require(holds: bool, otherwise: &'static str) -> Read<()> {
+    holds.then_some(()).ok_or(Unread::Malformed(otherwise))
+}

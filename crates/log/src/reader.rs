@@ -1,0 +1,261 @@
+//! Reads blocks and records under a head.
+//!
+//! The log may be a liar's. Every descent is deterministic and bounded, gives the same result under
+//! any later head, and checks each page against what its parent promised. `Malformed` depends on
+//! hashed content alone: never on the arguments, or on who supplied the pages.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use inquest_roster::{Position, Time};
+use parking_lot::RwLock;
+
+use crate::header::{Located, Part};
+use crate::history::{Peaks, Summary, seek};
+use crate::page::{Body, WRONG_KIND};
+use crate::pages::{fetch, require};
+use crate::tree::{Leaf, Tree};
+use crate::{BlockInfo, Head, Pages, Read, Record, Unread};
+
+const DEFAULT_LIMIT: usize = 1 << 23;
+const MAX_REMEMBERED_BLOCKS: usize = 4096;
+
+/// A view of one log up to one head. It remembers block headers, so use a fresh one with each
+/// [`Touched`](crate::Touched).
+pub struct Log<'a> {
+    head: Head,
+    pub(crate) pages: &'a dyn Pages,
+    pub(crate) limit: usize,
+    /// Blocks with records, by their first position.
+    located: RwLock<BTreeMap<Position, Arc<Located>>>,
+}
+
+/// Where a replay can start: restore `records`, then replay from block `next_block`.
+pub struct Snapshot<'a> {
+    /// None if the state starts empty: at the start of the log, or at a loss.
+    pub block: Option<BlockInfo>,
+    pub next_block: u64,
+    /// The first position to replay.
+    pub end: Position,
+    /// The live records, link records included, by position.
+    pub records: Records<'a>,
+}
+
+impl<'a> Log<'a> {
+    pub fn new(head: &Head, pages: &'a dyn Pages) -> Self {
+        Self { head: *head, pages, limit: DEFAULT_LIMIT, located: RwLock::default() }
+    }
+
+    /// Sets the number of index entries that one lookup may pass before it is `TooLarge`.
+    pub fn with_limit(self, entries: usize) -> Self {
+        Self { limit: entries, ..self }
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    pub fn record(&self, position: Position) -> Read<Record> {
+        let block = self.locate(position)?;
+        self.find(&block, Part::Records, position)?.ok_or(SKIPS)
+    }
+
+    pub fn records(&self, positions: Range<Position>) -> Records<'_> {
+        Records { log: self, positions, copies: None, chunk: None }
+    }
+
+    /// The copy in the last snapshot before `as_of` if it has one, and otherwise the record itself.
+    pub fn standing(&self, position: Position, as_of: Position) -> Read<Record> {
+        let copy = match self.epoch(as_of)? {
+            (end, origin) if (origin..end).contains(&position) => {
+                self.find(&*self.snapshot_ending(end)?, Part::Copies, position)?
+            }
+            _ => None,
+        };
+        copy.map_or_else(|| self.record(position), Ok)
+    }
+
+    pub fn block(&self, number: u64) -> Read<BlockInfo> {
+        Ok(self.numbered(number)?.1.info)
+    }
+
+    pub fn block_at(&self, position: Position) -> Read<BlockInfo> {
+        Ok(self.locate(position)?.info.clone())
+    }
+
+    /// The first position dated after `time`. `Unsealed` unless the head has closed that time.
+    pub fn position_after(&self, time: Time) -> Read<Position> {
+        if self.head.closed < time {
+            return Err(Unread::Unsealed);
+        }
+        if time == Time(0) {
+            return Ok(0);
+        }
+        let (_, block) = self.seek(|_, summary| summary.closed >= time)?;
+        let Some(tree) = block.tree(Part::Records, self.pages) else {
+            return Ok(block.info.positions.end);
+        };
+        let leaf =
+            tree.descend(|branch| branch.iter().take_while(|c| c.first.time <= time).count())?;
+        let later = tree.rows(&leaf)?.iter().find(|row| row.time() > time);
+        let next = leaf.next.as_ref().map_or(tree.positions.end, |next| next.position);
+        Ok(later.map_or(next, |row| row.position))
+    }
+
+    /// The last snapshot that ends at or before `position`.
+    pub fn snapshot_before(&self, position: Position) -> Read<Snapshot<'_>> {
+        let (end, origin) = self.epoch(position)?;
+        let mut records = self.records(0..0);
+        if end == origin {
+            let next_block = if end == 0 { 0 } else { self.locate(end)?.info.number };
+            return Ok(Snapshot { block: None, next_block, end, records });
+        }
+        let block = self.snapshot_ending(end)?;
+        if let Some(copies) = block.tree(Part::Copies, self.pages) {
+            (records.positions, records.copies) = (0..end, Some(copies));
+        }
+        let next_block = block.info.number + 1;
+        Ok(Snapshot { block: Some(block.info.clone()), next_block, end, records })
+    }
+
+    /// The head that the log had at that many blocks.
+    pub fn head_at(&self, blocks: u64) -> Read<Head> {
+        match blocks {
+            0 => Ok(Head::EMPTY),
+            _ if blocks == self.head.blocks => Ok(self.head),
+            _ => self.numbered(blocks).map(|(peaks, next)| peaks.head(next.header.events_before)),
+        }
+    }
+
+    /// Blocks before this one may be deleted, if no question is about a time before `time`.
+    pub fn oldest_needed(&self, time: Time) -> Read<u64> {
+        let snapshot = self.snapshot_before(self.position_after(time.min(self.head.closed))?)?;
+        Ok(snapshot.block.map_or(snapshot.next_block, |block| block.number))
+    }
+
+    /// A block, with the peaks before it.
+    pub(crate) fn numbered(&self, number: u64) -> Read<(Peaks, Located)> {
+        if number >= self.head.blocks {
+            return Err(Unread::Unsealed);
+        }
+        self.seek(|blocks, _| blocks > number)
+    }
+
+    pub(crate) fn locate(&self, position: Position) -> Read<Arc<Located>> {
+        if position >= self.head.end {
+            return Err(Unread::Unsealed);
+        }
+        if let Some((_, block)) = self.located.read().range(..=position).next_back()
+            && position < block.info.positions.end
+        {
+            return Ok(block.clone());
+        }
+        let block = Arc::new(self.seek(|_, summary| summary.end > position)?.1);
+        let mut located = self.located.write();
+        if located.len() >= MAX_REMEMBERED_BLOCKS {
+            located.clear();
+        }
+        located.insert(block.info.positions.start, block.clone());
+        Ok(block)
+    }
+
+    fn seek(&self, reached: impl Fn(u64, &Summary) -> bool) -> Read<(Peaks, Located)> {
+        let (before, leaf) = seek(&self.head, self.pages, 0, reached)?;
+        let page = fetch(self.pages, &leaf.reference())?;
+        let Body::Header(header) = page.body()? else { return Err(WRONG_KIND) };
+        let info = BlockInfo {
+            number: before.blocks,
+            incarnation: header.incarnation,
+            roster_version: header.roster_version,
+            opened: before.last().closed,
+            closed: leaf.summary.closed,
+            positions: before.last().end..leaf.summary.end,
+            hash: page.hash(),
+            has_snapshot: false,
+            origin: header.origin,
+        };
+        Ok((before, Located::new(info, *header)?))
+    }
+
+    /// The end of the last snapshot at or before `position`, and the origin. They are equal if
+    /// there is no snapshot.
+    fn epoch(&self, position: Position) -> Read<(Position, Position)> {
+        let Some(last) = position.checked_sub(1) else { return Ok((0, 0)) };
+        let block = self.locate(last)?;
+        let ends_here = block.info.has_snapshot && block.info.positions.end == position;
+        Ok((if ends_here { position } else { block.epoch }, block.info.origin))
+    }
+
+    fn snapshot_ending(&self, end: Position) -> Read<Arc<Located>> {
+        let block = self.locate(end - 1)?;
+        let there = block.info.has_snapshot && block.info.positions.end == end;
+        require(there, "a header names a snapshot that is not there").map(|()| block)
+    }
+
+    fn find(&self, block: &Located, part: Part, position: Position) -> Read<Option<Record>> {
+        let Some(tree) = block.tree(part, self.pages) else { return Ok(None) };
+        let leaf = tree.floor(&[], position)?;
+        let rows = tree.rows(&leaf)?;
+        let row = rows.get(rows.partition_point(|row| row.position < position));
+        Ok(row.filter(|row| row.position == position).map(|row| row.record()))
+    }
+}
+
+pub(crate) const SKIPS: Unread = Unread::Malformed("a block skips positions");
+
+/// Records by ascending position. Ends after its first error.
+pub struct Records<'a> {
+    log: &'a Log<'a>,
+    positions: Range<Position>,
+    /// Set if these are a snapshot's copies.
+    copies: Option<Tree<'a>>,
+    /// The rest of the current chunk.
+    chunk: Option<std::vec::IntoIter<Record>>,
+}
+
+impl Records<'_> {
+    fn next_chunk(&mut self) -> Read<Vec<Record>> {
+        let Range { start, end } = self.positions;
+        let own = match self.copies {
+            Some(_) => None,
+            None => self.log.locate(start)?.tree(Part::Records, self.log.pages),
+        };
+        let tree = self.copies.as_ref().or(own.as_ref()).ok_or(SKIPS)?;
+        let leaf: Leaf = tree.floor(&[], start)?;
+        let mut records = Vec::new();
+        let extent = leaf.page.stream(tree.kind, |record| {
+            if (start..end).contains(&record.position) {
+                records.push(record);
+            }
+        })?;
+        tree.check(&leaf, &extent)?;
+        let next = leaf.next.map_or(tree.positions.end, |next| next.position);
+        let complete = self.copies.is_some() || extent.least <= start;
+        (complete && next > start).then_some(()).ok_or(SKIPS)?;
+        self.positions.start = next;
+        Ok(records)
+    }
+}
+
+impl Iterator for Records<'_> {
+    type Item = Read<Record>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some(record) = self.chunk.as_mut().and_then(Iterator::next) {
+                return Some(Ok(record));
+            }
+            if self.positions.is_empty() {
+                return None;
+            }
+            match self.next_chunk() {
+                Ok(records) => self.chunk = Some(records.into_iter()),
+                Err(unread) => {
+                    self.positions = 0..0;
+                    return Some(Err(unread));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The leaves of runs: keys in order, each with a position and a live flag.
+
+use crate::Key;
+use crate::page::Kind;
+use crate::row::{Row, Rows};
+use crate::tree::{Extent, Separator};
+use crate::wire::{Input, Put};
+
+const MAX_ENTRIES: usize = 512;
+/// A leaf takes no more entries once its keys add up to this.
+const FULL_KEY_BYTES: usize = 32 << 10;
+
+/// Encodes as many of `rows` as make one leaf, or gives None if there are none.
+pub(crate) fn encode<'a>(rows: &mut impl Iterator<Item = Row<'a>>) -> Option<(Separator, Vec<u8>)> {
+    let mut columns: [Vec<u8>; 3] = std::array::from_fn(|_| Vec::with_capacity(4 * MAX_ENTRIES));
+    let [shapes, suffixes, positions] = &mut columns;
+    let (mut first, mut count, mut key_bytes) = (None, 0, 0);
+    let (mut key, mut position): (&[u8], _) = (&[], 0);
+    for row in rows.take(MAX_ENTRIES) {
+        first.get_or_insert_with(|| Separator::of_key(row.key, row.position));
+        let shared = key.iter().zip(row.key).take_while(|(a, b)| a == b).count();
+        shapes.varint((key.len() - shared) as u64);
+        shapes.varint(((row.key.len() - shared) as u64) << 1 | u64::from(row.live));
+        suffixes.extend_from_slice(&row.key[shared..]);
+        positions.delta(row.position, position);
+        (key, position) = (row.key, row.position);
+        count += 1;
+        key_bytes += key.len();
+        if key_bytes >= FULL_KEY_BYTES {
+            break;
+        }
+    }
+    let mut content = vec![Kind::Run as u8];
+    content.varint(count);
+    columns.iter().for_each(|column| content.sized(column));
+    Some((first?, content))
+}
+
+/// Appends the leaf's entries to `rows`.
+pub(crate) fn decode(mut input: Input, rows: &mut Rows) -> Option<Extent> {
+    let count = input.number().filter(|count| (1..=MAX_ENTRIES).contains(count))?;
+    let mut columns = input.columns()?;
+    let [shapes, suffixes, positions] = &mut columns;
+    let (start, full) = (rows.len(), rows.byte_len() + FULL_KEY_BYTES);
+    let (mut key, mut position) = (Vec::new(), 0);
+    let (mut least, mut most) = (u64::MAX, 0);
+    for index in 0..count {
+        let shared = key.len().checked_sub(shapes.number()?)?;
+        let shape: usize = shapes.number()?;
+        let (suffix, next) = (suffixes.take(shape >> 1)?, positions.delta(position)?);
+        let ascends = index == 0 || (suffix, next) > (&key[shared..], position);
+        let fits = shared + suffix.len() <= u16::MAX.into() && rows.byte_len() < full;
+        if !ascends || !fits {
+            return None;
+        }
+        key.truncate(shared);
+        key.extend_from_slice(suffix);
+        position = next;
+        (least, most) = (least.min(position), most.max(position));
+        rows.push(&key, position, shape & 1 == 1, |_| {});
+    }
+    let first = Separator::of_key(rows.at(start).key, rows.at(start).position);
+    let last = Separator { key: Key::from_slice(&key), position, ..Separator::default() };
+    let extent = Extent { first, last, least, most, count };
+    columns.iter().all(Input::is_empty).then_some(extent)
+}

@@ -1,0 +1,203 @@
+//! An honest log answers as the model does.
+
+use inquest_log::{
+    Entry, Head, IndexAudit, Log, Packer, PageSet, Read, Touched, Unread, decode_records,
+    encode_records,
+};
+use inquest_roster::{Incarnation, Time};
+use inquest_rules::{Cause, Event, RuleId, Tuple};
+use rand::Rng;
+
+use crate::model::Model;
+
+/// Asks one question of each kind about the log from `oldest` on.
+fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
+    let log = Log::new(head, pages);
+    let (key, prefix) = (model.key(), model.prefix());
+    let before = model.position().clamp(oldest, head.end);
+    let from = model.position().max(oldest);
+    let state = model.state(&prefix, before);
+    assert_eq!(log.state(&prefix, before), Ok(state.clone()));
+    assert_eq!(log.version(&key, before), Ok(model.state(&key, before).pop()));
+    let last = model.last_changes(&prefix, from..before);
+    assert_eq!(log.last_changes(&prefix, before, from), Ok(last));
+    assert_eq!(log.last_change(&key, before, from), Ok(model.changes(&key, from..before).pop()));
+    let (all, limit) = (model.changes(&prefix, from..before), model.rng.random_range(0..60));
+    let newest = all[all.len().saturating_sub(limit)..].to_vec();
+    assert_eq!(log.changes(&prefix, from..before, limit), Ok(newest));
+    for version in state.iter().take(3) {
+        let record = &model.records[version.position as usize];
+        assert_eq!(log.standing(version.position, before).as_ref(), Ok(record));
+    }
+    let span = from.min(before)..before.min(from + 700);
+    let records: Read<Vec<_>> = log.records(span.clone()).collect();
+    assert_eq!(records.unwrap(), model.records[span.start as usize..span.end as usize]);
+}
+
+#[test]
+fn lookups_match_the_model_under_any_head() {
+    for seed in 0..12 {
+        let mut model = Model::grown(seed, 150, [50, 2_000, 1 << 20][seed as usize % 3]);
+        let pages = model.pages.clone();
+        for _ in 0..40 {
+            let head = model.blocks[model.rng.random_range(100..150)].head;
+            compare(&mut model, &head, &pages, 0);
+        }
+    }
+}
+
+#[test]
+fn times_blocks_and_heads_are_found() {
+    let model = Model::grown(1, 100, 500);
+    let log = model.log();
+    for time in (990..=model.now.0).map(Time) {
+        let expected = model.records.partition_point(|record| record.time <= time);
+        assert_eq!(log.position_after(time), Ok(expected as u64));
+    }
+    assert_eq!(log.position_after(model.now.plus_ms(1)), Err(Unread::Unsealed));
+    assert_eq!(log.record(model.head().end), Err(Unread::Unsealed));
+    let mut previous = Head::EMPTY;
+    for block in &model.blocks {
+        let (info, opened) = (log.block(block.number).unwrap(), block.open().unwrap());
+        assert_eq!(log.head_at(block.number), Ok(previous));
+        assert_eq!(block.outline().unwrap().previous, previous);
+        assert_eq!((info.opened, info.closed), (previous.closed, block.head.closed));
+        assert_eq!(opened.records, model.records[previous.end as usize..block.head.end as usize]);
+        assert!(opened.info == info && opened.follows(&previous) && !opened.follows(&block.head));
+        previous = block.head;
+    }
+}
+
+#[test]
+fn a_long_epoch_of_small_blocks_stays_within_the_limits() {
+    let mut model = Model::new(2, u64::MAX);
+    model.block_of(300);
+    (0..8_300).for_each(|_| model.block_of(2));
+    let log = model.log();
+    for block in model.blocks.iter().skip(4_090).step_by(4_096) {
+        for before in block.head.end..block.head.end + 20 {
+            assert_eq!(log.state(&[], before), Ok(model.state(&[], before)));
+        }
+    }
+    assert!(log.block(4_095).unwrap().has_snapshot && log.block(8_191).unwrap().has_snapshot);
+}
+
+#[test]
+fn retained_time_needs_no_expired_block() {
+    for seed in 0..6 {
+        let mut model = Model::grown(seed, 200, 1_000);
+        let time = model.blocks[150].head.closed;
+        let (head, oldest) = (model.head(), model.log().oldest_needed(time).unwrap());
+        assert!(oldest > 0);
+        let kept = model.blocks[oldest as usize..].iter().flat_map(|block| block.pages.clone());
+        let kept: PageSet = kept.collect();
+        let log = Log::new(&head, &kept);
+        let position = log.position_after(time).unwrap();
+        assert_eq!(log.oldest_needed(time), Ok(oldest));
+        assert!(Packer::resume(&log).is_ok());
+        (0..40).for_each(|_| compare(&mut model, &head, &kept, position));
+    }
+}
+
+#[test]
+fn a_resumed_packer_and_audit_go_on_identically() {
+    let mut model = Model::grown(3, 1, 3_000);
+    let mut audit = IndexAudit::resume(&model.log(), 1).unwrap();
+    for round in 0..150 {
+        let mut resumed = Packer::resume(&model.log()).unwrap().with_snapshot_floor(3_000);
+        if round % 37 == 0 {
+            audit = IndexAudit::resume(&model.log(), model.head().blocks).unwrap();
+        }
+        model.random_block();
+        model.records[resumed.next_position() as usize..].iter().for_each(|r| resumed.push(r));
+        let block = resumed.close(model.now, Incarnation([7; 8]), 3);
+        assert_eq!(Some(&block), model.blocks.last());
+        assert_eq!(audit.check(&block.open().unwrap()), None);
+    }
+}
+
+#[test]
+fn a_snapshot_holds_exactly_the_live_records() {
+    let model = Model::grown(4, 100, 500);
+    let log = model.log();
+    let snapshot = log.snapshot_before(model.head().end).unwrap();
+    let mut live: Vec<_> = model.state(&[], snapshot.end).iter().map(|v| v.position).collect();
+    live.sort_unstable();
+    let expected: Vec<_> = live.iter().map(|&at| model.records[at as usize].clone()).collect();
+    assert_eq!(model.blocks[snapshot.next_block as usize - 1].head.end, snapshot.end);
+    assert_eq!(snapshot.records.collect::<Read<Vec<_>>>(), Ok(expected));
+}
+
+#[test]
+fn a_log_goes_on_from_its_head_alone_after_a_loss() {
+    let mut model = Model::grown(5, 21, 500);
+    let (lost, old_pages) = (model.head(), std::mem::take(&mut model.pages));
+    model.packer = Packer::after_loss(&lost).with_snapshot_floor(500);
+    model.now.0 += 1;
+    model.push(Entry::Lost);
+    (0..50).for_each(|_| model.random_block());
+    let (head, mut pages) = (model.head(), model.pages.clone());
+    assert!(model.blocks[21].open().unwrap().follows(&lost));
+    assert!(model.blocks[21].outline().unwrap().info.is_self_contained());
+    assert!(model.log().extension(21).unwrap().proves(Some(&lost), &head));
+    assert!(matches!(model.log().record(0), Err(Unread::Missing(_))));
+    (0..40).for_each(|_| compare(&mut model, &head, &pages, lost.end + 1));
+    pages.extend(old_pages.packed());
+    (0..40).for_each(|_| compare(&mut model, &head, &pages, 0));
+}
+
+#[test]
+fn extensions_prove_recent_heads_and_no_others() {
+    let (model, other) = (Model::grown(6, 150, 500), Model::grown(7, 150, 500));
+    for base in [0, 1, 5, 64, 77] {
+        let mut pushed =
+            Log::new(&model.log().head_at(base).unwrap(), &model.pages).extension(base).unwrap();
+        for block in &model.blocks[base as usize..] {
+            pushed.push(block);
+            let (new, log) = (&block.head, Log::new(&block.head, &model.pages));
+            assert_eq!(log.extension(base).as_ref(), Ok(&pushed));
+            let recent = new.blocks.saturating_sub(32).max(base);
+            for old in [base, recent, block.number] {
+                let old = log.head_at(old).unwrap();
+                assert!(pushed.proves(Some(&old), new) && !pushed.proves(Some(new), new));
+                assert!(pushed.narrowed(Some(&old)).proves(Some(&old), new));
+            }
+            let fork = &other.blocks[block.number as usize].head;
+            assert!(!pushed.proves(Some(fork), new) && !pushed.proves(None, fork));
+            assert!(!pushed.proves(None, &Head { end: new.end + 1, ..*new }));
+        }
+        assert!(pushed.rebase(140) && !pushed.rebase(139));
+        assert_eq!(model.log().extension(140), Ok(pushed));
+    }
+}
+
+#[test]
+fn the_touched_pages_prove_a_lookup() {
+    let mut model = Model::grown(8, 100, 5_000);
+    let (key, head) = (model.key(), model.head());
+    let touched = Touched::new(&model.pages);
+    let found = Log::new(&head, &touched).state(&key, head.end);
+    let proof: PageSet =
+        inquest_roster::decode(&inquest_roster::encode(&touched.to_set())).unwrap();
+    assert!(found.is_ok() && proof.len() < model.pages.len() / 5);
+    assert_eq!(Log::new(&head, &proof).state(&key, head.end), found);
+}
+
+#[test]
+fn large_records_and_blocks_come_back() {
+    let mut model = Model::new(9, 1);
+    model.push(Entry::Flush);
+    for (support, value) in [(200_000, 0), (0, 4_000), (3, 4_000)].repeat(12) {
+        let support = (0..support).map(|index| index * 7).collect();
+        let cause = Cause::Rule { rule: RuleId(1), trigger: 0, support, replaces: None };
+        let tuple = Tuple::new(&[model.key(), vec![1; 1_000]].concat(), &vec![2; value]);
+        model.push(Entry::Event { event: Event { tuple, present: true, cause }, note: None });
+    }
+    model.block_of(150_000);
+    let opened = model.blocks[0].open().unwrap();
+    assert!(opened.records == model.records && IndexAudit::new().check(&opened).is_none());
+    assert!(decode_records(&encode_records(&model.records)).unwrap() == model.records);
+    let (head, pages) = (model.head(), model.pages.clone());
+    (0..3).for_each(|_| compare(&mut model, &head, &pages, 0));
+    assert_eq!(model.log().with_limit(1_000).state(&[], 100_000), Err(Unread::TooLarge));
+}

@@ -1,0 +1,5 @@
+//! The log against a naive model, and against damage.
+
+mod damage;
+mod honest;
+mod model;
