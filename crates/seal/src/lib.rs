@@ -2,10 +2,27 @@
 //!
 //! Every node runs a [`Reporter`] and a [`Notary`]; the notary sleeps unless the roster gives it a
 //! seat. Both are state machines without I/O. Call `tick` once at the start, and whenever
-//! `next_deadline` has passed. Deadlines are on the steady clock.
+//! `next_deadline` has passed. Deadlines are on the steady clock. `docs/seal.md` has the protocol.
+//!
+//! A bad notary needs no hook here. Dropping a [`Message::Forward`] on its way in leaves out heads,
+//! dropping a [`Message::Propose`] on its way out never proposes, and a second [`Message::Vote`]
+//! votes twice.
 
-mod api;
+mod clock;
+mod committee;
+mod ledger;
+mod lots;
 mod message;
+mod notary;
+mod pace;
+mod reporter;
+mod reports;
+mod saved;
+mod tendermint;
+mod waking;
 
-pub use api::*;
+pub use clock::Now;
 pub use message::{Holding, Item, Message, Proposal, Quorum, Report, Standing};
+pub use notary::{Notary, NotaryOutput};
+pub use reporter::{Reporter, ReporterOutput};
+pub use saved::{Save, Saved};

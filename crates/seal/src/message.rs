@@ -33,7 +33,8 @@ pub enum Message {
     Propose(Arc<Proposal>),
     /// To the leader.
     Vote(Signed<Vote>),
-    /// From the leader to every notary: its relays have the votes of this phase.
+    /// From the leader to every notary: its relays have the votes of this phase. From another
+    /// notary: it has the seal of this height.
     Ready {
         height: u64,
         phase: Phase,
@@ -51,13 +52,10 @@ pub enum Message {
         height: u64,
         round: u32,
     },
-    /// From a notary that is behind: asks for what follows its seal at height `after`.
+    /// From a notary that is behind: asks for the latest seal, if it is above height `after`.
     Behind {
         after: u64,
     },
-    /// The seal after the asker's, as the changes that lead to it.
-    Decided(Arc<Quorum>, Bytes),
-    /// The latest seal, for a notary that is too far behind for [`Message::Decided`].
     Latest(Arc<Seal>),
     /// Asks for a [`Standing`]. The asker is at this height, locked in this round.
     Hello {

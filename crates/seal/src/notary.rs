@@ -1,0 +1,281 @@
+//! The notary's state, and the way in for messages and time. Each submodule has one duty.
+
+mod catching_up;
+mod greeting;
+mod height;
+mod leading;
+mod rounds;
+mod serving;
+mod spreading;
+mod voting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::{Seal, Vote};
+use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
+
+use self::height::Height;
+use crate::clock::Clocks;
+use crate::ledger::Tip;
+use crate::lots::Lots;
+use crate::reports::Reports;
+use crate::saved::{Entry, Journal};
+use crate::waking::Waking;
+use crate::{Message, Now, Proposal, Save, Saved};
+
+pub struct Notary {
+    signer: Signer,
+    rosters: Rosters,
+    now: Now,
+    lots: Lots,
+    clocks: Clocks,
+    journal: Journal,
+    reports: Reports,
+    /// None once this notary is past every round that an earlier run could have voted in.
+    waking: Option<Waking>,
+    greeting: greeting::Greeting,
+
+    tip: Tip,
+    /// The changes that led to the tip, for notaries that are a moment behind.
+    tip_changes: Option<Bytes>,
+    /// Whether the tip has moved in this run. Until then it may be old, and nodes are not shown it.
+    current: bool,
+    height: Height,
+    handover: leading::Handover,
+
+    /// Each notary's latest wish, as a height and a round.
+    wishes: BTreeMap<NodeId, (u64, u32)>,
+    /// Each notary's latest proposal for a round that has not begun here.
+    early: BTreeMap<NodeId, Arc<Proposal>>,
+    /// Who has claimed a later seal since this notary last asked for one.
+    ahead: BTreeSet<NodeId>,
+    catch_up_at: Time,
+    /// The relay that last delivered.
+    favourite: Option<NodeId>,
+    forward_at: Option<Time>,
+    forwarded_at: Time,
+    /// Who waits for which node's row, in a seal above which height.
+    row_asks: BTreeMap<NodeId, (NodeId, u64)>,
+    allowance: Allowance,
+
+    to_self: VecDeque<Message>,
+    out: NotaryOutput,
+}
+
+/// Make `saves` durable, in order, before anything in `sends` leaves. If that fails, drop the sends
+/// and the notary, and start a new one from what is saved.
+#[derive(Debug, Default)]
+pub struct NotaryOutput {
+    pub saves: Vec<Save>,
+    /// Some are to this node's own reporter.
+    pub sends: Vec<(NodeId, Message)>,
+    /// Two votes of one notary that conflict.
+    pub double_votes: Vec<[Signed<Vote>; 2]>,
+}
+
+/// Limits the requests with large replies, and the forgeries, that one peer gets handled a second.
+#[derive(Default)]
+struct Allowance {
+    until: Time,
+    spent: BTreeMap<NodeId, u32>,
+}
+
+const REQUESTS_PER_SECOND: u32 = 64;
+
+impl Notary {
+    /// The signer's incarnation must be fresh and random; it need not be the recorder's.
+    pub fn new(signer: Signer, rosters: Rosters, saved: Saved, now: Now) -> Self {
+        let (tip, entries) = saved.load(&rosters);
+        let mut height = Height::after(&tip, &rosters, now.steady);
+        height.restore(entries, now.steady);
+        let mut lots = Lots::new("notary", &signer);
+        Self {
+            waking: Some(Waking::new(height.number, height.wished)),
+            greeting: greeting::Greeting::new(lots.draw(), now.steady),
+            handover: leading::Handover::new(now.steady),
+            signer,
+            rosters,
+            now,
+            lots,
+            clocks: Clocks::default(),
+            journal: Journal::default(),
+            reports: Reports::default(),
+            tip,
+            tip_changes: None,
+            current: false,
+            height,
+            wishes: BTreeMap::new(),
+            early: BTreeMap::new(),
+            ahead: BTreeSet::new(),
+            catch_up_at: now.steady,
+            favourite: None,
+            forward_at: None,
+            forwarded_at: Time(0),
+            row_asks: BTreeMap::new(),
+            allowance: Allowance::default(),
+            to_self: VecDeque::new(),
+            out: NotaryOutput::default(),
+        }
+    }
+
+    pub fn receive(&mut self, now: Now, from: NodeId, message: Message, out: &mut NotaryOutput) {
+        self.now = now;
+        if self.allowance.spend(from, cost(&message), now.steady) {
+            self.dispatch(from, message);
+        }
+        self.tick(now, out);
+    }
+
+    pub fn tick(&mut self, now: Now, out: &mut NotaryOutput) {
+        self.now = now;
+        loop {
+            self.advance();
+            let Some(message) = self.to_self.pop_front() else { break };
+            self.dispatch(self.me(), message);
+        }
+        if self.journal.is_due() {
+            self.save_base();
+        }
+        out.saves.append(&mut self.out.saves);
+        out.sends.append(&mut self.out.sends);
+        out.double_votes.append(&mut self.out.double_votes);
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        let catch_up = self.wants_catch_up().then_some(self.catch_up_at);
+        if !self.is_seated() {
+            return catch_up;
+        }
+        let own =
+            [catch_up, self.forward_at, Some(self.greeting.due), Some(self.height.deadline())];
+        own.into_iter().flatten().min()
+    }
+
+    pub fn set_rosters(&mut self, rosters: Rosters) {
+        self.rosters = rosters;
+    }
+
+    /// None unless this node has a seat.
+    pub fn latest(&self) -> Option<&Arc<Seal>> {
+        Some(&self.tip.seal).filter(|seal| seal.header.height > 0 && self.is_seated())
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::Report(report) => self.on_report(from, report),
+            Message::AskRow { node, after } => self.on_ask_row(from, node, after),
+            Message::AskSeal { after } => self.on_ask_seal(from, after),
+            Message::Row(_) | Message::Seal(_) => {}
+
+            _ if !self.was_ever_notary(from) => {}
+            Message::Hello { nonce, height, locked } => {
+                self.on_hello(from, nonce, (height, locked))
+            }
+            Message::Behind { after } => self.on_behind(from, after),
+            Message::Latest(seal) => self.on_latest(from, seal),
+            Message::Standing(standing) => self.on_standing(from, *standing),
+            Message::Wish { height, round } => self.on_wish(from, height, round),
+            Message::Propose(proposal) => self.on_proposal(from, proposal),
+            Message::Ready { height, phase } => self.on_ready(from, height, phase),
+            Message::Want { height, item } => self.on_want(from, height, item),
+
+            _ if !self.is_seated() || !self.height.committee.seats(from) => {}
+            Message::Forward(reports) => self.on_forward(from, reports),
+            Message::Overlooked(report) => self.on_overlooked(from, &report),
+            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::Changes(changes) => self.on_changes(from, changes),
+            Message::Quorum(phase, quorum) => self.on_quorum(from, phase, quorum),
+        }
+    }
+
+    /// Does whatever has become possible or due.
+    fn advance(&mut self) {
+        if self.is_seated() {
+            self.decide();
+        }
+        self.catch_up();
+        if self.is_seated() {
+            self.greet();
+            self.keep_time();
+            self.forward();
+            self.propose();
+            self.judge();
+            self.fetch();
+        }
+    }
+
+    fn me(&self) -> NodeId {
+        self.signer.node
+    }
+
+    fn is_seated(&self) -> bool {
+        self.height.committee.seats(self.me())
+    }
+
+    fn was_ever_notary(&self, node: NodeId) -> bool {
+        self.height.committee.seats(node) || self.is_notary_since(0, node)
+    }
+
+    fn is_notary_since(&self, version: u32, node: NodeId) -> bool {
+        let versions = version..=self.rosters.latest().version;
+        versions.filter_map(|v| self.rosters.duties_at(v)).any(|duties| duties.is_notary(node))
+    }
+
+    fn cluster_time(&self) -> Time {
+        self.clocks.median(&self.height.committee.notaries, self.now)
+    }
+
+    /// Stops listening to a peer for the rest of this second: checking its forgeries is costly.
+    fn shun(&mut self, peer: NodeId) {
+        self.allowance.spent.insert(peer, REQUESTS_PER_SECOND + 1);
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me() && !message.is_for_reporter() {
+            self.to_self.push_back(message);
+        } else {
+            self.out.sends.push((to, message));
+        }
+    }
+
+    fn broadcast(&mut self, message: &Message) {
+        for &notary in self.height.committee.notaries.clone().iter() {
+            self.send(notary, message.clone());
+        }
+    }
+
+    fn save(&mut self, entry: &Entry) {
+        self.out.saves.push(self.journal.append(self.height.number, entry));
+    }
+
+    /// A base has all that was appended before it.
+    fn save_base(&mut self) {
+        self.out.saves = vec![self.journal.base(&self.tip.seal, &self.height.entries())];
+    }
+}
+
+impl Allowance {
+    fn spend(&mut self, peer: NodeId, cost: u32, now: Time) -> bool {
+        if self.until <= now {
+            *self = Self { until: now.plus_ms(1_000), spent: BTreeMap::new() };
+        }
+        if cost == 0 {
+            return self.spent.get(&peer).is_none_or(|&spent| spent <= REQUESTS_PER_SECOND);
+        }
+        let spent = self.spent.entry(peer).or_default();
+        let allowed = *spent + cost <= REQUESTS_PER_SECOND;
+        *spent += if allowed { cost } else { 0 };
+        allowed
+    }
+}
+
+fn cost(message: &Message) -> u32 {
+    match message {
+        Message::AskSeal { .. } | Message::Behind { .. } => 8,
+        Message::Want { item: crate::Item::Changes(_), .. } => 4,
+        Message::AskRow { .. } | Message::Hello { .. } | Message::Want { .. } => 1,
+        _ => 0,
+    }
+}

@@ -1,0 +1,138 @@
+//! Asking other notaries where they stand: all of them on waking, then a few a second for their clocks.
+
+use inquest_check::seal::Phase;
+use inquest_roster::{NodeId, Time};
+
+use super::Notary;
+use crate::{Message, Standing};
+
+pub(super) struct Greeting {
+    /// A nonce is this plus the time of asking, so a reply dates itself, and no earlier run's fits.
+    salt: u64,
+    started: Time,
+    pub due: Time,
+    turn: usize,
+    /// When every clock may next be read again at once.
+    doubt_at: Time,
+}
+
+const READ_CLOCKS_MS: u64 = 1_000;
+/// Every clock is read again within this many turns.
+const TURNS_FOR_ALL_CLOCKS: usize = 128;
+const DOUBT_MS: u64 = 5_000;
+
+impl Greeting {
+    pub fn new(salt: u64, now: Time) -> Self {
+        Self { salt, started: now, due: now, turn: salt as u16 as usize, doubt_at: now }
+    }
+}
+
+impl Notary {
+    pub(super) fn greet(&mut self) {
+        if self.now.steady < self.greeting.due {
+            return;
+        }
+        let notaries = self.height.committee.notaries.clone();
+        let (asked, wait_ms): (Vec<_>, _) = match &self.waking {
+            Some(waking) => {
+                let unheard = notaries.iter().filter(|&&notary| !waking.has_heard(notary));
+                (unheard.collect(), self.height.pace.repeat_ms())
+            }
+            None => {
+                let count = notaries.len().div_ceil(TURNS_FOR_ALL_CLOCKS);
+                self.greeting.turn = (self.greeting.turn + count) % notaries.len();
+                (
+                    notaries.iter().cycle().skip(self.greeting.turn).take(count).collect(),
+                    READ_CLOCKS_MS,
+                )
+            }
+        };
+        self.greeting.due = self.now.steady.plus_ms(wait_ms);
+        asked.into_iter().for_each(|&notary| self.hello(notary));
+        self.skip_if_unsafe();
+    }
+
+    /// A proposal's time looked wrong, and the fault may be in old readings.
+    pub(super) fn doubt_clocks(&mut self) {
+        if self.greeting.doubt_at <= self.now.steady {
+            self.greeting.doubt_at = self.now.steady.plus_ms(DOUBT_MS);
+            self.height.committee.notaries.clone().iter().for_each(|&notary| self.hello(notary));
+        }
+    }
+
+    pub(super) fn on_hello(&mut self, from: NodeId, nonce: u64, theirs: (u64, Option<u32>)) {
+        let height = &self.height;
+        let standing = Standing {
+            nonce,
+            clock: self.now.wall,
+            height: height.number,
+            round: height.wished,
+            locked: height.lock.is_some(),
+            lock: height.lock.clone().filter(|_| theirs < (height.number, height.locked_round())),
+        };
+        self.send(from, Message::Standing(Box::new(standing)));
+        if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
+            self.hello(from);
+        }
+    }
+
+    pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing) {
+        let asked = Time(standing.nonce.wrapping_sub(self.greeting.salt));
+        if !(self.greeting.started..=self.now.steady).contains(&asked) {
+            return;
+        }
+        self.clocks.read(from, standing.clock, asked, self.now);
+        if let Some(waking) = &self.waking {
+            let rank = |lock: &crate::Quorum| (lock.header.height, lock.votes.round);
+            let best = waking.lock.as_deref().map(rank);
+            let later = standing.lock.clone().filter(|lock| Some(rank(lock)) > best);
+            if later.as_ref().is_some_and(|lock| !self.is_genuine(from, Phase::Prevote, lock)) {
+                return;
+            }
+            if let Some(waking) = &mut self.waking {
+                waking.hear(from, &standing);
+                waking.lock = later.or(waking.lock.take());
+            }
+            self.adopt_shown_lock();
+            self.skip_if_unsafe();
+            self.note_wish(from, standing.height, standing.round);
+        }
+    }
+
+    pub(super) fn adopt_shown_lock(&mut self) {
+        let shown = self.waking.as_ref().and_then(|waking| waking.lock.clone());
+        if let Some(lock) = shown.filter(|lock| lock.header.height == self.height.number)
+            && self.is_seated()
+        {
+            self.lock_on(lock);
+        }
+    }
+
+    /// Whether no earlier run of this notary can have voted in this round.
+    pub(super) fn may_vote(&mut self) -> bool {
+        let height = &self.height;
+        self.waking
+            .take_if(|waking| waking.clears(&height.committee, height.number, height.round.number));
+        self.waking.is_none()
+    }
+
+    /// Wishes for the next round if this notary may not vote in this one, but could in a later one.
+    pub(super) fn skip_if_unsafe(&mut self) {
+        let height = &self.height;
+        if let Some(waking) = self.waking.as_ref().filter(|_| self.is_seated())
+            && height.wished == height.round.number
+            && waking.clears(&height.committee, height.number, u32::MAX)
+            && !waking.clears(&height.committee, height.number, height.round.number)
+        {
+            self.give_up();
+        }
+    }
+
+    fn hello(&mut self, notary: NodeId) {
+        if notary != self.me() {
+            let nonce = self.greeting.salt.wrapping_add(self.now.steady.0);
+            let (height, locked) = (self.height.number, self.height.locked_round());
+            self.send(notary, Message::Hello { nonce, height, locked });
+        }
+    }
+}

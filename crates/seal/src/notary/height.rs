@@ -1,0 +1,170 @@
+//! What a notary knows about the seal in the making.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::{Phase, Vote};
+use inquest_roster::{Hash, NodeId, Rosters, Signed, Time};
+
+use crate::committee::Committee;
+use crate::ledger::{Draft, Tip, hash_changes};
+use crate::pace::Pace;
+use crate::saved::Entry;
+use crate::tendermint::Tendermint;
+use crate::{Item, Proposal, Quorum};
+
+pub(super) struct Height {
+    pub number: u64,
+    pub roster_version: u32,
+    pub committee: Committee,
+    pub pace: Pace,
+    pub round: Round,
+    /// Never less than the round's number.
+    pub wished: u32,
+    /// The quorum of prevotes from the latest round that is known to have one.
+    pub lock: Option<Arc<Quorum>>,
+    /// A quorum of precommits, until its changes are here.
+    pub decision: Option<Arc<Quorum>>,
+    /// The changes that are saved, oldest first.
+    kept: Vec<(Hash, Bytes)>,
+    /// The last header that was found valid, and its table.
+    pub checked: Option<(Hash, Draft)>,
+    /// What this notary is fetching: when to ask next, and how often it has asked.
+    pub fetches: BTreeMap<Item, (Time, usize)>,
+    /// What other notaries wait for from this one.
+    pub wants: BTreeMap<NodeId, BTreeSet<Item>>,
+}
+
+pub(super) struct Round {
+    pub number: u32,
+    pub leader: NodeId,
+    pub relays: Vec<NodeId>,
+    pub began: Time,
+    /// When to wish for the next round.
+    pub give_up_at: Time,
+    /// At the leader, until it has proposed.
+    pub propose_at: Option<Time>,
+    /// The proposal, when it came, and the cluster's time then.
+    pub proposal: Option<(Arc<Proposal>, Time, Time)>,
+    /// Changes that have come and are not saved yet.
+    pub changes: Option<(Hash, Bytes)>,
+    /// From when the proposal's changes are here until it is judged.
+    pub judge_at: Option<Time>,
+    pub verdict: Verdict,
+    /// At the leader: each notary's first vote, and the checked ones for the proposal.
+    pub votes: BTreeMap<(Phase, NodeId), Signed<Vote>>,
+    pub counted: BTreeMap<Phase, Vec<Signed<Vote>>>,
+}
+
+pub(super) enum Verdict {
+    Open,
+    /// Waiting for a quorum of prevotes.
+    Valid(Box<Tendermint>),
+    /// This notary casts no more votes in the round.
+    Closed,
+}
+
+const MAX_KEPT_CHANGES: usize = 8;
+
+impl Height {
+    pub fn after(tip: &Tip, rosters: &Rosters, now: Time) -> Self {
+        let roster_version = tip.header().next_roster_version;
+        let known = rosters.version(roster_version).zip(rosters.duties_at(roster_version));
+        let (roster, duties) = known.expect("a tip's versions are checked before it is taken");
+        let (committee, pace) = (Committee::after(tip.header(), duties), Pace::of(roster));
+        Self {
+            number: tip.header().height + 1,
+            roster_version,
+            round: Round::new(&committee, pace, 0, now),
+            committee,
+            pace,
+            wished: 0,
+            lock: None,
+            decision: None,
+            kept: Vec::new(),
+            checked: None,
+            fetches: BTreeMap::new(),
+            wants: BTreeMap::new(),
+        }
+    }
+
+    /// The inverse of [`Self::entries`].
+    pub fn restore(&mut self, entries: Vec<Entry>, now: Time) {
+        for entry in entries {
+            match entry {
+                Entry::Wished(round) => self.wished = self.wished.max(round),
+                Entry::Changes(changes) => _ = self.keep(hash_changes(&changes), changes),
+                Entry::Locked(lock) if Some(lock.votes.round) > self.locked_round() => {
+                    self.lock = Some(lock);
+                }
+                Entry::Locked(_) | Entry::Decided(_) => {}
+            }
+        }
+        // A notary wishes for one round more than a quorum has.
+        let round = self.wished.saturating_sub(1).max(self.locked_round().unwrap_or(0));
+        self.wished = self.wished.max(round);
+        self.round = Round::new(&self.committee, self.pace, round, now);
+    }
+
+    pub fn entries(&self) -> Vec<Entry> {
+        let lock = self.lock.iter().cloned().map(Entry::Locked);
+        let kept = self.kept.iter().map(|(_, changes)| Entry::Changes(changes.clone()));
+        lock.chain(kept).chain([Entry::Wished(self.wished)]).collect()
+    }
+
+    pub fn locked_round(&self) -> Option<u32> {
+        self.lock.as_ref().map(|lock| lock.votes.round)
+    }
+
+    /// The quorum of prevotes of this very round.
+    pub fn prevotes(&self) -> Option<&Arc<Quorum>> {
+        self.lock.as_ref().filter(|lock| lock.votes.round == self.round.number)
+    }
+
+    pub fn changes(&self, hash: Hash) -> Option<&Bytes> {
+        let mut all = self.round.changes.iter().chain(&self.kept);
+        all.find(|(held, _)| *held == hash).map(|(_, changes)| changes)
+    }
+
+    /// Returns whether they are new. The changes of the lock are never dropped: if it was decided,
+    /// only those who hold it can finish the seal.
+    pub fn keep(&mut self, hash: Hash, changes: Bytes) -> bool {
+        if self.kept.iter().any(|(held, _)| *held == hash) {
+            return false;
+        }
+        if self.kept.len() == MAX_KEPT_CHANGES {
+            let locked = self.lock.as_ref().map(|lock| lock.header.changes);
+            self.kept.remove(usize::from(Some(self.kept[0].0) == locked));
+        }
+        self.kept.push((hash, changes));
+        true
+    }
+
+    pub fn deadline(&self) -> Time {
+        let fetches = self.fetches.values().map(|&(at, _)| at);
+        let Round { give_up_at, propose_at, judge_at, .. } = self.round;
+        fetches.chain(propose_at).chain(judge_at).fold(give_up_at, Time::min)
+    }
+}
+
+impl Round {
+    pub fn new(committee: &Committee, pace: Pace, number: u32, now: Time) -> Self {
+        let leader = committee.leader(number);
+        let due_ms = if number == 0 { pace.seal_ms } else { pace.gather_ms() };
+        Self {
+            number,
+            leader,
+            relays: committee.relays(leader),
+            began: now,
+            give_up_at: now.plus_ms(due_ms + pace.propose_ms(number)),
+            propose_at: None,
+            proposal: None,
+            changes: None,
+            judge_at: None,
+            verdict: Verdict::Open,
+            votes: BTreeMap::new(),
+            counted: BTreeMap::new(),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The leader's work: it gathers reports, proposes, and collects the votes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::{Certificate, Header, Vote};
+use inquest_roster::{Hash, NodeId, Signed, Time, encode};
+
+use super::Notary;
+use crate::ledger::{Draft, hash_changes};
+use crate::{Message, Proposal, Quorum, Report};
+
+/// The move to the notaries of a newer roster, which the present ones must seal first.
+pub(super) struct Handover {
+    /// The latest version that this notary has, and since when.
+    version: u32,
+    since: Time,
+    /// A proposal to hand over fails while a quorum lacks the version, so it is not repeated at once.
+    retry_at: Time,
+}
+
+/// Time for a new roster to reach the other notaries.
+const HANDOVER_DELAY_MS: u64 = 300;
+const HANDOVER_RETRY_MS: u64 = 3_000;
+/// A leader that has not handed over by then is given up on.
+const HANDOVER_PATIENCE_MS: u64 = 5_000;
+
+impl Handover {
+    pub fn new(now: Time) -> Self {
+        Self { version: 0, since: now, retry_at: now }
+    }
+}
+
+impl Notary {
+    pub(super) fn on_forward(&mut self, from: NodeId, reports: Vec<Arc<Report>>) {
+        for report in reports {
+            let sealed = self.tip.table().row(report.head.signer).map(|row| row.head.incarnation);
+            let starting = sealed != Some(report.head.incarnation) && self.tip.lacks(&report);
+            if self.reports.offer(report, &self.tip, &self.rosters).is_err() {
+                return self.shun(from);
+            }
+            let (pace, round) = (self.height.pace, &mut self.height.round);
+            if starting && pace.hurries() {
+                // That node records nothing until it is sealed.
+                let soon = self.now.steady.max(round.began).plus_ms(2 * pace.gather_ms());
+                round.propose_at = round.propose_at.map(|at| at.min(soon));
+            }
+        }
+    }
+
+    pub(super) fn plan_proposal(&mut self) {
+        let (pace, round) = (self.height.pace, &self.height.round);
+        if round.leader != self.me() {
+            return;
+        }
+        let due = self.tip.header().time.plus_ms(pace.seal_ms);
+        let wait_ms = if round.number == 0 { due.ms_since(self.cluster_time()) } else { 0 };
+        let wait_ms = wait_ms.clamp(pace.gather_ms(), pace.seal_ms);
+        self.height.round.propose_at = Some(self.now.steady.plus_ms(wait_ms));
+    }
+
+    pub(super) fn propose(&mut self) {
+        self.notice_roster();
+        let now = self.now.steady;
+        if self.height.round.propose_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        if !self.may_vote() {
+            return self.give_up();
+        }
+        let (header, prevotes) = match &self.height.lock {
+            Some(lock) => (lock.header.clone(), Some(lock.votes.clone())),
+            None => (self.compose(), None),
+        };
+        let changes = self.height.changes(header.changes).cloned();
+        let round = self.height.round.number;
+        self.broadcast(&Message::Propose(Arc::new(Proposal { round, header, prevotes })));
+        if let Some(changes) = changes {
+            self.send_to_relays(&Message::Changes(changes));
+        }
+    }
+
+    pub(super) fn on_vote(&mut self, from: NodeId, vote: Signed<Vote>) {
+        let (height, me) = (&mut self.height, self.signer.node);
+        let round = &mut height.round;
+        let Some((proposal, ..)) = round.proposal.clone().filter(|_| round.leader == me) else {
+            return;
+        };
+        let Vote { phase, header, .. } = vote.body;
+        let expected = Vote { height: height.number, round: round.number, phase, header };
+        if (vote.signer, vote.roster_version, vote.body) != (from, height.roster_version, expected)
+        {
+            return;
+        }
+        if let Some(first) = round.votes.get(&(phase, from)) {
+            let pair = [first.clone(), vote];
+            if pair[0].body.conflicts_with(&pair[1].body) {
+                if pair.iter().all(|vote| vote.verify(&self.rosters).is_ok()) {
+                    self.out.double_votes.push(pair);
+                }
+                self.shun(from);
+            }
+            return;
+        }
+        round.votes.insert((phase, from), vote.clone());
+        let counted = round.counted.entry(phase).or_default();
+        let useful = counted.len() < height.committee.quorum && header == proposal.header.hash();
+        if !useful || vote.verify(&self.rosters).is_err() {
+            return;
+        }
+        counted.push(vote);
+        if counted.len() == height.committee.quorum {
+            let votes = Certificate::of(round.number, counted.iter().cloned());
+            self.announce(phase, Arc::new(Quorum { header: proposal.header.clone(), votes }));
+        }
+    }
+
+    /// The header that the leader of `round` must have proposed for this table and time.
+    pub(super) fn header_for(
+        &self,
+        draft: &Draft,
+        changes: Hash,
+        time: Time,
+        next_roster_version: u32,
+        round: u32,
+    ) -> Option<Header> {
+        let roster = self.rosters.version(next_roster_version)?;
+        Some(Header {
+            height: self.height.number,
+            time,
+            horizon: self.tip.horizon(&draft.table, time, roster),
+            roster_version: self.height.roster_version,
+            next_roster_version,
+            table: draft.tree.root(),
+            changes,
+            round,
+            leader: self.height.committee.leader(round),
+            passed_over: self.height.committee.passed_over(round),
+        })
+    }
+
+    /// Whether a leader has had ample time to hand over, and `header` does not.
+    pub(super) fn shirks_handover(&self, header: &Header) -> bool {
+        header.round == 0
+            && header.next_roster_version < self.handover.version
+            && self.now.steady.ms_since(self.handover.since) > HANDOVER_PATIENCE_MS
+    }
+
+    fn notice_roster(&mut self) {
+        let version = self.rosters.latest().version;
+        if version > self.handover.version {
+            let now = self.now.steady;
+            self.handover =
+                Handover { version, since: now, retry_at: now.plus_ms(HANDOVER_DELAY_MS) };
+        }
+    }
+
+    fn compose(&mut self) -> Header {
+        let (now, round) = (self.now.steady, self.height.round.number);
+        let mut version = self.height.roster_version;
+        // After a failed round, the first duty is to get any seal out.
+        if self.handover.version > version && self.handover.retry_at <= now && round == 0 {
+            version = self.handover.version;
+            self.handover.retry_at = now.plus_ms(HANDOVER_RETRY_MS);
+        }
+        let time = self.cluster_time().max(self.tip.header().time.plus_ms(1));
+        let changes = self.reports.changes(&self.tip);
+        let encoded = Bytes::from(encode(&changes));
+        let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time));
+        let header = self.header_for(&draft, hash, time, version, round).expect("a known version");
+        self.height.round.changes = Some((hash, encoded));
+        self.height.checked = Some((header.hash(), draft));
+        header
+    }
+}

@@ -1,0 +1,149 @@
+//! Moving from round to round, and from seal to seal.
+//!
+//! A notary that gives up on a leader wishes for the next round. It joins in a wish that a correct
+//! notary must share, and enters a round that a quorum wishes for. Wishes go from all to all, but
+//! only when a leader fails, and they carry no signature to check.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::Phase;
+use inquest_roster::{NodeId, decode};
+
+use super::Notary;
+use super::height::{Height, Round};
+use crate::ledger::Tip;
+use crate::saved::Entry;
+use crate::{Item, Message};
+
+impl Notary {
+    pub(super) fn on_wish(&mut self, from: NodeId, height: u64, round: u32) {
+        let number = self.height.number;
+        if height < number {
+            self.send(from, Message::Ready { height: number - 1, phase: Phase::Precommit });
+        } else if height == number && round < self.height.round.number && self.is_seated() {
+            self.send(from, Message::Wish { height, round: self.height.wished });
+        }
+        self.note_wish(from, height, round);
+    }
+
+    pub(super) fn note_wish(&mut self, from: NodeId, height: u64, round: u32) {
+        let wish = self.wishes.entry(from).or_default();
+        let news = *wish < (height, round);
+        *wish = (height, round).max(*wish);
+        if height > self.height.number {
+            self.ahead.insert(from);
+        } else if news && height == self.height.number && round > self.height.round.number {
+            self.count_wishes();
+        }
+    }
+
+    pub(super) fn wish(&mut self, round: u32) {
+        if round > self.height.wished {
+            self.height.wished = round;
+            self.save(&Entry::Wished(round));
+            self.broadcast(&Message::Wish { height: self.height.number, round });
+        }
+    }
+
+    pub(super) fn give_up(&mut self) {
+        self.wish(self.height.round.number.saturating_add(1));
+    }
+
+    pub(super) fn keep_time(&mut self) {
+        let Height { number, wished, round, pace, .. } = &mut self.height;
+        if self.now.steady < round.give_up_at {
+            return;
+        }
+        round.give_up_at = self.now.steady.plus_ms(pace.repeat_ms());
+        if *wished > round.number {
+            let again = Message::Wish { height: *number, round: *wished };
+            self.broadcast(&again);
+            self.suspect_behind();
+        } else {
+            self.give_up();
+        }
+    }
+
+    pub(super) fn enter(&mut self, number: u32) {
+        let Height { committee, pace, .. } = &self.height;
+        self.height.round = Round::new(committee, *pace, number, self.now.steady);
+        self.height.fetches.clear();
+        self.height.wants.clear();
+        self.wish(number);
+        let leader = self.height.round.leader;
+        if let Some(lock) = self.height.lock.clone() {
+            self.send(leader, Message::Quorum(Phase::Prevote, lock));
+        }
+        self.forward_to_new_leader();
+        self.begin_round();
+    }
+
+    /// Moves to the next height once the decision and its changes are both here.
+    pub(super) fn decide(&mut self) {
+        let Some(decision) = self.height.decision.clone() else { return };
+        let header = &decision.header;
+        let Some(changes) = self.height.changes(header.changes).cloned() else {
+            return self.need(Item::Changes(header.changes));
+        };
+        let draft = match self.height.checked.take() {
+            Some((checked, draft)) if checked == header.hash() => Some(draft),
+            _ => decode(&changes).ok().map(|changes| self.tip.draft(&changes, header.time)),
+        };
+        let Some(draft) = draft.filter(|draft| draft.tree.root() == header.table) else {
+            // Only a damaged table of our own leads here. Another notary's seal replaces it.
+            self.height.decision = None;
+            return self.suspect_behind();
+        };
+        self.keep(header.changes, changes.clone());
+        self.save(&Entry::Decided(Arc::clone(&decision)));
+        self.take_tip(Tip::drafted(header.clone(), decision.votes.clone(), draft), Some(changes));
+    }
+
+    pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>) {
+        let next = Height::after(&tip, &self.rosters, self.now.steady);
+        let last = std::mem::replace(&mut self.height, next);
+        (self.tip, self.tip_changes, self.current) = (tip, changes, true);
+        self.ahead.clear();
+        if !self.is_seated() {
+            return;
+        }
+        self.sealed(last.round.leader);
+        // A leader whose seal had to be finished by a later round has failed too.
+        if self.tip.seal.certificate.round > self.tip.header().round {
+            self.give_up();
+        }
+        self.begin_round();
+        self.count_wishes();
+        self.adopt_shown_lock();
+    }
+
+    fn begin_round(&mut self) {
+        self.plan_proposal();
+        self.skip_if_unsafe();
+        let leader = self.height.round.leader;
+        if let Some(proposal) = self.early.remove(&leader) {
+            self.on_proposal(leader, proposal);
+        }
+    }
+
+    fn count_wishes(&mut self) {
+        if !self.is_seated() {
+            return;
+        }
+        let Height { number, committee, .. } = &self.height;
+        let wishes = self.wishes.iter().filter(|&(&notary, &(height, round))| {
+            height == *number && round > self.height.round.number && committee.seats(notary)
+        });
+        let mut rounds: Vec<_> = wishes.map(|(_, &(_, round))| round).collect();
+        rounds.sort_unstable_by(|a, b| b.cmp(a));
+        let shared = rounds.get(committee.blocking() - 1).copied();
+        let agreed = rounds.get(committee.quorum - 1).copied();
+        if let Some(round) = shared {
+            self.wish(round);
+        }
+        if let Some(round) = agreed {
+            self.enter(round);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A notary's service to nodes: it sees their reports into a seal, and shows them what is sealed.
+
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
+use inquest_roster::NodeId;
+
+use super::Notary;
+use crate::{Message, Report};
+
+const MAX_REPORTS_PER_MESSAGE: usize = 64;
+
+impl Notary {
+    pub(super) fn on_report(&mut self, from: NodeId, report: Arc<Report>) {
+        if from == report.head.signer
+            && self.is_seated()
+            && self.reports.accept(report, &self.tip, &self.rosters, self.now.steady)
+        {
+            self.forward_soon();
+        }
+    }
+
+    pub(super) fn on_overlooked(&mut self, from: NodeId, report: &Arc<Report>) {
+        match self.reports.watch(from, report, &self.tip, &self.rosters, self.now.steady) {
+            Ok(true) => self.pass_on(vec![report.clone()]),
+            Ok(false) => {}
+            Err(_) => self.shun(from),
+        }
+    }
+
+    pub(super) fn on_ask_row(&mut self, from: NodeId, node: NodeId, after: u64) {
+        if self.current && self.is_seated() && self.tip.header().height > after {
+            self.row_asks.remove(&from);
+            let excerpt = Excerpt {
+                header: self.tip.header().clone(),
+                certificate: self.tip.seal.certificate.clone(),
+                node,
+                row: self.tip.table().row(node).cloned(),
+                path: self.tip.tree.path(node),
+            };
+            self.send(from, Message::Row(Arc::new(excerpt)));
+        } else {
+            self.row_asks.insert(from, (node, after));
+        }
+    }
+
+    pub(super) fn on_ask_seal(&mut self, from: NodeId, after: u64) {
+        if let Some(seal) = self.latest().filter(|seal| seal.header.height > after) {
+            self.send(from, Message::Seal(seal.clone()));
+        }
+    }
+
+    pub(super) fn forward(&mut self) {
+        let now = self.now.steady;
+        if self.forward_at.take_if(|at| *at <= now).is_some() {
+            let reports = self.reports.unforwarded();
+            if !reports.is_empty() {
+                self.forwarded_at = now;
+            }
+            self.pass_on(reports);
+        }
+    }
+
+    pub(super) fn forward_to_new_leader(&mut self) {
+        let reports = self.reports.for_new_leader(self.now.steady);
+        self.pass_on(reports);
+    }
+
+    /// The tip has moved. Reports have been going to `leader`.
+    pub(super) fn sealed(&mut self, leader: NodeId) {
+        for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
+            self.on_ask_row(from, node, after);
+        }
+        let overlooked = self.reports.sealed(&self.tip, self.height.pace, self.now.steady);
+        if leader != self.height.round.leader {
+            return self.forward_to_new_leader();
+        }
+        if let Some(report) = overlooked {
+            self.broadcast(&Message::Overlooked(report));
+        }
+        self.pass_on(self.reports.watched().collect());
+        self.forward_soon();
+    }
+
+    fn forward_soon(&mut self) {
+        self.forward_at = Some(self.forwarded_at.plus_ms(self.height.pace.batch_ms()));
+    }
+
+    fn pass_on(&mut self, reports: Vec<Arc<Report>>) {
+        for batch in reports.chunks(MAX_REPORTS_PER_MESSAGE) {
+            self.send(self.height.round.leader, Message::Forward(batch.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! How changes and certificates get from the leader to every notary.
+//!
+//! The leader sends them to a few relays, and tells the rest only that they exist. Each of the rest
+//! asks the relay that served it last, and another after a short wait. So a relay that holds back
+//! costs each of its followers one wait, and then has none.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::Phase;
+use inquest_roster::NodeId;
+
+use super::Notary;
+use crate::ledger::hash_changes;
+use crate::{Item, Message, Quorum};
+
+/// One notary waits for the changes and two certificates at most.
+const MAX_WANTS: usize = 3;
+/// After this many relays, any notary may be asked.
+const RELAY_TRIES: usize = 4;
+
+impl Notary {
+    pub(super) fn send_to_relays(&mut self, message: &Message) {
+        for relay in self.height.round.relays.clone() {
+            self.send(relay, message.clone());
+        }
+    }
+
+    pub(super) fn announce(&mut self, phase: Phase, quorum: Arc<Quorum>) {
+        let message = Message::Quorum(phase, quorum);
+        self.send_to_relays(&message);
+        self.send(self.me(), message);
+        let ready = Message::Ready { height: self.height.number, phase };
+        for &notary in self.height.committee.notaries.clone().iter() {
+            if notary != self.me() && !self.height.round.relays.contains(&notary) {
+                self.send(notary, ready.clone());
+            }
+        }
+    }
+
+    pub(super) fn on_ready(&mut self, from: NodeId, height: u64, phase: Phase) {
+        if height == self.height.number && from == self.height.round.leader && self.is_seated() {
+            self.need(Item::Quorum(phase));
+        } else if (height, phase) > (self.height.number, Phase::Prevote) {
+            self.ahead.insert(from);
+        }
+    }
+
+    pub(super) fn on_changes(&mut self, from: NodeId, changes: Bytes) {
+        let round = &self.height.round;
+        let pushed = from == round.leader && round.changes.is_none();
+        if !pushed && !self.height.fetches.keys().any(|item| matches!(item, Item::Changes(_))) {
+            return;
+        }
+        let hash = hash_changes(&changes);
+        if pushed || self.height.fetches.contains_key(&Item::Changes(hash)) {
+            self.height.round.changes = Some((hash, changes));
+            self.delivered(from, Item::Changes(hash));
+            self.serve_wants();
+        }
+    }
+
+    pub(super) fn on_want(&mut self, from: NodeId, height: u64, item: Item) {
+        if height == self.height.number {
+            match self.held(item) {
+                Some(message) => self.send(from, message),
+                None => {
+                    let wants = self.height.wants.entry(from).or_default();
+                    wants.extend((wants.len() < MAX_WANTS).then_some(item));
+                }
+            }
+        } else if height < self.height.number {
+            self.send(from, self.in_hindsight(height, item));
+        }
+    }
+
+    pub(super) fn serve_wants(&mut self) {
+        for (notary, mut items) in std::mem::take(&mut self.height.wants) {
+            items.retain(|&item| {
+                self.held(item).map(|message| self.send(notary, message)).is_none()
+            });
+            if !items.is_empty() {
+                self.height.wants.insert(notary, items);
+            }
+        }
+    }
+
+    /// Starts to fetch an item, unless it is here or on its way.
+    pub(super) fn need(&mut self, item: Item) {
+        if self.height.fetches.contains_key(&item) || self.held(item).is_some() {
+            return;
+        }
+        let pushed = self.height.round.relays.contains(&self.me());
+        let wait_ms = if pushed { self.height.pace.hedge_ms() } else { 0 };
+        self.height.fetches.insert(item, (self.now.steady.plus_ms(wait_ms), 0));
+    }
+
+    pub(super) fn delivered(&mut self, from: NodeId, item: Item) {
+        if self.height.fetches.remove(&item).is_some() && self.height.round.relays.contains(&from) {
+            self.favourite = Some(from);
+        }
+    }
+
+    pub(super) fn fetch(&mut self) {
+        let now = self.now.steady;
+        let due = self.height.fetches.iter().filter(|(_, (at, _))| *at <= now);
+        for (item, tries) in due.map(|(&item, &(_, tries))| (item, tries)).collect::<Vec<_>>() {
+            let wait_ms = self.height.pace.hedge_ms() * (1 + (tries / RELAY_TRIES).min(8) as u64);
+            self.height.fetches.insert(item, (now.plus_ms(wait_ms), tries + 1));
+            if let Some(source) = self.source(tries).filter(|&source| source != self.me()) {
+                self.send(source, Message::Want { height: self.height.number, item });
+            }
+        }
+    }
+
+    fn source(&mut self, tries: usize) -> Option<NodeId> {
+        let round = &self.height.round;
+        let favourite = self.favourite.filter(|relay| round.relays.contains(relay));
+        match tries {
+            0 if round.relays.contains(&self.me()) => Some(round.leader),
+            0 if favourite.is_some() => favourite,
+            0..RELAY_TRIES => self.lots.pick(&round.relays),
+            _ => self.lots.pick(&self.height.committee.notaries),
+        }
+    }
+
+    fn held(&self, item: Item) -> Option<Message> {
+        let height = &self.height;
+        let decision =
+            height.decision.clone().map(|quorum| Message::Quorum(Phase::Precommit, quorum));
+        match item {
+            Item::Changes(hash) => height.changes(hash).cloned().map(Message::Changes),
+            Item::Quorum(Phase::Precommit) => decision,
+            Item::Quorum(Phase::Prevote) => decision.or_else(|| {
+                height.prevotes().cloned().map(|quorum| Message::Quorum(Phase::Prevote, quorum))
+            }),
+        }
+    }
+
+    /// The best reply to a notary that is still at an earlier height.
+    fn in_hindsight(&self, height: u64, item: Item) -> Message {
+        let header = self.tip.header();
+        match (item, &self.tip_changes) {
+            (Item::Changes(hash), Some(changes)) if hash == header.changes => {
+                Message::Changes(changes.clone())
+            }
+            (Item::Quorum(_), _) if height == header.height => {
+                let (header, votes) = (header.clone(), self.tip.seal.certificate.clone());
+                Message::Quorum(Phase::Precommit, Arc::new(Quorum { header, votes }))
+            }
+            _ => Message::Ready { height: header.height, phase: Phase::Precommit },
+        }
+    }
+}

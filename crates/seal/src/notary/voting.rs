@@ -1,0 +1,210 @@
+//! Judging a proposal, and voting on it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_check::seal::{Header, Phase, Vote};
+use inquest_roster::{Hash, NodeId, Signer, Time, decode};
+
+use super::Notary;
+use super::height::Verdict;
+use crate::ledger::{Changes, Draft};
+use crate::saved::Entry;
+use crate::tendermint::{Cast, Tendermint};
+use crate::{Item, Message, Proposal, Quorum};
+
+/// A relay passes changes on before it spends time on checking them.
+const RELAY_FIRST_MS: u64 = 5;
+
+impl Notary {
+    pub(super) fn on_proposal(&mut self, from: NodeId, proposal: Arc<Proposal>) {
+        let (header, round) = (&proposal.header, &self.height.round);
+        let (theirs, ours) = ((header.height, proposal.round), (self.height.number, round.number));
+        if theirs > ours {
+            if header.height > self.height.number {
+                self.ahead.insert(from);
+            }
+            let signatures = proposal.prevotes.as_ref().map_or(0, |votes| votes.signatures.len());
+            if signatures.max(header.passed_over.len()) <= self.rosters.latest().nodes.len() {
+                self.early.insert(from, proposal);
+            }
+            return;
+        }
+        if theirs < ours || from != round.leader || round.proposal.is_some() || !self.is_seated() {
+            return;
+        }
+        let justified = match proposal.prevotes.clone() {
+            None => header.round == proposal.round,
+            Some(votes) => {
+                let quorum = Arc::new(Quorum { header: header.clone(), votes });
+                let earlier = quorum.votes.round < proposal.round;
+                let known = self.height.lock.as_ref() == Some(&quorum);
+                let genuine = earlier && (known || self.is_genuine(from, Phase::Prevote, &quorum));
+                if genuine {
+                    self.lock_on(quorum);
+                }
+                genuine
+            }
+        };
+        if !justified {
+            return self.give_up();
+        }
+        let (now, cluster_time) = (self.now.steady, self.cluster_time());
+        self.height.round.give_up_at = now.plus_ms(self.height.pace.decide_ms(proposal.round));
+        self.height.round.proposal = Some((proposal, now, cluster_time));
+    }
+
+    pub(super) fn on_quorum(&mut self, from: NodeId, phase: Phase, quorum: Arc<Quorum>) {
+        let news = match phase {
+            Phase::Prevote => Some(quorum.votes.round) > self.height.locked_round(),
+            Phase::Precommit => self.height.decision.is_none(),
+        };
+        if !news
+            || quorum.header.height != self.height.number
+            || !self.is_genuine(from, phase, &quorum)
+        {
+            return;
+        }
+        self.delivered(from, Item::Quorum(phase));
+        match phase {
+            Phase::Prevote => self.lock_on(quorum),
+            Phase::Precommit => self.height.decision = Some(quorum),
+        }
+        self.serve_wants();
+    }
+
+    /// Whether a quorum has signed it, under roster versions that this notary has.
+    pub(super) fn is_genuine(&mut self, from: NodeId, phase: Phase, quorum: &Quorum) -> bool {
+        let Quorum { header, votes } = quorum;
+        if self.rosters.version(header.next_roster_version).is_none() {
+            return false;
+        }
+        let genuine = from == self.me() || votes.verify(header, phase, &self.rosters).is_ok();
+        if !genuine {
+            self.shun(from);
+        }
+        genuine
+    }
+
+    /// Takes genuine prevotes of this height. Moving a lock to a later round's quorum is always
+    /// safe: once a header is decided, no later round has a quorum for another.
+    pub(super) fn lock_on(&mut self, prevotes: Arc<Quorum>) {
+        let round = prevotes.votes.round;
+        if Some(round) > self.height.locked_round() {
+            self.save(&Entry::Locked(prevotes.clone()));
+            self.height.lock = Some(prevotes);
+        }
+        if round > self.height.round.number {
+            self.enter(round);
+        }
+    }
+
+    pub(super) fn keep(&mut self, hash: Hash, changes: Bytes) {
+        if self.height.keep(hash, changes.clone()) {
+            self.save(&Entry::Changes(changes));
+        }
+    }
+
+    pub(super) fn judge(&mut self) {
+        if matches!(self.height.round.verdict, Verdict::Open) {
+            self.prevote();
+        }
+        if let Some(prevotes) = self.height.prevotes().cloned()
+            && let Verdict::Valid(tendermint) = &mut self.height.round.verdict
+        {
+            let casts = tendermint.prevotes(prevotes.header.hash(), &prevotes.votes);
+            self.height.round.verdict = Verdict::Closed;
+            self.cast(casts);
+        }
+    }
+
+    fn prevote(&mut self) {
+        let Some((proposal, came, cluster_time)) = self.height.round.proposal.clone() else {
+            return;
+        };
+        let header = &proposal.header;
+        let Some(changes) = self.height.changes(header.changes).cloned() else {
+            return self.need(Item::Changes(header.changes));
+        };
+        if !self.is_time_to_judge() {
+            return;
+        }
+        self.height.round.verdict = Verdict::Closed;
+        if !self.is_valid(header, &changes) {
+            return self.give_up();
+        }
+        self.keep(header.changes, changes);
+        if !self.may_vote() {
+            return;
+        }
+        // A header that has won a quorum of prevotes may be decided, so it stands as it is.
+        let objects = proposal.prevotes.is_none() && self.objects_to(header, came, cluster_time);
+        let (committee, lock) = (&self.height.committee, self.height.lock.as_deref());
+        let mut tendermint = Tendermint::enter(committee, self.me(), proposal.round, lock);
+        let casts = tendermint.proposal(&proposal, objects);
+        self.height.round.verdict = Verdict::Valid(Box::new(tendermint));
+        self.cast(casts);
+    }
+
+    /// Also keeps a leader from sealing faster than the others can afford.
+    fn is_time_to_judge(&mut self) -> bool {
+        let (now, me) = (self.now.steady, self.me());
+        let (gather_ms, seats) =
+            (self.height.pace.gather_ms(), self.height.committee.notaries.len());
+        let round = &mut self.height.round;
+        let has_followers = round.relays.len() + 1 < seats && round.relays.contains(&me);
+        let soonest = now.plus_ms(if has_followers { RELAY_FIRST_MS } else { 0 });
+        round.judge_at.get_or_insert(soonest.max(round.began.plus_ms(gather_ms / 2)));
+        round.judge_at.take_if(|at| *at <= now).is_some()
+    }
+
+    /// The same for every notary that has the roster version.
+    fn is_valid(&mut self, header: &Header, changes: &[u8]) -> bool {
+        let hash = header.hash();
+        if self.height.checked.as_ref().is_some_and(|(checked, _)| *checked == hash) {
+            return true;
+        }
+        let Ok(changes) = decode::<Changes>(changes) else { return false };
+        let &Header { time, next_roster_version: version, round, .. } = header;
+        let forward = time > self.tip.header().time && version >= self.height.roster_version;
+        if !forward || !self.tip.accepts(&changes, &self.rosters) {
+            return false;
+        }
+        let draft = self.tip.draft(&changes, time);
+        let valid =
+            self.header_for(&draft, header.changes, time, version, round).as_ref() == Some(header);
+        if valid {
+            self.height.checked = Some((hash, draft));
+        }
+        valid
+    }
+
+    /// This notary's own view: the time is off, or the leader has left something out.
+    fn objects_to(&mut self, header: &Header, came: Time, cluster_time: Time) -> bool {
+        let pace = self.height.pace;
+        let tolerance_ms = pace.tolerance_ms(header.round);
+        // If the clocks have stepped back, seal time creeps until they catch up.
+        let latest = cluster_time.plus_ms(tolerance_ms).max(self.tip.header().time.plus_ms(1));
+        if !(cluster_time.minus_ms(tolerance_ms)..=latest).contains(&header.time) {
+            self.doubt_clocks();
+            return true;
+        }
+        let told_by = came.minus_ms(pace.propose_ms(0));
+        let leaves_out =
+            |(_, draft): &(_, Draft)| self.reports.left_out_of(&draft.table, &self.tip, told_by);
+        self.height.checked.as_ref().is_some_and(leaves_out) || self.shirks_handover(header)
+    }
+
+    fn cast(&mut self, casts: Vec<Cast>) {
+        for cast in casts {
+            let Cast::For(phase, header) = cast else {
+                self.give_up();
+                continue;
+            };
+            let (height, round) = (&self.height, &self.height.round);
+            let signer = Signer { roster_version: height.roster_version, ..self.signer.clone() };
+            let vote = Vote { height: height.number, round: round.number, phase, header };
+            self.send(round.leader, Message::Vote(signer.sign(vote)));
+        }
+    }
+}

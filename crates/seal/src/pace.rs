@@ -1,0 +1,71 @@
+//! Every interval of the protocol. They grow with the fleet, because the work for one seal does.
+
+use inquest_roster::Roster;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub seal_ms: u64,
+    block_ms: u64,
+    nodes: u64,
+}
+
+/// Up to this size a seal is cheap enough to bring one forward for a node that waits to start.
+const SMALL_FLEET: u64 = 256;
+/// After this round, timeouts stop growing.
+const SLOWEST_ROUND: u32 = 32;
+
+impl Pace {
+    pub fn of(roster: &Roster) -> Self {
+        let timing = roster.timing;
+        let nodes = roster.nodes.len() as u64;
+        Self { seal_ms: timing.seal_ms.max(10), block_ms: timing.block_ms, nodes }
+    }
+
+    /// How far a head may be behind a seal's time before the horizon moves on without it.
+    pub fn grace_ms(self) -> u64 {
+        (self.block_ms.saturating_mul(5) / 2).saturating_add(self.seal_ms)
+    }
+
+    /// The least time between two reports of one node, and between two batches of one notary.
+    pub fn batch_ms(self) -> u64 {
+        (10 + self.nodes / 8).min(self.seal_ms / 4)
+    }
+
+    /// How long a leader collects reports and locks before it proposes.
+    pub fn gather_ms(self) -> u64 {
+        (50 + self.nodes / 8).min(self.seal_ms / 4)
+    }
+
+    pub fn hurries(self) -> bool {
+        self.nodes <= SMALL_FLEET
+    }
+
+    /// How long past its due time a proposal may take.
+    pub fn propose_ms(self, round: u32) -> u64 {
+        grown(500 + self.nodes / 10, round)
+    }
+
+    /// How long a proposal may take to become a seal.
+    pub fn decide_ms(self, round: u32) -> u64 {
+        grown(1_000 + self.nodes * 3 / 10, round)
+    }
+
+    /// How far a proposed time may be from a notary's median clock.
+    pub fn tolerance_ms(self, round: u32) -> u64 {
+        grown(750 + self.nodes / 10, round.saturating_mul(2))
+    }
+
+    /// How long to wait for one source before asking another.
+    pub fn hedge_ms(self) -> u64 {
+        60 + self.nodes / 20
+    }
+
+    /// How often to repeat a message to all notaries while nothing moves.
+    pub fn repeat_ms(self) -> u64 {
+        300 + self.nodes / 2
+    }
+}
+
+fn grown(ms: u64, round: u32) -> u64 {
+    ms + ms * u64::from(round.min(SLOWEST_ROUND)) / 8
+}

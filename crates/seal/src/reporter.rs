@@ -1,0 +1,236 @@
+//! The part of sealing that every node runs: it reports its head, and learns what is sealed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal};
+use inquest_log::{Extension, Head};
+use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
+
+use crate::ledger::MAX_HOLDERS;
+use crate::lots::Lots;
+use crate::pace::Pace;
+use crate::{Holding, Message, Report};
+
+/// Reports to two notaries drawn by lot, and draws again whenever its row stops moving.
+pub struct Reporter {
+    signer: Signer,
+    rosters: Rosters,
+    lots: Lots,
+    notaries: Vec<NodeId>,
+    /// The height of the latest certified excerpt, and this node's row there.
+    height: u64,
+    row: Option<Row>,
+    /// When to give up on the notaries that were asked for the next excerpt.
+    ask_by: Time,
+    /// Whether the next excerpt is wanted at once, because the row is not known to be moving.
+    anxious: bool,
+    newest: Option<Arc<Report>>,
+    send_at: Option<Time>,
+    sent_at: Time,
+    /// When each head that is not known to be sealed was first sent, and its number of blocks.
+    unsealed: VecDeque<(Time, u64)>,
+    /// When to ask another notary for a whole seal.
+    fetch_at: Option<Time>,
+}
+
+#[derive(Debug)]
+pub enum ReporterOutput {
+    /// May be to this node's own notary.
+    Send(NodeId, Message),
+    /// This node's row in a certified seal later than any before, or the proof that it has none.
+    /// Comes with every seal until the reported incarnation is sealed, then every 1 to 3 s.
+    Sealed { header: Header, row: Option<Row> },
+    /// Answers [`Reporter::fetch_seal`].
+    Seal(Certified),
+}
+
+const NOTARIES: usize = 2;
+const MAX_UNSEALED: usize = 64;
+/// A large certificate is checked less often, so that a node verifies about this many signatures
+/// for each seal that goes by.
+const SIGNATURES_PER_SEAL: usize = 100;
+const MAX_SEALS_SKIPPED: usize = 2;
+
+impl Reporter {
+    /// The signer's incarnation must be fresh and random; it need not be the recorder's.
+    pub fn new(signer: Signer, rosters: Rosters) -> Self {
+        Self {
+            lots: Lots::new("reporter", &signer),
+            signer,
+            rosters,
+            notaries: Vec::new(),
+            height: 0,
+            row: None,
+            ask_by: Time(0),
+            anxious: true,
+            newest: None,
+            send_at: None,
+            sent_at: Time(0),
+            unsealed: VecDeque::new(),
+            fetch_at: None,
+        }
+    }
+
+    /// Offers a head that its witnesses hold. `extension` must prove it against the last `Sealed`
+    /// row; rebase it on each one.
+    pub fn report(
+        &mut self,
+        now: Time,
+        head: Signed<Head>,
+        extension: Extension,
+        mut holders: Vec<NodeId>,
+        out: &mut Vec<ReporterOutput>,
+    ) {
+        holders.truncate(MAX_HOLDERS);
+        holders.sort_unstable();
+        let named = self.row.as_ref().is_some_and(|row| row.holders.starts_with(&holders));
+        let holding = (!named).then(|| {
+            let signer = Signer { roster_version: head.roster_version, ..self.signer.clone() };
+            signer.sign(Holding { blocks: head.body.blocks, holders })
+        });
+        if self.newest.as_ref().is_none_or(|last| last.head.incarnation != head.incarnation) {
+            self.unsealed.clear();
+            if !std::mem::replace(&mut self.anxious, true) {
+                self.ask(now, out);
+            }
+        }
+        self.newest = Some(Arc::new(Report { head, extension, holding }));
+        self.send_at = Some(self.sent_at.plus_ms(self.pace().batch_ms()));
+        self.tick(now, out);
+    }
+
+    /// Asks notaries, until one gives it, for a whole seal at least as new as the last `Sealed`.
+    pub fn fetch_seal(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        self.fetch_at.get_or_insert(now);
+        self.tick(now, out);
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        out: &mut Vec<ReporterOutput>,
+    ) {
+        match message {
+            Message::Row(excerpt) if self.notaries.contains(&from) => {
+                self.excerpt(now, &excerpt, out)
+            }
+            Message::Seal(seal) if self.rosters.duties().is_notary(from) => self.seal(seal, out),
+            _ => {}
+        }
+        self.tick(now, out);
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        if self.ask_by <= now {
+            self.draw_notaries(now);
+            self.ask(now, out);
+        }
+        if self.send_at.is_some_and(|at| at <= now) {
+            self.send(now, out);
+        }
+        if self.fetch_at.is_some_and(|at| at <= now) {
+            self.fetch_at = Some(now.plus_ms(self.pace().repeat_ms()));
+            let ask = Message::AskSeal { after: self.height.saturating_sub(1) };
+            let notary = self.lots.pick(self.rosters.duties().notaries());
+            out.extend(notary.map(|notary| ReporterOutput::Send(notary, ask)));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        [Some(self.ask_by), self.send_at, self.fetch_at].into_iter().flatten().min()
+    }
+
+    pub fn set_rosters(&mut self, rosters: Rosters) {
+        if !self.notaries.iter().all(|&notary| rosters.duties().is_notary(notary)) {
+            self.ask_by = Time(0);
+        }
+        self.rosters = rosters;
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::of(self.rosters.latest())
+    }
+
+    fn draw_notaries(&mut self, now: Time) {
+        let all = self.rosters.duties().notaries();
+        self.notaries.clear();
+        while self.notaries.len() < NOTARIES.min(all.len()) {
+            let drawn = self.lots.pick(all).filter(|notary| !self.notaries.contains(notary));
+            self.notaries.extend(drawn);
+        }
+        self.anxious = true;
+        self.unsealed.clear();
+        self.send_at = self.newest.as_ref().map(|_| now);
+    }
+
+    fn ask(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        let pace = self.pace();
+        let (skipped, asked) = match self.anxious {
+            true => (0, NOTARIES),
+            false => {
+                ((self.rosters.duties().quorum() / SIGNATURES_PER_SEAL).min(MAX_SEALS_SKIPPED), 1)
+            }
+        };
+        let ask = Message::AskRow { node: self.signer.node, after: self.height + skipped as u64 };
+        let notaries = self.notaries.iter().take(asked);
+        out.extend(notaries.map(|&notary| ReporterOutput::Send(notary, ask.clone())));
+        let wait_ms = match self.height {
+            0 => pace.repeat_ms(),
+            _ => (skipped as u64 + 1) * pace.seal_ms + pace.decide_ms(0),
+        };
+        self.ask_by = now.plus_ms(wait_ms);
+    }
+
+    fn send(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        let Some(report) = &self.newest else { return };
+        let message = Message::Report(report.clone());
+        out.extend(self.notaries.iter().map(|&to| ReporterOutput::Send(to, message.clone())));
+        if self.unsealed.len() < MAX_UNSEALED {
+            self.unsealed.push_back((now, report.head.body.blocks));
+        }
+        self.sent_at = now;
+        // Usually a newer head comes first. A node that waits for its first seal has none.
+        self.send_at = Some(now.plus_ms(self.pace().seal_ms * 3 / 2));
+    }
+
+    fn excerpt(&mut self, now: Time, excerpt: &Excerpt, out: &mut Vec<ReporterOutput>) {
+        if excerpt.node != self.signer.node || excerpt.header.height <= self.height {
+            return;
+        }
+        if excerpt.verify(&self.rosters).is_err() {
+            return;
+        }
+        (self.height, self.row) = (excerpt.header.height, excerpt.row.clone());
+        out.push(ReporterOutput::Sealed { header: excerpt.header.clone(), row: self.row.clone() });
+
+        let sealed = self.row.as_ref().map(|row| &row.head);
+        let blocks = sealed.map_or(0, |head| head.body.blocks);
+        self.unsealed.retain(|&(_, sent)| sent > blocks);
+        let newest = self.newest.as_ref().map(|report| &report.head);
+        if newest.is_some() && newest == sealed {
+            self.send_at = None;
+        }
+        let incarnation = |head: Option<&Signed<Head>>| head.map(|head| head.incarnation);
+        self.anxious = incarnation(self.newest.as_ref().map(|report| &report.head))
+            .is_none_or(|reported| Some(reported) != incarnation(sealed));
+        let pace = self.pace();
+        let patience_ms = pace.seal_ms + pace.decide_ms(0);
+        if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {
+            self.draw_notaries(now);
+        }
+        self.ask(now, out);
+    }
+
+    fn seal(&mut self, seal: Arc<Seal>, out: &mut Vec<ReporterOutput>) {
+        if self.fetch_at.is_some()
+            && seal.header.height >= self.height
+            && let Ok(certified) = Arc::unwrap_or_clone(seal).certify(&self.rosters)
+        {
+            self.fetch_at = None;
+            out.push(ReporterOutput::Seal(certified));
+        }
+    }
+}

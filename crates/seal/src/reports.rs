@@ -1,0 +1,182 @@
+//! Reports on their way into a seal, and the watch on a leader that leaves them out.
+//!
+//! A node reports to two notaries, which pass its head to the leader. If two seals go by without
+//! it, they show it to every notary. Each passes it on too, and then refuses a proposal that lacks
+//! it, which ends that leader's term.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_check::seal::Table;
+use inquest_roster::{NodeId, Rosters, Signed, Time};
+
+use crate::ledger::{Changes, Tip, lacks_holding, sealed_blocks};
+use crate::pace::Pace;
+use crate::{Holding, Report};
+
+/// Every map has one entry for a node at most.
+#[derive(Default)]
+pub(crate) struct Reports {
+    /// From the nodes that report to this notary.
+    direct: BTreeMap<NodeId, Direct>,
+    /// By the notary that complained, with the time when the leader was told.
+    watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
+    /// What this notary would propose as leader.
+    heads: BTreeMap<NodeId, Arc<Report>>,
+    holdings: BTreeMap<NodeId, Signed<Holding>>,
+}
+
+struct Direct {
+    newest: Arc<Report>,
+    forwarded: bool,
+    /// The oldest report that is not sealed yet, and when it came.
+    awaited: Arc<Report>,
+    since: Time,
+    missed_seals: u32,
+}
+
+/// A signature in the report does not verify.
+pub(crate) struct Forged;
+
+impl Reports {
+    /// Takes a report from its own node. Returns whether there is now something to forward.
+    pub fn accept(&mut self, report: Arc<Report>, tip: &Tip, rosters: &Rosters, now: Time) -> bool {
+        let head = &report.head;
+        let known = self.direct.get(&head.signer).map(|direct| &direct.newest.head);
+        let same_run = known.filter(|known| known.incarnation == head.incarnation);
+        let stale = same_run.is_some_and(|known| known.body.blocks > head.body.blocks);
+        if stale || !matches!(check(&report, tip, rosters), Ok(true)) {
+            return false;
+        }
+        let direct = self.direct.entry(head.signer).or_insert_with(|| Direct::new(&report, now));
+        (direct.newest, direct.forwarded) = (report, false);
+        true
+    }
+
+    /// The reports that the leader has not been sent.
+    pub fn unforwarded(&mut self) -> Vec<Arc<Report>> {
+        let unsent = self.direct.values_mut().filter(|direct| !direct.forwarded);
+        unsent.map(Direct::forward).collect()
+    }
+
+    /// Everything that a new leader should have. Its time to include it starts now.
+    pub fn for_new_leader(&mut self, now: Time) -> Vec<Arc<Report>> {
+        for direct in self.direct.values_mut() {
+            (direct.since, direct.missed_seals) = (now, 0);
+        }
+        self.watched.values_mut().for_each(|(_, since)| *since = now);
+        let direct: Vec<_> = self.direct.values_mut().map(Direct::forward).collect();
+        self.watched().chain(direct).collect()
+    }
+
+    pub fn watched(&self) -> impl Iterator<Item = Arc<Report>> {
+        self.watched.values().map(|(report, _)| report.clone())
+    }
+
+    /// Takes one complaint at a time from each notary. Returns whether the leader must be told.
+    pub fn watch(
+        &mut self,
+        notary: NodeId,
+        report: &Arc<Report>,
+        tip: &Tip,
+        rosters: &Rosters,
+        now: Time,
+    ) -> Result<bool, Forged> {
+        let new = !self.watched.contains_key(&notary) && check(report, tip, rosters)?;
+        if new {
+            self.watched.insert(notary, (report.clone(), now));
+        }
+        Ok(new)
+    }
+
+    /// Whether `table` lacks a report that the leader was sent before `told_by`.
+    pub fn left_out_of(&self, table: &Table, tip: &Tip, told_by: Time) -> bool {
+        let mut due = self.watched.values().filter(|(_, since)| *since <= told_by);
+        due.any(|(report, _)| {
+            let unsealed = sealed_blocks(table, report.head.signer) < report.head.body.blocks;
+            unsealed && tip.admits(&report.head, &report.extension) || lacks_holding(table, report)
+        })
+    }
+
+    /// Takes a forwarded report as leader.
+    pub fn offer(
+        &mut self,
+        report: Arc<Report>,
+        tip: &Tip,
+        rosters: &Rosters,
+    ) -> Result<(), Forged> {
+        let (node, blocks) = (report.head.signer, report.head.body.blocks);
+        let new_head = self.heads.get(&node).is_none_or(|known| known.head.body.blocks < blocks);
+        let new_holding = report
+            .holding
+            .as_ref()
+            .filter(|_| self.holdings.get(&node).is_none_or(|known| known.body.blocks < blocks));
+        if (new_head || new_holding.is_some()) && check(&report, tip, rosters)? {
+            self.holdings.extend(new_holding.map(|holding| (node, holding.clone())));
+            if new_head && tip.admits(&report.head, &report.extension) {
+                self.heads.insert(node, report);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn changes(&self, tip: &Tip) -> Changes {
+        let narrowed = self.heads.iter().map(|(&node, report)| {
+            let old = tip.table().row(node).map(|row| &row.head.body);
+            (report.head.clone(), report.extension.narrowed(old))
+        });
+        Changes { heads: narrowed.collect(), holdings: self.holdings.values().cloned().collect() }
+    }
+
+    /// Forgets what `tip` has settled. Returns a report to complain about, if any is overlooked.
+    pub fn sealed(&mut self, tip: &Tip, pace: Pace, now: Time) -> Option<Arc<Report>> {
+        self.watched.retain(|_, (report, _)| tip.lacks(report));
+        self.heads.retain(|_, report| tip.admits(&report.head, &report.extension));
+        self.holdings.retain(|node, holding| {
+            let report = self.heads.get(node);
+            report.is_some_and(|report| report.holding.as_ref() == Some(holding))
+        });
+        self.direct.retain(|_, direct| tip.lacks(&direct.newest));
+        for direct in self.direct.values_mut() {
+            if tip.lacks(&direct.awaited) {
+                direct.missed_seals += 1;
+                direct.forwarded &= now.ms_since(direct.since) < pace.seal_ms;
+            } else {
+                *direct =
+                    Direct { forwarded: direct.forwarded, ..Direct::new(&direct.newest, now) };
+            }
+        }
+        let patience_ms = pace.seal_ms + pace.propose_ms(0);
+        let overlooked = self
+            .direct
+            .values()
+            .filter(|direct| direct.missed_seals >= 2 && now.ms_since(direct.since) >= patience_ms);
+        overlooked.min_by_key(|direct| direct.since).map(|direct| direct.newest.clone())
+    }
+}
+
+impl Direct {
+    fn new(report: &Arc<Report>, since: Time) -> Self {
+        let (newest, awaited) = (report.clone(), report.clone());
+        Self { newest, forwarded: false, awaited, since, missed_seals: 0 }
+    }
+
+    fn forward(&mut self) -> Arc<Report> {
+        self.forwarded = true;
+        self.newest.clone()
+    }
+}
+
+/// Whether the report is genuine and has something for the next seal.
+fn check(report: &Report, tip: &Tip, rosters: &Rosters) -> Result<bool, Forged> {
+    if !tip.lacks(report) || report.head.roster_version > tip.header().next_roster_version {
+        return Ok(false);
+    }
+    let Report { head, holding, .. } = report;
+    let holding_fits = holding.as_ref().is_none_or(|holding| {
+        (holding.signer, holding.roster_version, holding.body.blocks)
+            == (head.signer, head.roster_version, head.body.blocks)
+            && tip.accepts_holding(holding, rosters)
+    });
+    (holding_fits && head.verify(rosters).is_ok()).then_some(true).ok_or(Forged)
+}

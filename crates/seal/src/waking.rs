@@ -1,0 +1,63 @@
+//! When a notary that has just started may vote again.
+//!
+//! It cannot know that its disk is current, so it asks the others how far they have come. To have
+//! voted in some round, it must have seen a quorum wish for that round or, for round 0, precommit
+//! the height before. So if more notaries deny having come that far than a quorum leaves out, plus
+//! the liars, it never voted there. A fleet that starts cold loses a round or two this way.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_roster::NodeId;
+
+use crate::committee::Committee;
+use crate::{Quorum, Standing};
+
+pub(crate) struct Waking {
+    /// The height and the last wish on this notary's own disk.
+    saved: (u64, u32),
+    /// Each notary's first reply, which says the least.
+    replies: BTreeMap<NodeId, Reach>,
+    /// The latest lock that a reply has shown. It may be one that this notary has forgotten.
+    pub lock: Option<Arc<Quorum>>,
+}
+
+struct Reach {
+    height: u64,
+    round: u32,
+    locked: bool,
+}
+
+impl Waking {
+    pub fn new(height: u64, wished: u32) -> Self {
+        Self { saved: (height, wished), replies: BTreeMap::new(), lock: None }
+    }
+
+    pub fn has_heard(&self, notary: NodeId) -> bool {
+        self.replies.contains_key(&notary)
+    }
+
+    pub fn hear(&mut self, notary: NodeId, standing: &Standing) {
+        let &Standing { height, round, locked, .. } = standing;
+        self.replies.entry(notary).or_insert(Reach { height, round, locked });
+    }
+
+    /// Whether this notary cannot have voted in this round, or in any later one.
+    pub fn clears(&self, committee: &Committee, height: u64, round: u32) -> bool {
+        // A committee of four or fewer has no notary to spare for both a liar and a crash.
+        let needed = (committee.blocking() + committee.max_liars).min(committee.quorum - 1);
+        let replies = committee.notaries.iter().filter_map(|notary| self.replies.get(notary));
+        (height, round) > self.saved
+            && self.lock.as_ref().is_none_or(|lock| lock.header.height <= height)
+            && replies.filter(|reach| reach.falls_short_of(height, round)).count() >= needed
+    }
+}
+
+impl Reach {
+    fn falls_short_of(&self, height: u64, round: u32) -> bool {
+        let next_height = (self.height.saturating_add(1), 0);
+        let furthest = if self.locked { next_height } else { (self.height, self.round) };
+        // A lock opens the next height, and says nothing about later rounds of this one.
+        if self.height == height { self.round < round } else { furthest < (height, round) }
+    }
+}
