@@ -129,6 +129,14 @@ impl Mesh {
         self.dial_if_needed(to, &peer);
     }
 
+    /// Like [`Mesh::send`] for each, but wakes the network thread once.
+    pub fn send_all(&self, messages: Vec<(NodeId, Lane, Bytes)>) {
+        let mesh = self.clone();
+        self.0.runtime.spawn(async move {
+            messages.into_iter().for_each(|(to, lane, message)| mesh.send(to, lane, message));
+        });
+    }
+
     /// Connections whose keys the new roster no longer admits are closed.
     pub fn set_rosters(&self, rosters: Rosters) {
         self.0.directory.send_replace(Arc::new(Directory::new(rosters)));

@@ -1,16 +1,15 @@
 //! What an operator can ask of a node, and what comes back.
 
 use bytes::Bytes;
-use inquest_roster::{NodeId, Position, Time};
+use inquest_check::{Evidence, Seal};
+use inquest_log::Packed;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
 // Stand-ins until these types land.
 type ReadRequest = Bytes;
 type ReadReply = Bytes;
-type Evidence = Bytes;
-type Seal = Bytes;
-type Packed = Bytes;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -68,12 +67,10 @@ pub struct Change {
     pub present: bool,
 }
 
-/// Where changes went in the log.
+/// When changes were logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Written {
     pub time: Time,
-    /// The end of the log after the last of them.
-    pub end: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -89,6 +86,10 @@ pub enum Refusal {
     Rejected { index: u32, reason: String },
     #[error("the node logged the change, but {0}, so it may be lost with that node's disk")]
     Unconfirmed(String),
+    #[error(
+        "the node has not logged the change, and may yet; it is overloaded or its disk is full"
+    )]
+    Stalled,
     #[error("{0}")]
     Invalid(String),
 }

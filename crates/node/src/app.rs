@@ -1,96 +1,197 @@
 //! An application's handle on its node: inputs and choices in, changes out.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use inquest_net::{Change, Refusal, Written};
-use inquest_roster::Rosters as Cluster; // Stand-in until it lands.
-use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{TableId, Tuple};
+use foldhash::HashMap;
+use inquest_check::Cluster;
+use inquest_net::{Change, Refusal, Status};
+use inquest_proto::{self as proto, Author, MAX_WRITE_TUPLES, Outcome, Phase, Role, Write};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::TableId;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::Subscription;
+use crate::hub::Hub;
+
+/// How many changes may wait for the recorder before [`App::submit`] waits too.
+const MAX_QUEUED_CHANGES: usize = 2 * MAX_WRITE_TUPLES;
 
 /// Cheap to clone. Its futures run on any tokio runtime.
 #[derive(Clone)]
-pub struct App {}
+pub struct App(pub(crate) Arc<Hub>);
 
-/// Who gave a batch of changes, and why. Logged with each.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Author {
-    pub who: String,
-    pub why: String,
+/// A batch on its way into the log. Dropping the ticket does not take the batch back.
+pub struct Ticket {
+    logged: oneshot::Receiver<Result<Applied, Refusal>>,
+    confirmed: oneshot::Receiver<()>,
+    applied: Option<Result<Applied, Refusal>>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Applied {
-    pub written: Written,
+    pub time: Time,
     /// The changes that the rules turned down, by their place in the batch. The rest were made.
     pub rejected: Vec<(usize, String)>,
 }
 
-/// One event of a table that the application follows.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Changed {
-    pub position: Position,
-    pub time: Time,
-    /// The key alone unless `present`.
-    pub tuple: Tuple,
-    pub present: bool,
-}
-
-#[derive(Clone, Debug)]
-pub enum Update {
-    /// All that stands in the followed tables: forget everything earlier. It comes first, and again
-    /// if the subscriber falls too far behind.
-    State(Vec<Changed>),
-    Changes(Vec<Changed>),
-}
-
-pub struct Subscription {}
-
-#[allow(unused_variables)]
 impl App {
     pub fn node(&self) -> NodeId {
-        todo!()
+        self.0.me
     }
 
     /// The roster and programs as they are now.
     pub fn cluster(&self) -> Arc<Cluster> {
-        todo!()
+        self.0.cluster()
     }
 
     /// The same as [`Request::Status`](inquest_net::Request::Status) gives. Cheap.
-    pub fn status(&self) -> inquest_net::Status {
-        todo!()
+    pub fn status(&self) -> Status {
+        self.0.report()
+    }
+
+    /// The recorder's own account of itself, as of its last block.
+    pub fn recorder_status(&self) -> proto::Status {
+        self.0.status.borrow().clone()
     }
 
     /// Waits until the node records.
     pub async fn recording(&self) {
-        todo!()
+        let _ = self.0.status.subscribe().wait_for(|now| now.phase == Phase::Recording).await;
     }
 
-    /// Logs `changes` in order, each as a step. Waits only for this node's own recorder, never for
-    /// a peer, so it returns in a partition too.
+    /// Queues `changes`, to be logged in order, each as a step. Waits only while the queue is full,
+    /// and then cancelling it queues nothing. If `urgent`, the block closes early so that the
+    /// confirmation comes sooner.
+    pub async fn submit(
+        &self,
+        changes: Vec<Change>,
+        author: Option<Author>,
+        urgent: bool,
+    ) -> Ticket {
+        let (logged, confirmed) = (oneshot::channel(), oneshot::channel());
+        let ticket = Ticket { logged: logged.1, confirmed: confirmed.1, applied: None };
+        if changes.len() > MAX_WRITE_TUPLES {
+            let reason = proto::Refusal::TooLarge.to_string();
+            let _ = logged.0.send(Err(Refusal::Invalid(reason)));
+            return ticket;
+        }
+        let writes = &self.0.writes;
+        if let Ok(room) = writes.room.clone().acquire_many_owned(changes.len().max(1) as u32).await
+        {
+            let tuples = changes.into_iter().map(|change| (change.tuple, change.present)).collect();
+            let mut state = writes.state.lock();
+            if !writes.room.is_closed() {
+                state.last_id += 1;
+                let id = state.last_id;
+                state.waiters.insert(id, Waiter { logged: Some(logged.0), confirmed: confirmed.0 });
+                state.queue.push_back((Write { id, tuples, author, urgent }, room));
+                drop(state);
+                self.0.inboxes.machine(Role::Owner).rouse();
+            }
+        }
+        ticket
+    }
+
+    /// Submits `changes` and waits until they are [logged](Ticket::logged).
     pub async fn apply(
         &self,
         changes: Vec<Change>,
         author: Option<Author>,
     ) -> Result<Applied, Refusal> {
-        todo!()
-    }
-
-    /// Waits until witnesses hold the log up to `written`. With `hurry`, the node closes its block
-    /// early for it.
-    pub async fn confirmed(&self, written: Written, hurry: bool) -> Result<(), Refusal> {
-        todo!()
+        self.submit(changes, author, false).await.logged().await
     }
 
     /// Follows `tables`: derived tuples, beliefs, inputs and choices, but not outgoing messages.
     pub fn subscribe(&self, tables: &[TableId]) -> Subscription {
-        todo!()
+        Subscription::new(self.0.clone(), tables)
     }
 }
 
-impl Subscription {
-    /// `None` once the node has stopped. Cancel-safe.
-    pub async fn next(&mut self) -> Option<Update> {
-        todo!()
+impl Ticket {
+    /// Waits until the batch is durable on this node. That takes no peer, so it happens in a
+    /// partition too. Cancel-safe.
+    pub async fn logged(&mut self) -> Result<Applied, Refusal> {
+        if let Some(applied) = &self.applied {
+            return applied.clone();
+        }
+        let stopped = |_| Err(Refusal::NotRecording("it has stopped".into()));
+        self.applied.insert((&mut self.logged).await.unwrap_or_else(stopped)).clone()
     }
+
+    /// Waits until witnesses hold the batch, so that it survives the loss of this node's disk.
+    pub async fn confirmed(mut self) -> Result<Applied, Refusal> {
+        let applied = self.logged().await?;
+        self.confirmed.await.map_err(|_| started_over()).map(|()| applied)
+    }
+}
+
+/// Batches from their submission until their confirmation.
+pub(crate) struct Writes {
+    room: Arc<Semaphore>,
+    state: Mutex<WritesState>,
+}
+
+#[derive(Default)]
+struct WritesState {
+    last_id: u64,
+    queue: VecDeque<(Write, OwnedSemaphorePermit)>,
+    waiters: HashMap<u64, Waiter>,
+}
+
+struct Waiter {
+    logged: Option<oneshot::Sender<Result<Applied, Refusal>>>,
+    confirmed: oneshot::Sender<()>,
+}
+
+impl Writes {
+    pub fn new() -> Self {
+        Self { room: Arc::new(Semaphore::new(MAX_QUEUED_CHANGES)), state: Mutex::default() }
+    }
+
+    pub fn next(&self) -> Option<Write> {
+        let queued = self.state.lock().queue.pop_front();
+        queued.map(|(write, _room)| write)
+    }
+
+    pub fn any_queued(&self) -> bool {
+        !self.state.lock().queue.is_empty()
+    }
+
+    pub fn settle(&self, id: u64, outcome: Outcome) {
+        let Some(mut waiter) = self.state.lock().waiters.remove(&id) else { return };
+        match outcome {
+            Outcome::Refused(proto::Refusal::Busy) => waiter.answer(Err(Refusal::Busy)),
+            Outcome::Refused(other) => waiter.answer(Err(Refusal::Invalid(other.to_string()))),
+            Outcome::Logged { time, refused } => {
+                waiter.answer(Ok(Applied { time, rejected: refused }));
+                self.state.lock().waiters.insert(id, waiter);
+            }
+            Outcome::Unknown => waiter.answer(Err(started_over())),
+            Outcome::Confirmed { .. } => drop(waiter.confirmed.send(())),
+        }
+    }
+
+    /// Keeps a long partition from piling up tickets that nobody holds.
+    pub fn forget_abandoned(&self) {
+        self.state.lock().waiters.retain(|_, waiter| !waiter.confirmed.is_closed());
+    }
+
+    pub fn close(&self) {
+        self.room.close();
+        *self.state.lock() = WritesState::default();
+    }
+}
+
+impl Waiter {
+    fn answer(&mut self, logged: Result<Applied, Refusal>) {
+        if let Some(sender) = self.logged.take() {
+            let _ = sender.send(logged);
+        }
+    }
+}
+
+fn started_over() -> Refusal {
+    Refusal::Unconfirmed("it stopped or its disk failed before witnesses took a copy".into())
 }

@@ -1,51 +1,34 @@
 //! Sockets, disks and timers around the state machines.
+//!
+//! | thread | job |
+//! |---|---|
+//! | `network` | every connection, and the metrics page |
+//! | `owner`, `witness`, `notary` | one state machine each, and its disk writes |
+//! | `serving`, twice | operators' requests |
+//! | `gossip` | evidence and roster versions |
+//! | `stream` | the application's socket, once something connects to it |
+//!
+//! Threads hand each other work through bounded queues in which senders take turns.
 
 mod app;
 mod config;
+mod desk;
+mod driver;
+mod faults;
+mod gossip;
+mod hub;
+mod metrics;
+mod queue;
+mod roster;
 mod serving;
+mod start;
+mod stream;
+mod subscription;
 
-pub use app::{App, Applied, Author, Changed, Subscription, Update};
+pub use app::{App, Applied, Ticket};
 pub use config::Config;
-pub use serving::{Desk, Plainly, Reply, Serving};
-
-use std::sync::Arc;
-
-/// Runs a node until it fails or the process is told to stop.
-pub fn run(config: Config) -> anyhow::Result<()> {
-    start(config, Hooks::default())?.wait()
-}
-
-/// Starts a node on threads of its own. Returns once it listens; recording begins a seal later.
-pub fn start(_config: Config, _hooks: Hooks) -> anyhow::Result<Node> {
-    todo!()
-}
-
-/// Where a program that embeds a node can change what it does. The default changes nothing.
-pub struct Hooks {
-    pub serving: Arc<dyn Serving>,
-}
-
-impl Default for Hooks {
-    fn default() -> Self {
-        Self { serving: Arc::new(Plainly) }
-    }
-}
-
-/// A running node. Dropping it stops the node.
-pub struct Node {}
-
-impl Node {
-    pub fn app(&self) -> App {
-        todo!()
-    }
-
-    /// The node's network thread, for light tasks that never block.
-    pub fn runtime(&self) -> &tokio::runtime::Handle {
-        todo!()
-    }
-
-    /// Blocks until the node fails, or the process gets SIGTERM or SIGINT.
-    pub fn wait(self) -> anyhow::Result<()> {
-        todo!()
-    }
-}
+pub use desk::Desk;
+pub use inquest_proto::{Author, Change as Changed};
+pub use serving::{Plainly, Reply, Serving};
+pub use start::{Hooks, Node, run, start};
+pub use subscription::{Subscription, Update};

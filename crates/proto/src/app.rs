@@ -73,6 +73,8 @@ pub struct Status {
     pub sealed_blocks: u64,
     /// The time of the last seal that the node has heard of.
     pub seal_time: Time,
+    pub seal_height: u64,
+    pub horizon: Time,
     /// The witnesses that hold every confirmed block.
     pub holders: Vec<NodeId>,
     /// Peers whose beliefs may stand.

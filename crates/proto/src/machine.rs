@@ -40,6 +40,7 @@ impl Role {
     pub const ALL: [Self; 3] = [Self::Owner, Self::Witness, Self::Notary];
 }
 
+#[derive(Clone)]
 pub enum Input {
     Timer,
     /// `from` is authenticated by the transport, which may drop, duplicate and reorder.

@@ -1,0 +1,161 @@
+//! What a correct node answers to each request.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inquest_check::{Certified, Cluster};
+use inquest_log::Pages;
+use inquest_net::{Change, Refusal, Request, Response, Written};
+use inquest_proto::{Author, Input, Phase};
+use inquest_roster::{NodeId, Operator, Signer};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::hub::Hub;
+use crate::{App, gossip, roster};
+
+/// Requests that wait for a seal or a confirmation.
+const MAX_WAITING: usize = 4_096;
+/// A reply with blocks or evidence ends at the first item beyond this.
+const REPLY_BYTES: usize = 4 << 20;
+const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// For each stage of a write: starting up, logging, confirming.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a node answers operators from.
+#[derive(Clone)]
+pub struct Desk {
+    pub(crate) hub: Arc<Hub>,
+    waiting: Arc<Semaphore>,
+}
+
+pub(crate) enum Answer {
+    Ready(Response),
+    Later(Pin<Box<dyn Future<Output = Response> + Send>>),
+}
+
+impl Desk {
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.hub.cluster()
+    }
+
+    /// Signs under the node's present incarnation.
+    pub fn signer(&self) -> Signer {
+        let incarnation = self.hub.status.borrow().incarnation;
+        Signer::new(self.hub.key.clone(), self.cluster().rosters(), self.hub.me, incarnation)
+    }
+
+    /// The stored pages of `owner`'s log, if the node owns or witnesses it.
+    pub fn pages(&self, owner: NodeId) -> Option<Arc<dyn Pages + Send>> {
+        self.hub.shelf.pages(owner).map(|pages| Arc::new(pages) as _)
+    }
+
+    pub fn app(&self) -> App {
+        App(self.hub.clone())
+    }
+
+    pub(crate) fn new(hub: Arc<Hub>) -> Self {
+        Self { hub, waiting: Arc::new(Semaphore::new(MAX_WAITING)) }
+    }
+
+    /// The caller has checked that `operator` may make this request.
+    pub(crate) fn answer(&self, operator: &Operator, request: &Request) -> Answer {
+        let hub = &self.hub;
+        let done = |outcome: Result<(), String>| outcome.map_or_else(invalid, |()| Response::Done);
+        Answer::Ready(match request {
+            Request::Read(read) => self.read(read),
+            Request::Seal { after } => return self.seal(*after),
+            Request::Status => Response::Status(Box::new(hub.report())),
+            Request::Write { changes, why } => {
+                let author = Author { who: operator.name.clone(), why: why.clone() };
+                let written = write(self.app(), changes.clone(), author);
+                return self.later(async {
+                    written.await.map_or_else(Response::Refused, Response::Written)
+                });
+            }
+            Request::Faults { skip } => {
+                let (evidence, total) = hub.faults.list(*skip, REPLY_BYTES);
+                Response::Faults { evidence, total }
+            }
+            Request::Accuse(evidence) => done(gossip::keep(hub, evidence)),
+            Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),
+            Request::Roster { known } => {
+                let cluster = self.cluster();
+                let newer = cluster.roster().version > *known;
+                Response::Roster(newer.then(|| cluster.rosters().to_json()))
+            }
+            Request::Adopt(text) => done(roster::adopt(hub, text)),
+            Request::Custom(_) => invalid("this node takes no custom requests".into()),
+        })
+    }
+
+    fn read(&self, _request: &bytes::Bytes) -> Response {
+        invalid("this node has no copy of that log".into())
+    }
+
+    fn blocks(&self, owner: NodeId, from: u64, until: u64) -> Response {
+        let Some(log) = self.hub.shelf.pages(owner) else { return Response::Blocks(Vec::new()) };
+        let mut bytes = 0;
+        let blocks = (from..until).map_while(|number| {
+            let pages = (bytes < REPLY_BYTES).then(|| log.block(number))??.pages;
+            bytes += pages.iter().map(|page| page.bytes.len()).sum::<usize>();
+            Some(pages)
+        });
+        Response::Blocks(blocks.collect())
+    }
+
+    /// A notary has the latest seal at hand. Any other node fetches it.
+    fn seal(&self, after: Option<u64>) -> Answer {
+        let respond = move |seal: Option<Certified>| {
+            let seal = seal.filter(|seal| after < Some(seal.height()));
+            Response::Seal(seal.map(|seal| Box::new(seal.seal().clone())))
+        };
+        let (hub, heard_of) = (self.hub.clone(), self.hub.status.borrow().seal_height);
+        let current = move |seal: &Option<Certified>| {
+            seal.as_ref().is_some_and(|seal| seal.height() >= heard_of)
+        };
+        let known = hub.seal.borrow().clone();
+        if known.is_some() && self.cluster().rosters().duties().is_notary(hub.me) {
+            return Answer::Ready(respond(known));
+        }
+        self.later(async move {
+            let mut seals = hub.seal.subscribe();
+            if !current(&known) {
+                hub.tell(&Input::WantSeal);
+                let _ = timeout(SEAL_TIMEOUT, seals.wait_for(current)).await;
+            }
+            respond(seals.borrow().clone())
+        })
+    }
+
+    fn later(&self, response: impl Future<Output = Response> + Send + 'static) -> Answer {
+        match self.waiting.clone().try_acquire_owned() {
+            Ok(permit) => Answer::Later(Box::pin(async move { (response.await, permit).0 })),
+            Err(_) => Answer::Ready(Response::Refused(Refusal::Busy)),
+        }
+    }
+}
+
+fn invalid(reason: String) -> Response {
+    Response::Refused(Refusal::Invalid(reason))
+}
+
+async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written, Refusal> {
+    let seconds = WRITE_TIMEOUT.as_secs();
+    timeout(WRITE_TIMEOUT, app.recording()).await.map_err(|_| {
+        Refusal::NotRecording(match app.recorder_status().phase {
+            Phase::CatchingUp => "it waits to hear from its witnesses and the notaries".into(),
+            _ => "it waits for a seal, which takes its witnesses and a quorum of notaries".into(),
+        })
+    })?;
+    let submitted = timeout(WRITE_TIMEOUT, app.submit(changes, Some(author), true)).await;
+    let mut ticket = submitted.map_err(|_| Refusal::Busy)?;
+    timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;
+    let late = |_| Refusal::Unconfirmed(format!("too few witnesses took a copy in {seconds} s"));
+    let applied = timeout(WRITE_TIMEOUT, ticket.confirmed()).await.map_err(late)??;
+    match applied.rejected.into_iter().next() {
+        Some((index, reason)) => Err(Refusal::Rejected { index: index as u32, reason }),
+        None => Ok(Written { time: applied.time }),
+    }
+}

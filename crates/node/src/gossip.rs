@@ -1,0 +1,181 @@
+//! Spreads evidence to the notaries, and roster versions to everyone.
+//!
+//! A node that has evidence offers its list to a few notaries, often while something on it is new
+//! and seldom after, and each asks for what it lacks. Notaries do the same among themselves.
+//! Nothing is kept or passed on before it has been verified here.
+//!
+//! Nodes tell each other their roster version when they connect and when it changes, and the one
+//! that is behind asks for the rest.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use inquest_check::Evidence;
+use inquest_net::Lane;
+use inquest_roster::{NodeId, decode, encode};
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::faults::FaultId;
+use crate::hub::Hub;
+use crate::roster;
+
+/// A notary that these rounds miss catches up in a slow one.
+const EAGER_ROUNDS: u32 = 5;
+const EAGER_FANOUT: usize = 3;
+const EAGER_PERIOD: Duration = Duration::from_millis(250);
+const SLOW_PERIOD: Duration = Duration::from_secs(4);
+const MAX_OFFERED: usize = 4_096;
+/// The most pieces that go out for one offer.
+const MAX_WANTED: usize = 32;
+/// How long a peer goes unheard after it sent something false.
+const MUTED: Duration = Duration::from_secs(2);
+
+pub(crate) enum Chore {
+    Heard(NodeId, Bytes),
+    Greet(NodeId),
+    /// This node's witness or notary has found evidence.
+    Found(Box<Evidence>),
+    /// There is new evidence to offer.
+    Spread,
+    /// This node has a new roster version.
+    Announce,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Gossip {
+    Offer(Vec<FaultId>),
+    Want(Vec<FaultId>),
+    Evidence(FaultId, Box<Evidence>),
+    Version(u32),
+    WantRosters,
+    Rosters(String),
+}
+
+struct Gossiper<'a> {
+    hub: &'a Hub,
+    eager_rounds: u32,
+    next_round: Instant,
+    /// Those who may ask for evidence, once each.
+    offered: HashSet<NodeId>,
+    muted: HashMap<NodeId, Instant>,
+}
+
+/// Returns when the node stops.
+pub(crate) fn gossip(hub: &Hub) {
+    let (offered, muted) = Default::default();
+    let mut gossiper =
+        Gossiper { hub, eager_rounds: 0, next_round: Instant::now(), offered, muted };
+    let inbox = &hub.inboxes.gossip;
+    while inbox.wait((hub.faults.count() > 0).then_some(gossiper.next_round)) {
+        if let Some(chore) = inbox.pop() {
+            gossiper.take(chore);
+        }
+        if gossiper.next_round <= Instant::now() && hub.faults.count() > 0 {
+            gossiper.offer();
+        }
+    }
+}
+
+/// Verifies `evidence`, and saves and spreads it if it is news.
+pub(crate) fn keep(hub: &Hub, evidence: &Evidence) -> Result<(), String> {
+    let cluster = hub.cluster();
+    let fault = evidence.verify(&cluster).map_err(|why| format!("not evidence: {why}"))?;
+    if hub.faults.keep(FaultId::of(&fault), evidence, &cluster).map_err(|e| e.to_string())? {
+        tracing::warn!("proven fault: {}", fault.summary);
+        hub.inboxes.gossip.push_own(Chore::Spread);
+    }
+    Ok(())
+}
+
+impl Gossiper<'_> {
+    fn take(&mut self, chore: Chore) {
+        match chore {
+            Chore::Heard(from, _) if self.muted.get(&from) > Some(&Instant::now()) => {}
+            Chore::Heard(from, bytes) => {
+                let heard = decode(&bytes).map_err(|error| error.to_string());
+                if let Err(reason) = heard.and_then(|gossip| self.hear(from, gossip)) {
+                    tracing::debug!("gossip from node {}: {reason}", from.0);
+                    self.muted.insert(from, Instant::now() + MUTED);
+                }
+            }
+            Chore::Greet(peer) => self.tell_version(peer),
+            Chore::Announce => {
+                self.hub.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
+                self.take(Chore::Spread);
+            }
+            Chore::Found(evidence) => {
+                if let Err(reason) = keep(self.hub, &evidence) {
+                    tracing::error!("cannot keep what this node found: {reason}");
+                }
+            }
+            Chore::Spread => {
+                if self.eager_rounds == 0 {
+                    self.next_round = Instant::now();
+                }
+                self.eager_rounds = EAGER_ROUNDS;
+            }
+        }
+    }
+
+    fn hear(&mut self, from: NodeId, gossip: Gossip) -> Result<(), String> {
+        let (hub, cluster) = (self.hub, self.hub.cluster());
+        match gossip {
+            Gossip::Offer(ids) => {
+                let ids = ids.into_iter().take(MAX_OFFERED);
+                let lacking = ids.filter(|id| hub.faults.wants(id, &cluster));
+                let lacking: Vec<_> = lacking.take(MAX_WANTED).collect();
+                if !lacking.is_empty() {
+                    self.send(from, &Gossip::Want(lacking));
+                }
+            }
+            Gossip::Want(ids) if self.offered.remove(&from) => {
+                for id in ids.into_iter().take(MAX_WANTED) {
+                    if let Some((evidence, _)) = hub.faults.load(&id) {
+                        self.send(from, &Gossip::Evidence(id, Box::new(evidence)));
+                    }
+                }
+            }
+            Gossip::Evidence(id, evidence) if hub.faults.wants(&id, &cluster) => {
+                keep(hub, &evidence)?;
+            }
+            Gossip::Version(version) if version > cluster.roster().version => {
+                self.send(from, &Gossip::WantRosters);
+            }
+            Gossip::WantRosters => {
+                self.send(from, &Gossip::Rosters(cluster.rosters().to_json()));
+                self.muted.insert(from, Instant::now() + MUTED / 20);
+            }
+            Gossip::Rosters(text) => roster::adopt(hub, &text)?,
+            Gossip::Want(_) | Gossip::Evidence(..) | Gossip::Version(_) => {}
+        }
+        Ok(())
+    }
+
+    fn offer(&mut self) {
+        let eager = self.eager_rounds > 0;
+        self.eager_rounds = self.eager_rounds.saturating_sub(1);
+        let (fanout, period) = if eager { (EAGER_FANOUT, EAGER_PERIOD) } else { (1, SLOW_PERIOD) };
+        self.next_round = Instant::now() + period;
+
+        let (cluster, offer) = (self.hub.cluster(), Gossip::Offer(self.hub.faults.ids()));
+        let notaries = cluster.rosters().duties().notaries().iter().copied();
+        let others: Vec<_> = notaries.filter(|&notary| notary != self.hub.me).collect();
+        for &notary in others.choose_multiple(&mut rand::rng(), fanout) {
+            self.offered.insert(notary);
+            self.send(notary, &offer);
+        }
+    }
+
+    fn tell_version(&self, peer: NodeId) {
+        let version = self.hub.cluster().roster().version;
+        if version > 0 {
+            self.send(peer, &Gossip::Version(version));
+        }
+    }
+
+    fn send(&self, to: NodeId, gossip: &Gossip) {
+        self.hub.mesh.send(to, Lane::Gossip, encode(gossip).into());
+    }
+}

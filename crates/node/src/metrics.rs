@@ -1,0 +1,115 @@
+//! `/metrics` in Prometheus's text format, and `/ready`.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use inquest_check::FaultKind;
+use inquest_proto::Phase;
+use inquest_roster::{COPIES, Time};
+use tokio::net::TcpListener;
+
+use crate::hub::Hub;
+
+/// A notary whose log is sealed less far than this behind the seal is taken to be down.
+const NOTARY_SILENCE_MS: u64 = 10_000;
+
+pub(crate) async fn serve(hub: Arc<Hub>, listener: TcpListener) {
+    let routes = Router::new().route("/metrics", get(metrics)).route("/ready", get(ready));
+    if let Err(error) = axum::serve(listener, routes.with_state(hub)).await {
+        tracing::error!("no longer serving metrics: {error}");
+    }
+}
+
+async fn ready(State(hub): State<Arc<Hub>>) -> (StatusCode, &'static str) {
+    let not_ready = |why| (StatusCode::SERVICE_UNAVAILABLE, why);
+    if !hub.cluster().roster().is_active(hub.me) {
+        return not_ready("the roster does not list this node as active\n");
+    }
+    match hub.status.borrow().phase {
+        Phase::Recording => (StatusCode::OK, "recording\n"),
+        Phase::CatchingUp => not_ready("catching up with its witnesses and the notaries\n"),
+        Phase::Announcing => not_ready("waiting for its first block to be sealed\n"),
+    }
+}
+
+async fn metrics(State(hub): State<Arc<Hub>>) -> impl IntoResponse {
+    let mut page = Page::default();
+    own_log(&hub, &mut page);
+    cluster(&hub, &mut page);
+    machine(&hub, &mut page);
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], page.0)
+}
+
+fn own_log(hub: &Hub, page: &mut Page) {
+    let status = hub.status.borrow().clone();
+    let wanted = COPIES.min(hub.cluster().roster().active().count().saturating_sub(1));
+    let missing = wanted.saturating_sub(status.holders.len());
+    let unconfirmed = status.blocks.saturating_sub(status.confirmed_blocks);
+    let counters = status.counters;
+    page.add("recording", "1 if the node takes inputs", u8::from(status.phase == Phase::Recording));
+    page.add("events_total", "Events in the node's log", status.events);
+    page.add("blocks_total", "Blocks in the node's log", status.blocks);
+    page.add("unconfirmed_blocks", "Blocks that too few witnesses hold", unconfirmed);
+    page.add("missing_copies", "How many witnesses the log is short of", missing);
+    page.add("incoming_links", "Peers whose messages may stand", status.incoming_links);
+    page.add("unacknowledged_messages", "Messages awaiting a peer's word", status.unacknowledged);
+    page.add("link_resets_total", "Links reset, retracting their beliefs", counters.resets);
+    page.add("rejected_batches_total", "Batches no correct peer sends", counters.batches_rejected);
+    page.add("journal_syncs_total", "Syncs of the journal", counters.journal_syncs);
+    let offset = status.clock_offset_ms as f64 / 1e3;
+    page.add("clock_offset_seconds", "Log time minus this machine's clock", offset);
+}
+
+fn cluster(hub: &Hub, page: &mut Page) {
+    let (cluster, status) = (hub.cluster(), hub.status.borrow().clone());
+    page.add("roster_version", "The latest roster version here", cluster.roster().version);
+    page.add("seal_height", "The latest seal that the node has heard of", status.seal_height);
+    if status.horizon > Time(0) {
+        let now = Time::now().0.saturating_add_signed(status.clock_offset_ms);
+        let lag = Time(now).ms_since(status.horizon) as f64 / 1e3;
+        page.add("horizon_lag_seconds", "How far that seal's horizon is behind now", lag);
+    }
+    let duties = cluster.rosters().duties();
+    let seal = hub.seal.borrow().clone().filter(|_| duties.is_notary(hub.me));
+    if let Some(seal) = seal {
+        let since = seal.time().minus_ms(NOTARY_SILENCE_MS);
+        let rows = duties.notaries().iter().filter_map(|&notary| seal.row(notary));
+        let up = rows.filter(|row| row.head.body.closed >= since).count();
+        let margin = up as i64 - duties.quorum() as i64;
+        page.add("quorum_margin", "Notaries that can still fail before sealing stops", margin);
+    }
+    let nodes_with = |kind| hub.faults.nodes_with(kind, &cluster);
+    page.add("liars", "Active nodes proven to have lied", nodes_with(FaultKind::Lied));
+    let lost = nodes_with(FaultKind::LostData);
+    page.add("nodes_with_lost_data", "Active nodes proven to have lost data", lost);
+}
+
+fn machine(hub: &Hub, page: &mut Page) {
+    let traffic = hub.mesh.traffic();
+    page.add("connections", "Connections to other nodes", traffic.connections.load(Relaxed));
+    page.add("sent_bytes_total", "Bytes sent", traffic.bytes_sent.load(Relaxed));
+    page.add("received_bytes_total", "Bytes received", traffic.bytes_received.load(Relaxed));
+    let dropped = traffic.dropped.load(Relaxed);
+    page.add("dropped_messages_total", "Messages that met a full queue", dropped);
+    if let Ok(disk) = rustix::fs::statvfs(hub.folder.path()) {
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        page.add("disk_free_bytes", "Free space on the data folder's disk", free);
+    }
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn add(&mut self, name: &str, help: &str, value: impl std::fmt::Display) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.0, "# HELP inquest_{name} {help}.\n# TYPE inquest_{name} {kind}");
+        let _ = writeln!(self.0, "inquest_{name} {value}");
+    }
+}

@@ -1,0 +1,221 @@
+//! Starting and stopping a node's threads.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use inquest_net::{Mesh, read_key, read_rosters};
+use inquest_proto::{self as proto, Conduct, Honest, Role};
+use inquest_store::Folder;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::app::Writes;
+use crate::faults::Faults;
+use crate::hub::{Clock, Hub, Inboxes};
+use crate::{
+    App, Config, Desk, Plainly, Serving, driver, gossip, metrics, roster, serving, stream,
+};
+
+const SERVING_THREADS: usize = 2;
+/// Room for every node of a large fleet to connect at once.
+const LISTEN_BACKLOG: u32 = 4_096;
+/// How long the last replies have to leave when the node stops.
+const FAREWELL: Duration = Duration::from_millis(50);
+
+/// Runs a node until it fails or the process is told to stop.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    start(config, Hooks::default())?.wait()
+}
+
+/// Where a program that embeds a node can change what it does. The default changes nothing.
+pub struct Hooks {
+    pub conduct: Arc<dyn Conduct>,
+    pub serving: Arc<dyn Serving>,
+}
+
+impl Default for Hooks {
+    fn default() -> Self {
+        Self { conduct: Arc::new(Honest), serving: Arc::new(Plainly) }
+    }
+}
+
+/// A running node. Dropping it stops the node.
+pub struct Node {
+    hub: Arc<Hub>,
+    threads: Vec<JoinHandle<()>>,
+    network: Network,
+}
+
+/// Starts a node on threads of its own. Returns once it listens; recording begins a seal later.
+pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
+    raise_open_file_limit();
+    let (key, configured) = (read_key(&config.key)?, read_rosters(&config.roster)?);
+    let folder = Folder::open(&config.data)?;
+    let (cluster, me) = roster::load(&config, configured, &folder, key.public())?;
+    let cluster = Arc::new(cluster);
+
+    let network = Network::new("network")?;
+    let runtime = network.handle().clone();
+    let _within = runtime.enter();
+    let address = &cluster.roster().nodes[me.index()].address;
+    let listener = listen(config.listen, address)?;
+    let inboxes = Arc::new(Inboxes::default());
+    let mesh = Mesh::new(key.clone(), cluster.rosters().clone(), inboxes.clone())?;
+
+    let clock = Clock::new();
+    let (seed, conduct) = (rand::random(), hooks.conduct);
+    let setup = proto::Config { me, key: key.clone(), cluster: cluster.clone(), seed, conduct };
+    let machines = proto::Node::start(setup, &folder, clock.now())?;
+    let hub = Arc::new(Hub {
+        me,
+        key,
+        clock,
+        runtime: network.handle().clone(),
+        mesh: mesh.clone(),
+        faults: Faults::open(folder.subfolder("evidence")?)?,
+        folder,
+        shelf: machines.shelf,
+        inboxes,
+        writes: Writes::new(),
+        subscribers: Default::default(),
+        cluster: watch::Sender::new(cluster),
+        adopting: Default::default(),
+        status: Default::default(),
+        seal: Default::default(),
+        stopped: Default::default(),
+    });
+
+    let mut node = Node { hub, threads: Vec::new(), network };
+    if let Some(path) = &config.socket {
+        tokio::spawn(stream::accept(node.app(), stream::bind(path)?));
+    }
+    if let Some(address) = config.metrics {
+        let listener =
+            bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
+        tokio::spawn(metrics::serve(node.hub.clone(), listener));
+    }
+    node.spawn("owner", |hub| driver::drive(&hub, Role::Owner, machines.owner))?;
+    node.spawn("witness", |hub| driver::drive(&hub, Role::Witness, machines.witness))?;
+    node.spawn("notary", |hub| driver::drive(&hub, Role::Notary, machines.notary))?;
+    node.spawn("gossip", |hub| gossip::gossip(&hub))?;
+    let desk = Desk::new(node.hub.clone());
+    for _ in 0..SERVING_THREADS {
+        let (desk, seam) = (desk.clone(), hooks.serving.clone());
+        node.spawn("serving", move |_| serving::serve(&desk, &seam))?;
+    }
+    tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
+    tokio::spawn(mesh.listen(listener));
+    Ok(node)
+}
+
+impl Node {
+    pub fn app(&self) -> App {
+        App(self.hub.clone())
+    }
+
+    /// The node's network thread, for light tasks that never block.
+    pub fn runtime(&self) -> &Handle {
+        self.network.handle()
+    }
+
+    /// Blocks until the node fails, or the process gets SIGTERM or SIGINT.
+    pub fn wait(self) -> anyhow::Result<()> {
+        self.runtime().block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                () = self.hub.until_stopped() => tokio::time::sleep(FAREWELL).await,
+            }
+            io::Result::Ok(())
+        })?;
+        self.hub.stopped.borrow().clone().unwrap_or(Ok(())).map_err(|reason| anyhow!(reason))
+    }
+
+    /// A node with a dead thread would look alive and do nothing, so a panic stops all of it.
+    fn spawn(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(Arc<Hub>) + Send + 'static,
+    ) -> io::Result<()> {
+        let hub = self.hub.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            if catch_unwind(AssertUnwindSafe(|| work(hub.clone()))).is_err() {
+                hub.stop(Err(format!("the {name} thread panicked")));
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.hub.stop(Ok(()));
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// A tokio runtime on one thread of its own, which can be dropped from within another.
+pub(crate) struct Network(Option<Runtime>);
+
+impl Network {
+    pub fn new(name: &str) -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).max_blocking_threads(2).thread_name(name).enable_all();
+        Ok(Self(Some(builder.build()?)))
+    }
+
+    pub fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("taken only on drop").handle()
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            // Waits for its tasks to let go of their sockets and of the data folder.
+            thread::scope(|scope| drop(scope.spawn(|| runtime.shutdown_timeout(FAREWELL * 20))));
+        }
+    }
+}
+
+fn listen(configured: Option<SocketAddr>, listed: &str) -> anyhow::Result<TcpListener> {
+    let resolved = || listed.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound.into());
+    let address: io::Result<_> = configured.map_or_else(resolved, Ok);
+    let address = address.with_context(|| {
+        format!("cannot resolve the roster's address {listed}; set `listen` in the config")
+    })?;
+    bind(address).map_err(|error| {
+        let fix = match error.kind() {
+            io::ErrorKind::AddrInUse => "; another process has that port, perhaps this very node",
+            io::ErrorKind::AddrNotAvailable => {
+                "; that is not an address of this machine, so set `listen` in the config"
+            }
+            _ => "",
+        };
+        anyhow!("cannot listen on {address}: {error}{fix}")
+    })
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// A hub or a notary has more connections than the usual soft limit of 1,024.
+fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    let _ = setrlimit(Resource::Nofile, limit);
+}

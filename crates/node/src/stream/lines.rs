@@ -1,0 +1,166 @@
+//! The lines of the application stream.
+
+use std::borrow::Cow;
+
+use inquest_check::Cluster;
+use inquest_net::{Change, Refusal};
+use inquest_roster::{Position, Roster};
+use inquest_rules::{TableId, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::{App, Applied, Author, Changed, Update};
+
+const PROTOCOL: u32 = 1;
+
+pub(super) enum Incoming {
+    Blank,
+    Batch { id: u64, changes: Vec<Change>, author: Option<Author>, urgent: bool },
+    Watch(Vec<TableId>),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Line<'a> {
+    id: Option<u64>,
+    #[serde(borrow)]
+    changes: Option<Vec<Edit<'a>>>,
+    #[serde(default)]
+    who: String,
+    #[serde(default)]
+    why: String,
+    #[serde(default)]
+    urgent: bool,
+    watch: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Edit<'a> {
+    Put(#[serde(borrow)] Cow<'a, str>),
+    Drop(#[serde(borrow)] Cow<'a, str>),
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum Outgoing {
+    Hello { protocol: u32, node: String },
+    Logged { id: u64, time: String, rejected: Vec<Rejected> },
+    Confirmed { id: u64 },
+    Unconfirmed { id: u64, message: String },
+    Error { id: Option<u64>, message: String },
+    State { changes: Vec<Shown> },
+    Changes { changes: Vec<Shown> },
+}
+
+#[derive(Serialize)]
+pub(super) struct Rejected {
+    index: usize,
+    reason: String,
+}
+
+#[derive(Serialize)]
+pub(super) struct Shown {
+    position: Position,
+    present: bool,
+    table: String,
+    tuple: String,
+    values: Vec<serde_json::Value>,
+}
+
+impl Incoming {
+    /// An error is the line to send back. No part of such a line takes effect.
+    pub fn parse(text: &[u8], cluster: &Cluster) -> Result<Self, Outgoing> {
+        if text.trim_ascii().is_empty() {
+            return Ok(Self::Blank);
+        }
+        let line: Line = serde_json::from_slice(text).map_err(|error| {
+            let loose = serde_json::from_slice::<serde_json::Value>(text);
+            let id = loose.ok().and_then(|line| line.get("id")?.as_u64());
+            Outgoing::Error { id, message: error.to_string() }
+        })?;
+        let Line { id, who, why, urgent, .. } = line;
+        let parsed = match (id, line.changes, line.watch) {
+            (Some(id), Some(edits), None) => changes(&edits, cluster).map(|changes| {
+                let author = (!who.is_empty() || !why.is_empty()).then_some(Author { who, why });
+                Self::Batch { id, changes, author, urgent }
+            }),
+            (_, None, Some(names)) => tables(&names, cluster).map(Self::Watch),
+            _ => Err("a line has either `id` and `changes`, or `watch`".into()),
+        };
+        parsed.map_err(|message| Outgoing::Error { id, message })
+    }
+}
+
+impl Outgoing {
+    pub fn hello(app: &App) -> Self {
+        Self::Hello { protocol: PROTOCOL, node: app.cluster().roster().name(app.node()) }
+    }
+
+    pub fn logged(id: u64, outcome: &Result<Applied, Refusal>) -> Self {
+        match outcome {
+            Ok(Applied { time, rejected }) => {
+                let rejected = rejected.iter().cloned();
+                let rejected = rejected.map(|(index, reason)| Rejected { index, reason }).collect();
+                Self::Logged { id, time: time.to_string(), rejected }
+            }
+            Err(refusal) => Self::Error { id: Some(id), message: refusal.to_string() },
+        }
+    }
+
+    pub fn update(update: Update, cluster: &Cluster) -> Self {
+        let show = |changes: Vec<Changed>| changes.iter().map(|one| shown(one, cluster)).collect();
+        match update {
+            Update::State(changes) => Self::State { changes: show(changes) },
+            Update::Changes(changes) => Self::Changes { changes: show(changes) },
+        }
+    }
+}
+
+fn changes(edits: &[Edit], cluster: &Cluster) -> Result<Vec<Change>, String> {
+    let (program, roster) = (cluster.latest_program(), cluster.roster());
+    let parsed = edits.iter().map(|edit| {
+        let (text, present, tuple) = match edit {
+            Edit::Put(text) => (text, true, program.parse_tuple(text, roster)),
+            Edit::Drop(text) => (text, false, program.parse_key(text, roster)),
+        };
+        tuple.map(|tuple| Change { tuple, present }).map_err(|error| {
+            let hint = error.hint.map(|hint| format!("; {hint}")).unwrap_or_default();
+            format!("`{text}`: {}{hint}", error.message)
+        })
+    });
+    parsed.collect()
+}
+
+fn tables(names: &[String], cluster: &Cluster) -> Result<Vec<TableId>, String> {
+    let program = cluster.latest_program();
+    let found = names.iter().map(|name| {
+        program.table_named(name).map(|table| table.id).ok_or_else(|| {
+            let known: Vec<_> = program.tables().iter().map(|table| table.name.as_str()).collect();
+            format!("the rules have no table `{name}`; they have {}", known.join(", "))
+        })
+    });
+    found.collect()
+}
+
+fn shown(change: &Changed, cluster: &Cluster) -> Shown {
+    let (program, roster) = (cluster.latest_program(), cluster.roster());
+    let table = program.table(change.tuple.table()).map(|table| table.name.clone());
+    Shown {
+        position: change.position,
+        present: change.present,
+        table: table.unwrap_or_default(),
+        tuple: program.show(&change.tuple, roster),
+        values: program.values(&change.tuple).into_iter().map(|one| json(one, roster)).collect(),
+    }
+}
+
+fn json(value: Option<Value>, roster: &Roster) -> serde_json::Value {
+    match value {
+        None => serde_json::Value::Null,
+        Some(Value::Int(number)) => number.into(),
+        Some(Value::Node(node)) => roster.name(node).into(),
+        Some(Value::Text(text)) => text.into(),
+        Some(Value::Prefix(prefix)) => prefix.to_string().into(),
+        Some(Value::Path(path)) => path.into_iter().map(|node| roster.name(node)).collect(),
+    }
+}

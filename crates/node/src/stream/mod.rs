@@ -1,0 +1,166 @@
+//! The application stream: JSON lines on a Unix socket. `docs/attach.md` has the protocol.
+
+mod lines;
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::net::UnixStream as PlainStream;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+
+use self::lines::{Incoming, Outgoing};
+use crate::start::Network;
+use crate::{App, Subscription, Ticket};
+
+const MAX_APPLICATIONS: usize = 64;
+const MAX_LINE_BYTES: u64 = 4 << 20;
+/// Lines that wait for the application to read them, and batches that wait to be logged.
+const MAX_QUEUED: usize = 1_024;
+/// Beyond this many, as in a long partition, a batch is reported as unconfirmed at once.
+const MAX_UNCONFIRMED: usize = 100_000;
+
+/// Call while holding the data folder, which shows that a socket left at `path` is not this node's.
+pub(crate) fn bind(path: &Path) -> anyhow::Result<UnixListener> {
+    let attempt = || {
+        if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
+            ensure!(PlainStream::connect(path).is_err(), "another process listens there");
+            fs::remove_file(path)?;
+        }
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let listener = UnixListener::bind(path)?;
+        fs::set_permissions(path, Permissions::from_mode(0o660))?;
+        Ok(listener)
+    };
+    attempt().with_context(|| format!("cannot make the socket {}; set `socket`", path.display()))
+}
+
+/// Parsing and printing tuples gets a thread of its own, so that it never delays a link.
+pub(crate) async fn accept(app: App, listener: UnixListener) {
+    let places = Arc::new(Semaphore::new(MAX_APPLICATIONS));
+    let mut thread = None;
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let accepted = listener.accept().await.and_then(|(stream, _)| stream.into_std());
+        let started = accepted.and_then(|stream| {
+            let runtime = thread.take().map_or_else(|| Network::new("stream"), Ok)?;
+            let app = app.clone();
+            thread.insert(runtime).handle().spawn(async move {
+                if let Err(error) = converse(app, stream).await {
+                    tracing::debug!("an application left: {error}");
+                }
+                drop(place);
+            });
+            Ok(())
+        });
+        if let Err(error) = started {
+            tracing::warn!("cannot take an application's connection: {error}");
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+    }
+}
+
+/// Ends when the application has closed its side and has had every reply.
+async fn converse(app: App, stream: PlainStream) -> io::Result<()> {
+    let (reader, writer) = UnixStream::from_std(stream)?.into_split();
+    let (replies, outgoing) = mpsc::channel(MAX_QUEUED);
+    let (submitted, to_log) = mpsc::channel(MAX_QUEUED);
+    let (logged, to_confirm) = mpsc::channel(MAX_UNCONFIRMED);
+    let (watches, watched) = mpsc::channel(1);
+    let _ = replies.try_send(Outgoing::hello(&app));
+    let mut helpers = JoinSet::new();
+    helpers.spawn(report_logged(to_log, logged, replies.clone()));
+    helpers.spawn(report_confirmed(to_confirm, replies.clone()));
+    let read = read(&app, reader, submitted, watches, replies);
+    tokio::try_join!(read, write(&app, writer, outgoing, watched)).map(drop)
+}
+
+async fn read(
+    app: &App,
+    reader: OwnedReadHalf,
+    submitted: mpsc::Sender<(u64, Ticket)>,
+    watches: mpsc::Sender<Subscription>,
+    replies: mpsc::Sender<Outgoing>,
+) -> io::Result<()> {
+    let (mut reader, mut line) = (BufReader::with_capacity(64 << 10, reader), Vec::new());
+    loop {
+        line.clear();
+        if (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await? == 0 {
+            return Ok(());
+        }
+        if line.len() as u64 == MAX_LINE_BYTES && !line.ends_with(b"\n") {
+            let message = format!("a line holds at most {MAX_LINE_BYTES} bytes; split the batch");
+            let _ = replies.send(Outgoing::Error { id: None, message }).await;
+            return Ok(());
+        }
+        match Incoming::parse(&line, &app.cluster()) {
+            Ok(Incoming::Blank) => {}
+            Ok(Incoming::Watch(tables)) => drop(watches.send(app.subscribe(&tables)).await),
+            Ok(Incoming::Batch { id, changes, author, urgent }) => {
+                let _ = submitted.send((id, app.submit(changes, author, urgent).await)).await;
+            }
+            Err(error) => drop(replies.send(error).await),
+        }
+    }
+}
+
+async fn report_logged(
+    mut submitted: mpsc::Receiver<(u64, Ticket)>,
+    logged: mpsc::Sender<(u64, Ticket)>,
+    replies: mpsc::Sender<Outgoing>,
+) {
+    while let Some((id, mut ticket)) = submitted.recv().await {
+        let outcome = ticket.logged().await;
+        let _ = replies.send(Outgoing::logged(id, &outcome)).await;
+        if outcome.is_ok() && logged.try_send((id, ticket)).is_err() {
+            let message = "too many earlier batches wait for witnesses".into();
+            let _ = replies.send(Outgoing::Unconfirmed { id, message }).await;
+        }
+    }
+}
+
+async fn report_confirmed(
+    mut logged: mpsc::Receiver<(u64, Ticket)>,
+    replies: mpsc::Sender<Outgoing>,
+) {
+    while let Some((id, ticket)) = logged.recv().await {
+        let reply = match ticket.confirmed().await {
+            Ok(_) => Outgoing::Confirmed { id },
+            Err(refusal) => Outgoing::Unconfirmed { id, message: refusal.to_string() },
+        };
+        let _ = replies.send(reply).await;
+    }
+}
+
+/// Takes an update only when the last is written, so a slow reader's backlog stays in its
+/// [`Subscription`], where it is bounded.
+async fn write(
+    app: &App,
+    mut writer: OwnedWriteHalf,
+    mut replies: mpsc::Receiver<Outgoing>,
+    mut watches: mpsc::Receiver<Subscription>,
+) -> io::Result<()> {
+    let (mut watched, mut batch) = (None::<Subscription>, Vec::new());
+    loop {
+        tokio::select! {
+            biased;
+            count = replies.recv_many(&mut batch, MAX_QUEUED) => if count == 0 { return Ok(()) },
+            Some(subscription) = watches.recv() => watched = Some(subscription),
+            Some(update) = async { watched.as_mut()?.next().await } => {
+                batch.push(Outgoing::update(update, &app.cluster()));
+            }
+        }
+        let mut text = Vec::new();
+        for reply in batch.drain(..) {
+            serde_json::to_writer(&mut text, &reply)?;
+            text.push(b'\n');
+        }
+        writer.write_all(&text).await?;
+    }
+}
