@@ -1,1 +1,188 @@
-//! Damage.
+//! What a third party or the log's own signer can do with its pages.
+
+use std::collections::BTreeMap;
+
+use inquest_log::{
+    Block, Damaged, Entry, Head, IndexAudit, Log, Packed, Page, PageId, PageSet, Read, Touched,
+    Unread, decode_records, encode_records,
+};
+use inquest_roster::Hash;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::Model;
+
+fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    let reach = if rng.random() { bytes.len() } else { bytes.len().min(24) };
+    let at = rng.random_range(0..reach);
+    match rng.random_range(0..8) {
+        0 => bytes.truncate(at),
+        1 => drop(bytes.splice(at..at, [0xff; 9])),
+        2 => bytes[at] = rng.random(),
+        3 | 4 => bytes[at] = bytes[at].wrapping_add(1),
+        5 => bytes[at] = bytes[at].wrapping_sub(1),
+        _ => bytes[at] ^= 1 << rng.random_range(0..8),
+    }
+    bytes
+}
+
+/// One read of each kind, with its result in print.
+fn ask_everything(log: &Log, key: &[u8], at: u64) -> Vec<Read<String>> {
+    fn print<T: std::fmt::Debug>(read: Read<T>) -> Read<String> {
+        read.map(|value| format!("{value:?}"))
+    }
+    let head = log.head();
+    vec![
+        print(log.record(at)),
+        print(log.records(at..at + 3).collect::<Read<Vec<_>>>()),
+        print(log.standing(at / 2, at)),
+        print(log.version(key, at)),
+        print(log.state(&key[..2], at)),
+        print(log.last_changes(&key[..2], at, at / 3)),
+        print(log.changes(key, 0..at, 5)),
+        print(log.position_after(head.closed.minus_ms(at % 50))),
+        print(log.head_at(at % head.blocks)),
+        print(log.extension(at % head.blocks)),
+        print(log.snapshot_before(at).and_then(|mut snapshot| snapshot.records.next().transpose())),
+    ]
+}
+
+#[test]
+fn a_third_party_cannot_change_an_answer_or_make_a_log_malformed() {
+    let mut model = Model::grown(1, 60, 1_500);
+    let (head, mut refused) = (model.head(), 0);
+    for _ in 0..400 {
+        let (key, at) = (model.key(), model.position());
+        let touched = Touched::new(&model.pages);
+        let expected = ask_everything(&Log::new(&head, &touched), &key, at);
+        let mut pages = touched.packed();
+        let [victim, other] = [(); 2].map(|()| model.rng.random_range(0..pages.len()));
+        pages[victim].bytes = match model.rng.random_range(0..3) {
+            0 => pages[other].bytes.clone(),
+            _ => mutate(&pages[victim].bytes, &mut model.rng).into(),
+        };
+        pages.remove(other);
+        let mut pages: PageSet = pages.into_iter().collect();
+        for (got, expected) in
+            ask_everything(&Log::new(&head, &pages), &key, at).iter().zip(&expected)
+        {
+            assert!(got == expected || matches!(got, Err(Unread::Missing(_) | Unread::Wrong(_))));
+            refused += usize::from(got != expected);
+        }
+        pages.extend(touched.packed());
+        assert_eq!(ask_everything(&Log::new(&head, &pages), &key, at), expected);
+    }
+    assert!(refused > 400);
+}
+
+#[test]
+fn a_block_with_a_page_changed_missing_or_stray_is_refused() {
+    let mut model = Model::grown(2, 7, 100);
+    model.block_of(1_200);
+    let block = model.blocks.pop().unwrap();
+    let refused =
+        |block: Block| matches!(block.outline(), Err(Unread::Missing(_) | Unread::Wrong(_)));
+    for index in 0..block.pages.len() {
+        let (mut short, mut changed) = (block.clone(), block.clone());
+        short.pages.remove(index);
+        changed.pages[index] = Packed::new(block.pages[index].id, b"\x04other");
+        assert!(refused(short) && refused(changed));
+    }
+    let mut long = block.clone();
+    long.pages.push(Packed::new(PageId { block: 7, index: block.pages.len() as u32 }, b"stray"));
+    assert!(refused(long));
+}
+
+/// The log with one page's content replaced, and every hash above it made to fit.
+fn rewritten(model: &Model, id: PageId, content: Vec<u8>) -> (Head, PageSet) {
+    let pages = model.pages.packed().into_iter().map(|p| (p.id, Page::unpack(&p).unwrap()));
+    let mut pages: BTreeMap<_, _> = pages.collect();
+    let mut pending = vec![(id, content)];
+    while let Some((id, content)) = pending.pop() {
+        let page = Page::unpack(&Packed::new(id, &content)).unwrap();
+        let (old, Hash(new)) = (pages[&id].reference(), page.hash());
+        pages.insert(id, page);
+        for parent in pages.values().filter(|parent| parent.refs().contains(&old)) {
+            let mut content = parent.content().to_vec();
+            let at = content.windows(32).position(|bytes| bytes == old.hash.0).unwrap();
+            content[at..at + 32].copy_from_slice(&new);
+            pending.push((parent.id(), content));
+        }
+    }
+    let root = pages[&model.head().root_page().unwrap().id].hash();
+    (Head { root, ..model.head() }, pages.values().map(|page| page.packed().clone()).collect())
+}
+
+#[test]
+fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
+    let (mut malformed, mut misindexed) = (0, 0);
+    for seed in 0..4 {
+        let mut model = Model::new(seed, [150, 9_000][seed as usize % 2]);
+        (0..15).for_each(|_| model.block_of(12));
+        let audit = IndexAudit::resume(&model.log(), 15).unwrap();
+        model.block_of(1_100);
+        for _ in 0..500 {
+            let pages = &model.blocks[15].pages;
+            let victim = Page::unpack(&pages[model.rng.random_range(0..pages.len())]).unwrap();
+            let content = mutate(victim.content(), &mut model.rng);
+            let (head, pages) = rewritten(&model, victim.id(), content);
+            let (log, key, at) = (Log::new(&head, &pages), model.key(), model.position());
+            ask_everything(&log, &key, at);
+            if let (Ok(state), Ok(version)) = (log.state(&key[..2], at), log.version(&key, at)) {
+                assert_eq!(state.into_iter().find(|version| *version.key == key), version);
+            }
+            match log.open(15) {
+                Err(flaw @ Unread::Malformed(_)) => {
+                    malformed += 1;
+                    let probed = log.probe(&log.find_flaw(15).unwrap().unwrap());
+                    assert!(matches!(probed, Err(Unread::Malformed(_))), "{flaw}");
+                }
+                Ok(opened) if audit.clone().check(&opened).is_some() => misindexed += 1,
+                Ok(_) => {
+                    let state = log.state(&[], at.max(180));
+                    assert!(state.is_err() || state == Ok(model.state(&[], at.max(180))));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+    assert!(malformed > 300 && misindexed > 50, "{malformed} and {misindexed}");
+}
+
+#[test]
+fn the_audit_names_a_record_that_the_index_hides() {
+    let mut model = Model::grown(3, 20, 500);
+    let mut audit = IndexAudit::resume(&model.log(), 20).unwrap();
+    let hidden = model.stamp(Entry::Open { peer: inquest_roster::NodeId(9) });
+    model.packer.push_unindexed(&hidden);
+    model.block_of(30);
+    let wrong = audit.check(&model.blocks[20].open().unwrap()).unwrap();
+    assert_eq!((wrong.expected, wrong.found), (Some(hidden.position), None));
+    assert_eq!(model.log().version(&wrong.key, wrong.before), Ok(None));
+}
+
+#[test]
+fn a_decompression_bomb_is_refused() {
+    let (id, zeros) = (PageId { block: 0, index: 0 }, vec![4; 1 << 21]);
+    let frame = zstd::bulk::compress(&zeros, 1).unwrap();
+    for stated_length in [&[0x80, 0x80, 0x80, 0x01][..], &[0x7f]] {
+        let bomb = Packed { id, bytes: [stated_length, &frame].concat().into() };
+        assert_eq!(Page::unpack(&bomb).err(), Some(Damaged));
+    }
+    assert_eq!(Page::unpack(&Packed::new(id, &zeros)).unwrap().content(), zeros);
+}
+
+#[test]
+fn damaged_journal_bytes_decode_to_stable_records_or_fail() {
+    let mut model = Model::new(4, 1);
+    model.block_of(40);
+    let (bytes, mut failed) = (encode_records(&model.records), 0);
+    for _ in 0..3_000 {
+        match decode_records(&mutate(&bytes, &mut model.rng)) {
+            Ok(records) => assert_eq!(decode_records(&encode_records(&records)), Ok(records)),
+            Err(Damaged) => failed += 1,
+        }
+    }
+    assert!(failed > 300);
+}
