@@ -155,6 +155,22 @@ impl Page {
         }
     }
 
+    /// This chunk with other records, or None if it is no chunk or `edit` changes nothing. Only a
+    /// liar has a use for this.
+    #[doc(hidden)]
+    pub fn rewritten(&self, edit: impl FnOnce(&mut Vec<Record>)) -> Option<Packed> {
+        let chunks = [Kind::Records, Kind::Copies];
+        let kind = chunks.into_iter().find(|&kind| self.content.first() == Some(&(kind as u8)))?;
+        let mut records = Vec::new();
+        self.stream(kind, |record| records.push(record)).ok()?;
+        let mut edited = records.clone();
+        edit(&mut edited);
+        let mut writer = chunk::ChunkWriter::new(kind);
+        edited.iter().for_each(|record| writer.push(record, record.step));
+        let content = writer.take().map_or_else(|| vec![kind as u8], |(_, content)| content);
+        (edited != records).then(|| Packed::new(self.id(), &content))
+    }
+
     pub(crate) fn body(&self) -> Read<&Body> {
         self.body.get_or_init(|| self.decode()).as_ref().ok_or(UNDECODABLE)
     }

@@ -36,6 +36,11 @@ pub trait Conduct: Send + Sync {
     /// Sees a record before the journal and the packer do.
     fn record(&self, scene: &Scene, record: &mut Record) {}
 
+    /// Whether lookups and snapshots will know of a record.
+    fn indexes(&self, scene: &Scene, record: &Record) -> bool {
+        true
+    }
+
     /// Sees the messages of a span before they are counted and hashed. `span` is `from..until`.
     fn messages(&self, scene: &Scene, to: NodeId, span: &Span, messages: &mut Vec<Message>) {}
 

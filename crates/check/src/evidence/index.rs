@@ -1,15 +1,11 @@
 //! Claims that the runs and snapshots of a log disagree with its records.
 
-use inquest_log::{Read, Record, Unread, Version};
+use inquest_log::{Entry, Read, Record, Version};
 use inquest_roster::Position;
 
 use super::fault::{Finding, Found};
 use super::words::{self, Words};
 use crate::View;
-
-/// How many snapshots may lie between a record and the lookup that hides it. A record that is
-/// hidden for longer went missing at one of them, which is `Misindexed`.
-const MAX_SNAPSHOTS_CROSSED: usize = 64;
 
 pub(super) fn malformed(flaw: &str) -> Finding {
     let statements = ["its signed head commits to these pages".into(), format!("in them, {flaw}")];
@@ -46,9 +42,6 @@ pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Fo
 pub(super) fn misindexed(view: &View, key: &[u8], before: Position) -> Found {
     let Some(last) = before.checked_sub(1) else { return Ok(None) };
     let start = view.log.block_at(last)?.positions.start;
-    if lost_since(view, start.saturating_sub(1), before)? {
-        return Ok(None);
-    }
     let change = view.log.changes(key, start..before, 1)?.pop();
     if change.as_ref().is_some_and(|change| *change.key != *key) {
         return Ok(None);
@@ -59,6 +52,7 @@ pub(super) fn misindexed(view: &View, key: &[u8], before: Position) -> Found {
             None => unexplained(&found, &Some(change).filter(|change| change.live)),
             conflict => conflict,
         },
+        None if start == 0 || lost_since(view, start - 1, before)? => unexplained(&found, &None),
         None => unexplained(&found, &view.log.version(key, start)?),
     };
     let conflict = match (conflict, &found) {
@@ -105,18 +99,8 @@ fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<St
     }))
 }
 
-/// Whether the state started empty again after `position` and by `before`.
+/// Whether the state started empty again after `position` and before `before`, which is later.
 fn lost_since(view: &View, position: Position, before: Position) -> Read<bool> {
-    let mut at = before;
-    for _ in 0..MAX_SNAPSHOTS_CROSSED {
-        let snapshot = view.log.snapshot_before(at)?;
-        if snapshot.end <= position {
-            return Ok(false);
-        }
-        if snapshot.block.is_none() {
-            return Ok(true);
-        }
-        at = snapshot.end - 1;
-    }
-    Err(Unread::TooLarge)
+    let origin = view.log.block_at(before - 1)?.origin;
+    Ok(origin > position && view.log.record(origin)?.entry == Entry::Lost)
 }

@@ -80,14 +80,3 @@ pub(super) fn damage(cluster: &Cluster, damaged: &Signed<Damaged>) -> Result<Fin
     let statement = format!("it signed that it cannot read page {index} of block {block}");
     Ok(Finding::loss(format!("cannot read block {block} of its own log"), [statement]))
 }
-
-trait PendingRefs {
-    fn refs(&self) -> Vec<PageRef> {
-        Vec::new()
-    }
-    fn root_page(&self) -> Option<PageRef> {
-        None
-    }
-}
-impl PendingRefs for Page {}
-impl PendingRefs for Head {}

@@ -108,7 +108,11 @@ impl Scribe {
         }
         let mut record = Record { position, time: self.time, step: self.step, entry };
         self.conduct.record(scene!(self), &mut record);
-        self.packer.push(&record);
+        if self.conduct.indexes(scene!(self), &record) {
+            self.packer.push(&record);
+        } else {
+            self.packer.push_unindexed(&record);
+        }
         self.unsynced.push(record);
         position
     }
