@@ -7,6 +7,7 @@ mod app;
 mod auditor;
 mod clock;
 mod conduct;
+pub mod copies;
 mod link;
 mod machine;
 mod message;

@@ -24,8 +24,6 @@ use crate::segment::Segment;
 use crate::shelf::Caches;
 use crate::{Folder, Label, SEGMENT_BLOCKS};
 
-const KEEPERS_FILE: &str = "keepers";
-
 /// Clones share one store. Any number of threads may read while one writes.
 #[derive(Clone)]
 pub struct LogStore(Arc<Shared>);
@@ -56,9 +54,7 @@ impl LogStore {
         let names = folder.list()?;
         let segments = names.iter().filter_map(|name| name.strip_suffix(".blocks")?.parse().ok());
         let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
-        let keepers =
-            folder.load(KEEPERS_FILE)?.and_then(|bytes| inquest_roster::decode(&bytes).ok());
-        let state = State { segments, keepers: keepers.unwrap_or_default(), ..State::default() };
+        let state = State { segments, ..State::default() };
         let (writing, state) = (Mutex::new(()), Mutex::new(state));
         let store = Self(Arc::new(Shared { owner, folder, caches, writing, state }));
         store.find_tail()?;
@@ -103,13 +99,9 @@ impl LogStore {
         self.0.state.lock().keepers.clone()
     }
 
-    /// Takes effect at once, but outlasts the process only after [`LogStore::save_keepers`].
+    /// Kept in memory only: after a restart, the seal and the owner say it again.
     pub fn set_keepers(&self, keepers: Vec<NodeId>) {
         self.0.state.lock().keepers = keepers;
-    }
-
-    pub fn save_keepers(&self) -> io::Result<()> {
-        self.0.folder.save(KEEPERS_FILE, &inquest_roster::encode(&self.keepers()))
     }
 
     /// The file for a block, if there is one.

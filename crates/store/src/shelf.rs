@@ -1,6 +1,6 @@
 //! Every log that a node has, with the caches that they share.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 use std::sync::Arc;
 
@@ -43,11 +43,12 @@ impl Shelf {
             return Ok(log);
         }
         let folder = self.folder.subfolder(&owner.0.to_string())?;
-        let mut logs = self.logs.write();
-        if !logs.contains_key(&owner) {
-            logs.insert(owner, LogStore::open(owner, folder, self.caches.clone())?);
-        }
-        Ok(logs[&owner].clone())
+        Ok(match self.logs.write().entry(owner) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => {
+                entry.insert(LogStore::open(owner, folder, self.caches.clone())?).clone()
+            }
+        })
     }
 
     /// The store for `owner`'s log, if there is one. It implements [`inquest_log::Pages`].

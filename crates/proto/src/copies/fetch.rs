@@ -1,0 +1,46 @@
+//! Both ends of a [`Fetch`].
+
+use inquest_log::Opened;
+use inquest_roster::Rosters;
+use inquest_store::{LogStore, SignedBlock};
+
+use super::Fetch;
+
+/// A reply ends with the block that takes it past this size.
+const REPLY_BYTES: usize = 1 << 20;
+const MAX_REPLY_BLOCKS: usize = 256;
+
+impl Fetch {
+    /// What a store has to give.
+    pub(super) fn answer(&self, store: &LogStore) -> Vec<SignedBlock> {
+        let (mut blocks, mut bytes, mut wanted) = (Vec::new(), 0, self.head);
+        while wanted.blocks > self.down_to && bytes < REPLY_BYTES && blocks.len() < MAX_REPLY_BLOCKS
+        {
+            let block = store.block(wanted.blocks - 1);
+            let Some(block) = block.filter(|block| block.head().root == wanted.root) else { break };
+            bytes += block.packed_bytes();
+            wanted = block.label.previous;
+            blocks.push(block);
+        }
+        blocks
+    }
+
+    /// The blocks of a reply, up to the first that is not what was asked for.
+    pub(super) fn verified(
+        self,
+        rosters: &Rosters,
+        blocks: Vec<SignedBlock>,
+    ) -> impl Iterator<Item = (SignedBlock, Opened)> {
+        blocks.into_iter().take(MAX_REPLY_BLOCKS).scan(self.head, move |wanted, block| {
+            let head = block.head();
+            if (head.root, head.blocks) != (wanted.root, wanted.blocks)
+                || head.blocks <= self.down_to
+            {
+                return None;
+            }
+            let opened = block.verify(rosters, self.owner)?;
+            *wanted = block.label.previous;
+            Some((block, opened))
+        })
+    }
+}

@@ -1,0 +1,80 @@
+//! What owners and witnesses say to each other.
+
+use inquest_log::{Head, Packed, PageId};
+use inquest_roster::{NodeId, Signed};
+use inquest_store::SignedBlock;
+use serde::{Deserialize, Serialize};
+
+/// Messages to send, and to whom.
+pub type Outbox = Vec<(NodeId, CopyMessage)>;
+
+/// Any of these may be lost, repeated or overtaken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyMessage {
+    /// "Keep my log up to here." Answered by `Holding`, or by `Decline`.
+    Offer(Box<Offer>),
+    Holding(Holding),
+    /// "I have no room for your log."
+    Decline,
+    /// "I have enough other witnesses." The copy stays until it expires.
+    Release,
+    /// "How much of my log do you have?" Anyone may ask anyone.
+    AskTail,
+    Tail(Option<Signed<Head>>),
+    /// "Show me this page of my log."
+    Challenge(PageId),
+    Sample(Option<Packed>),
+    Fetch(Fetch),
+    /// Newest first. Empty if the sender lacks the block, or may not show it.
+    Fetched(Fetch, Vec<SignedBlock>),
+    /// "This node is gone, and you are in line to keep its log."
+    Adopt(NodeId),
+    Adopted(NodeId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub head: Head,
+    /// The block that ends in `head`. A reminder leaves it out, and the witness fetches it.
+    pub block: Option<SignedBlock>,
+    /// The owner could come back from the blocks from this one on, so a copy counts once it has them.
+    pub base: u64,
+    /// Who else is offered the log, and so may read it.
+    pub keepers: Vec<NodeId>,
+}
+
+/// "I durably hold every block from `from` up to `head`."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub head: Head,
+    pub from: u64,
+    /// Whether there is no older block left to fetch.
+    pub complete: bool,
+}
+
+/// Asks for the block of `owner`'s log that ends in `head`, and for those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub owner: NodeId,
+    pub head: Head,
+    /// No block before this one is wanted.
+    pub down_to: u64,
+    /// Whether the answer is for the owner's [`Recovery`](super::Recovery).
+    pub recovering: bool,
+}
+
+impl CopyMessage {
+    /// Whether it is for the node's `Recovery` or `Replicator`. All others are for its `Witness`.
+    pub fn is_for_owner(&self) -> bool {
+        match self {
+            Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
+            Self::Fetched(fetch, _) => fetch.recovering,
+            _ => false,
+        }
+    }
+
+    /// Whether it can be large. Reminders and releases count, so that they stay behind offers.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Offer(_) | Self::Release | Self::Fetched(..) | Self::Sample(_))
+    }
+}

@@ -1,0 +1,173 @@
+//! Gathers one candidate log, from its head back to a snapshot that is sealed.
+//!
+//! Nothing is written until all of it is in hand, so a stale tail from a lying witness cannot
+//! displace what the node's own disk has.
+
+use std::collections::VecDeque;
+use std::io;
+
+use inquest_log::{Entry, Head, Opened};
+use inquest_roster::{NodeId, Rosters, Time};
+use inquest_store::{Label, LogStore, SignedBlock};
+
+use super::Resume;
+use crate::copies::{CopyMessage, Fetch, Outbox};
+
+const FETCH_TIMEOUT_MS: u64 = 1_000;
+/// Each is twice as long as the one before, since a block can be large.
+const MAX_TIMEOUTS: u32 = 3;
+
+pub(super) struct Descent {
+    head: Head,
+    sealed: Head,
+    /// The head of the next block to get.
+    wanted: Head,
+    /// The blocks that the store lacks, newest first.
+    fetched: Vec<SignedBlock>,
+    /// They take turns, so that a slow one holds up only its share.
+    sources: VecDeque<Source>,
+    /// Those that lack the wanted block, and may have earlier ones.
+    lacking: Vec<Source>,
+    asked: Option<(Fetch, Time)>,
+    verdict: Option<Verdict>,
+}
+
+pub(super) enum Progress {
+    Waiting,
+    /// The log does not extend the sealed head, or nobody will give a part of it.
+    Failed,
+    Stored(Resume),
+}
+
+struct Source {
+    node: NodeId,
+    timeouts: u32,
+}
+
+#[derive(Clone, Copy)]
+enum Verdict {
+    Whole,
+    Abandoned,
+}
+
+impl Descent {
+    pub fn new(head: Head, sealed: Head, sources: impl Iterator<Item = NodeId>) -> Self {
+        Self {
+            head,
+            sealed,
+            wanted: head,
+            fetched: Vec::new(),
+            sources: sources.map(|node| Source { node, timeouts: 0 }).collect(),
+            lacking: Vec::new(),
+            asked: None,
+            verdict: (head.blocks == 0).then_some(Verdict::Whole),
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Time,
+        store: &LogStore,
+        out: &mut Outbox,
+    ) -> io::Result<Progress> {
+        if let Some((_, deadline)) = self.asked {
+            if now < deadline {
+                return Ok(Progress::Waiting);
+            }
+            self.asked = None;
+            if let Some(source) = self.sources.pop_front().filter(|s| s.timeouts + 1 < MAX_TIMEOUTS)
+            {
+                self.sources.push_back(Source { timeouts: source.timeouts + 1, ..source });
+            }
+        }
+        while self.verdict.is_none() && self.take_stored(store) {}
+        match (self.verdict, self.sources.front()) {
+            (Some(Verdict::Whole), _) => self.store(store).map(Progress::Stored),
+            (Some(Verdict::Abandoned), _) | (None, None) => Ok(Progress::Failed),
+            (None, Some(source)) => {
+                let (owner, head) = (store.owner(), self.wanted);
+                let stored =
+                    store.last_before(head.blocks - 1).filter(|&last| last + 1 < head.blocks);
+                let down_to = stored.map_or(0, |last| last + 1);
+                let fetch = Fetch { owner, head, down_to, recovering: true };
+                out.push((source.node, CopyMessage::Fetch(fetch)));
+                self.asked = Some((fetch, now.plus_ms(FETCH_TIMEOUT_MS << source.timeouts)));
+                Ok(Progress::Waiting)
+            }
+        }
+    }
+
+    /// A late reply is as good as a timely one.
+    pub fn fetched(
+        &mut self,
+        rosters: &Rosters,
+        from: NodeId,
+        fetch: Fetch,
+        blocks: Vec<SignedBlock>,
+    ) {
+        let source = self.sources.iter().position(|source| source.node == from);
+        let Some(source) = source.filter(|_| self.asked.is_some_and(|(asked, _)| asked == fetch))
+        else {
+            return;
+        };
+        for (block, opened) in fetch.verified(rosters, blocks) {
+            self.take(&block.label, &opened);
+            self.fetched.push(block);
+            if self.verdict.is_some() {
+                break;
+            }
+        }
+        let gave_some = self.wanted != fetch.head;
+        if gave_some || source == 0 {
+            self.asked = None;
+        }
+        self.lacking.extend(self.sources.remove(source));
+        if gave_some {
+            self.sources.extend(self.lacking.drain(..));
+        }
+    }
+
+    fn take_stored(&mut self, store: &LogStore) -> bool {
+        let block =
+            store.block(self.wanted.blocks - 1).filter(|b| b.head().root == self.wanted.root);
+        let opened = block.as_ref().and_then(|block| Some((&block.label, block.open()?)));
+        opened.map(|(label, opened)| self.take(label, &opened)).is_some()
+    }
+
+    fn take(&mut self, label: &Label, opened: &Opened) {
+        let (number, sealed) = (label.number(), self.sealed);
+        let starts_empty =
+            number == 0 || opened.records.first().is_some_and(|r| r.entry == Entry::Lost);
+        self.wanted = label.previous;
+        if number == sealed.blocks && label.previous.root != sealed.root {
+            self.verdict = Some(Verdict::Abandoned);
+        } else if (starts_empty && number <= sealed.blocks)
+            || (opened.info.has_snapshot && number < sealed.blocks)
+        {
+            self.verdict = Some(Verdict::Whole);
+        }
+    }
+
+    fn store(&self, store: &LogStore) -> io::Result<Resume> {
+        let mut rest = &self.fetched[..];
+        if self.head.blocks > 0 && store.head().is_none_or(|tail| tail.body.root != self.head.root)
+        {
+            let stored;
+            let last =
+                match rest.split_first().filter(|(first, _)| first.head().root == self.head.root) {
+                    Some((first, others)) => {
+                        rest = others;
+                        first
+                    }
+                    None => {
+                        stored =
+                            store.block(self.head.blocks - 1).ok_or(io::ErrorKind::InvalidData)?;
+                        &stored
+                    }
+                };
+            store.append(last)?;
+        }
+        rest.chunk_by(|a, b| a.number() == b.number() + 1).try_for_each(|run| store.fill(run))?;
+        Ok(Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks })
+    }
+}

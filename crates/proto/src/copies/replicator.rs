@@ -1,0 +1,278 @@
+//! The owner's side of copying: stores each block, offers it, and says when it is safe.
+
+mod seat;
+
+use std::io;
+
+use inquest_log::{Head, Log, Packed, Page, PageId, Pages};
+use inquest_roster::{COPIES, Hash, NodeId, Rosters, Signed, Time};
+use inquest_store::{Label, LogStore, SignedBlock};
+
+use super::{CopyMessage, Holding, Offer, Outbox, Resume};
+use seat::Seat;
+
+/// How often a slow witness is reminded, and the search for a spare is widened.
+const REVIEW_MS: u64 = 250;
+/// How often one of the witnesses is asked to show a page.
+const CHALLENGE_EVERY_MS: u64 = 2_000;
+/// How many blocks are sealed between looks for a later snapshot.
+const REBASE_BLOCKS: u64 = 8;
+
+/// Works down the owner's line of witnesses until three keep up.
+pub struct Replicator {
+    rosters: Rosters,
+    store: LogStore,
+    head: Head,
+    sealed: Head,
+    /// See [`Offer::base`].
+    base: u64,
+    next_rebase: u64,
+    /// The start of the line, as far as it has been needed.
+    seats: Vec<Seat>,
+    line_length: usize,
+    confirmed: Option<Confirmed>,
+    next_review: Option<Time>,
+    next_challenge: Time,
+    challenges: usize,
+}
+
+/// A head whose blocks would survive the loss of the owner's disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Confirmed {
+    pub head: Signed<Head>,
+    pub holders: Vec<NodeId>,
+}
+
+impl Replicator {
+    /// For one incarnation. It confirms only heads that are appended to it.
+    pub fn new(rosters: Rosters, store: LogStore, resume: &Resume, now: Time) -> Self {
+        let mut replicator = Self {
+            rosters: rosters.clone(),
+            store,
+            head: resume.head,
+            sealed: resume.sealed,
+            base: resume.base,
+            next_rebase: 0,
+            seats: Vec::new(),
+            line_length: 0,
+            confirmed: None,
+            next_review: None,
+            next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
+            challenges: 0,
+        };
+        replicator.set_rosters(rosters);
+        replicator
+    }
+
+    /// Stores the next block durably, and then offers it. After a failure nothing has left the
+    /// node, and it is safe to try the same block again.
+    pub fn append(
+        &mut self,
+        now: Time,
+        head: Signed<Head>,
+        pages: Vec<Packed>,
+        out: &mut Outbox,
+    ) -> io::Result<()> {
+        let block = SignedBlock { label: Label { head, previous: self.head }, pages };
+        self.store.append(&block)?;
+        self.head = *block.head();
+        if self.next_review.is_none() {
+            self.seats.iter_mut().for_each(|seat| seat.answered(now));
+        }
+        self.staff(now, out);
+        let offer = self.offer(Some(block));
+        for seat in self.seats.iter_mut().filter(|seat| seat.is_enlisted()) {
+            seat.offered(now, self.head.blocks);
+            out.push((seat.node, offer.clone()));
+        }
+        self.next_review.get_or_insert(now.plus_ms(REVIEW_MS));
+        self.confirm();
+        Ok(())
+    }
+
+    /// The latest safe head. It only moves forward.
+    pub fn confirmed(&self) -> Option<&Confirmed> {
+        self.confirmed.as_ref()
+    }
+
+    /// How many witnesses are keeping up.
+    pub fn copies(&self) -> usize {
+        self.seats.iter().filter(|seat| seat.counts()).count()
+    }
+
+    /// Takes the node's sealed head. False if this log does not extend it: the row has moved
+    /// elsewhere, and the node must recover again under another incarnation.
+    #[must_use]
+    pub fn sealed(&mut self, head: &Head) -> bool {
+        if head.blocks <= self.sealed.blocks {
+            return true;
+        }
+        let ours = self.store.label(head.blocks - 1).map(|label| label.head.body);
+        if head.blocks > self.head.blocks || ours.is_some_and(|ours| ours.root != head.root) {
+            return false;
+        }
+        self.sealed = *head;
+        if head.blocks >= self.next_rebase {
+            self.next_rebase = head.blocks + REBASE_BLOCKS;
+            if let Ok(snapshot) = Log::new(head, &self.store).snapshot_before(head.end) {
+                self.base = self.base.max(snapshot.block.map_or(snapshot.next_block, |b| b.number));
+            }
+        }
+        true
+    }
+
+    pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, out: &mut Outbox) {
+        let Some(rank) = self.seats.iter().position(|seat| seat.node == from) else { return };
+        match message {
+            CopyMessage::Holding(holding) => {
+                let (base, ours) = (self.needed_from(), self.is_ours(&holding));
+                self.seats[rank].acknowledged(now, ours.then_some(holding), base, self.head.blocks);
+                self.confirm();
+            }
+            CopyMessage::Tail(_) => {
+                self.seats[rank].answered(now);
+                self.staff(now, out);
+            }
+            CopyMessage::Decline => self.seats[rank].dismiss(now),
+            CopyMessage::Sample(packed) => {
+                let page = packed.and_then(|packed| Page::unpack(&packed).ok());
+                let genuine = page.filter(|page| self.store.page(&page.reference()).is_ok());
+                self.seats[rank].sampled(genuine.map(|page| page.id()));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Outbox) {
+        if self.next_review.is_none_or(|due| now < due) {
+            return;
+        }
+        // After a pause of this node, the acknowledgements may only be waiting in its queue.
+        let late_ms = self.next_review.map_or(0, |due| now.ms_since(due));
+        self.next_review = Some(now.plus_ms(REVIEW_MS));
+        self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms));
+        self.staff(now, out);
+        if self.copies() < self.wanted() {
+            self.seat_up_to(self.seats.len() * 2);
+        }
+        let reminder = self.offer(None);
+        let mut short = self.wanted();
+        for seat in &mut self.seats {
+            if seat.needs_reminder(now, self.head.blocks) {
+                out.push((seat.node, reminder.clone()));
+            } else if short > 0 && seat.needs_asking(now) {
+                out.push((seat.node, CopyMessage::AskTail));
+            }
+            short = short.saturating_sub(usize::from(seat.counts()));
+        }
+        self.challenge(now, out);
+        self.confirm();
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.next_review
+    }
+
+    pub fn set_rosters(&mut self, rosters: Rosters) {
+        let line: Vec<_> = rosters.duties().witness_line(self.store.owner()).collect();
+        let mut old = std::mem::take(&mut self.seats);
+        let in_use =
+            |node: &NodeId| old.iter().any(|seat| seat.node == *node && seat.is_enlisted());
+        let seated = line.iter().rposition(in_use).map_or(0, |last| last + 1).max(COPIES);
+        for &node in line.iter().take(seated) {
+            let kept = old.iter().position(|seat| seat.node == node);
+            self.seats.push(kept.map_or_else(|| Seat::new(node), |index| old.swap_remove(index)));
+        }
+        (self.rosters, self.line_length) = (rosters, line.len());
+    }
+
+    fn wanted(&self) -> usize {
+        COPIES.min(self.line_length)
+    }
+
+    fn seat_up_to(&mut self, count: usize) {
+        let line = self.rosters.duties().witness_line(self.store.owner());
+        self.seats.extend(line.take(count).skip(self.seats.len()).map(Seat::new));
+    }
+
+    /// Enlists the first in line that answer. Those behind them are released only once the
+    /// first hold the whole log, so that a change of witness never leaves fewer copies.
+    fn staff(&mut self, now: Time, out: &mut Outbox) {
+        let (wanted, mut counted, mut settled) = (self.wanted(), 0, 0);
+        for seat in &mut self.seats {
+            if counted < wanted {
+                seat.enlist_if_ready(now, self.head.blocks);
+            } else if settled >= wanted && seat.is_enlisted() {
+                seat.release();
+                out.push((seat.node, CopyMessage::Release));
+            }
+            counted += usize::from(seat.counts());
+            settled += usize::from(seat.is_settled());
+        }
+        let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted());
+        self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
+    }
+
+    fn offer(&self, block: Option<SignedBlock>) -> CopyMessage {
+        let (head, base, keepers) = (self.head, self.needed_from(), self.store.keepers());
+        CopyMessage::Offer(Box::new(Offer { head, block, base, keepers }))
+    }
+
+    /// A block that this disk has damaged may be nowhere else, and must not stall the log for good.
+    fn needed_from(&self) -> u64 {
+        self.store.last_damaged().map_or(self.base, |damaged| self.base.max(damaged + 1))
+    }
+
+    fn is_ours(&self, holding: &Holding) -> bool {
+        holding.head == self.head
+            || (holding.head.blocks < self.head.blocks && self.store.has(&holding.head))
+    }
+
+    fn confirm(&mut self) {
+        // Four nodes can seal with one of them down, and then there are only two witnesses.
+        let short_handed = self.seats.len() == self.line_length && self.copies() < self.wanted();
+        let floor = if short_handed { self.rosters.duties().quorum() - 1 } else { COPIES };
+        let mut held: Vec<_> = self.seats.iter().map(Seat::held).collect();
+        held.sort_unstable_by(|a, b| b.cmp(a));
+        let blocks = match self.wanted().min(floor).checked_sub(1) {
+            Some(last) => held[last],
+            None => self.head.blocks,
+        };
+        if blocks <= self.confirmed.as_ref().map_or(0, |confirmed| confirmed.head.body.blocks) {
+            return;
+        }
+        let Some(tail) = self.store.head() else { return };
+        let head = match blocks == tail.body.blocks {
+            true => Some(tail.clone()),
+            false => self.store.label(blocks - 1).map(|label| label.head),
+        };
+        let mut holders: Vec<_> = self.seats.iter().filter(|seat| seat.held() >= blocks).collect();
+        holders.sort_by_key(|seat| !seat.is_settled());
+        let holders = holders.iter().take(COPIES).map(|seat| seat.node).collect();
+        if let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) {
+            self.confirmed = Some(Confirmed { head, holders });
+        }
+    }
+
+    /// Spot checks find a witness that acknowledges and discards.
+    fn challenge(&mut self, now: Time, out: &mut Outbox) {
+        if now < self.next_challenge || self.copies() == 0 {
+            return;
+        }
+        self.next_challenge = now.plus_ms(CHALLENGE_EVERY_MS);
+        self.challenges += 1;
+        let turn = self.challenges % self.copies();
+        let Some(seat) = self.seats.iter_mut().filter(|seat| seat.counts()).nth(turn) else {
+            return;
+        };
+        // The witness cannot know this draw before it has been sent the latest block.
+        let draw = Hash::of_value("challenge", &(self.head.root, now)).0;
+        let draw = u64::from_le_bytes(std::array::from_fn(|index| draw[index]));
+        let from = seat.claimed_from().max(self.store.whole_from()).max(self.store.floor());
+        if let Some(span) = seat.held().checked_sub(from).filter(|&span| span > 0) {
+            let page = PageId { block: from + draw % span, index: 0 };
+            seat.challenged(now, page);
+            out.push((seat.node, CopyMessage::Challenge(page)));
+        }
+    }
+}

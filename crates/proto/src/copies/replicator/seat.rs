@@ -1,0 +1,181 @@
+//! What an owner knows of one node in its line of witnesses.
+
+use inquest_log::PageId;
+use inquest_roster::{NodeId, Time};
+
+use crate::copies::Holding;
+
+/// An unacknowledged offer is repeated after this long.
+const REMIND_MS: u64 = 400;
+/// After this long without an acknowledgement, a witness no longer counts and a spare is sought.
+const STALL_MS: u64 = 1_200;
+/// After this long it is offered nothing more.
+const GIVE_UP_MS: u64 = 8_000;
+/// The longest that a new witness counts while it is still fetching back to the base.
+const CATCH_UP_MS: u64 = 20_000;
+/// An answer shows that a node is up for this long. One that is not enlisted is asked as often.
+const ASK_MS: u64 = 1_000;
+/// A dismissed witness is tried again after this long, doubling each time up to about 17 minutes.
+const SHUN_MS: u64 = 1_000;
+const MAX_SHUN_DOUBLINGS: u32 = 10;
+const MAX_FAILED_CHALLENGES: u32 = 2;
+
+pub(super) struct Seat {
+    pub node: NodeId,
+    post: Option<Post>,
+    /// Its last word, if that was about this log.
+    holding: Option<Holding>,
+    held: u64,
+    answered: Option<Time>,
+    next_ask: Time,
+    dismissals: u32,
+}
+
+/// A spell as a witness.
+struct Post {
+    since: Time,
+    /// A number of blocks that it has yet to acknowledge, and since when.
+    owed: Option<(u64, Time)>,
+    last_offer: Time,
+    stalled: bool,
+    challenge: Option<PageId>,
+    failed_challenges: u32,
+}
+
+impl Seat {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            post: None,
+            holding: None,
+            held: 0,
+            answered: None,
+            next_ask: Time(0),
+            dismissals: 0,
+        }
+    }
+
+    pub fn is_enlisted(&self) -> bool {
+        self.post.is_some()
+    }
+
+    /// Whether it is enlisted and keeping up.
+    pub fn counts(&self) -> bool {
+        self.post.as_ref().is_some_and(|post| !post.stalled)
+    }
+
+    /// Whether it counts, and holds the whole log.
+    pub fn is_settled(&self) -> bool {
+        self.counts() && self.held > 0 && self.holding.is_some_and(|holding| holding.complete)
+    }
+
+    /// How many blocks the owner could get back from it.
+    pub fn held(&self) -> u64 {
+        self.held
+    }
+
+    pub fn claimed_from(&self) -> u64 {
+        self.holding.map_or(u64::MAX, |holding| holding.from)
+    }
+
+    pub fn answered(&mut self, now: Time) {
+        if self.dismissals == 0 || self.next_ask <= now.plus_ms(ASK_MS) {
+            self.answered = Some(now);
+        }
+    }
+
+    pub fn enlist_if_ready(&mut self, now: Time, blocks: u64) {
+        if self.post.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS) {
+            (self.holding, self.held) = (None, 0);
+            self.post = Some(Post {
+                since: now,
+                owed: Some((blocks, now)),
+                last_offer: Time(0),
+                stalled: false,
+                challenge: None,
+                failed_challenges: 0,
+            });
+        }
+    }
+
+    pub fn release(&mut self) {
+        (self.post, self.answered) = (None, None);
+    }
+
+    pub fn dismiss(&mut self, now: Time) {
+        if let Some(post) = self.post.take() {
+            let served_well = now.ms_since(post.since) > SHUN_MS << MAX_SHUN_DOUBLINGS;
+            self.dismissals = if served_well { 1 } else { self.dismissals.saturating_add(1) };
+            self.next_ask = now.plus_ms(SHUN_MS << (self.dismissals - 1).min(MAX_SHUN_DOUBLINGS));
+            (self.answered, self.holding, self.held) = (None, None, 0);
+        }
+    }
+
+    pub fn offered(&mut self, now: Time, blocks: u64) {
+        if let Some(post) = &mut self.post {
+            post.owed.get_or_insert((blocks, now));
+            post.last_offer = now;
+        }
+    }
+
+    /// `holding` is None if the witness holds some other log, or nothing.
+    pub fn acknowledged(&mut self, now: Time, holding: Option<Holding>, base: u64, blocks: u64) {
+        let fetching = holding.is_some_and(|new| new.from > base && new.from < self.claimed_from());
+        let Some(post) = &mut self.post else { return };
+        self.holding = holding;
+        self.held = holding.filter(|holding| holding.from <= base).map_or(0, |h| h.head.blocks);
+        if post.owed.is_some_and(|(owed, _)| self.held >= owed) {
+            post.owed = (self.held < blocks).then_some((blocks, post.last_offer));
+            post.stalled &= post.owed.is_some_and(|(_, since)| now.ms_since(since) > REMIND_MS);
+        } else if fetching && now.ms_since(post.since) < CATCH_UP_MS {
+            post.owed = Some((blocks, now));
+        }
+    }
+
+    /// The last `excused_ms` do not count against it.
+    pub fn review(&mut self, now: Time, excused_ms: u64) {
+        let Some(Post { owed: Some((_, since)), stalled, .. }) = &mut self.post else { return };
+        *since = since.plus_ms(excused_ms).min(now);
+        *stalled |= now.ms_since(*since) >= STALL_MS;
+        if now.ms_since(*since) >= GIVE_UP_MS {
+            self.dismiss(now);
+        }
+    }
+
+    pub fn needs_reminder(&mut self, now: Time, blocks: u64) -> bool {
+        let overdue =
+            |post: &Post| post.owed.is_some() && now.ms_since(post.last_offer) >= REMIND_MS;
+        let due = self.post.as_ref().is_some_and(overdue);
+        if due {
+            self.offered(now, blocks);
+        }
+        due
+    }
+
+    pub fn needs_asking(&mut self, now: Time) -> bool {
+        let due = self.post.is_none() && now >= self.next_ask;
+        if due {
+            self.next_ask = now.plus_ms(ASK_MS);
+        }
+        due
+    }
+
+    /// A challenge that is still open when the next one comes has failed.
+    pub fn challenged(&mut self, now: Time, page: PageId) {
+        let Some(post) = &mut self.post else { return };
+        post.failed_challenges += u32::from(post.challenge.replace(page).is_some());
+        if post.failed_challenges >= MAX_FAILED_CHALLENGES {
+            self.dismiss(now);
+            self.next_ask = now.plus_ms(SHUN_MS << 6).max(self.next_ask);
+        }
+    }
+
+    /// `page` is the genuine page that it showed, if any.
+    pub fn sampled(&mut self, page: Option<PageId>) {
+        if let Some(post) =
+            self.post.as_mut().filter(|post| page.is_some() && post.challenge == page)
+        {
+            (post.challenge, post.failed_challenges) = (None, 0);
+        }
+    }
+}

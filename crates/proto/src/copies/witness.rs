@@ -1,0 +1,248 @@
+//! The keeper of every log on a node's disk: it takes copies, audits them, mends them, hands them
+//! to those who may read them, and lets them expire.
+
+mod audit;
+mod budget;
+mod intake;
+mod mender;
+mod orphan;
+mod ward;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster, Evidence};
+use inquest_roster::{COPIES, NodeId, Time};
+use inquest_store::Shelf;
+
+use super::{CopyMessage, Fetch};
+use budget::Budget;
+use ward::Ward;
+
+/// How often the slow work is looked at: orphans, scrubbing and expiry.
+const CHORES_MS: u64 = 1_000;
+/// A seal this old is replaced even if nothing calls for it, so that expiry goes on.
+const IDLE_SEAL_MS: u64 = 600_000;
+const SEAL_RETRY_MS: u64 = 1_000;
+
+pub struct Witness {
+    cluster: Arc<Cluster>,
+    me: NodeId,
+    shelf: Shelf,
+    /// The node's own log is among them, to be mended and expired like the rest.
+    wards: BTreeMap<NodeId, Ward>,
+    seal: Option<(Certified, Time)>,
+    next_seal_request: Time,
+    next_chores: Time,
+    /// What each node may still fetch from this one.
+    readers: BTreeMap<NodeId, Budget>,
+}
+
+#[derive(Debug)]
+pub enum WitnessOutput {
+    Send(NodeId, CopyMessage),
+    Evidence(Box<Evidence>),
+    /// Asks for a call of [`Witness::seal`]. Rare while all is well.
+    FetchSeal,
+}
+
+/// What a ward's work needs from the witness.
+struct Scene<'a> {
+    now: Time,
+    me: NodeId,
+    cluster: &'a Cluster,
+    seal: Option<&'a (Certified, Time)>,
+    wants_seal: bool,
+    out: &'a mut Vec<WitnessOutput>,
+}
+
+impl Witness {
+    pub fn new(cluster: Arc<Cluster>, me: NodeId, shelf: Shelf, now: Time) -> io::Result<Self> {
+        shelf.log(me)?;
+        let wards = shelf.logs().into_iter().map(|store| (store.owner(), Ward::new(store, now)));
+        Ok(Self {
+            cluster,
+            me,
+            wards: wards.collect(),
+            shelf,
+            seal: None,
+            next_seal_request: now,
+            next_chores: now.plus_ms(CHORES_MS),
+            readers: BTreeMap::new(),
+        })
+    }
+
+    /// Stores and acknowledges at once. Auditing waits for [`Witness::tick`].
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: CopyMessage,
+        out: &mut Vec<WitnessOutput>,
+    ) {
+        let own = self.shelf.pages(from);
+        let reply = match message {
+            CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
+            CopyMessage::Challenge(page) => {
+                let sample = own
+                    .filter(|_| self.reader(from, now).has_credit(now))
+                    .and_then(|log| log.packed(page));
+                self.reader(from, now).spend(sample.as_ref().map_or(0, |page| page.bytes.len()));
+                Some(CopyMessage::Sample(sample))
+            }
+            CopyMessage::Fetch(fetch) => self.answer(now, from, fetch),
+            CopyMessage::Offer(offer) if self.admit(from, now) => {
+                return self.with_ward(from, now, out, |ward, scene| ward.offered(*offer, scene));
+            }
+            CopyMessage::Offer(_) => Some(CopyMessage::Decline),
+            CopyMessage::Release => {
+                return self.with_ward(from, now, out, |ward, _| ward.released());
+            }
+            CopyMessage::Fetched(fetch, blocks) => {
+                return self.with_ward(fetch.owner, now, out, |ward, scene| {
+                    ward.fetched(from, fetch, blocks, scene);
+                });
+            }
+            CopyMessage::Adopt(owner) => self.adopt(now, from, owner, out),
+            CopyMessage::Adopted(owner) => {
+                return self.with_ward(owner, now, out, |ward, _| ward.adopted_by(from));
+            }
+            _ => None,
+        };
+        out.extend(reply.map(|reply| WitnessOutput::Send(from, reply)));
+    }
+
+    pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
+        if self.seal.as_ref().is_none_or(|(known, _)| known.height() <= seal.height()) {
+            self.seal = Some((seal, now));
+            self.with_wards(now, out, Ward::take_seal);
+        }
+    }
+
+    /// Does a bounded piece of work on each log.
+    pub fn tick(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
+        if now >= self.next_chores {
+            self.next_chores = now.plus_ms(CHORES_MS);
+            self.with_wards(now, out, Ward::chores);
+            if self.seal.as_ref().is_none_or(|(_, at)| now.ms_since(*at) > IDLE_SEAL_MS) {
+                self.request_seal(now, out);
+            }
+        }
+        let has_room = self.shelf.has_room();
+        self.with_wards(now, out, |ward, scene| ward.work(has_room, scene));
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.wards.values().filter_map(Ward::next_deadline).fold(self.next_chores, Time::min)
+    }
+
+    pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+        self.cluster = cluster;
+    }
+
+    /// Whether there is a ward for `owner`, and room for more of its log.
+    fn admit(&mut self, owner: NodeId, now: Time) -> bool {
+        if owner == self.me || !self.shelf.has_room() {
+            return false;
+        }
+        let store = self.shelf.log(owner).inspect_err(|error| tracing::error!("{error}"));
+        store.map(|store| self.wards.entry(owner).or_insert_with(|| Ward::new(store, now))).is_ok()
+    }
+
+    /// Takes on a log at the word of another keeper, but only if a seal shows that its owner is gone.
+    fn adopt(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        owner: NodeId,
+        out: &mut Vec<WitnessOutput>,
+    ) -> Option<CopyMessage> {
+        let seal = self.seal.as_ref();
+        let gone = seal.is_some_and(|(seal, _)| orphan::is_gone(seal, owner));
+        if !gone && seal.is_none_or(|(_, at)| now.ms_since(*at) >= orphan::ROUND_MS) {
+            self.request_seal(now, out);
+        }
+        (gone && self.admit(owner, now)).then(|| {
+            self.with_ward(owner, now, out, |ward, scene| ward.adopt(from, scene));
+            CopyMessage::Adopted(owner)
+        })
+    }
+
+    /// None while the reader has had its fill, so that it asks again rather than gives up.
+    fn answer(&mut self, now: Time, from: NodeId, fetch: Fetch) -> Option<CopyMessage> {
+        let row = self.seal.as_ref().and_then(|(seal, _)| seal.row(fetch.owner));
+        let mut line = self.cluster.rosters().duties().witness_line(fetch.owner).take(COPIES);
+        let entitled = from == fetch.owner
+            || line.any(|node| node == from)
+            || row.is_some_and(|row| row.holders.contains(&from));
+        drop(line);
+        let store = self.shelf.pages(fetch.owner);
+        let store = store.filter(|store| entitled || store.keepers().contains(&from));
+        self.reader(from, now).has_credit(now).then(|| {
+            let blocks = store.map_or(Vec::new(), |store| fetch.answer(&store));
+            self.reader(from, now).spend(blocks.iter().map(|block| block.packed_bytes()).sum());
+            CopyMessage::Fetched(fetch, blocks)
+        })
+    }
+
+    fn reader(&mut self, node: NodeId, now: Time) -> &mut Budget {
+        self.readers.entry(node).or_insert_with(|| Budget::for_reading(now))
+    }
+
+    fn with_ward(
+        &mut self,
+        owner: NodeId,
+        now: Time,
+        out: &mut Vec<WitnessOutput>,
+        work: impl FnOnce(&mut Ward, &mut Scene),
+    ) {
+        let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
+        let mut scene = Scene { now, me, cluster, seal, wants_seal: false, out };
+        if let Some(ward) = self.wards.get_mut(&owner) {
+            work(ward, &mut scene);
+        }
+        if scene.wants_seal {
+            self.request_seal(now, out);
+        }
+    }
+
+    fn with_wards(
+        &mut self,
+        now: Time,
+        out: &mut Vec<WitnessOutput>,
+        work: impl Fn(&mut Ward, &mut Scene),
+    ) {
+        for owner in self.wards.keys().copied().collect::<Vec<_>>() {
+            self.with_ward(owner, now, out, &work);
+        }
+    }
+
+    fn request_seal(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
+        if now >= self.next_seal_request {
+            self.next_seal_request = now.plus_ms(SEAL_RETRY_MS);
+            out.push(WitnessOutput::FetchSeal);
+        }
+    }
+}
+
+impl<'a> Scene<'a> {
+    fn send(&mut self, to: NodeId, message: CopyMessage) {
+        self.out.push(WitnessOutput::Send(to, message));
+    }
+
+    fn accuse(&mut self, evidence: Evidence) {
+        self.out.push(WitnessOutput::Evidence(Box::new(evidence)));
+    }
+
+    fn last_seal(&self) -> Option<&'a Certified> {
+        self.seal.map(|(seal, _)| seal)
+    }
+
+    /// The seal, if it came within the last `age_ms`. Otherwise asks for another.
+    fn recent_seal(&mut self, age_ms: u64) -> Option<&'a Certified> {
+        let recent = self.seal.filter(|(_, at)| self.now.ms_since(*at) <= age_ms);
+        self.wants_seal |= recent.is_none();
+        recent.map(|(seal, _)| seal)
+    }
+}

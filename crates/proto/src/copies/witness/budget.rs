@@ -1,0 +1,45 @@
+//! Limits how fast one peer can make a node read or write.
+
+use inquest_roster::Time;
+
+/// A token bucket of bytes. It may go into debt, so that no block is too large to pass.
+pub(super) struct Budget {
+    bytes_per_ms: i64,
+    burst_bytes: i64,
+    bytes: i64,
+    at: Time,
+}
+
+/// The least that an operation counts for, since small ones cost a seek or a sync all the same.
+const MIN_COST_BYTES: usize = 32 << 10;
+
+impl Budget {
+    /// 32 MB a second: four times the log of a node at a million events a second.
+    pub fn for_writing(now: Time) -> Self {
+        Self { bytes_per_ms: 32_000, burst_bytes: 128 << 20, bytes: 128 << 20, at: now }
+    }
+
+    pub fn for_reading(now: Time) -> Self {
+        Self { bytes_per_ms: 64_000, ..Self::for_writing(now) }
+    }
+
+    pub fn has_credit(&mut self, now: Time) -> bool {
+        self.refill(now) > 0
+    }
+
+    /// Whether there is enough for work that can wait.
+    pub fn has_spare(&mut self, now: Time) -> bool {
+        self.refill(now) > self.burst_bytes / 2
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_sub_unsigned(bytes.max(MIN_COST_BYTES) as u64);
+    }
+
+    fn refill(&mut self, now: Time) -> i64 {
+        let earned = now.ms_since(self.at).saturating_mul(self.bytes_per_ms.unsigned_abs());
+        self.bytes = self.bytes.saturating_add_unsigned(earned).min(self.burst_bytes);
+        self.at = self.at.max(now);
+        self.bytes
+    }
+}

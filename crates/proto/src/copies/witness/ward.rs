@@ -1,0 +1,308 @@
+//! One log in a witness's care.
+
+use inquest_log::{Head, Log};
+use inquest_roster::{COPIES, NodeId, Time};
+use inquest_store::{LogStore, SignedBlock};
+
+use super::Scene;
+use super::audit::Audit;
+use super::budget::Budget;
+use super::intake::{self, Refusal};
+use super::mender::{Mender, Scrubber};
+use super::orphan::{self, Orphan};
+use crate::copies::{CopyMessage, Fetch, Holding, Offer};
+
+/// What an owner may store here before a seal shows that this node is really its witness.
+const PROBATION_BYTES: usize = 256 << 20;
+/// How often to look for that seal.
+const PROBATION_SEAL_MS: u64 = 2_000;
+/// An owner that has offered nothing for this long may be gone.
+const QUIET_MS: u64 = 15_000;
+const QUIET_SEAL_MS: u64 = 6_000;
+const ORPHAN_SEAL_MS: u64 = 30_000;
+/// Logs outlast the oldest time that a question can reach by a 32nd of that, and this much.
+const EXPIRY_MARGIN_MS: u64 = 60_000;
+
+pub(super) struct Ward {
+    store: LogStore,
+    duty: Duty,
+    heard: Time,
+    /// Whether the roster or a seal makes this node a keeper of the log.
+    appointed: bool,
+    probation_bytes: usize,
+    budget: Budget,
+    /// A head that the copy should reach, and has not.
+    target: Option<Head>,
+    base: u64,
+    told: Option<Holding>,
+    mender: Mender,
+    scrubber: Scrubber,
+    audit: Option<Audit>,
+    refusal: Option<String>,
+}
+
+enum Duty {
+    /// Found on the disk at the start: the owner or a seal will tell.
+    Unknown,
+    Witnessing,
+    Orphan(Orphan),
+    /// The copy is served until it expires, and nothing more.
+    Released,
+}
+
+impl Ward {
+    pub fn new(store: LogStore, now: Time) -> Self {
+        Self {
+            store,
+            duty: Duty::Unknown,
+            heard: now,
+            appointed: false,
+            probation_bytes: 0,
+            budget: Budget::for_writing(now),
+            target: None,
+            base: 0,
+            told: None,
+            mender: Mender::default(),
+            scrubber: Scrubber::default(),
+            audit: None,
+            refusal: None,
+        }
+    }
+
+    pub fn offered(&mut self, mut offer: Offer, scene: &mut Scene) {
+        let owner = self.store.owner();
+        if !matches!(self.duty, Duty::Witnessing) {
+            self.duty = Duty::Witnessing;
+            self.appointed = self.is_appointed(scene);
+        }
+        if self.probation_bytes > PROBATION_BYTES && !self.appointed {
+            return scene.send(owner, CopyMessage::Decline);
+        }
+        offer.keepers.truncate(4 * COPIES);
+        self.store.set_keepers(offer.keepers);
+        (self.heard, self.base, self.told) = (scene.now, offer.base, None);
+        if !self.holds(&offer.head) {
+            self.target = Some(offer.head);
+            let block = offer.block.filter(|_| self.budget.has_credit(scene.now));
+            let fetch = Fetch { owner, head: offer.head, down_to: 0, recovering: false };
+            self.take(fetch, block.into_iter().collect(), scene);
+        }
+        if self.target.is_some() || self.store.whole_from() > self.base {
+            self.store.survey();
+            self.mender.hurry(scene.now);
+        }
+        self.acknowledge(scene);
+    }
+
+    pub fn released(&mut self) {
+        if matches!(self.duty, Duty::Witnessing) {
+            (self.duty, self.target, self.audit) = (Duty::Released, None, None);
+        }
+    }
+
+    pub fn fetched(
+        &mut self,
+        from: NodeId,
+        fetch: Fetch,
+        blocks: Vec<SignedBlock>,
+        scene: &mut Scene,
+    ) {
+        if self.mender.awaits(from, &fetch) {
+            let stored = self.take(fetch, blocks, scene);
+            self.mender.answered(scene.now, stored, self.is_urgent());
+            self.store.survey();
+            self.acknowledge(scene);
+        }
+    }
+
+    /// Another keeper says that the owner is gone, and the seal agrees.
+    pub fn adopt(&mut self, keeper: NodeId, scene: &mut Scene) {
+        if scene.now.ms_since(self.heard) >= QUIET_MS || !matches!(self.duty, Duty::Witnessing) {
+            self.become_orphan(scene);
+        }
+        if let Duty::Orphan(orphan) = &mut self.duty {
+            orphan.sponsor = Some(keeper);
+        }
+    }
+
+    pub fn adopted_by(&mut self, keeper: NodeId) {
+        if let Duty::Orphan(orphan) = &mut self.duty {
+            orphan.answered(keeper);
+        }
+    }
+
+    pub fn take_seal(&mut self, scene: &mut Scene) {
+        let Some(seal) = scene.last_seal() else { return };
+        let owner = self.store.owner();
+        if self.is_appointed(scene) {
+            (self.appointed, self.probation_bytes) = (true, 0);
+        }
+        let row = seal.row(owner);
+        let named = row.is_some_and(|row| row.holders.contains(&scene.me));
+        let quiet = scene.now.ms_since(self.heard) >= QUIET_MS;
+        if owner != scene.me && (quiet || matches!(self.duty, Duty::Orphan(_))) {
+            let keeper = named || row.is_some_and(|row| self.store.has(&row.head.body));
+            if keeper && orphan::is_gone(seal, owner) {
+                self.become_orphan(scene);
+            } else if !keeper && !matches!(self.duty, Duty::Orphan(_)) || !seal.is_overdue(owner) {
+                (self.duty, self.target, self.audit) = (Duty::Released, None, None);
+            }
+        }
+        self.expire(seal.time(), scene);
+    }
+
+    pub fn chores(&mut self, scene: &mut Scene) {
+        let owner = self.store.owner();
+        let quiet = owner != scene.me && scene.now.ms_since(self.heard) >= QUIET_MS;
+        match &mut self.duty {
+            Duty::Released => return,
+            Duty::Orphan(orphan) => {
+                scene.recent_seal(ORPHAN_SEAL_MS);
+                orphan.tend(&self.store, scene);
+            }
+            _ if quiet => drop(scene.recent_seal(QUIET_SEAL_MS)),
+            Duty::Witnessing if !self.appointed => drop(scene.recent_seal(PROBATION_SEAL_MS)),
+            _ => {}
+        }
+        self.scrubber.step(scene.now, &self.store);
+        for block in self.store.take_damage() {
+            let log = scene.cluster.rosters().latest().name(owner);
+            tracing::warn!(%log, block, "a stored block is damaged; fetching it again");
+            self.mender.hurry(scene.now);
+        }
+        self.mender.look_around(scene.now);
+    }
+
+    /// Copies are mended only while the disk has room. The node's own log always is.
+    pub fn work(&mut self, has_room: bool, scene: &mut Scene) {
+        if self.mender.next_deadline().is_some_and(|due| scene.now >= due) {
+            let own = self.store.owner() == scene.me;
+            let kept = matches!(self.duty, Duty::Witnessing | Duty::Orphan(_));
+            let affordable = match self.is_urgent() {
+                true => self.budget.has_credit(scene.now),
+                false => self.budget.has_spare(scene.now) && (self.appointed || own),
+            };
+            let on_probation = self.probation_bytes <= PROBATION_BYTES;
+            if affordable && (own || kept && has_room && (self.appointed || on_probation)) {
+                self.mender.step(&self.store, self.target, &self.sources(scene), scene);
+            } else {
+                self.mender.pause();
+            }
+            self.acknowledge(scene);
+        }
+        if let Some(audit) = &mut self.audit {
+            audit.step(&self.store, self.base, scene);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        let auditing =
+            self.audit.as_ref().is_some_and(|audit| audit.has_work(&self.store, self.base));
+        if auditing { Some(Time(0)) } else { self.mender.next_deadline() }
+    }
+
+    /// Stores what is genuine of `blocks`. Whether there was any.
+    fn take(&mut self, fetch: Fetch, blocks: Vec<SignedBlock>, scene: &mut Scene) -> bool {
+        let bytes = blocks.iter().map(SignedBlock::packed_bytes).sum();
+        self.budget.spend(bytes);
+        self.probation_bytes = self.probation_bytes.saturating_add(bytes);
+        let is_tail = self.target == Some(fetch.head);
+        let outcome = intake::store(&self.store, fetch, blocks, is_tail, scene);
+        self.target.take_if(|target| outcome.is_ok() && *target == fetch.head);
+        match outcome {
+            Ok(opened) => {
+                self.refusal = None;
+                if let Some(audit) = self.audit.as_mut().filter(|_| is_tail) {
+                    audit.appended(opened);
+                }
+                true
+            }
+            Err(Refusal::Disk(error)) => {
+                let error = error.to_string();
+                if self.refusal.replace(error.clone()).is_none() {
+                    tracing::error!("{error}");
+                }
+                false
+            }
+            Err(Refusal::NotGenuine | Refusal::WouldDisplace) => false,
+        }
+    }
+
+    /// Tells the owner what is held, if that is news.
+    fn acknowledge(&mut self, scene: &mut Scene) {
+        let (Duty::Witnessing, Some(tail)) = (&self.duty, self.store.head()) else { return };
+        let from = self.store.whole_from();
+        let complete = from <= self.store.floor() || self.mender.has_given_up();
+        let holding = Holding { head: tail.body, from, complete };
+        if self.told.replace(holding) != Some(holding) {
+            scene.send(self.store.owner(), CopyMessage::Holding(holding));
+        }
+        if self.appointed && self.audit.is_none() {
+            self.audit = Some(Audit::new(self.store.owner(), self.base));
+        }
+    }
+
+    fn holds(&self, head: &Head) -> bool {
+        self.store.tail().is_some_and(|tail| head.blocks <= tail.head.body.blocks)
+            && self.store.has(head)
+    }
+
+    /// Whether the owner is waiting for what is missing.
+    fn is_urgent(&self) -> bool {
+        let witnessing = matches!(self.duty, Duty::Witnessing);
+        witnessing && (self.target.is_some() || self.store.whole_from() > self.base)
+    }
+
+    fn is_appointed(&self, scene: &Scene) -> bool {
+        let owner = self.store.owner();
+        let line = scene.cluster.rosters().duties().witness_line(owner);
+        let row = scene.last_seal().and_then(|seal| seal.row(owner));
+        line.take(COPIES).any(|node| node == scene.me)
+            || row.is_some_and(|row| row.holders.contains(&scene.me))
+    }
+
+    fn become_orphan(&mut self, scene: &mut Scene) {
+        let Some(row) = scene.last_seal().and_then(|seal| seal.row(self.store.owner())) else {
+            return;
+        };
+        if !matches!(self.duty, Duty::Orphan(_)) {
+            (self.duty, self.audit, self.appointed) = (Duty::Orphan(Orphan::default()), None, true);
+        }
+        self.target = Some(row.head.body).filter(|head| !self.holds(head));
+    }
+
+    /// Who may have what is missing, the likeliest first.
+    fn sources(&self, scene: &Scene) -> Vec<NodeId> {
+        let owner = self.store.owner();
+        let first = match &self.duty {
+            Duty::Orphan(orphan) => orphan.sponsor,
+            _ => Some(owner),
+        };
+        let row = scene.last_seal().and_then(|seal| seal.row(owner));
+        let holders = row.into_iter().flat_map(|row| row.holders.iter().copied());
+        let mut sources = Vec::new();
+        for node in first.into_iter().chain(self.store.keepers()).chain(holders) {
+            if node != scene.me && !sources.contains(&node) {
+                sources.push(node);
+            }
+        }
+        sources
+    }
+
+    /// Goes by the seal's time, so that a wrong clock deletes nothing.
+    fn expire(&mut self, sealed: Time, scene: &Scene) {
+        let timing = scene.cluster.rosters().latest().timing;
+        let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
+        let cutoff = sealed.minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
+        let Some(head) = self.store.head().map(|head| head.body) else { return };
+        let abandoned = matches!(self.duty, Duty::Released) && head.closed < cutoff;
+        let needed = match abandoned {
+            true => Ok(head.blocks),
+            false => Log::new(&head, &self.store).oldest_needed(cutoff.min(head.closed)),
+        };
+        // A copy with gaps may not be able to tell. Then its next snapshot will.
+        if let Ok(Err(error)) = needed.map(|needed| self.store.expire(needed)) {
+            tracing::error!("{error}");
+        }
+    }
+}
