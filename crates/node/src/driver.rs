@@ -104,7 +104,7 @@ fn dispatch(hub: &Hub, outputs: &mut Vec<Output>) {
                 newer
             })),
             Output::Local(input) => hub.tell(&input),
-            Output::Stop(reason) => hub.stop(Err(reason)),
+            Output::Interrupted => hub.subscribers.interrupt(),
         }
     }
     if !sends.is_empty() {

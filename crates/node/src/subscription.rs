@@ -104,6 +104,14 @@ impl Subscribers {
         }
     }
 
+    /// Makes every subscriber start again from the whole state.
+    pub fn interrupt(&self) {
+        for feed in self.feeds.lock().values() {
+            *feed.unread.lock() = Unread::Behind;
+            feed.filled.notify_one();
+        }
+    }
+
     pub fn publish(&self, new: &[Change]) {
         for feed in self.feeds.lock().values() {
             let mut unread = feed.unread.lock();

@@ -59,6 +59,8 @@ pub struct Change {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub phase: Phase,
+    /// What keeps the node from recording, if anything does.
+    pub waiting_for: Option<String>,
     pub incarnation: Incarnation,
     pub roster_version: u32,
     /// The node's log time.
@@ -77,6 +79,8 @@ pub struct Status {
     pub horizon: Time,
     /// The witnesses that hold every confirmed block.
     pub holders: Vec<NodeId>,
+    /// How many witnesses are keeping up.
+    pub copies: usize,
     /// Peers whose beliefs may stand.
     pub incoming_links: usize,
     /// Messages that wait for an acknowledgement.

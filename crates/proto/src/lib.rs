@@ -19,6 +19,6 @@ pub use auditor::Auditor;
 pub use conduct::{Conduct, Honest, Invention, Scene, Step};
 pub use inquest_seal::Now;
 pub use link::{Envelope, LinkMessage};
-pub use machine::{Input, Machine, Output, Role};
+pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
 pub use node::{Config, Node};

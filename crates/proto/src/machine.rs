@@ -8,6 +8,9 @@ use inquest_rules::TableId;
 
 use crate::{Change, Message, Now, Outcome, Status, Write};
 
+/// The deadline of a machine that waits for nothing.
+pub const NEVER: Time = Time(u64::MAX);
+
 /// A part of a node that can run on a thread of its own.
 ///
 /// The driver hands it every input that is ready, and then [`Input::Timer`] if the deadline has
@@ -84,6 +87,8 @@ pub enum Output {
     Standing { id: u64, tuples: Vec<Change> },
     /// Durable changes to any table that has been watched, in log order.
     Changed(Vec<Change>),
+    /// Recording has stopped, and will start again from what is durable. Every watch has ended.
+    Interrupted,
     /// Comes with every block, and whenever the phase changes.
     Status(Box<Status>),
     /// A whole seal, as new as any that the node has heard of.
@@ -92,6 +97,4 @@ pub enum Output {
     Evidence(Box<Evidence>),
     /// For the driver to hand to [another machine](Input::roles) of this node.
     Local(Input),
-    /// The machine cannot go on, and takes no more inputs. The process should exit.
-    Stop(String),
 }

@@ -2,11 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::copies::CopyMessage;
 use crate::{LinkMessage, Role};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Link(LinkMessage),
+    Copy(CopyMessage),
     Seal(inquest_seal::Message),
 }
 
@@ -15,6 +17,8 @@ impl Message {
     pub fn roles(&self) -> &'static [Role] {
         match self {
             Self::Link(_) => &[Role::Owner],
+            Self::Copy(message) if message.is_for_owner() => &[Role::Owner],
+            Self::Copy(_) => &[Role::Witness],
             Self::Seal(message) if message.is_for_reporter() => &[Role::Owner],
             Self::Seal(_) => &[Role::Notary],
         }
@@ -22,6 +26,6 @@ impl Message {
 
     /// Whether it can be large, and should not hold up links and votes.
     pub fn is_bulk(&self) -> bool {
-        false
+        matches!(self, Self::Copy(message) if message.is_bulk())
     }
 }

@@ -1,13 +1,34 @@
 //! The composition of a node's machines.
+//!
+//! ```text
+//! owner   = recovery, then recorder + replicator; and the reporter
+//! witness = copies of other logs, and their replay
+//! notary  = the seal
+//! ```
+//!
+//! They share the shelf of logs and nothing else, so recording never waits for the other two.
 
+mod keeper;
+mod notary;
+mod owner;
+mod witness;
+
+use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_roster::{NodeId, SecretKey};
-
+use inquest_roster::{Incarnation, NodeId, SecretKey, Signer, Time};
 use inquest_store::{Folder, Shelf};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::{Conduct, Machine, Now};
+use crate::copies::Witness;
+use crate::{Conduct, Input, Machine, Now, Output, Role};
+use notary::NotaryMachine;
+use owner::Owner;
+
+/// How long a machine waits after its disk has failed, before it starts over.
+const RETRY_MS: u64 = 1_000;
 
 pub struct Config {
     pub me: NodeId,
@@ -18,7 +39,7 @@ pub struct Config {
     pub conduct: Arc<dyn Conduct>,
 }
 
-/// A node's machines, one for each [`Role`](crate::Role).
+/// A node's machines, one for each [`Role`].
 pub struct Node {
     pub owner: Box<dyn Machine>,
     pub witness: Box<dyn Machine>,
@@ -28,7 +49,70 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start(_config: Config, _data: &Folder, _now: Now) -> std::io::Result<Self> {
-        todo!()
+    /// Each machine's first deadline is due at once.
+    pub fn start(config: Config, data: &Folder, now: Now) -> io::Result<Self> {
+        let Config { me, key, cluster, seed, conduct } = config;
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let mut credentials = || {
+            let rng = ChaCha8Rng::from_seed(rng.random());
+            Credentials { me, key: key.clone(), cluster: cluster.clone(), rng }
+        };
+        let shelf = Shelf::open(data)?;
+        let owner = Owner::new(credentials(), conduct.clone(), data.clone(), shelf.log(me)?);
+        let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
+        let notary = NotaryMachine::new(credentials(), data.subfolder("notary")?);
+        Ok(Self {
+            owner: Conducted::boxed(Role::Owner, owner, &conduct),
+            witness: Conducted::boxed(Role::Witness, witness, &conduct),
+            notary: Conducted::boxed(Role::Notary, notary, &conduct),
+            shelf,
+        })
+    }
+}
+
+struct Credentials {
+    me: NodeId,
+    key: SecretKey,
+    cluster: Arc<Cluster>,
+    rng: ChaCha8Rng,
+}
+
+impl Credentials {
+    /// A signer under an incarnation that has signed nothing yet.
+    fn fresh_signer(&mut self) -> Signer {
+        let incarnation = Incarnation(self.rng.random());
+        Signer::new(self.key.clone(), self.cluster.rosters(), self.me, incarnation)
+    }
+}
+
+/// Passes a machine's inputs and outputs through the node's conduct.
+struct Conducted<M> {
+    role: Role,
+    machine: M,
+    conduct: Arc<dyn Conduct>,
+    outputs: Vec<Output>,
+}
+
+impl<M: Machine + 'static> Conducted<M> {
+    fn boxed(role: Role, machine: M, conduct: &Arc<dyn Conduct>) -> Box<dyn Machine> {
+        Box::new(Self { role, machine, conduct: conduct.clone(), outputs: Vec::new() })
+    }
+}
+
+impl<M: Machine> Machine for Conducted<M> {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        if let Some(input) = self.conduct.input(self.role, now, input, out) {
+            self.machine.handle(now, input, &mut self.outputs);
+            self.conduct.outputs(self.role, now, &mut self.outputs);
+            out.append(&mut self.outputs);
+        }
+    }
+
+    fn next_deadline(&self) -> Time {
+        self.machine.next_deadline()
+    }
+
+    fn has_room(&self) -> bool {
+        self.machine.has_room()
     }
 }

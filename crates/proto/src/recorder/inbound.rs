@@ -105,10 +105,10 @@ impl Recorder {
         self.links.values().filter(|link| link.receiver.cursor().is_some()).count()
     }
 
-    /// The hold time of the open block's roster, which is the one that a checker applies.
+    /// Until the log has moved to the latest roster, both hold times must be kept.
     fn hold_ms(&self) -> u64 {
         let roster = self.scribe.cluster.rosters().version(self.scribe.version);
-        roster.map_or(self.timing(), |roster| roster.timing).hold_ms
+        roster.map_or(u64::MAX, |roster| roster.timing.hold_ms).min(self.timing().hold_ms)
     }
 
     fn receive_batch(

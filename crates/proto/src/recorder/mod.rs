@@ -16,6 +16,8 @@ mod outbound;
 mod pace;
 mod restore;
 mod scribe;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -27,7 +29,7 @@ use inquest_log::{Block, Entry, Head, Record, ResetReason};
 use inquest_roster::{NodeId, Signer, Time, Timing};
 
 use crate::link::{Receiver, Sender};
-use crate::{Conduct, Counters, Invention, Output, Status, Step};
+use crate::{Conduct, Counters, Invention, NEVER, Output, Status, Step};
 use pace::Pace;
 pub(crate) use restore::Past;
 use scribe::Scribe;
@@ -39,12 +41,11 @@ const EARLY_CLOSE_MS: u64 = 40;
 const MAX_TICK_RECORDS: usize = 32_768;
 /// Packing a block with more records than this would hold up the tick's messages.
 const QUICK_BLOCK_RECORDS: u64 = 4_096;
-const NEVER: Time = Time(u64::MAX);
 
 /// Where a recorder keeps its log. Each call returns once the data is durable.
 pub(crate) trait Storage {
-    /// Whole ticks, which follow `head`.
-    fn journal(&mut self, head: &Head, records: &[Record]) -> io::Result<()>;
+    /// One tick's records, to be kept whole or not at all.
+    fn journal(&mut self, records: &[Record]) -> io::Result<()>;
     /// The next block, which holds everything in the journal.
     fn block(&mut self, block: Block) -> io::Result<()>;
 }
@@ -125,7 +126,7 @@ impl Recorder {
         if closing && !self.close_deferred {
             self.close(now, storage)?;
         } else if !self.scribe.unsynced.is_empty() {
-            storage.journal(&self.scribe.packer.head(), &self.scribe.unsynced)?;
+            storage.journal(&self.scribe.unsynced)?;
             self.scribe.unsynced.clear();
             self.counters.journal_syncs += 1;
         }
@@ -152,7 +153,8 @@ impl Recorder {
     pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.scribe.signer.roster_version = cluster.roster().version;
         self.scribe.cluster = cluster;
-        self.hurried = true;
+        // The hold time may have changed.
+        (self.next_expiry, self.hurried) = (Time(0), true);
     }
 
     pub fn head(&self) -> Head {
@@ -189,8 +191,6 @@ impl Recorder {
         self.scribe.date(self.scribe.time);
         self.scribe.append(Entry::Upgrade { roster_version });
         self.scribe.apply(&Step::Upgrade(cluster.latest_program()));
-        // The hold time may have changed.
-        self.next_expiry = Time(0);
         let excluded = self.links.keys().filter(|&&peer| !cluster.roster().is_active(peer));
         for peer in excluded.copied().collect::<Vec<_>>() {
             self.reset(peer, ResetReason::Excluded);

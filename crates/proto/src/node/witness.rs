@@ -1,0 +1,32 @@
+//! The witness in the shape of a [`Machine`].
+
+use inquest_roster::Time;
+
+use crate::copies::{Witness, WitnessOutput};
+use crate::{Input, Machine, Message, Now, Output};
+
+impl Machine for Witness {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        let mut outputs = Vec::new();
+        match input {
+            Input::Timer => self.tick(now.steady, &mut outputs),
+            Input::Message { from, message: Message::Copy(message) } => {
+                self.receive(now.steady, from, message, &mut outputs);
+            }
+            Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
+            Input::Cluster(cluster) => self.set_cluster(cluster),
+            _ => {}
+        }
+        out.extend(outputs.into_iter().map(|output| match output {
+            WitnessOutput::Send(to, message) => {
+                Output::Send { to, message: Message::Copy(message) }
+            }
+            WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
+            WitnessOutput::FetchSeal => Output::Local(Input::WantSeal),
+        }));
+    }
+
+    fn next_deadline(&self) -> Time {
+        Witness::next_deadline(self)
+    }
+}

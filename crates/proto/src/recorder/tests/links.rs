@@ -1,0 +1,157 @@
+use inquest_log::{Entry, ResetReason};
+use inquest_roster::Timing;
+
+use super::wire::{Wire, originations, route};
+use crate::link::WINDOW_MESSAGES;
+
+fn converged(nodes: usize) -> Wire {
+    let mut wire = Wire::line(nodes, 0);
+    wire.write(0, originations(0..1), true);
+    wire.run(2_500);
+    assert!(wire.holds(nodes - 1, &route(0)));
+    wire
+}
+
+#[test]
+fn an_idle_path_adds_no_wait_for_a_tick() {
+    let mut wire = converged(5);
+    wire.write(0, originations(1..2), true);
+    wire.run(5);
+    assert!(wire.holds(4, &route(1)));
+}
+
+#[test]
+fn a_busy_node_signs_once_a_tick_and_peer() {
+    let mut wire = converged(2);
+    let before = wire.counters(0);
+    for number in 1..=2_000 {
+        wire.write(0, originations(number..number + 1), true);
+        wire.run(1);
+    }
+    wire.run(Timing::default().tick_ms + 1);
+    assert!(wire.holds(1, &route(2_000)));
+    assert!(wire.counters(0).commitments_signed - before.commitments_signed < 2_000 / 50 + 15);
+}
+
+#[test]
+fn heartbeats_keep_beliefs_standing_and_are_not_acknowledged() {
+    let mut wire = converged(2);
+    let before = wire.counters(1);
+    wire.run(20_000);
+    assert!(wire.holds(1, &route(0)));
+    assert_eq!(wire.resets(1), []);
+    assert_eq!(wire.counters(1).commitments_signed, before.commitments_signed);
+}
+
+#[test]
+fn each_message_is_logged_once_over_a_wire_that_drops_duplicates_and_reorders() {
+    for seed in 0..8 {
+        let mut wire = Wire::line(3, seed);
+        (wire.loss, wire.duplication, wire.max_delay_ms) = (0.1, 0.2, 80);
+        for number in 0..200 {
+            wire.write(0, originations(number..number + 1), true);
+            wire.run(25);
+        }
+        wire.loss = 0.0;
+        wire.run(3_000);
+        assert!((0..200).all(|number| wire.holds(2, &route(number))), "seed {seed}");
+        assert!(wire.counters(0).retransmissions > 0);
+        assert_eq!(
+            (wire.counters(1).messages_received, wire.resets(1)),
+            (200, vec![]),
+            "seed {seed}"
+        );
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_cut_resets_the_link_and_healing_reopens_it() {
+    for cuts in [vec![(0, 1)], vec![(1, 0)], vec![(0, 1), (1, 0)]] {
+        let mut wire = converged(3);
+        wire.cuts.extend(cuts);
+        wire.write(0, originations(1..2), true);
+        wire.run(14_000);
+        assert!(!wire.holds(2, &route(0)));
+        assert_eq!(
+            wire.ends[0].recorder.links.values().map(|l| l.sender.unacknowledged()).sum::<usize>(),
+            0
+        );
+        wire.cuts.clear();
+        wire.run(2_500);
+        assert!(wire.holds(2, &route(0)) && wire.holds(2, &route(1)));
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_reset_is_dated_at_the_expiry_even_after_a_pause() {
+    let mut wire = converged(2);
+    let last_commitment =
+        wire.ends[1].recorder.links.values().find_map(|link| link.receiver.committed());
+    wire.ends[1].paused_until = wire.now.plus_ms(30_000);
+    wire.run(33_000);
+    let expiry = last_commitment.unwrap().plus_ms(Timing::default().hold_ms);
+    assert_eq!(wire.resets(1), [(ResetReason::Silent, expiry)]);
+    assert!(wire.holds(1, &route(0)));
+    wire.audit();
+}
+
+#[test]
+fn a_peer_drags_the_clock_by_a_second_at_most_and_is_still_heard() {
+    let mut wire = converged(2);
+    wire.ends[0].clock_lead_ms = 3_000;
+    wire.write(0, originations(1..2), true);
+    for _ in 0..100 {
+        wire.run(100);
+        assert!(wire.ends[1].recorder.scribe.time <= wire.now.plus_ms(1_001));
+    }
+    assert!(wire.holds(1, &route(1)));
+    assert_eq!(wire.resets(1), []);
+    for record in wire.records(1) {
+        if let Entry::Batch(commitment) = record.entry {
+            assert!(record.time >= commitment.body.time);
+        }
+    }
+}
+
+#[test]
+fn a_batch_dated_an_hour_ahead_is_rejected() {
+    let mut wire = converged(2);
+    wire.ends[0].clock_lead_ms = 3_600_000;
+    wire.run(8_000);
+    assert!(wire.counters(1).batches_rejected > 0 && !wire.holds(1, &route(0)));
+    assert!(wire.ends[1].recorder.scribe.time <= wire.now.plus_ms(1));
+}
+
+#[test]
+fn a_slow_receiver_slows_the_application_and_is_never_reset() {
+    let mut wire = converged(2);
+    wire.ends[1].cost_us = 400;
+    let (mut given, mut most_queued) = (1, 0);
+    for _ in 0..2_000 {
+        if wire.ends[0].recorder.has_room() {
+            wire.write(0, originations(given..given + 100), true);
+            given += 100;
+        }
+        wire.run(10);
+        let queued = wire.ends[0].recorder.links.values().map(|link| link.sender.unacknowledged());
+        most_queued = most_queued.max(queued.sum());
+    }
+    wire.run(8_000);
+    assert!((20_000..100_000).contains(&given), "{given} of 200,000 were taken");
+    assert!(most_queued < 3 * WINDOW_MESSAGES, "{most_queued}");
+    assert!(wire.holds(1, &route(given - 1)));
+    assert_eq!((wire.resets(1), wire.counters(0).retransmissions), (vec![], 0));
+}
+
+#[test]
+fn a_dead_peer_does_not_hold_up_the_application() {
+    let mut wire = converged(2);
+    wire.cuts.extend([(0, 1), (1, 0)]);
+    for number in 1..1_000 {
+        assert!(wire.ends[0].recorder.has_room());
+        wire.write(0, originations(number..number + 1), true);
+        wire.run(10);
+    }
+}

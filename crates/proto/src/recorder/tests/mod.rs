@@ -1,0 +1,5 @@
+//! Recorders joined by a faulty wire under a virtual clock. Witnesses and notaries play no part.
+
+mod links;
+mod restarts;
+mod wire;

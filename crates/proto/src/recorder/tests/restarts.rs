@@ -1,0 +1,97 @@
+use inquest_log::ResetReason;
+use inquest_roster::Standing;
+
+use super::wire::{Wire, originations, route};
+
+#[test]
+fn a_restart_keeps_every_record_and_resets_every_link() {
+    let mut wire = Wire::line(3, 0);
+    wire.run(1_200);
+    wire.write(0, originations(0..5), true);
+    wire.write(1, originations(5..6), true);
+    wire.run(20);
+    let before = wire.records(1);
+    wire.restart(1);
+    assert_eq!(wire.records(1)[..before.len()], before);
+    assert!(wire.holds(1, &route(5)) && !wire.holds(1, &route(0)));
+    assert_eq!(wire.resets(1)[0].0, ResetReason::Restarted);
+    wire.run(2_500);
+    assert!((0..6).all(|number| wire.holds(2, &route(number))));
+    assert_eq!(wire.resets(2)[0].0, ResetReason::Reopened);
+    wire.audit();
+}
+
+#[test]
+fn a_restart_after_a_long_outage_dates_its_resets_at_the_expiry() {
+    let mut wire = Wire::line(2, 0);
+    wire.write(0, originations(0..1), true);
+    wire.run(1_500);
+    let stopped = wire.now;
+    wire.ends[1].paused_until = wire.now.plus_ms(60_000);
+    wire.run(30_000);
+    wire.restart(1);
+    let [(ResetReason::Silent, time)] = wire.resets(1)[..] else { panic!("{:?}", wire.resets(1)) };
+    assert!(time.ms_since(stopped) <= 6_000);
+    wire.audit();
+}
+
+#[test]
+fn nothing_is_sent_when_the_sync_fails() {
+    let mut wire = Wire::line(2, 0);
+    wire.run(100);
+    wire.ends[0].disk.broken = true;
+    wire.write(0, originations(0..1), true);
+    assert!(wire.tick(0).is_err());
+    assert_eq!(wire.counters(0).commitments_signed, 0);
+    wire.restart(0);
+    wire.run(2_000);
+    assert!(!wire.holds(0, &route(0)) && !wire.holds(1, &route(0)));
+}
+
+#[test]
+fn quarantine_retracts_what_a_peer_said_and_readmission_brings_it_back() {
+    let mut wire = Wire::line(3, 0);
+    wire.write(0, originations(0..1), true);
+    wire.write(2, originations(2..3), true);
+    wire.run(500);
+    wire.amend(|roster| roster.nodes[0].standing = Standing::Quarantined);
+    wire.run(10);
+    assert!(!wire.holds(2, &route(0)));
+    assert_eq!(wire.resets(1)[0].0, ResetReason::Excluded);
+    wire.run(10_000);
+    assert!(!wire.holds(2, &route(0)) && !wire.holds(0, &route(2)));
+    wire.amend(|roster| roster.nodes[0].standing = Standing::Active);
+    wire.run(3_000);
+    assert!(wire.holds(2, &route(0)) && wire.holds(0, &route(2)));
+    wire.audit();
+}
+
+#[test]
+fn new_rules_apply_to_what_already_stands_and_survive_a_restart() {
+    let mut wire = Wire::line(2, 0);
+    wire.write(0, originations(0..1), true);
+    wire.run(500);
+    wire.amend(|roster| {
+        roster.program +=
+            "derived known(prefix: prefix).\nrule know: known(P) :- route(P, _, _, _).\n";
+    });
+    wire.run(10);
+    assert!(wire.holds(0, "known(10.0.0.0/32)") && wire.holds(1, "known(10.0.0.0/32)"));
+    wire.restart(0);
+    wire.run(2_500);
+    assert!(wire.holds(0, "known(10.0.0.0/32)") && wire.holds(1, "known(10.0.0.0/32)"));
+    wire.audit();
+}
+
+#[test]
+fn a_shorter_hold_time_convicts_nobody() {
+    let mut wire = Wire::line(2, 0);
+    wire.write(0, originations(0..1), true);
+    wire.run(500);
+    wire.cuts.insert((0, 1));
+    wire.run(3_000);
+    wire.amend(|roster| roster.timing.hold_ms = 2_000);
+    wire.run(2_000);
+    assert!(!wire.holds(1, &route(0)));
+    wire.audit();
+}

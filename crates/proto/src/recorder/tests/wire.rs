@@ -1,0 +1,291 @@
+//! The test bed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use inquest_check::Cluster;
+use inquest_log::{Block, Entry, Head, Log, PageSet, Record, ResetReason};
+use inquest_roster::{
+    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
+};
+use inquest_rules::ROUTING;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
+use crate::{Auditor, Counters, Honest, LinkMessage, Message, Output, Write};
+
+const START: Time = Time(1_800_000_000_000);
+
+pub struct Wire {
+    pub now: Time,
+    pub ends: Vec<End>,
+    pub loss: f64,
+    pub duplication: f64,
+    pub max_delay_ms: u64,
+    /// Pairs `(from, to)` between which nothing passes.
+    pub cuts: BTreeSet<(usize, usize)>,
+    cluster: Arc<Cluster>,
+    flying: BTreeMap<(Time, u64), (usize, usize, LinkMessage)>,
+    sent: u64,
+    rng: ChaCha8Rng,
+}
+
+pub struct End {
+    pub recorder: Recorder,
+    pub disk: Disk,
+    pub paused_until: Time,
+    pub clock_lead_ms: u64,
+    /// How long each received message keeps it busy.
+    pub cost_us: u64,
+    signer: Signer,
+}
+
+pub struct Disk {
+    pub broken: bool,
+    head: Head,
+    pages: PageSet,
+    journal: Vec<Record>,
+}
+
+impl Storage for Disk {
+    fn journal(&mut self, records: &[Record]) -> io::Result<()> {
+        self.check()?;
+        self.journal.extend_from_slice(records);
+        Ok(())
+    }
+
+    fn block(&mut self, block: Block) -> io::Result<()> {
+        self.check()?;
+        self.head = block.head;
+        self.pages.extend(block.pages);
+        self.journal.clear();
+        Ok(())
+    }
+}
+
+impl Disk {
+    fn check(&self) -> io::Result<()> {
+        if self.broken { Err(io::Error::other("broken disk")) } else { Ok(()) }
+    }
+}
+
+fn key(index: usize) -> SecretKey {
+    SecretKey::from_seed([index as u8; 32])
+}
+
+impl Wire {
+    /// Nodes in a line, with their links up.
+    pub fn line(nodes: usize, seed: u64) -> Self {
+        let member = |index| Member {
+            name: format!("r-{index}"),
+            key: key(index).public(),
+            address: format!("host-{index}:1"),
+            standing: Standing::Active,
+        };
+        let (members, program) = ((0..nodes).map(member).collect(), ROUTING.to_owned());
+        let roster = Roster {
+            version: 0,
+            nodes: members,
+            operators: vec![],
+            program,
+            timing: Timing::default(),
+        };
+        let cluster = Arc::new(Cluster::new(Rosters::found(&key(255), roster).unwrap()).unwrap());
+        let (cuts, flying, rng) =
+            (BTreeSet::new(), BTreeMap::new(), ChaCha8Rng::seed_from_u64(seed));
+        let (loss, duplication, ends) = (0.0, 0.0, Vec::new());
+        let mut wire = Self {
+            now: START,
+            ends,
+            loss,
+            duplication,
+            max_delay_ms: 1,
+            cuts,
+            cluster,
+            flying,
+            sent: 0,
+            rng,
+        };
+        for index in 0..nodes {
+            let disk = Disk {
+                broken: false,
+                head: Head::EMPTY,
+                pages: PageSet::new(),
+                journal: Vec::new(),
+            };
+            let end = wire.start(index, disk);
+            wire.ends.push(end);
+        }
+        for right in 1..nodes {
+            wire.put(right - 1, &format!("link(r-{right}, 1)"));
+            wire.put(right, &format!("link(r-{}, 1)", right - 1));
+        }
+        wire
+    }
+
+    pub fn restart(&mut self, index: usize) {
+        let disk = Disk { broken: false, ..self.ends.remove(index).disk };
+        let end = self.start(index, disk);
+        self.ends.insert(index, end);
+    }
+
+    /// Gives every node the next roster version.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Roster)) {
+        let mut next = self.cluster.roster().clone();
+        next.version += 1;
+        change(&mut next);
+        self.cluster = Arc::new(
+            Cluster::new(self.cluster.rosters().extended(&key(255), next).unwrap()).unwrap(),
+        );
+        for end in &mut self.ends {
+            end.recorder.set_cluster(self.cluster.clone());
+        }
+    }
+
+    pub fn put(&mut self, index: usize, text: &str) {
+        self.write(index, [text.to_owned()], true);
+    }
+
+    pub fn write(&mut self, index: usize, texts: impl IntoIterator<Item = String>, present: bool) {
+        let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+        let tuples =
+            texts.into_iter().map(|text| (program.parse_tuple(&text, roster).unwrap(), present));
+        let write = Write { id: 0, tuples: tuples.collect(), author: None, urgent: false };
+        let now = self.moment(index);
+        self.ends[index].recorder.write(now, write).unwrap();
+    }
+
+    pub fn holds(&self, index: usize, key: &str) -> bool {
+        let key = self.cluster.latest_program().parse_key(key, self.cluster.roster()).unwrap();
+        self.ends[index].recorder.scribe.engine.get(key.key()).is_some()
+    }
+
+    pub fn counters(&self, index: usize) -> Counters {
+        self.ends[index].recorder.counters
+    }
+
+    pub fn records(&self, index: usize) -> Vec<Record> {
+        let Disk { head, pages, journal, .. } = &self.ends[index].disk;
+        let log = Log::new(head, pages);
+        log.records(0..head.end).map(Result::unwrap).chain(journal.iter().cloned()).collect()
+    }
+
+    pub fn resets(&self, index: usize) -> Vec<(ResetReason, Time)> {
+        let reset = |record: Record| match record.entry {
+            Entry::Reset { reason, .. } => Some((reason, record.time)),
+            _ => None,
+        };
+        self.records(index).into_iter().filter_map(reset).collect()
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now = self.now.plus_ms(1);
+            while let Some(entry) =
+                self.flying.first_entry().filter(|entry| entry.key().0 <= self.now)
+            {
+                let ((_, order), (from, to, message)) = entry.remove_entry();
+                self.deliver(order, from, to, message);
+            }
+            for index in 0..self.ends.len() {
+                let _ = self.tick(index);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, index: usize) -> io::Result<()> {
+        let (now, end, mut out) = (self.moment(index), &mut self.ends[index], Vec::new());
+        if end.paused_until > self.now || end.recorder.next_deadline() > self.now {
+            return Ok(());
+        }
+        let result = end.recorder.tick(now, &mut end.disk, &mut out);
+        self.post(index, out);
+        result
+    }
+
+    /// Fails if a witness's replay of any log finds a fault.
+    pub fn audit(&self) {
+        for End { disk, signer, .. } in &self.ends {
+            let signer = Signer { roster_version: self.cluster.roster().version, ..signer.clone() };
+            let (log, head) = (Log::new(&disk.head, &disk.pages), signer.sign(disk.head));
+            let mut auditor = Auditor::new(signer.node);
+            for number in 0..disk.head.blocks {
+                let block = log.open(number).unwrap();
+                let found = auditor.block(&self.cluster, &head, &disk.pages, &block).unwrap();
+                let faults: Vec<_> =
+                    found.iter().map(|evidence| evidence.verify(&self.cluster)).collect();
+                assert!(faults.is_empty(), "{faults:?}");
+            }
+        }
+    }
+
+    fn start(&mut self, index: usize, mut disk: Disk) -> End {
+        let incarnation = Incarnation(self.rng.random());
+        let signer =
+            Signer::new(key(index), self.cluster.rosters(), NodeId(index as u16), incarnation);
+        let identity = Identity {
+            cluster: self.cluster.clone(),
+            signer: signer.clone(),
+            conduct: Arc::new(Honest),
+        };
+        let (now, log) =
+            (Moment { steady: self.now, clock: self.now }, Log::new(&disk.head, &disk.pages));
+        let mut recorder = Recorder::restore(
+            identity,
+            Past::Kept { log: &log, journal: disk.journal.clone() },
+            now,
+        )
+        .unwrap();
+        drop(log);
+        recorder.close(now, &mut disk).unwrap();
+        End { recorder, disk, paused_until: Time(0), clock_lead_ms: 0, cost_us: 0, signer }
+    }
+
+    fn moment(&self, index: usize) -> Moment {
+        Moment { steady: self.now, clock: self.now.plus_ms(self.ends[index].clock_lead_ms) }
+    }
+
+    fn deliver(&mut self, order: u64, from: usize, to: usize, message: LinkMessage) {
+        let (now, end, mut out) = (self.moment(to), &mut self.ends[to], Vec::new());
+        if end.paused_until > self.now {
+            self.flying.insert((end.paused_until, order), (from, to, message));
+            return;
+        }
+        let before = end.recorder.counters.messages_received;
+        end.recorder.receive(now, NodeId(from as u16), message, &mut out);
+        let busy_ms = (end.recorder.counters.messages_received - before) * end.cost_us / 1_000;
+        self.post(to, out);
+        if busy_ms > 0 {
+            let _ = self.tick(to);
+            self.ends[to].paused_until = self.now.plus_ms(busy_ms);
+        }
+    }
+
+    fn post(&mut self, from: usize, outputs: Vec<Output>) {
+        for output in outputs {
+            let Output::Send { to, message: Message::Link(message) } = output else { continue };
+            if self.cuts.contains(&(from, to.index())) || self.rng.random_bool(self.loss) {
+                continue;
+            }
+            for _ in 0..=u8::from(self.rng.random_bool(self.duplication)) {
+                let arrival = self.now.plus_ms(self.rng.random_range(1..=self.max_delay_ms));
+                self.sent += 1;
+                self.flying.insert((arrival, self.sent), (from, to.index(), message.clone()));
+            }
+        }
+    }
+}
+
+pub fn originations(numbers: std::ops::Range<u32>) -> impl Iterator<Item = String> {
+    numbers.map(|number| format!("originate({})", prefix(number)))
+}
+
+pub fn route(number: u32) -> String {
+    format!("route({})", prefix(number))
+}
+
+fn prefix(number: u32) -> String {
+    format!("{}/32", std::net::Ipv4Addr::from(0x0a00_0000 + number))
+}
