@@ -1,5 +1,6 @@
 //! The command line.
 
+mod admin;
 mod lab;
 
 use std::path::PathBuf;
@@ -23,6 +24,8 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Admin(admin::Command),
     /// Test clusters, loads, lies and benchmarks
     #[command(subcommand)]
     Lab(lab::Command),
@@ -31,6 +34,7 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { dir, json, command } = Cli::parse();
     let result = match command {
+        Command::Admin(command) => admin::run(command, &Dir::new(dir), json),
         Command::Lab(command) => lab::run(command, &Dir::new(dir), json),
     };
     result.map_or_else(

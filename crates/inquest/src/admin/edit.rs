@@ -1,0 +1,213 @@
+//! Changes to the roster. Each is one new version, signed by the root key.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use inquest_net::{Dir, read_key, write_key, write_rosters};
+use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
+use inquest_rules::Program;
+use serde_json::json;
+
+use super::spread::Caller;
+use super::{Outcome, address, name, public_key};
+
+#[derive(clap::Subcommand)]
+pub enum Edit {
+    /// List a new node
+    Add {
+        #[arg(value_parser = name)]
+        name: String,
+        /// HOST:PORT
+        #[arg(value_parser = address)]
+        address: String,
+        #[command(flatten)]
+        key: NewKey,
+    },
+    /// Take a node out for good. Its past stays answerable
+    #[command(alias = "remove")]
+    Retire { name: String },
+    /// Give a node another address
+    Move {
+        name: String,
+        /// HOST:PORT
+        #[arg(value_parser = address)]
+        address: String,
+    },
+    /// Give a node another key. It stops, to be started again with that key
+    Rotate {
+        name: String,
+        #[command(flatten)]
+        key: NewKey,
+    },
+    /// Throw a node out: its peers retract what it told them
+    Quarantine { name: String },
+    /// Let a rebuilt machine back in, under a new key
+    Readmit {
+        name: String,
+        #[command(flatten)]
+        key: NewKey,
+    },
+    /// Change the rules. They may add tables, and must keep the earlier ones
+    Rules { file: PathBuf },
+    /// Let a key ask questions, or change what it may do
+    Allow {
+        #[arg(value_parser = name)]
+        name: String,
+        #[arg(value_parser = public_key)]
+        key: PublicKey,
+        /// Let it give inputs too
+        #[arg(long)]
+        write: bool,
+    },
+    /// Take an operator off the roster
+    Revoke { name: String },
+}
+
+#[derive(clap::Args)]
+pub struct NewKey {
+    /// The public key, from `inquest keygen` on that machine [default: make DIR/keys/NAME.key]
+    #[arg(long, value_parser = public_key)]
+    key: Option<PublicKey>,
+}
+
+/// The next version while it is being made.
+struct Draft {
+    roster: Roster,
+    /// A node's new secret key, to be saved once the version is known to be valid.
+    made: Option<(String, SecretKey)>,
+}
+
+impl Edit {
+    /// Pulls first, so that the new version continues the cluster's chain and not a stale copy.
+    pub async fn run(self, dir: &Dir) -> Result<Outcome> {
+        let own = dir.rosters()?;
+        let root = read_key(&dir.root_key_path()).context("a change takes the root key")?;
+        let caller = Caller::new(dir, own.clone())?;
+        let pulled = caller.pull(dir).await?;
+        let base = pulled.as_ref().unwrap_or(&own);
+
+        let mut draft = Draft { roster: base.latest().clone(), made: None };
+        self.apply(&mut draft)?;
+        ensure!(
+            draft.roster != *base.latest(),
+            "that changes nothing; `roster push` sends it again"
+        );
+        draft.roster.version += 1;
+        check(&draft.roster, base, dir.operator_key()?.public())?;
+        let next = base.extended(&root, draft.roster)?;
+
+        let mut notes = String::new();
+        if let Some((name, key)) = &draft.made {
+            notes = format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
+        }
+        write_rosters(&dir.roster_path(), &next)?;
+        let version = next.latest().version;
+        let (text, value) = match pulled {
+            Some(_) => caller.push(&next).await?.outcome()?,
+            None => (
+                format!(
+                    "signed version {version}, but no node answered; run `inquest roster push`"
+                ),
+                json!({"version": version, "adopted": 0}),
+            ),
+        };
+        Ok((text + &notes, value))
+    }
+
+    fn apply(self, draft: &mut Draft) -> Result<()> {
+        match self {
+            Self::Add { name, address, key } => {
+                ensure!(
+                    draft.roster.find(&name).is_err(),
+                    "{name} is listed; names are not reused"
+                );
+                let key = draft.key_for(&name, key);
+                draft.roster.nodes.push(Member { name, key, address, standing: Standing::Active });
+            }
+            Self::Retire { name } => draft.member(&name)?.standing = Standing::Retired,
+            Self::Move { name, address } => draft.member(&name)?.address = address,
+            Self::Rotate { name, key } => draft.member(&name)?.key = draft.key_for(&name, key),
+            Self::Quarantine { name } => draft.member(&name)?.standing = Standing::Quarantined,
+            Self::Readmit { name, key } => {
+                let key = draft.key_for(&name, key);
+                let member = draft.member(&name)?;
+                ensure!(member.standing != Standing::Active, "{name} is not in quarantine");
+                ensure!(member.key != key, "whoever had {name} still has that key; make a new one");
+                (member.key, member.standing) = (key, Standing::Active);
+            }
+            Self::Rules { file } => {
+                let (text, program) = super::rules(&file)?;
+                if let Err(why) =
+                    program.check_upgrade_from(&Program::parse(&draft.roster.program)?)
+                {
+                    bail!("{} cannot replace the present rules: {why}", file.display());
+                }
+                draft.roster.program = text;
+            }
+            Self::Allow { name, key, write } => {
+                let operators = &mut draft.roster.operators;
+                let allowed = Operator { name, key, may_write: write };
+                match operators.iter_mut().find(|listed| listed.name == allowed.name) {
+                    Some(listed) => *listed = allowed,
+                    None => operators.push(allowed),
+                }
+            }
+            Self::Revoke { name } => {
+                let operators = &mut draft.roster.operators;
+                let names: Vec<_> = operators.iter().map(|listed| listed.name.as_str()).collect();
+                let Some(place) = names.iter().position(|&listed| listed == name) else {
+                    bail!("there is no operator `{name}`; the roster has {}", names.join(", "));
+                };
+                operators.remove(place);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Draft {
+    fn member(&mut self, name: &str) -> Result<&mut Member> {
+        let node = self.roster.find(name)?;
+        let member = &mut self.roster.nodes[node.index()];
+        ensure!(member.standing != Standing::Retired, "{name} is retired; add it under a new name");
+        Ok(member)
+    }
+
+    fn key_for(&mut self, name: &str, given: NewKey) -> PublicKey {
+        let make = || self.made.insert((name.to_owned(), SecretKey::generate())).1.public();
+        given.key.unwrap_or_else(make)
+    }
+}
+
+/// Refuses versions that are valid but would lock somebody out or let an old key back in.
+fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
+    ensure!(
+        next.operators.iter().any(|listed| listed.key == operator),
+        "this folder's operator.key would be off the roster, and could not push it; allow another \
+         key first, and make this change with that one"
+    );
+    let mut addresses = std::collections::HashMap::new();
+    for (node, member) in next.members().filter(|&(node, _)| next.is_active(node)) {
+        if let Some(other) = addresses.insert(&member.address, &member.name) {
+            bail!("{other} and {} would both be at {}", member.name, member.address);
+        }
+        let changed = base.latest().member(node).is_none_or(|old| old.key != member.key);
+        let mut earlier = base.versions().flat_map(|version| &version.nodes);
+        if changed && let Some(holder) = earlier.find(|old| old.key == member.key) {
+            bail!("{} has had that key; make a new one with `inquest keygen`", holder.name);
+        }
+    }
+    Ok(())
+}
+
+/// An earlier key is moved aside, not destroyed.
+fn save_key(dir: &Dir, name: &str, key: &SecretKey) -> Result<PathBuf> {
+    let path = dir.key_path(name);
+    if path.exists() {
+        let aside = (0..).map(|number| path.with_extension(format!("key.old{number}")));
+        let aside = aside.into_iter().find(|aside| !aside.exists()).context("no free name")?;
+        std::fs::rename(&path, aside).with_context(|| path.display().to_string())?;
+    }
+    write_key(&path, key)?;
+    Ok(path)
+}

@@ -1,0 +1,182 @@
+//! Running a cluster for real: keys, the roster, and the node itself.
+
+mod edit;
+mod found;
+mod spread;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use inquest_net::{Dir, read_key, write_key};
+use inquest_node::Config;
+use inquest_roster::{PublicKey, Rosters, SecretKey, Standing};
+use serde_json::{Value, json};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run one node
+    Node {
+        /// The node's name, if its files are where `roster init` put them under --dir
+        #[arg(required_unless_present = "config", conflicts_with = "config")]
+        name: Option<String>,
+        /// A TOML file that names the node and its files
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+    },
+    /// Make a secret key, and print its public half
+    Keygen {
+        file: PathBuf,
+        /// Print the public half of a key that exists
+        #[arg(long)]
+        show: bool,
+    },
+    /// Make, show and change the roster
+    #[command(subcommand)]
+    Roster(RosterCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum RosterCommand {
+    /// Found a cluster: make its root key, an operator's key and the first roster
+    Init(found::Init),
+    /// List the nodes and operators of the latest version
+    Show,
+    #[command(flatten)]
+    Edit(edit::Edit),
+    /// Give this folder's roster to the running cluster
+    Push,
+    /// Fetch newer versions from the running cluster
+    Pull,
+}
+
+/// What a command has to say, to a person and to a script.
+type Outcome = (String, Value);
+
+/// Call outside any tokio runtime.
+pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
+    let (text, value) = match command {
+        Command::Node { name, config } => return node(dir, name, config),
+        Command::Keygen { file, show } => keygen(file, show)?,
+        Command::Roster(command) => {
+            tokio::runtime::Runtime::new()?.block_on(roster(command, dir))?
+        }
+    };
+    println!("{}", if json { value.to_string() } else { text });
+    Ok(())
+}
+
+fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> {
+    let config = match (config, name) {
+        (Some(path), _) => Config::read(&path)?,
+        (None, name) => {
+            let name = name.context("name the node, or give --config")?;
+            dir.rosters()?.latest().find(&name)?;
+            Config::in_dir(dir, &name)
+        }
+    };
+    let level = std::env::var("INQUEST_LOG").unwrap_or_else(|_| "info".into());
+    let level: tracing_subscriber::filter::LevelFilter = level.parse().context("INQUEST_LOG")?;
+    tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr).init();
+    inquest_node::run(config)
+}
+
+fn keygen(file: PathBuf, show: bool) -> Result<Outcome> {
+    if !show {
+        ensure!(!file.exists(), "{} exists; --show prints its public half", file.display());
+        write_key(&file, &SecretKey::generate())?;
+    }
+    let public = hex::encode(read_key(&file)?.public().0);
+    Ok((public.clone(), json!({"key": public})))
+}
+
+async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
+    match command {
+        RosterCommand::Init(init) => init.run(dir),
+        RosterCommand::Show => Ok(show(&dir.rosters()?)),
+        RosterCommand::Edit(edit) => edit.run(dir).await,
+        RosterCommand::Push => {
+            let rosters = dir.rosters()?;
+            spread::Caller::new(dir, rosters.clone())?.push(&rosters).await?.outcome()
+        }
+        RosterCommand::Pull => {
+            let caller = spread::Caller::new(dir, dir.rosters()?)?;
+            let version = caller.pull(dir).await?.context("no node answered")?.latest().version;
+            Ok((format!("the roster is at version {version}"), json!({"version": version})))
+        }
+    }
+}
+
+fn show(rosters: &Rosters) -> Outcome {
+    let (roster, duties) = (rosters.latest(), rosters.duties());
+    let mut lines = vec![
+        format!("cluster {}", rosters.cluster()),
+        format!("version {}, fingerprint {}", roster.version, rosters.fingerprint()),
+        format!("a seal takes {} of {} notaries", duties.quorum(), duties.notaries().len()),
+    ];
+    let mut nodes = json!(roster.nodes);
+    for (node, member) in roster.members() {
+        let part = match member.standing {
+            Standing::Active if duties.is_notary(node) => "notary",
+            Standing::Active => "node",
+            Standing::Quarantined => "quarantined",
+            Standing::Retired => "retired",
+        };
+        let key = hex::encode(member.key.0);
+        lines.push(format!("{:12} {part:11} {:22} {key}", member.name, member.address));
+        nodes[node.index()]["notary"] = duties.is_notary(node).into();
+    }
+    for operator in &roster.operators {
+        let may = if operator.may_write { "asks and writes" } else { "asks" };
+        let key = hex::encode(operator.key.0);
+        lines.push(format!("{:12} {:11} {may:22} {key}", operator.name, "operator"));
+    }
+    let value = json!({
+        "cluster": rosters.cluster().to_string(),
+        "fingerprint": rosters.fingerprint().to_string(),
+        "version": roster.version,
+        "quorum": duties.quorum(),
+        "nodes": nodes,
+        "operators": roster.operators,
+    });
+    (lines.join("\n"), value)
+}
+
+fn public_key(text: &str) -> Result<PublicKey> {
+    let mut key = [0; 32];
+    hex::decode_to_slice(text, &mut key)
+        .map_err(|_| anyhow!("a public key is 64 hex digits, as `inquest keygen` prints them"))?;
+    Ok(PublicKey(key))
+}
+
+/// Names appear in tuples and as file names.
+fn name(text: &str) -> Result<String> {
+    let plain = text.chars().all(|c| c.is_ascii_alphanumeric() || matches!(c, '-' | '_' | '.'));
+    ensure!(
+        plain && text.starts_with(|c: char| c.is_ascii_alphabetic()) && text.len() <= 64,
+        "`{text}` cannot be a name: a name starts with a letter, and has up to 64 letters, digits, \
+         `-`, `_` and `.`"
+    );
+    Ok(text.to_owned())
+}
+
+fn address(text: &str) -> Result<String> {
+    let valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        let named = !host.is_empty() && !host.contains([':', '/', ' ']);
+        let numeric = text.parse::<std::net::SocketAddr>().ok();
+        port.parse::<u16>().is_ok_and(|port| port > 0)
+            && numeric.map_or(named, |address| !address.ip().is_unspecified())
+    });
+    ensure!(valid, "`{text}` is not an address that others can reach, such as 10.0.0.7:7400");
+    Ok(text.to_owned())
+}
+
+/// The text of a rule file that parses.
+fn rules(path: &std::path::Path) -> Result<(String, inquest_rules::Program)> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read the rules {}", path.display()))?;
+    let program = inquest_rules::Program::parse(&text).map_err(|error| {
+        let hint = error.hint.as_ref().map(|hint| format!("; {hint}")).unwrap_or_default();
+        anyhow!("{}:{}:{}: {}{hint}", path.display(), error.line, error.column, error.message)
+    })?;
+    Ok((text, program))
+}
