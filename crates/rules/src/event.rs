@@ -8,8 +8,11 @@ use crate::Tuple;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RuleId(pub u16);
 
-/// The records that satisfy a rule's body, in the body's order. A count contributes every record
-/// that it counted, in key order.
+/// The most records that one event may cite. A rule that would cite more gives nothing.
+pub const MAX_SUPPORT: usize = 1 << 18;
+
+/// The records that satisfy a rule's body: one for each plain atom, in the body's order, and then
+/// those that each `count` and `every` ranged over, in key order. A record may occur twice.
 pub type Support = SmallVec<[Position; 3]>;
 
 /// One change to one key.
@@ -44,4 +47,12 @@ pub enum Cause {
         /// The record that this one supersedes, if the key had a value.
         replaces: Option<Position>,
     },
+}
+
+/// One way in which the rules give a tuple.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Derivation {
+    pub tuple: Tuple,
+    pub rule: RuleId,
+    pub support: Support,
 }

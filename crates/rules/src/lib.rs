@@ -1,13 +1,40 @@
-//! The rule language and its incremental engine.
+//! The rule language and its incremental engine. `docs/rules.md` describes the language.
+//!
+//! A [`Program`] is parsed once. An [`Engine`] runs it bottom-up and emits [`Event`]s. A checker
+//! runs it top-down on somebody else's state, with [`Program::evaluate`], [`Program::follows`] and
+//! [`Program::obstacles`]. Both directions use one solver and differ only in the order of joins and
+//! in where rows come from, because a disagreement between them would convict a correct node.
 
-mod api;
+mod compile;
+mod engine;
+mod evaluate;
 mod event;
+mod expr;
+mod follows;
+mod obstacles;
+mod pattern;
+mod plan;
+mod program;
+mod rule;
+mod solve;
+mod syntax;
+mod table;
+mod text;
 mod tuple;
+mod value;
 
-pub use api::*;
-pub use event::{Cause, Event, RuleId, Support};
+pub use engine::{Engine, Refused};
+pub use evaluate::Facts;
+pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
+pub use follows::Misstep;
 pub use ipnet::IpNet;
+pub use obstacles::Obstacle;
+pub use pattern::Pattern;
+pub use program::{Invalid, Program};
+pub use syntax::ParseError;
+pub use table::{Column, Kind, Table};
 pub use tuple::{MAX_KEY_BYTES, MAX_TUPLE_BYTES, TableId, Tuple};
+pub use value::{Type, Value};
 
 /// Path-vector routing.
 pub const ROUTING: &str = include_str!("../../../programs/routing.rules");

@@ -70,7 +70,26 @@ impl Tuple {
         mirror
     }
 
-    fn space(&self) -> u8 {
+    pub fn key_only(&self) -> Self {
+        Self::new(self.key(), &[])
+    }
+
+    /// Splits `bytes` after `key_len`.
+    pub(crate) fn from_parts(bytes: SmallVec<[u8; 32]>, key_len: usize) -> Self {
+        Self { bytes, key_len: u16::try_from(key_len).unwrap_or(u16::MAX) }
+    }
+
+    /// Every column, in stored order.
+    pub(crate) fn columns(&self) -> &[u8] {
+        self.bytes.get(1..).unwrap_or_default()
+    }
+
+    /// Whether the stated key length lies within the bytes, as it does unless a peer made it up.
+    pub(crate) fn is_well_split(&self) -> bool {
+        usize::from(self.key_len) <= self.bytes.len()
+    }
+
+    pub(crate) fn space(&self) -> u8 {
         self.key().first().copied().unwrap_or(0)
     }
 

@@ -1,0 +1,252 @@
+//! Checks one rule, and gives each of its variables a slot.
+
+use std::cmp::Ordering;
+
+use super::scope::Scope;
+use crate::expr::{Expr, ME, Relation, Slot, Slots};
+use crate::plan::{Goal, Probe, Start};
+use crate::rule::{Atom, Body, Check, Filter, Rule};
+use crate::syntax::{Call, Clause, Comparison, Form, Literal, Mistake, Term, Word};
+use crate::{Kind, RuleId, Table, Type};
+
+const MAX_LITERALS: usize = 32;
+
+struct Compiler<'a> {
+    tables: &'a [Table],
+    scope: Scope<'a>,
+    filters: Vec<Filter>,
+    locals: Slots,
+}
+
+/// Where an atom stands, which decides what its arguments may be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// New variables get their values here.
+    Binding,
+    /// As `Binding`, and `_` is whatever the application chose.
+    ChoiceHead,
+    /// Only variables that have values.
+    Reading,
+    /// As `Reading`, and with expressions, but without `_`.
+    Head,
+}
+
+pub(super) fn rule<'a>(
+    id: RuleId,
+    clause: &Clause<'a>,
+    tables: &'a [Table],
+) -> Result<Rule, Mistake> {
+    let mut compiler = Compiler { tables, scope: Scope::default(), filters: Vec::new(), locals: 0 };
+    let table = compiler.table(&clause.head)?;
+    check_shape(clause, table)?;
+    let is_choice = table.kind == Kind::Choice;
+    let chosen = is_choice.then(|| compiler.atom(&clause.head, Place::ChoiceHead)).transpose()?;
+    let mut atoms = Vec::new();
+    for (_, literal) in &clause.body {
+        if let Literal::Atom(call) = literal {
+            atoms.push(compiler.atom(call, Place::Binding)?);
+        }
+    }
+    compiler.filters(&clause.body)?;
+    let mut head = chosen.map_or_else(|| compiler.atom(&clause.head, Place::Head), Ok)?;
+    head.space = table.head_space();
+    if let Some(&(_, Some(peer))) =
+        head.terms[..head.key_columns].last().filter(|_| head.is_message)
+    {
+        let (left, right, relation) =
+            (Expr::Slot(peer), Expr::Slot(ME), Relation::Order(Ordering::Equal));
+        let check = Check::Test { left, relation, right, expected: false };
+        compiler.push(check, "the peer is another node");
+    }
+    compiler.end_variables(0)?;
+
+    let Compiler { scope, filters, locals, .. } = compiler;
+    let body = Body { atoms, filters, known: scope.known(), constants: scope.constants, locals };
+    let bound = body.known | if is_choice { head.slots() } else { head.key_slots() };
+    let [by_key, by_key_in_log] =
+        [Goal::Engine, Goal::Log].map(|goal| body.plan(bound, Start::Anywhere, goal));
+    Ok(Rule { id, name: clause.name.text.to_owned(), head, body, by_key, by_key_in_log })
+}
+
+fn check_shape(clause: &Clause, table: &Table) -> Result<(), Mistake> {
+    let Clause { keyword, name, head, body } = clause;
+    let has_plain_atom = body.iter().any(|(_, literal)| matches!(literal, Literal::Atom(_)));
+    let (at, message, hint) = match (keyword.text, table.kind) {
+        (_, Kind::Input) => {
+            (head.name, "only the application gives an input", "declare the table `derived`")
+        }
+        ("rule", Kind::Choice) => {
+            (*keyword, "only the application makes a choice", "state what it requires with `allow`")
+        }
+        ("allow", Kind::Derived | Kind::Message) => {
+            (*keyword, "`allow` is for choices", "write `rule`")
+        }
+        ("rule", _) if !has_plain_atom => (
+            *name,
+            "a rule needs a plain atom, or it would hold without a cause",
+            "add an input that it rests on",
+        ),
+        _ if body.len() > MAX_LITERALS => {
+            (*name, "this rule is too long", "move a part of it into a derived table")
+        }
+        _ => return Ok(()),
+    };
+    Err(at.mistake(message).hint(hint))
+}
+
+impl<'a> Compiler<'a> {
+    /// Compiles all but the plain atoms. Those that define a variable go first, in an order in which
+    /// their values can be known, so the order of a body does not matter.
+    fn filters(&mut self, body: &[(Word<'a>, Literal<'a>)]) -> Result<(), Mistake> {
+        let defines = |literal: &Literal<'a>| match literal {
+            Literal::Let(name, _) | Literal::Count(name, _) => Some(*name),
+            _ => None,
+        };
+        let defined: Vec<_> =
+            body.iter().filter_map(|(_, it)| defines(it)).map(|it| it.text).collect();
+        let (mut waiting, others): (Vec<_>, Vec<_>) =
+            body.iter().partition(|(_, it)| defines(it).is_some());
+        while !waiting.is_empty() {
+            let is_ready = |(_, literal): &&(Word, Literal)| match literal {
+                Literal::Let(_, value) => self.scope.can_evaluate(value),
+                Literal::Count(_, rows) => rows.arguments.iter().all(|argument| {
+                    self.scope.can_evaluate(argument) || !defined.contains(&argument.word.text)
+                }),
+                _ => true,
+            };
+            let Some(next) = waiting.iter().position(is_ready) else {
+                let (word, literal) = waiting[0];
+                self.filter(*word, literal)?;
+                return Err(word.mistake("this depends on its own result"));
+            };
+            let (word, literal) = waiting.remove(next);
+            self.filter(*word, literal)?;
+        }
+        others.into_iter().try_for_each(|(word, literal)| self.filter(*word, literal))
+    }
+
+    fn filter(&mut self, word: Word<'a>, literal: &Literal<'a>) -> Result<(), Mistake> {
+        let check = match literal {
+            Literal::Atom(_) => return Ok(()),
+            Literal::Not(call) => {
+                Check::Not(Probe::new(&self.atom(call, Place::Reading)?, None, !0))
+            }
+            Literal::Count(name, rows) => {
+                let (rows, _) = self.group(rows, None)?;
+                Check::Count { slot: self.scope.define(*name, Type::Int)?, rows }
+            }
+            Literal::Every(rows, has) => match self.group(rows, Some(has))? {
+                (rows, Some(has)) if has.is_exact() => Check::Every { rows, has },
+                _ => {
+                    let mistake = has.name.mistake("the atom after `has` needs its whole key");
+                    return Err(mistake.hint("derive a table with just the columns that you need"));
+                }
+            },
+            Literal::Let(name, value) => {
+                let (value, ty) = self.scope.expr(value)?;
+                Check::Let { slot: self.scope.define(*name, ty)?, value }
+            }
+            Literal::Test(left, comparison, expected, right) => {
+                let (left_expr, ty) = self.scope.expr(left)?;
+                let (relation, right_type) = match (comparison, ty) {
+                    (Comparison::Order(order), _) => (Relation::Order(*order), ty),
+                    (Comparison::In, Type::Node) => (Relation::OnPath, Type::Path),
+                    (Comparison::In, Type::Prefix) => (Relation::WithinPrefix, Type::Prefix),
+                    _ => {
+                        return Err(left
+                            .word
+                            .mistake("`in` takes a node and a path, or two prefixes"));
+                    }
+                };
+                let right = self.scope.typed(right, right_type)?;
+                Check::Test { left: left_expr, relation, right, expected: *expected }
+            }
+        };
+        self.push(check, word.text);
+        Ok(())
+    }
+
+    fn push(&mut self, check: Check, text: &str) {
+        let needs = match &check {
+            Check::Let { value, .. } => value.slots(),
+            Check::Test { left, right, .. } => left.slots() | right.slots(),
+            _ => check.probes().fold(0, |slots, probe| slots | probe.atom.slots()) & !self.locals,
+        };
+        let text = text.lines().map(str::trim).collect::<Vec<_>>().join(" ");
+        self.filters.push(Filter { check, needs, text });
+    }
+
+    /// The atoms of a `count` or an `every`. Variables that are new in `rows` end with it.
+    fn group(
+        &mut self,
+        rows: &Call<'a>,
+        has: Option<&Call<'a>>,
+    ) -> Result<(Probe, Option<Probe>), Mistake> {
+        let outer = self.scope.variables.len();
+        let rows = self.atom(rows, Place::Binding)?;
+        let has = has.map(|has| self.atom(has, Place::Reading)).transpose()?;
+        self.locals |= self.end_variables(outer)?;
+        Ok((Probe::new(&rows, None, !self.locals), has.map(|has| Probe::new(&has, None, !0))))
+    }
+
+    /// Takes the variables from number `first` on out of scope, and returns their slots.
+    fn end_variables(&mut self, first: usize) -> Result<Slots, Mistake> {
+        if let Some(lone) = self.scope.variables[first..].iter().find(|variable| variable.uses == 1)
+        {
+            let hint = self.scope.suggest(lone.name, "write `_` for a column that does not matter");
+            return Err(lone.name.mistake(format!("`{}` is used only once", lone.name)).hint(hint));
+        }
+        Ok(self
+            .scope
+            .variables
+            .drain(first..)
+            .fold(0, |slots, variable| slots | 1 << variable.slot))
+    }
+
+    fn atom(&mut self, call: &Call<'a>, place: Place) -> Result<Atom, Mistake> {
+        let table = self.table(call)?;
+        let mut terms = Vec::new();
+        for (argument, column) in call.arguments.iter().zip(&table.columns) {
+            terms.push((column.ty, self.argument(argument, column.ty, place)?));
+        }
+        table.to_stored(&mut terms);
+        let is_message = table.kind == Kind::Message;
+        Ok(Atom { space: table.space(), terms, key_columns: table.key_columns, is_message })
+    }
+
+    fn argument(
+        &mut self,
+        term: &Term<'a>,
+        ty: Type,
+        place: Place,
+    ) -> Result<Option<Slot>, Mistake> {
+        let value = match (&term.form, place) {
+            (Form::Any, Place::Binding | Place::Reading) => return Ok(None),
+            (Form::Any, Place::ChoiceHead) => return self.scope.new_slot(term.word).map(Some),
+            (Form::Variable, Place::Binding | Place::ChoiceHead) => {
+                return self.scope.define(term.word, ty).map(Some);
+            }
+            _ => self.scope.typed(term, ty)?,
+        };
+        match value {
+            Expr::Slot(slot) => Ok(Some(slot)),
+            _ if place == Place::Head => {
+                let slot = self.scope.new_slot(term.word)?;
+                self.push(Check::Let { slot, value }, term.word.text);
+                Ok(Some(slot))
+            }
+            _ => {
+                let mistake = term.word.mistake("only a rule's head may compute a column");
+                Err(mistake.hint(format!("add `X = {}`, and use `X` here", term.word)))
+            }
+        }
+    }
+
+    fn table(&self, Call { name, arguments }: &Call) -> Result<&'a Table, Mistake> {
+        let table = Table::named(self.tables, *name)?;
+        if arguments.len() != table.columns.len() {
+            return Err(table.wrong_count(*name, arguments.len()));
+        }
+        Ok(table)
+    }
+}

@@ -1,0 +1,298 @@
+//! Runs a program at one node, bottom-up.
+
+mod marks;
+mod step;
+mod store;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Position};
+
+use self::marks::Change;
+use self::step::{Output, Phase, State};
+use self::store::Row;
+use crate::rule::Role;
+use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Table, Tuple};
+
+/// One node's live tuples, kept equal to what the rules give.
+///
+/// Each method that takes `out` appends the events of one step to it. The first gets position `at`,
+/// and the rest follow on. The events depend only on what has been logged, so an engine that is
+/// [restored](Self::restore) from the live records at the end of a tick continues identically.
+pub struct Engine {
+    program: Arc<Program>,
+    state: State,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Refused {
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("`{table}` is declared as `{}`, not as `{}`", is.keyword(), wanted.keyword())]
+    WrongKind { table: String, is: Kind, wanted: Kind },
+    #[error(
+        "the requirements of this `{table}` are not met; `why-not` names those that are missing"
+    )]
+    Unmet { table: String },
+}
+
+impl Engine {
+    pub fn new(program: Arc<Program>, me: NodeId) -> Self {
+        Self { state: State::new(&program, me), program }
+    }
+
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    /// Takes a logged event as it is, and evaluates nothing. One whose tuple is invalid, or does not
+    /// go with its kind of cause, leaves the key empty.
+    pub fn restore(&mut self, at: Position, event: &Event) {
+        let tuple = &event.tuple;
+        let is_derived = |table: &Table| table.kind == Kind::Derived || tuple.is_outgoing();
+        let Some(is_derived) = self.program.table(tuple.table()).map(is_derived) else { return };
+        let held = self.held(tuple);
+        let is_sound = self.program.validate(tuple, event.present).is_ok()
+            && is_derived == matches!(event.cause, Cause::Rule { .. });
+        if is_sound {
+            self.state.store(at, event, held);
+        } else if let Some(id) = held {
+            self.state.store.space_mut(tuple.space()).remove(id);
+        }
+    }
+
+    /// Takes a logged flush: no send is pending afterwards.
+    pub fn restore_flush(&mut self) {
+        self.state.end_tick();
+    }
+
+    /// Takes a logged upgrade: changes the program, and evaluates nothing.
+    pub fn restore_program(&mut self, program: Arc<Program>) {
+        let mut state = State::new(&program, self.state.me);
+        let mut keeps_all = true;
+        for (space, rows) in (0..=u8::MAX).zip(self.state.store.spaces()).skip(2) {
+            let old = self.program.table_at(space);
+            if program
+                .table(old.id)
+                .is_none_or(|new| (new.kind, &new.columns) != (old.kind, &old.columns))
+            {
+                keeps_all = false;
+                continue;
+            }
+            for (row, origin) in rows.live() {
+                let row = Row { tuple: row.tuple.clone(), position: row.position };
+                state.store.space_mut(space).put(None, row, origin.cloned());
+            }
+        }
+        let old = std::mem::replace(&mut self.state, state);
+        if keeps_all {
+            (self.state.sends, self.state.changes) = (old.sends, old.changes);
+            self.state.opened = old.opened;
+        }
+        self.program = program;
+    }
+
+    /// Gives an input, or retracts the one with this key. If that changes nothing, there is no event.
+    pub fn input(
+        &mut self,
+        at: Position,
+        tuple: Tuple,
+        present: bool,
+        out: &mut Vec<Event>,
+    ) -> Result<(), Refused> {
+        if let Some(tuple) = self.admit(tuple, present, Kind::Input)? {
+            self.step(at, Event { tuple, present, cause: Cause::Input }, out);
+        }
+        Ok(())
+    }
+
+    /// Makes a choice, or takes back the one with this key. If that changes nothing, there is no event.
+    pub fn choose(
+        &mut self,
+        at: Position,
+        tuple: Tuple,
+        present: bool,
+        out: &mut Vec<Event>,
+    ) -> Result<(), Refused> {
+        let Some(tuple) = self.admit(tuple, present, Kind::Choice)? else { return Ok(()) };
+        let (program, space) = (&*self.program, tuple.space());
+        let grounds = if present {
+            self.state.best(program, space, tuple.columns()).map(|it| (it.rule, it.support))
+        } else {
+            program.writers_of(space).next().map(|rule| (rule.id, Support::new()))
+        };
+        let unmet = || Refused::Unmet { table: program.table_at(space).name.clone() };
+        let (rule, support) = grounds.ok_or_else(unmet)?;
+        self.step(at, Event { tuple, present, cause: Cause::Choice { rule, support } }, out);
+        Ok(())
+    }
+
+    /// Always appends the receive, even if it changes nothing. The caller validates the message; an
+    /// invalid one has no effects.
+    pub fn receive(
+        &mut self,
+        at: Position,
+        tuple: Tuple,
+        present: bool,
+        sent_at: Position,
+        out: &mut Vec<Event>,
+    ) {
+        let is_belief = self.program.validate(&tuple, present).is_ok()
+            && self.program.table_at(tuple.space()).kind == Kind::Message
+            && !tuple.is_outgoing();
+        let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
+        if is_belief { self.step(at, event, out) } else { out.push(event) }
+    }
+
+    /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
+    pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
+        let beliefs = self.messages(peer, Table::space);
+        let mut keys: Vec<_> = beliefs.map(|row| row.tuple.key_only()).collect();
+        keys.sort_unstable_by(|a, b| a.key().cmp(b.key()));
+        let out = &mut Output { events: out, next: at };
+        for tuple in keys {
+            let held = self.held(&tuple);
+            let event = Event { tuple, present: false, cause: Cause::Reset { reset } };
+            self.state.apply(&self.program, event, held, out);
+        }
+        self.state.settle(&self.program, out);
+    }
+
+    /// Changes the rules, because of the record at `upgrade`, and evaluates every key again.
+    /// `program` must pass [`Program::check_upgrade_from`].
+    pub fn upgrade(
+        &mut self,
+        at: Position,
+        program: Arc<Program>,
+        upgrade: Position,
+        out: &mut Vec<Event>,
+    ) {
+        self.restore_program(program);
+        let (program, state) = (&*self.program, &mut self.state);
+        let change = state.changes.len() as u32;
+        for (space, readers) in (0..=u8::MAX).zip(&program.readers) {
+            let mut rows = Vec::new();
+            for (row, origin) in state.store.space(space).live() {
+                match origin {
+                    Some(_) if row.tuple.is_outgoing() => state.sends.push(row.tuple.key(), change),
+                    Some(_) => state.dirty[usize::from(space / 2)].push(row.tuple.key(), change),
+                    None => {}
+                }
+                rows.push((row.position, row.tuple.clone()));
+            }
+            for reader in readers.iter().filter(|reader| reader.role == Role::Plain(0)) {
+                for (position, tuple) in &rows {
+                    state.mark(program, reader, Phase::After, *position, tuple);
+                }
+            }
+        }
+        state.changes.push(Change { position: upgrade, key: None, present: true });
+        state.settle(program, &mut Output { events: out, next: at });
+    }
+
+    /// Whether the next flush may send anything.
+    pub fn has_pending(&self) -> bool {
+        !self.state.sends.is_empty()
+    }
+
+    /// The peers that the next flush may send to, ascending. Changes may still cancel out.
+    pub fn pending_peers(&self) -> Vec<NodeId> {
+        self.state.sends.peers()
+    }
+
+    /// Has the next flush send everything that stands for `peer`. A send that has not changed takes
+    /// the record at `open` as its trigger.
+    pub fn reopen(&mut self, peer: NodeId, open: Position) {
+        let mut sends = std::mem::take(&mut self.state.sends);
+        let change = self.state.changes.len() as u32;
+        self.messages(peer, Table::head_space).for_each(|row| sends.push(row.tuple.key(), change));
+        let state = &mut self.state;
+        state.sends = sends;
+        state.changes.push(Change { position: open, key: None, present: true });
+        match state.opened.binary_search_by_key(&peer, |&(peer, _)| peer) {
+            Ok(at) => state.opened[at] = (peer, open),
+            Err(at) => state.opened.insert(at, (peer, open)),
+        }
+    }
+
+    /// Ends a tick with one send for each key that differs from what was last sent, by peer and then
+    /// by key.
+    pub fn flush(&mut self, at: Position, out: &mut Vec<Event>) {
+        self.state.flush(&self.program, &mut Output { events: out, next: at });
+    }
+
+    pub fn has_beliefs(&self, peer: NodeId) -> bool {
+        self.messages(peer, Table::space).next().is_some()
+    }
+
+    /// Whether anything that was sent to `peer` stands.
+    pub fn has_sends(&self, peer: NodeId) -> bool {
+        self.messages(peer, Table::head_space).next().is_some()
+    }
+
+    /// The live tuple under a key.
+    pub fn get(&self, key: &[u8]) -> Option<(Position, &Tuple)> {
+        self.state.store.row(key).map(|row| (row.position, &row.tuple))
+    }
+
+    /// The live tuples that match, in key order.
+    pub fn select(&self, pattern: &Pattern) -> Vec<(Position, Tuple)> {
+        if self.program.table_of(pattern).is_none() {
+            return Vec::new();
+        }
+        let space = self.state.store.space(pattern.space);
+        let rows: Box<dyn Iterator<Item = &Row>> = if let Some(key) = pattern.exact_key() {
+            Box::new(self.state.store.row(&key).into_iter())
+        } else if let Some(rows) = space.narrowed(pattern.space, &Vec::from_iter(pattern.given())) {
+            Box::new(rows)
+        } else {
+            Box::new(space.live().map(|(row, _)| row))
+        };
+        let matching = rows.filter(|row| pattern.matches(&row.tuple));
+        let mut found: Vec<_> = matching.map(|row| (row.position, row.tuple.clone())).collect();
+        found.sort_unstable_by(|(_, a), (_, b)| a.key().cmp(b.key()));
+        found
+    }
+
+    pub fn live_keys(&self) -> usize {
+        self.state.store.spaces().iter().map(store::Space::len).sum()
+    }
+
+    /// The tuple as it would be logged, unless it changes nothing.
+    fn admit(&self, tuple: Tuple, present: bool, wanted: Kind) -> Result<Option<Tuple>, Refused> {
+        let tuple = if present { tuple } else { tuple.key_only() };
+        self.program.validate(&tuple, present)?;
+        let table = self.program.table_at(tuple.space());
+        if table.kind != wanted {
+            return Err(Refused::WrongKind { table: table.name.clone(), is: table.kind, wanted });
+        }
+        let held = self.get(tuple.key()).map(|(_, held)| held);
+        Ok((held != present.then_some(&tuple)).then_some(tuple))
+    }
+
+    fn step(&mut self, at: Position, event: Event, out: &mut Vec<Event>) {
+        let (held, out) = (self.held(&event.tuple), &mut Output { events: out, next: at });
+        self.state.apply(&self.program, event, held, out);
+        self.state.settle(&self.program, out);
+    }
+
+    fn held(&self, tuple: &Tuple) -> Option<u32> {
+        self.state.store.space(tuple.space()).find(tuple.key())
+    }
+
+    /// The messages of every table to or from `peer`, depending on the `space` taken of each.
+    fn messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> impl Iterator<Item = &Row> {
+        let tables = self.program.tables.iter().filter(|table| table.kind == Kind::Message);
+        tables.flat_map(move |table| self.state.store.with_peer(table, space(table), peer))
+    }
+}
+
+impl Facts for Engine {
+    type Error = Infallible;
+
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Infallible> {
+        Ok(self.select(pattern))
+    }
+}

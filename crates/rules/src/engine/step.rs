@@ -1,0 +1,282 @@
+//! How one change spreads.
+//!
+//! Changes apply one at a time. Just before one, the engine lists the derivations that it will end,
+//! and just after, those that it began, and marks their keys. Then it evaluates each marked key
+//! afresh, table by table in dependency order. So a key changes at most once in a step, and what it
+//! holds never depends on how the state came about.
+
+use std::cmp::Ordering;
+
+use inquest_roster::{NodeId, Position};
+use smallvec::SmallVec;
+
+use super::marks::{Change, Mark, Marks, release};
+use super::store::{Origin, Row, Store};
+use crate::rule::{Occurrence, Role};
+use crate::solve::{Scratch, Solver};
+use crate::{Cause, Derivation, Event, Kind, Program, Support, Table, Tuple};
+
+/// Everything of an engine but its program.
+pub(super) struct State {
+    pub me: NodeId,
+    pub store: Store,
+    /// By table.
+    pub dirty: Vec<Marks>,
+    pub sends: Marks,
+    pub changes: Vec<Change>,
+    /// The sessions opened in this tick, by peer.
+    pub opened: Vec<(NodeId, Position)>,
+    scratch: Scratch,
+}
+
+/// The events of one step, and the position of the next.
+pub(super) struct Output<'a> {
+    pub events: &'a mut Vec<Event>,
+    pub next: Position,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Before,
+    After,
+}
+
+impl Output<'_> {
+    pub fn push(&mut self, event: Event) {
+        self.events.push(event);
+        self.next = self.next.saturating_add(1);
+    }
+}
+
+impl State {
+    pub fn new(program: &Program, me: NodeId) -> Self {
+        let dirty = (0..=program.tables.len()).map(|_| Marks::default()).collect();
+        let (sends, changes, opened, scratch) = Default::default();
+        Self { me, store: Store::new(program), dirty, sends, changes, opened, scratch }
+    }
+
+    /// Logs and stores a valid event, and marks the keys that it may change.
+    pub fn apply(&mut self, program: &Program, event: Event, held: Option<u32>, out: &mut Output) {
+        let space = event.tuple.space();
+        let readers = &program.readers[usize::from(space)];
+        let old = held.filter(|_| !readers.is_empty()).map(|id| self.store.space(space).row(id));
+        let old = old.map(|row| (row.position, row.tuple.clone()));
+        let old = old.as_ref().map(|(position, tuple)| (*position, tuple));
+        let new = event.present.then_some((out.next, &event.tuple));
+
+        let mut marked = false;
+        for (phase, standing, other) in [(Phase::Before, old, new), (Phase::After, new, old)] {
+            if phase == Phase::After {
+                self.store(out.next, &event, held);
+            }
+            for reader in readers {
+                let seeds = match reader.role {
+                    Role::Plain(_) => [standing, None],
+                    Role::Negated => [other, None],
+                    Role::Gathered => [standing, other],
+                };
+                for (position, tuple) in seeds.into_iter().flatten() {
+                    marked |= self.mark(program, reader, phase, position, tuple);
+                }
+            }
+        }
+        if marked {
+            let key = Some(event.tuple.key_only());
+            self.changes.push(Change { position: out.next, key, present: event.present });
+        }
+        out.push(event);
+    }
+
+    /// Stores a valid event, and nothing follows from it.
+    pub fn store(&mut self, position: Position, event: &Event, held: Option<u32>) {
+        let space = self.store.space_mut(event.tuple.space());
+        if event.present {
+            let origin = match &event.cause {
+                Cause::Rule { rule, support, .. } => {
+                    Some(Origin { rule: *rule, support: support.clone() })
+                }
+                _ => None,
+            };
+            space.put(held, Row { tuple: event.tuple.clone(), position }, origin);
+        } else if let Some(id) = held {
+            space.remove(id);
+        }
+    }
+
+    /// Marks the keys of the derivations that a tuple bears on, for the change that comes next in
+    /// `changes`. Returns whether there were any.
+    pub fn mark(
+        &mut self,
+        program: &Program,
+        reader: &Occurrence,
+        phase: Phase,
+        position: Position,
+        tuple: &Tuple,
+    ) -> bool {
+        let rule = &program.rules[usize::from(reader.rule.0)];
+        let mut solver = Solver::new(rule, self.me, &self.store, &mut self.scratch);
+        if !reader.seed.unify(tuple, &mut solver.scratch.env) {
+            return false;
+        }
+        if let Role::Plain(place) = reader.role {
+            solver.set_matched(place, position);
+        }
+        let (table, change) = (program.table_at(rule.head.space), self.changes.len() as u32);
+        let is_send = table.kind == Kind::Message;
+        let marks =
+            if is_send { &mut self.sends } else { &mut self.dirty[usize::from(table.id.0)] };
+        let mut marked = false;
+        solver.solve(&reader.plan, |solver| {
+            let mut key = SmallVec::<[u8; 64]>::new();
+            rule.head.project(rule.head.key_mask(), &solver.scratch.env, &mut key);
+            // What a send holds is a tick old, so it says nothing about which change matters.
+            if is_send || matters(table, solver, &key, phase) {
+                marks.push(&key, change);
+                marked = true;
+            }
+        });
+        marked
+    }
+
+    /// Brings the derived tables up to date.
+    pub fn settle(&mut self, program: &Program, out: &mut Output) {
+        for &space in &program.strata {
+            let table = usize::from(space / 2);
+            if !self.dirty[table].is_empty() {
+                let mut marks = std::mem::take(&mut self.dirty[table]);
+                marks.drain(|key, marks| self.revise(program, key, marks, None, out));
+                self.dirty[table] = marks;
+            }
+        }
+        if self.sends.is_empty() {
+            release(&mut self.changes);
+        }
+    }
+
+    pub fn flush(&mut self, program: &Program, out: &mut Output) {
+        let mut sends = std::mem::take(&mut self.sends);
+        sends.drain(|key, marks| {
+            let session = self.opened.binary_search_by_key(&marks[0].peer(), |&(peer, _)| peer);
+            self.revise(program, key, marks, session.ok().map(|at| self.opened[at].1), out);
+        });
+        self.sends = sends;
+        self.end_tick();
+    }
+
+    pub fn end_tick(&mut self) {
+        self.sends.clear();
+        self.opened.clear();
+        release(&mut self.changes);
+    }
+
+    /// The best derivation with these leading `columns`: a key's, or all of a choice's.
+    pub fn best(&mut self, program: &Program, space: u8, columns: &[u8]) -> Option<Derivation> {
+        let table = program.table_at(space);
+        let mut best: Option<Derivation> = None;
+        for rule in program.writers_of(space) {
+            let mut solver = Solver::new(rule, self.me, &self.store, &mut self.scratch);
+            if rule.head.assume_bytes(columns, rule.body.known, &mut solver.scratch.env).is_some() {
+                solver.solve(&rule.by_key, |solver| {
+                    let tuple = solver.head();
+                    let beats = |best: &Derivation| {
+                        let order = table.rank_values(&tuple, &best.tuple);
+                        order.then_with(|| rank_origin(solver, best.rule, &best.support)).is_lt()
+                    };
+                    if best.as_ref().is_none_or(beats) {
+                        best = Some(Derivation { tuple, rule: rule.id, support: solver.support() });
+                    }
+                });
+            }
+        }
+        best
+    }
+
+    /// Makes a marked key hold what the rules give. If its session was `opened` in this tick, a send
+    /// that stands is repeated.
+    fn revise(
+        &mut self,
+        program: &Program,
+        key: &[u8],
+        marks: &[Mark],
+        opened: Option<Position>,
+        out: &mut Output,
+    ) {
+        let best = self.best(program, key[0], &key[1..]);
+        let space = self.store.space(key[0]);
+        let held = space.find(key);
+        let old = held.and_then(|id| Some((space.row(id), space.origin(id)?)));
+        let replaces = old.map(|(row, _)| row.position);
+        let (rule, stands) = match (&best, old) {
+            (None, None) => return,
+            (None, Some((_, origin))) => (origin.rule, false),
+            (Some(best), None) => (best.rule, false),
+            (Some(best), Some((row, origin))) => {
+                let same_origin = origin.rule == best.rule && origin.support == best.support;
+                (best.rule, same_origin && row.tuple == best.tuple)
+            }
+        };
+        let trigger = match opened {
+            Some(open) if stands => open,
+            None if stands => return,
+            _ => self.trigger(program, marks, best.as_ref(), held.map(|id| (key[0], id))),
+        };
+        let present = best.is_some();
+        let (tuple, support) = best
+            .map_or_else(|| (Tuple::new(key, &[]), Support::new()), |it| (it.tuple, it.support));
+        let cause = Cause::Rule { rule, trigger, support, replaces };
+        self.apply(program, Event { tuple, present, cause }, held, out);
+    }
+
+    /// Of the changes that marked a key: the last that could have given the `new` derivation, or
+    /// else the last that could have ended the one in the `held` space and row, or else an upgrade.
+    fn trigger(
+        &mut self,
+        program: &Program,
+        marks: &[Mark],
+        new: Option<&Derivation>,
+        held: Option<(u8, u32)>,
+    ) -> Position {
+        let changes = || marks.iter().rev().map(|mark| &self.changes[mark.change as usize]);
+        let last = marks[marks.len() - 1].change;
+        if marks[0].change == last {
+            return self.changes[last as usize].position;
+        }
+        let (me, env) = (self.me, &mut self.scratch.env);
+        let gave = new.and_then(|Derivation { tuple, rule, support }| {
+            let mut triggers = changes().filter_map(Change::trigger);
+            triggers.find(|&trigger| program.may_give(me, trigger, tuple, *rule, support, env))
+        });
+        let ended = || {
+            let (space, id) = held.map(|(space, id)| (self.store.space(space), id))?;
+            let (tuple, rule) = (&space.row(id).tuple, space.origin(id)?.rule);
+            let mut triggers = changes().filter_map(Change::trigger);
+            triggers.find(|&trigger| program.may_end(me, trigger, tuple, rule, env))
+        };
+        gave.or_else(ended).map(|trigger| trigger.position).unwrap_or_else(|| {
+            let upgrade = changes().rfind(|change| change.key.is_none());
+            upgrade.unwrap_or(&self.changes[last as usize]).position
+        })
+    }
+}
+
+/// Whether the derivation that `solver` has found can change a derived key: it is the one held and
+/// may be ending, or it has begun and is at least as good.
+fn matters(table: &Table, solver: &Solver<Store>, key: &[u8], phase: Phase) -> bool {
+    let space = solver.source.space(table.space());
+    let Some((row, origin)) =
+        space.find(key).and_then(|id| Some((space.row(id), space.origin(id)?)))
+    else {
+        return phase == Phase::After;
+    };
+    let by_origin = || rank_origin(solver, origin.rule, &origin.support);
+    match phase {
+        Phase::Before => by_origin().is_eq(),
+        Phase::After => table.rank_values(&solver.head(), &row.tuple).then_with(by_origin).is_le(),
+    }
+}
+
+/// The tie-break of [`Table::rank`], without gathering the whole support.
+fn rank_origin(solver: &Solver<Store>, rule: crate::RuleId, support: &[Position]) -> Ordering {
+    let plain = solver.plain_support();
+    (solver.rule.id, plain).cmp(&(rule, support.get(..plain.len()).unwrap_or(support)))
+}

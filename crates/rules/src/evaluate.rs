@@ -1,0 +1,174 @@
+//! What the rules give on somebody else's state, found top-down.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Position};
+
+use crate::expr::Env;
+use crate::plan::{Goal, Probe, Start};
+use crate::rule::Rule;
+use crate::solve::{Rows, Scratch, Solver, Source};
+use crate::{Derivation, Kind, Pattern, Program, Tuple};
+
+/// When an `every` ranges over more rows than this, their partners are listed in one lookup.
+const FEW_LOOKUPS: usize = 16;
+
+/// A node's state at one instant.
+///
+/// All that an evaluation reads comes through here, so an implementation bounds the work by
+/// returning an error.
+pub trait Facts {
+    type Error;
+
+    /// The live tuples that match, in key order. The rules ignore any that are invalid.
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Self::Error>;
+}
+
+impl Program {
+    /// Every candidate for the derived or outgoing keys that match, by key and then best first. The
+    /// first for a key is what a correct node holds. The pattern's value columns are ignored.
+    ///
+    /// It looks one level down: the derived tuples that the rules read come from `facts`.
+    pub fn evaluate<F: Facts>(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        facts: &mut F,
+    ) -> Result<Vec<Derivation>, F::Error> {
+        let reader = Reader::new(self, facts);
+        let candidates = self.candidates(me, pattern, &reader);
+        reader.finish(candidates)
+    }
+
+    /// What made `winner` better than `runner_up`, such as "cost" or "path length".
+    pub fn decided_by(&self, winner: &Derivation, runner_up: &Derivation) -> String {
+        let preferred = self.table(winner.tuple.table()).and_then(|table| {
+            let (preference, _) = table.deciding(&winner.tuple, &runner_up.tuple)?;
+            let name = table.columns[preference.column].name.replace('_', " ");
+            Some(if preference.by_length { name + " length" } else { name })
+        });
+        preferred.unwrap_or_else(|| {
+            let tie_break = match (winner.tuple == runner_up.tuple, winner.rule == runner_up.rule) {
+                (false, _) => "the order of values",
+                (true, false) => "the order of rules",
+                (true, true) => "age",
+            };
+            tie_break.to_owned()
+        })
+    }
+
+    pub(crate) fn candidates(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        source: &impl Source,
+    ) -> Vec<Derivation> {
+        let mut candidates = Vec::new();
+        let Some(table) = self.table_of(pattern).filter(|table| table.kind != Kind::Choice) else {
+            return candidates;
+        };
+        let mut scratch = Scratch::default();
+        for rule in self.writers_of(pattern.space) {
+            let mut solver = Solver::new(rule, me, source, &mut scratch);
+            let key = pattern.given().take(table.key_columns);
+            let Some(bound) = rule.head.assume(key, rule.body.known, &mut solver.scratch.env)
+            else {
+                continue;
+            };
+            let own_plan =
+                (!pattern.is_exact()).then(|| rule.body.plan(bound, Start::Anywhere, Goal::Log));
+            let plan = own_plan.as_ref().unwrap_or(&rule.by_key_in_log);
+            solver.solve(plan, |solver| candidates.push(solver.derivation()));
+        }
+        candidates.sort_by(|a, b| a.tuple.key().cmp(b.tuple.key()).then_with(|| table.rank(a, b)));
+        candidates
+    }
+}
+
+/// Gives [`Facts`] to the solver, asking for each pattern once. After an error it gives no rows,
+/// and [`Self::finish`] discards the result.
+pub(crate) struct Reader<'a, F: Facts> {
+    program: &'a Program,
+    facts: RefCell<Result<&'a mut F, F::Error>>,
+    answers: RefCell<HashMap<Pattern, Listing>>,
+    /// A listing that answers the exact lookups within its pattern.
+    wide: RefCell<Option<(Pattern, Listing)>>,
+}
+
+type Listing = Rc<[(Position, Tuple)]>;
+
+pub(crate) struct Listed {
+    listing: Listing,
+    unread: Range<usize>,
+}
+
+impl<'a, F: Facts> Reader<'a, F> {
+    pub fn new(program: &'a Program, facts: &'a mut F) -> Self {
+        let (answers, wide) = Default::default();
+        Self { program, facts: RefCell::new(Ok(facts)), answers, wide }
+    }
+
+    pub fn finish<T>(self, result: T) -> Result<T, F::Error> {
+        self.facts.into_inner().map(|_| result)
+    }
+
+    pub fn list(&self, pattern: Pattern) -> Listing {
+        let mut answers = self.answers.borrow_mut();
+        answers.entry(pattern).or_insert_with_key(|pattern| self.ask(pattern).into()).clone()
+    }
+
+    fn ask(&self, pattern: &Pattern) -> Vec<(Position, Tuple)> {
+        let mut state = self.facts.borrow_mut();
+        let Ok(facts) = &mut *state else { return Vec::new() };
+        let mut rows = facts.matching(pattern).unwrap_or_else(|error| {
+            *state = Err(error);
+            Vec::new()
+        });
+        rows.retain(|(_, row)| pattern.matches(row) && self.program.validate(row, true).is_ok());
+        rows
+    }
+
+    fn pattern(&self, probe: &Probe, given: u32, env: &Env) -> Pattern {
+        let table = self.program.table_at(probe.atom.space);
+        probe.atom.pattern(table, given & probe.atom.key_mask(), env)
+    }
+
+    fn within_wide(&self, pattern: &Pattern) -> Option<Listed> {
+        let wide = self.wide.borrow();
+        let (wide_pattern, listing) = wide.as_ref()?;
+        let key = pattern.exact_key().filter(|key| wide_pattern.matches_key(key))?;
+        let found = listing.binary_search_by(|(_, row)| row.key().cmp(&key));
+        Some(Listed { listing: listing.clone(), unread: found.map_or(0..0, |at| at..at + 1) })
+    }
+}
+
+impl<F: Facts> Source for Reader<'_, F> {
+    type Rows<'a>
+        = Listed
+    where
+        Self: 'a;
+
+    fn rows(&self, probe: &Probe, env: &Env) -> Listed {
+        let pattern = self.pattern(probe, probe.given, env);
+        self.within_wide(&pattern).unwrap_or_else(|| {
+            let listing = self.list(pattern);
+            Listed { unread: 0..listing.len(), listing }
+        })
+    }
+
+    fn expect(&self, rows: &Probe, has: &Probe, rule: &Rule, env: &Env) {
+        if !has.atom.is_message && self.rows(rows, env).unread.len() > FEW_LOOKUPS {
+            let pattern = self.pattern(has, has.atom.given(!rule.body.locals), env);
+            *self.wide.borrow_mut() = Some((pattern.clone(), self.list(pattern)));
+        }
+    }
+}
+
+impl Rows for Listed {
+    fn next_row(&mut self) -> Option<(Position, &Tuple)> {
+        self.unread.next().map(|at| (self.listing[at].0, &self.listing[at].1))
+    }
+}

@@ -1,0 +1,207 @@
+//! Variables while a rule runs, and the expressions and conditions over them.
+
+use std::cmp::Ordering;
+
+use inquest_roster::NodeId;
+
+use crate::value::{push_int, read_int};
+use crate::{Type, Value};
+
+pub(crate) const MAX_SLOTS: usize = 64;
+
+/// Where a rule keeps a variable or a constant.
+pub(crate) type Slot = u8;
+/// A set of slots, one bit each.
+pub(crate) type Slots = u64;
+
+/// The slot of `me`.
+pub(crate) const ME: Slot = 0;
+
+/// The slots' values, on a stack of bytes that the solver cuts back as it backtracks.
+pub(crate) struct Env {
+    bytes: Vec<u8>,
+    spans: [Span; MAX_SLOTS],
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Span {
+    start: u32,
+    end: u32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Expr {
+    Slot(Slot),
+    Apply(Function, Vec<Expr>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Function {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    Min,
+    Max,
+    Len,
+    First,
+    Last,
+    List,
+    Concat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Relation {
+    /// Holds if the left side compares to the right side in this way.
+    Order(Ordering),
+    OnPath,
+    WithinPrefix,
+}
+
+impl Default for Env {
+    fn default() -> Self {
+        Self { bytes: Vec::with_capacity(256), spans: [Span::default(); MAX_SLOTS] }
+    }
+}
+
+impl Env {
+    pub fn start(&mut self, me: NodeId, constants: &[(Slot, Vec<u8>)]) {
+        self.bytes.clear();
+        self.bind(ME, &me.0.to_be_bytes());
+        for (slot, bytes) in constants {
+            self.bind(*slot, bytes);
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, slot: Slot) -> &[u8] {
+        self.at(self.spans[usize::from(slot)])
+    }
+
+    #[inline]
+    pub fn at(&self, span: Span) -> &[u8] {
+        &self.bytes[span.start as usize..span.end as usize]
+    }
+
+    #[inline]
+    pub fn bind(&mut self, slot: Slot, bytes: &[u8]) {
+        self.spans[usize::from(slot)] = self.push(|stack| stack.extend_from_slice(bytes));
+    }
+
+    /// Gives `slot` the value at `span` if `binds`, and otherwise tells whether it has that value.
+    pub fn settle(&mut self, slot: Slot, span: Span, binds: bool) -> bool {
+        if binds {
+            self.spans[usize::from(slot)] = span;
+        }
+        binds || self.get(slot) == self.at(span)
+    }
+
+    pub fn push_int(&mut self, number: u64) -> Span {
+        self.push(|stack| push_int(stack, number))
+    }
+
+    pub fn height(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn cut(&mut self, height: usize) {
+        self.bytes.truncate(height);
+    }
+
+    #[inline]
+    fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Span {
+        let start = self.bytes.len() as u32;
+        write(&mut self.bytes);
+        Span { start, end: self.bytes.len() as u32 }
+    }
+
+    /// A path of the nodes in `pieces`, unless it would be too long.
+    fn push_path(&mut self, pieces: &[Span]) -> Option<Span> {
+        let nodes = pieces.iter().map(|piece| piece.end - piece.start).sum::<u32>() / 2;
+        let nodes = u8::try_from(nodes).ok()?;
+        Some(self.push(|stack| {
+            stack.push(nodes);
+            for piece in pieces {
+                stack.extend_from_within(piece.start as usize..piece.end as usize);
+            }
+        }))
+    }
+}
+
+impl Span {
+    /// A path without its length.
+    fn nodes(self) -> Self {
+        Self { start: self.start + 1, ..self }
+    }
+}
+
+impl Expr {
+    /// `None` if there is no value: an overflow, a division by zero, or an end of an empty path.
+    #[inline]
+    pub fn eval(&self, env: &mut Env) -> Option<Span> {
+        match self {
+            Self::Slot(slot) => Some(env.spans[usize::from(*slot)]),
+            Self::Apply(function, arguments) => function.apply(arguments, env),
+        }
+    }
+
+    pub fn slots(&self) -> Slots {
+        match self {
+            Self::Slot(slot) => 1 << slot,
+            Self::Apply(_, arguments) => arguments.iter().fold(0, |all, it| all | it.slots()),
+        }
+    }
+}
+
+impl Function {
+    fn apply(self, arguments: &[Expr], env: &mut Env) -> Option<Span> {
+        if self == Self::List {
+            let mut nodes = smallvec::SmallVec::<[Span; 4]>::new();
+            for argument in arguments {
+                nodes.push(argument.eval(env)?);
+            }
+            return env.push_path(&nodes);
+        }
+        let a = arguments.first()?.eval(env)?;
+        let b = arguments.get(1).map_or(Some(a), |argument| argument.eval(env))?;
+        let mut arithmetic = |operation: fn(u64, u64) -> Option<u64>| {
+            let number = operation(read_int(env.at(a)), read_int(env.at(b)))?;
+            Some(env.push_int(number))
+        };
+        let has_nodes = a.end - a.start > 1;
+        match self {
+            Self::Add => arithmetic(u64::checked_add),
+            Self::Subtract => arithmetic(u64::checked_sub),
+            Self::Multiply => arithmetic(u64::checked_mul),
+            Self::Divide => arithmetic(u64::checked_div),
+            Self::Remainder => arithmetic(u64::checked_rem),
+            Self::Min => Some(if env.at(a) <= env.at(b) { a } else { b }),
+            Self::Max => Some(if env.at(a) >= env.at(b) { a } else { b }),
+            Self::Len => Some(env.push_int(u64::from(*env.at(a).first()?))),
+            Self::First => has_nodes.then(|| Span { start: a.start + 1, end: a.start + 3 }),
+            Self::Last => has_nodes.then(|| Span { start: a.end - 2, end: a.end }),
+            Self::List | Self::Concat => env.push_path(&[a.nodes(), b.nodes()]),
+        }
+    }
+}
+
+impl Relation {
+    pub fn holds(self, left: &[u8], right: &[u8]) -> bool {
+        match self {
+            Self::Order(order) => left.cmp(right) == order,
+            Self::OnPath => {
+                let nodes = right.get(1..).unwrap_or_default().as_chunks::<2>().0;
+                left.first_chunk().is_some_and(|node| nodes.contains(node))
+            }
+            Self::WithinPrefix => {
+                match (Value::decode(Type::Prefix, left), Value::decode(Type::Prefix, right)) {
+                    (Some(Value::Prefix(inner)), Some(Value::Prefix(outer))) => {
+                        outer.contains(&inner)
+                    }
+                    _ => false,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! A compiled rule file, and the tuples that it admits.
+
+use crate::rule::{Occurrence, Rule};
+use crate::{Kind, ParseError, Pattern, RuleId, Table, TableId, Tuple, Type, Value};
+
+#[derive(Debug)]
+pub struct Program {
+    pub(crate) tables: Vec<Table>,
+    pub(crate) rules: Vec<Rule>,
+    /// The spaces of the derived tables, each after all that it reads.
+    pub(crate) strata: Vec<u8>,
+    /// By space: the rules whose head is there.
+    pub(crate) writers: Vec<Vec<RuleId>>,
+    /// By space: where bodies read it, other than those of choices.
+    pub(crate) readers: Vec<Vec<Occurrence>>,
+}
+
+/// Bytes or values that are not a tuple of this program.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Invalid {
+    #[error("the program has no such table")]
+    UnknownTable,
+    #[error("only a message can be outgoing")]
+    NotAMessage,
+    #[error("the tuple has too many or too few columns")]
+    Columns,
+    #[error("a column does not hold a valid {0}")]
+    Value(Type),
+}
+
+impl Program {
+    pub fn parse(text: &str) -> Result<Self, ParseError> {
+        crate::compile::compile(text)
+    }
+
+    pub fn tables(&self) -> &[Table] {
+        &self.tables
+    }
+
+    pub fn table(&self, id: TableId) -> Option<&Table> {
+        self.tables.get(usize::from(id.0).checked_sub(1)?)
+    }
+
+    pub fn table_named(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
+    pub fn rule_name(&self, rule: RuleId) -> Option<&str> {
+        self.rule(rule).map(|rule| rule.name.as_str())
+    }
+
+    /// The names of the rules that give or allow a table's tuples.
+    pub fn rules_for(&self, table: &Table) -> impl Iterator<Item = &str> {
+        self.writers_of(table.head_space()).map(|rule| rule.name.as_str())
+    }
+
+    /// Whether this program may replace `earlier`, whose records must keep their meaning.
+    pub fn check_upgrade_from(&self, earlier: &Self) -> Result<(), String> {
+        let kept = |old: &Table, new: &Table| {
+            (&old.name, old.kind, &old.columns) == (&new.name, new.kind, &new.columns)
+        };
+        let is_lost = |old: &&Table| self.table(old.id).is_none_or(|new| !kept(old, new));
+        match earlier.tables.iter().find(is_lost) {
+            None => Ok(()),
+            Some(Table { name, id, .. }) => Err(format!(
+                "table `{name}` must stay declaration number {}, with the same kind and columns; \
+                 declare new tables after the old ones",
+                id.0
+            )),
+        }
+    }
+
+    /// Checks that `tuple` is canonical: a whole tuple if `present`, and otherwise a key alone.
+    pub fn validate(&self, tuple: &Tuple, present: bool) -> Result<(), Invalid> {
+        let table = self.table(tuple.table()).ok_or(Invalid::UnknownTable)?;
+        if tuple.is_outgoing() && table.kind != Kind::Message {
+            return Err(Invalid::NotAMessage);
+        }
+        if !tuple.is_well_split() {
+            return Err(Invalid::Columns);
+        }
+        let (key, value) = table.types.split_at(table.key_columns);
+        validate_columns(key, &tuple.key()[1..])?;
+        validate_columns(if present { value } else { &[] }, tuple.value())
+    }
+
+    /// Builds a tuple from all of its columns, or a key from the key columns, in declared order.
+    /// A message comes out as received.
+    pub fn tuple(&self, table: TableId, values: &[Value]) -> Result<Tuple, Invalid> {
+        let table = self.table(table).ok_or(Invalid::UnknownTable)?;
+        if values.len() != table.columns.len() && values.len() != table.key_columns {
+            return Err(Invalid::Columns);
+        }
+        let encoded = values.iter().zip(&table.columns).map(|(value, it)| encode(it.ty, value));
+        let mut columns = encoded.collect::<Result<Vec<_>, _>>()?;
+        table.to_stored(&mut columns);
+        columns.insert(0, vec![table.space()]);
+        let (key, value) = columns.split_at(1 + table.key_columns);
+        Ok(Tuple::new(&key.concat(), &value.concat()))
+    }
+
+    /// The columns in declared order, with `None` for the value columns of a key alone. Empty if
+    /// the tuple is invalid.
+    pub fn values(&self, tuple: &Tuple) -> Vec<Option<Value>> {
+        self.pattern_of(tuple).map(|pattern| self.pattern_values(&pattern)).unwrap_or_default()
+    }
+
+    /// Builds a pattern from columns in declared order. Those left off the end match anything.
+    pub fn pattern(&self, table: TableId, values: &[Option<Value>]) -> Result<Pattern, Invalid> {
+        let table = self.table(table).ok_or(Invalid::UnknownTable)?;
+        if values.len() > table.columns.len() {
+            return Err(Invalid::Columns);
+        }
+        let mut columns = vec![None; table.columns.len()];
+        for ((bytes, value), column) in columns.iter_mut().zip(values).zip(&table.columns) {
+            *bytes = value.as_ref().map(|value| encode(column.ty, value)).transpose()?;
+        }
+        table.to_stored(&mut columns);
+        Ok(Pattern::new(table, table.space(), columns.iter().map(Option::as_deref)))
+    }
+
+    /// The columns that a pattern gives, in declared order. Empty if it is not of this program.
+    pub fn pattern_values(&self, pattern: &Pattern) -> Vec<Option<Value>> {
+        let Some(table) = self.table_of(pattern) else { return Vec::new() };
+        let columns = table.types.iter().zip(pattern.given());
+        let mut values: Vec<_> = columns.map(|(&ty, given)| Value::decode(ty, given?)).collect();
+        table.to_declared(&mut values);
+        values
+    }
+
+    /// The pattern that matches this key, with any value.
+    pub fn pattern_of_key(&self, key: &[u8]) -> Option<Pattern> {
+        self.pattern_of(&Tuple::new(key, &[]))
+    }
+
+    /// The pattern that gives every column that `tuple` has.
+    pub fn pattern_of(&self, tuple: &Tuple) -> Option<Pattern> {
+        self.validate(tuple, !tuple.value().is_empty()).ok()?;
+        let table = self.table(tuple.table())?;
+        let mut rest = tuple.columns();
+        Some(Pattern::new(table, tuple.space(), table.types.iter().map(|ty| ty.take(&mut rest))))
+    }
+
+    pub(crate) fn table_of(&self, pattern: &Pattern) -> Option<&Table> {
+        self.table(pattern.table()).filter(|table| pattern.fits(table))
+    }
+
+    /// For a space that the program itself names.
+    pub(crate) fn table_at(&self, space: u8) -> &Table {
+        &self.tables[usize::from(space / 2) - 1]
+    }
+
+    pub(crate) fn rule(&self, id: RuleId) -> Option<&Rule> {
+        self.rules.get(usize::from(id.0))
+    }
+
+    pub(crate) fn writers_of(&self, space: u8) -> impl Iterator<Item = &Rule> {
+        let ids = self.writers.get(usize::from(space)).into_iter().flatten();
+        ids.map(|id| &self.rules[usize::from(id.0)])
+    }
+}
+
+fn encode(ty: Type, value: &Value) -> Result<Vec<u8>, Invalid> {
+    value.encode().filter(|_| value.ty() == ty).ok_or(Invalid::Value(ty))
+}
+
+fn validate_columns(types: &[Type], mut rest: &[u8]) -> Result<(), Invalid> {
+    for &ty in types {
+        if !ty.admits(ty.take(&mut rest).ok_or(Invalid::Columns)?) {
+            return Err(Invalid::Value(ty));
+        }
+    }
+    rest.is_empty().then_some(()).ok_or(Invalid::Columns)
+}

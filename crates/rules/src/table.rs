@@ -1,0 +1,115 @@
+//! What a program declares about a table.
+
+use std::cmp::Ordering;
+
+use crate::{Derivation, TableId, Tuple, Type};
+
+pub(crate) const MAX_COLUMNS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Input,
+    Choice,
+    Message,
+    Derived,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub is_key: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    pub kind: Kind,
+    /// In declared order: the key first, and in a message the peer first of all.
+    pub columns: Vec<Column>,
+    /// The columns' types in stored order, where a message's peer ends the key.
+    pub(crate) types: Vec<Type>,
+    pub(crate) key_columns: usize,
+    pub(crate) preferences: Vec<Preference>,
+    pub(crate) says: Option<Template>,
+    pub(crate) sent: Option<Template>,
+}
+
+/// One criterion for choosing among the candidates for a key.
+#[derive(Clone, Debug)]
+pub(crate) struct Preference {
+    /// A value column, whose declared and stored places are the same.
+    pub column: usize,
+    pub by_length: bool,
+    pub highest: bool,
+}
+
+/// A sentence: pieces of text, each followed by a declared column or by nothing.
+pub(crate) type Template = Vec<(String, Option<usize>)>;
+
+impl Kind {
+    pub(crate) const ALL: [Self; 4] = [Self::Input, Self::Choice, Self::Message, Self::Derived];
+
+    /// The word that declares such a table.
+    pub fn keyword(self) -> &'static str {
+        match self {
+            Self::Input => "input",
+            Self::Choice => "choice",
+            Self::Message => "message",
+            Self::Derived => "derived",
+        }
+    }
+}
+
+impl Table {
+    /// The first byte of the keys that rule bodies read: in a message table, those received.
+    pub(crate) fn space(&self) -> u8 {
+        self.id.0 * 2
+    }
+
+    /// The first byte of the keys that rule heads give: in a message table, those sent.
+    pub(crate) fn head_space(&self) -> u8 {
+        self.space() + u8::from(self.kind == Kind::Message)
+    }
+
+    /// Puts one item for each column, or for each key column, from declared into stored order.
+    pub(crate) fn to_stored<T>(&self, items: &mut [T]) {
+        if self.kind == Kind::Message {
+            items[..self.key_columns].rotate_left(1);
+        }
+    }
+
+    pub(crate) fn to_declared<T>(&self, items: &mut [T]) {
+        if self.kind == Kind::Message {
+            items[..self.key_columns].rotate_right(1);
+        }
+    }
+
+    /// Orders the candidates for one key, best first. Among equals the oldest support wins, so a
+    /// second reason for a tuple does not displace the first.
+    pub(crate) fn rank(&self, a: &Derivation, b: &Derivation) -> Ordering {
+        let by_origin = || (a.rule, &a.support).cmp(&(b.rule, &b.support));
+        self.rank_values(&a.tuple, &b.tuple).then_with(by_origin)
+    }
+
+    pub(crate) fn rank_values(&self, a: &Tuple, b: &Tuple) -> Ordering {
+        self.deciding(a, b).map_or_else(|| a.value().cmp(b.value()), |(_, order)| order)
+    }
+
+    /// The first preference that tells two candidates apart.
+    pub(crate) fn deciding(&self, a: &Tuple, b: &Tuple) -> Option<(&Preference, Ordering)> {
+        self.preferences.iter().find_map(|preference| {
+            let order = self.measure(preference, a).cmp(&self.measure(preference, b));
+            let order = if preference.highest { order.reverse() } else { order };
+            order.is_ne().then_some((preference, order))
+        })
+    }
+
+    fn measure<'a>(&self, preference: &Preference, tuple: &'a Tuple) -> Option<&'a [u8]> {
+        let mut rest = tuple.value();
+        let types = &self.types[self.key_columns..=preference.column];
+        let bytes = types.iter().try_fold(rest, |_, ty| ty.take(&mut rest))?;
+        if preference.by_length { bytes.get(..1) } else { Some(bytes) }
+    }
+}
