@@ -2,7 +2,7 @@
 //!
 //! A node reports to two notaries, which pass its head to the leader. If two seals go by without
 //! it, they show it to every notary. Each passes it on too, and then refuses a proposal that lacks
-//! it, which ends that leader's term.
+//! it, which ends that leader's term. So do complaints from a third of the notaries.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +21,8 @@ pub(crate) struct Reports {
     direct: BTreeMap<NodeId, Direct>,
     /// By the notary that complained, with the time when the leader was told.
     watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
+    /// When each notary last complained about the present leader.
+    complained: BTreeMap<NodeId, Time>,
     /// What this notary would propose as leader.
     heads: BTreeMap<NodeId, Arc<Report>>,
     holdings: BTreeMap<NodeId, Signed<Holding>>,
@@ -34,6 +36,8 @@ struct Direct {
     since: Time,
     missed_seals: u32,
 }
+
+const COMPLAINTS_LAST_MS: u64 = 60_000;
 
 /// A signature in the report does not verify.
 pub(crate) struct Forged;
@@ -64,6 +68,7 @@ impl Reports {
         for direct in self.direct.values_mut() {
             (direct.since, direct.missed_seals) = (now, 0);
         }
+        self.complained.clear();
         self.watched.values_mut().for_each(|(_, since)| *since = now);
         let direct: Vec<_> = self.direct.values_mut().map(Direct::forward).collect();
         self.watched().chain(direct).collect()
@@ -82,11 +87,17 @@ impl Reports {
         rosters: &Rosters,
         now: Time,
     ) -> Result<bool, Forged> {
+        self.complained.insert(notary, now);
         let new = !self.watched.contains_key(&notary) && check(report, tip, rosters)?;
         if new {
             self.watched.insert(notary, (report.clone(), now));
         }
         Ok(new)
+    }
+
+    /// How many notaries have lately complained about the present leader.
+    pub fn complainers(&self, now: Time) -> usize {
+        self.complained.values().filter(|&&at| now.ms_since(at) < COMPLAINTS_LAST_MS).count()
     }
 
     /// Whether `table` lacks a report that the leader was sent before `told_by`.

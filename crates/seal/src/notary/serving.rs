@@ -26,6 +26,9 @@ impl Notary {
             Ok(false) => {}
             Err(_) => self.shun(from),
         }
+        if self.reports.complainers(self.now.steady) >= self.height.committee.blocking() {
+            self.give_up();
+        }
     }
 
     pub(super) fn on_ask_row(&mut self, from: NodeId, node: NodeId, after: u64) {

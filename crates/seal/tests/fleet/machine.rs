@@ -1,0 +1,269 @@
+//! One node's process: a log of empty blocks, its reporter, its notary, and their disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use inquest_check::seal::{Row, Seal};
+use inquest_log::{Extension, Head, Log, Packer, PageSet};
+use inquest_roster::{Incarnation, NodeId, Rosters, Signed, Signer, Time, encode};
+use inquest_seal::{Message, Notary, NotaryOutput, Now, Reporter, ReporterOutput, Save, Saved};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::Lie;
+
+/// When it leaves, to whom, and what.
+pub type Send = (u64, NodeId, Message);
+
+pub struct Machine {
+    pub node: NodeId,
+    pub disk: Saved,
+    pub lie: Option<Lie>,
+    /// Only machines on one side reach each other.
+    pub side: u8,
+    pub clock_error_ms: i64,
+    /// Whether the log stands still, as when its witnesses are gone.
+    pub stuck: bool,
+    /// The node that this one names as its first witness.
+    pub witness: NodeId,
+    pub usage: Usage,
+    pub double_voters: BTreeSet<NodeId>,
+    pub fetched: Option<u64>,
+    rosters: Rosters,
+    log: Packer,
+    pages: PageSet,
+    extension: Extension,
+    process: Option<Process>,
+}
+
+#[derive(Clone, Default)]
+pub struct Usage {
+    pub cpu_us: u64,
+    pub sent_bytes: u64,
+    pub sent_messages: u64,
+    pub saved_bytes: u64,
+    pub peers: BTreeSet<NodeId>,
+}
+
+struct Process {
+    signer: Signer,
+    notary: Notary,
+    reporter: Reporter,
+    inbox: BTreeMap<(u64, u64), (NodeId, Message)>,
+    delivered: u64,
+    next_block_us: u64,
+    /// When the core, and the network card, are free again.
+    busy_us: u64,
+    sending_us: u64,
+}
+
+const BLOCK_US: u64 = 1_000_000;
+const BYTES_PER_US: u64 = 125;
+
+pub fn log_of(blocks: u64) -> Packer {
+    let mut log = Packer::new();
+    (1..=blocks).for_each(|block| drop(log.close(Time(block), Incarnation::default(), 0)));
+    log
+}
+
+impl Machine {
+    pub fn new(node: NodeId, rosters: &Rosters, log: &Packer) -> Self {
+        Self {
+            node,
+            disk: Saved::default(),
+            lie: None,
+            side: 0,
+            clock_error_ms: 0,
+            stuck: false,
+            witness: NodeId(0),
+            usage: Usage::default(),
+            double_voters: BTreeSet::new(),
+            fetched: None,
+            rosters: rosters.clone(),
+            log: log.clone(),
+            pages: PageSet::new(),
+            extension: log.extension(),
+            process: None,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn latest(&self) -> Option<&Arc<Seal>> {
+        self.process.as_ref()?.notary.latest()
+    }
+
+    pub fn start(&mut self, now_us: u64, random: u64) {
+        let incarnation = Incarnation(random.to_le_bytes());
+        let signer = Signer::new(super::key(self.node), &self.rosters, self.node, incarnation);
+        let (rosters, now) = (self.rosters.clone(), self.clocks(now_us));
+        self.process = Some(Process {
+            notary: Notary::new(signer.clone(), rosters.clone(), self.disk.clone(), now),
+            reporter: Reporter::new(signer.clone(), rosters),
+            signer,
+            inbox: BTreeMap::new(),
+            delivered: 0,
+            next_block_us: now_us + random % BLOCK_US,
+            busy_us: now_us,
+            sending_us: now_us,
+        });
+    }
+
+    pub fn crash(&mut self) {
+        self.process = None;
+    }
+
+    /// Goes on from `sealed` with none of its pages.
+    pub fn lose_log(&mut self, sealed: &Row) {
+        self.log = Packer::after_loss(&sealed.head.body);
+        (self.pages, self.extension) = (PageSet::new(), self.log.extension());
+    }
+
+    pub fn fetch_seal(&mut self, now: Time) {
+        // The first request is lost.
+        self.process.as_mut().unwrap().reporter.fetch_seal(now, &mut Vec::new());
+    }
+
+    pub fn set_rosters(&mut self, rosters: &Rosters) {
+        self.rosters = rosters.clone();
+        if let Some(process) = &mut self.process {
+            process.signer.roster_version = rosters.latest().version;
+            process.notary.set_rosters(rosters.clone());
+            process.reporter.set_rosters(rosters.clone());
+        }
+    }
+
+    pub fn deliver(&mut self, at_us: u64, from: NodeId, mut message: Message) {
+        let own_clock = self.clocks(at_us).wall;
+        if let Some(process) = &mut self.process
+            && self.lie.is_none_or(|lie| lie.hears(&mut message, own_clock))
+        {
+            process.delivered += 1;
+            process.inbox.insert((at_us, process.delivered), (from, message));
+        }
+    }
+
+    pub fn next_us(&self) -> Option<u64> {
+        let process = self.process.as_ref()?;
+        let deadlines = [process.notary.next_deadline(), process.reporter.next_deadline()];
+        let timers = deadlines.into_iter().flatten().map(|time| time.0.saturating_mul(1_000));
+        let arrival = process.inbox.keys().next().map(|&(at_us, _)| at_us);
+        Some(timers.chain(arrival).fold(process.next_block_us, u64::min).max(process.busy_us))
+    }
+
+    pub fn run(&mut self, span_us: Range<u64>, metered: bool) -> Vec<Send> {
+        let mut all = Vec::new();
+        let mut turns = 0..100_000;
+        while let Some(at_us) = self.next_us().filter(|&at_us| at_us < span_us.end) {
+            turns.next().expect("a deadline that never moves");
+            let at_us = at_us.max(span_us.start);
+            let mut process = self.process.take().unwrap();
+            let (sends, cpu_us) = self.turn(&mut process, at_us);
+            self.usage.cpu_us += cpu_us;
+            process.busy_us = at_us + if metered { cpu_us } else { 0 };
+            process.sending_us = process.sending_us.max(process.busy_us);
+            for (to, message) in sends {
+                if metered && to != self.node {
+                    process.sending_us += self.usage.count(to, &message) / BYTES_PER_US;
+                }
+                all.push((process.sending_us, to, message));
+            }
+            self.process = Some(process);
+        }
+        all
+    }
+
+    /// Handles one message, or else the timers. Returns the sends and the CPU time.
+    fn turn(&mut self, process: &mut Process, at_us: u64) -> (Vec<(NodeId, Message)>, u64) {
+        let now = self.clocks(at_us);
+        let (mut notarial, mut reported) = (NotaryOutput::default(), Vec::new());
+        let head = self.close_block(process, at_us);
+        let before_us = cpu_us();
+        if let Some(head) = head {
+            let (extension, holders) = (self.extension.clone(), vec![self.witness]);
+            process.reporter.report(now.steady, head, extension, holders, &mut reported);
+        }
+        let arrived = process.inbox.first_entry().filter(|entry| entry.key().0 <= at_us);
+        match arrived.map(|entry| entry.remove()) {
+            Some((from, message)) if message.is_for_reporter() => {
+                process.reporter.receive(now.steady, from, message, &mut reported);
+            }
+            Some((from, message)) => process.notary.receive(now, from, message, &mut notarial),
+            None => {
+                process.notary.tick(now, &mut notarial);
+                process.reporter.tick(now.steady, &mut reported);
+            }
+        }
+        let spent_us = cpu_us() - before_us;
+        notarial.saves.into_iter().for_each(|save| self.save(save));
+        self.double_voters.extend(notarial.double_votes.iter().map(|[vote, _]| vote.signer));
+        let mut sends = match self.lie {
+            Some(lie) => lie.tells(notarial.sends, &process.signer),
+            None => notarial.sends,
+        };
+        for output in reported {
+            match output {
+                ReporterOutput::Send(to, message) => sends.push((to, message)),
+                ReporterOutput::Sealed { row, .. } => row.iter().for_each(|row| self.rebase(row)),
+                ReporterOutput::Seal(certified) => self.fetched = Some(certified.height()),
+            }
+        }
+        (sends, spent_us)
+    }
+
+    fn close_block(&mut self, process: &mut Process, at_us: u64) -> Option<Signed<Head>> {
+        if at_us < process.next_block_us {
+            return None;
+        }
+        process.next_block_us += BLOCK_US;
+        let Signer { incarnation, roster_version, .. } = process.signer;
+        (!self.stuck).then(|| {
+            let block = self.log.close(Time(at_us / 1_000), incarnation, roster_version);
+            self.extension.push(&block);
+            self.pages.extend(block.pages);
+            process.signer.sign(block.head)
+        })
+    }
+
+    fn rebase(&mut self, row: &Row) {
+        let blocks = row.head.body.blocks;
+        if !self.extension.rebase(blocks)
+            && let Ok(extension) = Log::new(&self.log.head(), &self.pages).extension(blocks)
+        {
+            self.extension = extension;
+        }
+    }
+
+    fn save(&mut self, save: Save) {
+        let (Save::Base(bytes) | Save::Append(bytes)) = &save;
+        self.usage.saved_bytes += bytes.len() as u64;
+        match save {
+            // A metered fleet never restarts, and its disks would not fit in memory.
+            _ if self.usage.sent_bytes > 0 => {}
+            Save::Base(base) => self.disk = Saved { base: Some(base), appended: Vec::new() },
+            Save::Append(entry) => self.disk.appended.push(entry),
+        }
+    }
+
+    fn clocks(&self, at_us: u64) -> Now {
+        let steady = Time(at_us / 1_000);
+        Now { steady, wall: Time(steady.0.saturating_add_signed(self.clock_error_ms)) }
+    }
+}
+
+impl Usage {
+    fn count(&mut self, to: NodeId, message: &Message) -> u64 {
+        let bytes = encode(message).len() as u64;
+        self.sent_bytes += bytes;
+        self.sent_messages += 1;
+        self.peers.insert(to);
+        bytes
+    }
+}
+
+fn cpu_us() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}

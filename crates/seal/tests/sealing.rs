@@ -1,0 +1,299 @@
+//! Fleets of reporters and notaries under delays, cuts, crashes, lost disks, wrong clocks and liars.
+//! `SEAL_SEEDS=1000` runs that many seeds of each random test.
+
+mod fleet;
+
+use std::ops::Range;
+
+use fleet::{Fleet, Lie};
+use inquest_roster::{NodeId, Standing};
+use inquest_seal::Saved;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+const HOUR_MS: i64 = 3_600_000;
+
+#[test]
+fn fleets_of_every_small_size_seal_soon_and_steadily() {
+    for nodes in (1..=8).chain([20, 40]) {
+        let mut fleet = Fleet::started(nodes, 1);
+        fleet.run_until(1_000, |fleet| fleet.promises.height() > 0);
+        fleet.run_until(2_500, Fleet::is_healthy);
+        fleet.run(2_000);
+        let height = fleet.promises.height();
+        assert!(fleet.run(10_000) < 2_500, "{nodes} nodes");
+        assert!((9..=11).contains(&(fleet.promises.height() - height)), "{nodes} nodes");
+        let certified = fleet.promises.latest().clone().certify(&fleet.rosters).unwrap();
+        assert!((0..nodes).all(|node| !certified.is_overdue(NodeId(node))));
+    }
+}
+
+#[test]
+fn one_seed_reproduces_a_run() {
+    let last_header = || {
+        let mut fleet = healthy(20, 7);
+        fleet.network.loss = 0.1;
+        fleet.run(10_000);
+        fleet.promises.latest().header.clone()
+    };
+    assert_eq!(last_header(), last_header());
+}
+
+#[test]
+fn a_bad_leader_is_passed_over_and_the_horizon_holds() {
+    for lie in Lie::FILTERS.into_iter().filter(|&lie| lie != Lie::VotesTwice) {
+        for seed in seeds(2) {
+            let mut fleet = healthy(20, seed);
+            let (liar, dead) = (fleet.leader(), other_notary(&fleet));
+            fleet.machine(liar).lie = Some(lie);
+            fleet.machine(dead).crash();
+            holds_ten_seconds(&mut fleet, 20, &format!("{lie:?}, seed {seed}"));
+            assert!(fleet.promises.latest().header.passed_over.contains(&liar), "{lie:?}");
+            assert!(fleet.run(5_000) < 2_500, "{lie:?}");
+        }
+    }
+}
+
+#[test]
+fn every_liar_a_notary_in_a_fleet_with_relays() {
+    for seed in seeds(1) {
+        let mut fleet = healthy(160, seed);
+        let mut notaries = fleet.notaries();
+        notaries.shuffle(&mut fleet.rng);
+        notaries.sort_by_key(|&notary| notary != fleet.leader());
+        let liars = fleet.rosters.duties().max_liars();
+        for &liar in &notaries[..liars] {
+            fleet.machine(liar).lie = Lie::FILTERS.choose(&mut fleet.rng).copied();
+        }
+        fleet.machine(notaries[liars]).crash();
+        holds_ten_seconds(&mut fleet, 20, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn the_leader_shows_a_double_vote() {
+    let mut fleet = healthy(20, 1);
+    let (leader, liar) = (fleet.leader(), other_notary(&fleet));
+    fleet.machine(liar).lie = Some(Lie::VotesTwice);
+    assert!(fleet.run(5_000) < 2_500);
+    assert_eq!(fleet.machine(leader).double_voters, [liar].into());
+}
+
+#[test]
+fn a_minority_of_wrong_clocks_neither_skews_nor_stops_the_seal() {
+    let mut fleet = Fleet::new(20, 1);
+    let notaries = fleet.notaries();
+    for (&notary, hours) in notaries.iter().zip([1, 1, -1]) {
+        fleet.machine(notary).clock_error_ms = hours * HOUR_MS;
+    }
+    fleet.machine(notaries[3]).lie = Some(Lie::Silent);
+    fleet.start_all();
+    fleet.run_until(5_000, Fleet::is_healthy);
+    let leader = fleet.leader();
+    fleet.machine(leader).clock_error_ms = -HOUR_MS;
+    assert!(fleet.run(20_000) < 5_000);
+    for (seal, at) in fleet.promises.seals.values() {
+        assert!(seal.header.time.0.abs_diff(at.0) < 1_000);
+    }
+}
+
+#[test]
+fn a_leader_cannot_date_a_seal_as_it_likes() {
+    let mut fleet = healthy(20, 1);
+    let leader = fleet.leader();
+    fleet.machine(leader).lie = Some(Lie::ReadsOnlyOwnClock);
+    fleet.machine(leader).clock_error_ms = HOUR_MS;
+    fleet.run(15_000);
+    assert!(fleet.is_healthy() && fleet.promises.latest().header.time <= fleet.now());
+    assert_ne!(fleet.leader(), leader);
+}
+
+#[test]
+fn the_horizon_stands_without_a_quorum_and_returns_with_one() {
+    for seed in seeds(3) {
+        let mut fleet = healthy(20, seed);
+        for notary in fleet.notaries().into_iter().take(3) {
+            fleet.machine(notary).side = 1;
+        }
+        fleet.run(1_000);
+        let height = fleet.promises.height();
+        fleet.run(60_000);
+        assert_eq!(fleet.promises.height(), height);
+        fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
+        fleet.run_until(5_000, Fleet::is_healthy);
+        assert!(fleet.promises.latest().table.rows().all(|row| row.late.is_empty()));
+    }
+}
+
+#[test]
+fn a_stuck_node_holds_up_only_its_own_row_and_is_marked_late() {
+    let mut fleet = healthy(20, 1);
+    let (node, from) = (NodeId(3), fleet.now());
+    fleet.machine(node).stuck = true;
+    assert!(fleet.run(10_000) < 5_000);
+    assert!(fleet.run(20_000) < 2_500);
+    fleet.machine(node).stuck = false;
+    fleet.run_until(4_000, Fleet::is_healthy);
+    let row = fleet.promises.latest().table.row(node).unwrap();
+    let was_late = |ms| row.was_late(from.plus_ms(ms), from.plus_ms(ms));
+    assert_eq!([1_000, 19_000, 25_000].map(was_late), [true, true, false]);
+    assert!(!row.was_late(from.minus_ms(9_000), from.minus_ms(1_000)));
+}
+
+#[test]
+fn a_row_keeps_a_bounded_list_of_earlier_holders() {
+    let mut fleet = healthy(20, 1);
+    for witness in 1..=12 {
+        fleet.machine(NodeId(0)).witness = NodeId(witness);
+        fleet.run(3_000);
+    }
+    let expected: Vec<_> = (4..=12).rev().map(NodeId).collect();
+    assert_eq!(fleet.promises.latest().table.row(NodeId(0)).unwrap().holders, expected);
+}
+
+#[test]
+fn only_a_head_that_extends_the_sealed_one_is_taken() {
+    let mut fleet = healthy(20, 1);
+    let node = NodeId(4);
+    let earlier = fleet.promises.latest().table.row(node).unwrap().clone();
+    fleet.run(3_000);
+    fleet.machine(node).lose_log(&earlier);
+    fleet.run(2_000);
+    let sealed = fleet.promises.latest().table.row(node).unwrap().clone();
+    fleet.run(10_000);
+    assert_eq!(fleet.promises.latest().table.row(node), Some(&sealed));
+    fleet.machine(node).lose_log(&sealed);
+    fleet.run_until(4_000, Fleet::is_healthy);
+}
+
+#[test]
+fn a_node_fetches_a_whole_seal() {
+    let mut fleet = healthy(20, 1);
+    let (now, height) = (fleet.now(), fleet.promises.height());
+    fleet.machine(NodeId(4)).fetch_seal(now);
+    fleet.run(1_000);
+    assert!(fleet.machine(NodeId(4)).fetched >= Some(height));
+}
+
+#[test]
+fn the_whole_fleet_starts_cold_at_any_moment() {
+    for seed in seeds(12) {
+        let mut fleet = healthy([1, 3, 4, 20][seed as usize % 4], seed);
+        fleet.network.delay_ms = 30..=120;
+        for _ in 0..3 {
+            let ms = fleet.rng.random_range(0..1_000);
+            fleet.run(ms);
+            fleet.machines.iter_mut().for_each(|machine| machine.crash());
+            fleet.run(20_000);
+            fleet.start_all();
+            fleet.run_until(10_000, Fleet::is_healthy);
+        }
+    }
+}
+
+#[test]
+fn a_wiped_notary_makes_up_the_quorum() {
+    for seed in seeds(4) {
+        let mut fleet = healthy(20, seed);
+        let notaries = fleet.notaries();
+        notaries[..3].iter().for_each(|&notary| fleet.machine(notary).crash());
+        fleet.run(12_000);
+        fleet.machine(notaries[0]).disk = Saved::default();
+        fleet.start(notaries[0]);
+        fleet.run_until(10_000, Fleet::is_healthy);
+    }
+}
+
+#[test]
+fn a_notary_keeps_a_bounded_amount() {
+    let mut fleet = healthy(7, 1);
+    fleet.run(200_000);
+    let Saved { base, appended } = &fleet.machine(NodeId(0)).disk;
+    assert!(base.iter().chain(appended).map(Vec::len).sum::<usize>() < 300_000);
+    assert!(appended.len() < 3 * 150);
+}
+
+#[test]
+fn the_committee_follows_the_roster() {
+    for seed in seeds(3) {
+        let mut fleet = healthy(7, seed);
+        fleet.change_roster(|roster| roster.nodes.extend((7..30).map(NodeId).map(fleet::member)));
+        fleet.start_all();
+        fleet.run_until(10_000, Fleet::is_healthy);
+        let retired = fleet.notaries();
+        fleet.change_roster(|roster| {
+            retired.iter().for_each(|node| roster.nodes[node.index()].standing = Standing::Retired);
+        });
+        fleet.run_until(10_000, |fleet| fleet.promises.latest().header.roster_version == 2);
+        retired.iter().for_each(|&node| fleet.machine(node).crash());
+        let wiped = fleet.notaries()[0];
+        fleet.machine(wiped).disk = Saved::default();
+        fleet.start(wiped);
+        assert!(fleet.run(10_000) < 10_000 && fleet.is_healthy());
+        assert!(fleet.machine(wiped).latest().is_some_and(|seal| seal.header.roster_version == 2));
+    }
+}
+
+/// One notary runs twice, another keeps losing its disk, the rest crash, and the cuts keep moving.
+#[test]
+fn nothing_forks_and_no_correct_notary_votes_twice() {
+    for seed in seeds(30) {
+        let mut fleet = Fleet::new(7, seed);
+        let (twin, forgetful) = (NodeId(0), NodeId(1));
+        fleet.add_twin(twin);
+        fleet.start_all();
+        fleet.network.delay_ms = 2..=150;
+        fleet.network.loss = 0.03;
+        let mut backup = Saved::default();
+        for _ in 0..120 {
+            let node = NodeId(fleet.rng.random_range(1..7));
+            match fleet.rng.random_range(0..10) {
+                0..3 => cut_at_random(&mut fleet),
+                3 => fleet.machines.iter_mut().for_each(|machine| machine.side = 0),
+                4 => backup = fleet.machine(forgetful).disk.clone(),
+                5..7 => {
+                    fleet.machine(forgetful).disk = backup.clone();
+                    fleet.start(forgetful);
+                }
+                7 => fleet.start(node),
+                _ => {}
+            }
+            let ms = fleet.rng.random_range(20..700);
+            fleet.run(ms);
+        }
+        fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
+        fleet.network.loss = 0.0;
+        fleet.run_until(10_000, Fleet::is_healthy);
+    }
+}
+
+fn seeds(usual: u64) -> Range<u64> {
+    0..std::env::var("SEAL_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+fn healthy(nodes: u16, seed: u64) -> Fleet {
+    let mut fleet = Fleet::started(nodes, seed);
+    fleet.run_until(5_000, Fleet::is_healthy);
+    fleet
+}
+
+fn other_notary(fleet: &Fleet) -> NodeId {
+    fleet.notaries().into_iter().find(|&notary| notary != fleet.leader()).unwrap()
+}
+
+/// Neither the horizon nor any correct node's row is ever 10 s behind.
+fn holds_ten_seconds(fleet: &mut Fleet, seconds: u64, case: &str) {
+    for _ in 0..seconds * 10 {
+        assert!(fleet.run(100) < 10_000, "{case}");
+        assert!(fleet.worst_row_lag_ms() < 10_000, "{case}");
+    }
+}
+
+/// Cuts off up to three machines.
+fn cut_at_random(fleet: &mut Fleet) {
+    fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
+    for _ in 0..3 {
+        let index = fleet.rng.random_range(0..fleet.machines.len());
+        fleet.machines[index].side = 1;
+    }
+}
