@@ -1,13 +1,13 @@
 //! The unit that is stored and copied.
 
-use inquest_log::{Block, Head, Opened, Packed};
+use inquest_log::{Block, BlockInfo, Head, Opened, Packed};
 use inquest_roster::{NodeId, Rosters, Signed};
 use serde::{Deserialize, Serialize};
 
 /// The most that a stored block may take.
 pub const MAX_BLOCK_BYTES: usize = 1 << 30;
 
-/// A block under its owner's signature. One from a peer means nothing until it is verified.
+/// A block under its owner's signature. One from a peer means nothing until both are checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedBlock {
     pub label: Label,
@@ -42,15 +42,22 @@ impl SignedBlock {
         self.pages.iter().map(|page| page.bytes.len()).sum()
     }
 
-    /// The content, if the pages are exactly those of the label's block. Checks no signature.
-    pub fn open(&self) -> Option<Opened> {
-        let block = Block { number: self.number(), head: *self.head(), pages: self.pages.clone() };
-        block.open().ok().filter(|opened| opened.follows(&self.label.previous))
+    pub fn is_signed_by(&self, rosters: &Rosters, owner: NodeId) -> bool {
+        self.label.head.signer == owner && self.label.head.verify(rosters).is_ok()
     }
 
-    /// The content, if `owner` signed for exactly this block.
-    pub fn verify(&self, rosters: &Rosters, owner: NodeId) -> Option<Opened> {
-        let head = &self.label.head;
-        (head.signer == owner && head.verify(rosters).is_ok()).then(|| self.open())?
+    /// What the header says, if the pages are exactly those of the label's block.
+    pub fn outline(&self) -> Option<BlockInfo> {
+        let outline = self.unsigned().outline().ok();
+        outline.filter(|outline| outline.previous == self.label.previous).map(|o| o.info)
+    }
+
+    /// As [`SignedBlock::outline`], with every page decoded and checked.
+    pub fn open(&self) -> Option<Opened> {
+        self.unsigned().open().ok().filter(|opened| opened.follows(&self.label.previous))
+    }
+
+    fn unsigned(&self) -> Block {
+        Block { number: self.number(), head: *self.head(), pages: self.pages.clone() }
     }
 }

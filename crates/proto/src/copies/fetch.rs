@@ -1,6 +1,5 @@
 //! Both ends of a [`Fetch`].
 
-use inquest_log::Opened;
 use inquest_roster::Rosters;
 use inquest_store::{LogStore, SignedBlock};
 
@@ -25,22 +24,22 @@ impl Fetch {
         blocks
     }
 
-    /// The blocks of a reply, up to the first that is not what was asked for.
-    pub(super) fn verified(
+    /// The blocks of a reply, up to the first that is not what was asked for or fails `check`.
+    pub(super) fn verified<T>(
         self,
         rosters: &Rosters,
         blocks: Vec<SignedBlock>,
-    ) -> impl Iterator<Item = (SignedBlock, Opened)> {
+        mut check: impl FnMut(&SignedBlock) -> Option<T>,
+    ) -> impl Iterator<Item = (SignedBlock, T)> {
         blocks.into_iter().take(MAX_REPLY_BLOCKS).scan(self.head, move |wanted, block| {
             let head = block.head();
-            if (head.root, head.blocks) != (wanted.root, wanted.blocks)
-                || head.blocks <= self.down_to
+            let asked_for = (head.root, head.blocks) == (wanted.root, wanted.blocks);
+            if !asked_for || head.blocks <= self.down_to || !block.is_signed_by(rosters, self.owner)
             {
                 return None;
             }
-            let opened = block.verify(rosters, self.owner)?;
             *wanted = block.label.previous;
-            Some((block, opened))
+            check(&block).map(|content| (block, content))
         })
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use inquest_log::{Entry, Head, Opened};
+use inquest_log::{BlockInfo, Head};
 use inquest_roster::{NodeId, Rosters, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
@@ -110,8 +110,8 @@ impl Descent {
         else {
             return;
         };
-        for (block, opened) in fetch.verified(rosters, blocks) {
-            self.take(&block.label, &opened);
+        for (block, info) in fetch.verified(rosters, blocks, SignedBlock::outline) {
+            self.take(&block.label, &info);
             self.fetched.push(block);
             if self.verdict.is_some() {
                 break;
@@ -130,20 +130,20 @@ impl Descent {
     fn take_stored(&mut self, store: &LogStore) -> bool {
         let block =
             store.block(self.wanted.blocks - 1).filter(|b| b.head().root == self.wanted.root);
-        let opened = block.as_ref().and_then(|block| Some((&block.label, block.open()?)));
-        opened.map(|(label, opened)| self.take(label, &opened)).is_some()
+        let outlined = block.as_ref().and_then(|block| Some((&block.label, block.outline()?)));
+        outlined.map(|(label, info)| self.take(label, &info)).is_some()
     }
 
-    fn take(&mut self, label: &Label, opened: &Opened) {
+    fn take(&mut self, label: &Label, info: &BlockInfo) {
         let (number, sealed) = (label.number(), self.sealed);
-        let starts_empty =
-            number == 0 || opened.records.first().is_some_and(|r| r.entry == Entry::Lost);
+        // A snapshot must be sealed, since reporting needs the sealed block too. An unsealed
+        // block that starts from nothing does not.
+        let unsealed_snapshot =
+            number == sealed.blocks && number > 0 && info.origin != info.positions.start;
         self.wanted = label.previous;
         if number == sealed.blocks && label.previous.root != sealed.root {
             self.verdict = Some(Verdict::Abandoned);
-        } else if (starts_empty && number <= sealed.blocks)
-            || (opened.info.has_snapshot && number < sealed.blocks)
-        {
+        } else if info.is_self_contained() && number <= sealed.blocks && !unsealed_snapshot {
             self.verdict = Some(Verdict::Whole);
         }
     }

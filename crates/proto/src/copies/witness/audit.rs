@@ -6,7 +6,7 @@ use inquest_log::Opened;
 use inquest_roster::NodeId;
 use inquest_store::LogStore;
 
-use super::Scene;
+use super::{Scene, intake};
 use crate::Auditor;
 
 /// Blocks kept decoded for the auditor. If it falls further behind, it reads them back.
@@ -45,7 +45,8 @@ impl Audit {
         self.next = number + 1;
         self.decoded.retain(|block| block.info.number >= number);
         let decoded = self.decoded.pop_front_if(|block| block.info.number == number);
-        let block = decoded.or_else(|| store.block(number)?.open());
+        let block =
+            decoded.or_else(|| intake::open(&store.block(number)?, scene.cluster, scene.out));
         let (Some(block), Some(label)) = (block, store.label(number)) else { return };
         match self.auditor.block(scene.cluster, &label.head, store, &block) {
             Ok(found) => found.into_iter().for_each(|evidence| scene.accuse(evidence)),

@@ -5,11 +5,12 @@
 
 use std::io;
 
-use inquest_check::{Claim, Evidence, Lookup};
-use inquest_log::{Log, Opened, PageSet};
+use inquest_check::{Claim, Cluster, Evidence, Lookup};
+use inquest_log::{Head, Log, Opened, PageSet};
+use inquest_roster::Time;
 use inquest_store::{Label, LogStore, SignedBlock};
 
-use super::Scene;
+use super::{Scene, WitnessOutput};
 use crate::copies::Fetch;
 
 /// A seal is trusted to show what is unsealed for this long after it came.
@@ -25,33 +26,69 @@ pub(super) enum Refusal {
     Disk(io::Error),
 }
 
-/// Stores a reply to `fetch`: as the new tail, or below the block that extends it. Gives the
-/// content of the first block.
-pub(super) fn store(
+/// Makes the first block of a reply the tail, and stores the others below it. Gives its content.
+pub(super) fn append(
+    store: &LogStore,
+    fetch: Fetch,
+    mut blocks: Vec<SignedBlock>,
+    scene: &mut Scene,
+) -> Result<Opened, Refusal> {
+    let earlier = blocks.split_off(blocks.len().min(1));
+    let open = |block: &SignedBlock| open(block, scene.cluster, scene.out);
+    let verified = fetch.verified(scene.cluster.rosters(), blocks, open).next();
+    let (block, opened) = verified.ok_or(Refusal::NotGenuine)?;
+    if !may_become_tail(store, &block.label, scene) {
+        return Err(Refusal::WouldDisplace);
+    }
+    store.append(&block).map_err(Refusal::Disk)?;
+    // If these fail, they are a gap like any other.
+    let _ = fill(store, Fetch { head: block.label.previous, ..fetch }, earlier, scene);
+    Ok(opened)
+}
+
+/// Stores a reply below the block that extends it.
+pub(super) fn fill(
     store: &LogStore,
     fetch: Fetch,
     blocks: Vec<SignedBlock>,
-    is_tail: bool,
     scene: &mut Scene,
-) -> Result<Opened, Refusal> {
-    let first = blocks.first().cloned().ok_or(Refusal::NotGenuine)?;
-    let mut verified = fetch.verified(scene.cluster.rosters(), blocks);
-    let Some((_, opened)) = verified.next() else {
-        accuse_of_malformed(&first, scene);
-        return Err(Refusal::NotGenuine);
-    };
-    let mut blocks: Vec<_> = [first].into_iter().chain(verified.map(|(block, _)| block)).collect();
-
-    let label = &blocks[0].label;
-    let overtaken = store.label(label.number().saturating_add(1));
-    if is_tail && overtaken.is_none_or(|next| next.previous.root != fetch.head.root) {
-        if !may_become_tail(store, label, scene) {
+) -> Result<(), Refusal> {
+    let verified = fetch.verified(scene.cluster.rosters(), blocks, SignedBlock::outline);
+    let blocks: Vec<_> = verified.map(|(block, _)| block).collect();
+    let last = blocks.last().ok_or(Refusal::NotGenuine)?;
+    let replaced = blocks.iter().filter(|block| disagrees(store, block.head()));
+    let misfit = store.misfit(&last.label).map(|label| label.number());
+    if let Some(lowest) = replaced.map(SignedBlock::number).chain(misfit).min() {
+        let sealed = sealed_head(store, scene).ok_or(Refusal::WouldDisplace)?.0;
+        // What disagrees with the blocks under the sealed head is not sealed itself.
+        let in_reply =
+            blocks.iter().flat_map(|block| [block.head().root, block.label.previous.root]);
+        let above_reply =
+            store.whole_from() <= fetch.head.blocks && fetch.head.blocks < sealed.blocks;
+        let under_seal =
+            { in_reply }.any(|root| root == sealed.root) || (above_reply && store.has(&sealed));
+        if lowest < sealed.blocks && !under_seal {
             return Err(Refusal::WouldDisplace);
         }
-        store.append(&blocks.remove(0)).map_err(Refusal::Disk)?;
-        return fill(store, &blocks, scene).or(Ok(())).map(|()| opened);
     }
-    fill(store, &blocks, scene).map(|()| opened)
+    store.fill(&blocks).map_err(Refusal::Disk)
+}
+
+/// Decodes a block whose signature is good. Wrong pages prove nothing, but a head that commits to
+/// an invalid tree convicts its signer.
+pub(super) fn open(
+    block: &SignedBlock,
+    cluster: &Cluster,
+    out: &mut Vec<WitnessOutput>,
+) -> Option<Opened> {
+    block.open().or_else(|| {
+        let (head, pages) = (&block.label.head, block.pages.iter().cloned().collect::<PageSet>());
+        let probe = Log::new(&head.body, &pages).find_flaw(block.number()).ok()??;
+        let evidence =
+            Evidence::prove(cluster, head, &pages, Claim::Malformed(Lookup::Page(probe)));
+        out.push(WitnessOutput::Evidence(Box::new(evidence.ok()??)));
+        None
+    })
 }
 
 fn may_become_tail(store: &LogStore, label: &Label, scene: &mut Scene) -> bool {
@@ -65,55 +102,21 @@ fn may_become_tail(store: &LogStore, label: &Label, scene: &mut Scene) -> bool {
         }
         scene.accuse(Evidence::TwoHeads(Box::new([rival, label.head.clone()])));
     }
-    let Some(seal) = scene.recent_seal(FRESH_SEAL_MS) else { return false };
-    let sealed = seal.row(store.owner()).map_or(inquest_log::Head::EMPTY, |row| row.head.body);
-    let off_the_seal = |number| {
-        let stored = store.label(number).map(|label| label.head.body);
-        stored.is_some_and(|stored| stored.blocks == sealed.blocks && stored.root != sealed.root)
-    };
+    let Some((sealed, time)) = sealed_head(store, scene) else { return false };
     let abandoned = first >= sealed.blocks
         && tail.incarnation != label.head.incarnation
-        && tail.body.closed.plus_ms(SETTLED_MS) <= seal.time();
-    abandoned || (first + 1 >= sealed.blocks && off_the_seal(sealed.blocks.wrapping_sub(1)))
+        && tail.body.closed.plus_ms(SETTLED_MS) <= time;
+    abandoned || (first + 1 >= sealed.blocks && disagrees(store, &sealed))
 }
 
-fn fill(store: &LogStore, blocks: &[SignedBlock], scene: &mut Scene) -> Result<(), Refusal> {
-    let replaces = |block: &SignedBlock| {
-        let old = store.label(block.number());
-        old.is_some_and(|old| old.head.body.root != block.head().root).then_some(block.number())
-    };
-    let misfit =
-        blocks.last().and_then(|last| store.misfit(&last.label)).map(|label| label.number());
-    if let Some(lowest) = blocks.iter().filter_map(replaces).chain(misfit).min() {
-        let seal = scene.recent_seal(FRESH_SEAL_MS).ok_or(Refusal::WouldDisplace)?;
-        let sealed = seal.row(store.owner()).map(|row| row.head.body);
-        // What disagrees with the blocks under the sealed head is not sealed.
-        let under_seal = sealed.is_none_or(|sealed| {
-            lowest >= sealed.blocks
-                || blocks
-                    .iter()
-                    .any(|block| [block.head(), &block.label.previous].contains(&&sealed))
-                || (store.has(&sealed)
-                    && store.whole_from() < sealed.blocks
-                    && store.whole_from() <= blocks[0].number() + 1)
-        });
-        if !under_seal {
-            return Err(Refusal::WouldDisplace);
-        }
-    }
-    store.fill(blocks).map_err(Refusal::Disk)
+/// Whether the store has another block where `head`'s belongs.
+fn disagrees(store: &LogStore, head: &Head) -> bool {
+    let stored = head.blocks.checked_sub(1).and_then(|number| store.label(number));
+    stored.is_some_and(|stored| stored.head.body.root != head.root)
 }
 
-/// Wrong pages prove nothing, but a head that commits to an invalid tree convicts its signer.
-fn accuse_of_malformed(block: &SignedBlock, scene: &mut Scene) {
-    let head = &block.label.head;
-    if head.verify(scene.cluster.rosters()).is_err() {
-        return;
-    }
-    let pages: PageSet = block.pages.iter().cloned().collect();
-    let Ok(Some(probe)) = Log::new(&head.body, &pages).find_flaw(block.number()) else { return };
-    let claim = Claim::Malformed(Lookup::Page(probe));
-    if let Ok(Some(evidence)) = Evidence::prove(scene.cluster, head, &pages, claim) {
-        scene.accuse(evidence);
-    }
+/// The log's head in a fresh seal, and the time of that seal.
+fn sealed_head(store: &LogStore, scene: &mut Scene) -> Option<(Head, Time)> {
+    let seal = scene.recent_seal(FRESH_SEAL_MS)?;
+    Some((seal.row(store.owner()).map_or(Head::EMPTY, |row| row.head.body), seal.time()))
 }

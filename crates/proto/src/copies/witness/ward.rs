@@ -206,15 +206,18 @@ impl Ward {
         let bytes = blocks.iter().map(SignedBlock::packed_bytes).sum();
         self.budget.spend(bytes);
         self.probation_bytes = self.probation_bytes.saturating_add(bytes);
-        let is_tail = self.target == Some(fetch.head);
-        let outcome = intake::store(&self.store, fetch, blocks, is_tail, scene);
-        self.target.take_if(|target| outcome.is_ok() && *target == fetch.head);
+        let next = self.store.label(fetch.head.blocks);
+        let overtaken = next.is_some_and(|next| next.previous.root == fetch.head.root);
+        let outcome = if self.target == Some(fetch.head) && !overtaken {
+            let opened = intake::append(&self.store, fetch, blocks, scene);
+            opened.map(|opened| self.audit.as_mut().map_or((), |audit| audit.appended(opened)))
+        } else {
+            intake::fill(&self.store, fetch, blocks, scene)
+        };
         match outcome {
-            Ok(opened) => {
+            Ok(()) => {
+                self.target.take_if(|target| *target == fetch.head);
                 self.refusal = None;
-                if let Some(audit) = self.audit.as_mut().filter(|_| is_tail) {
-                    audit.appended(opened);
-                }
                 true
             }
             Err(Refusal::Disk(error)) => {

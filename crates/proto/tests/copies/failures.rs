@@ -1,0 +1,236 @@
+//! Correct nodes that crash, lose disks and go away.
+
+use inquest_log::Log;
+use inquest_proto::copies::CopyMessage;
+use inquest_roster::Timing;
+use inquest_store::{DiskFault, MemoryDisk, SEGMENT_BLOCKS};
+use rand::Rng;
+
+use crate::{Fleet, assert_comes_back, running};
+
+#[test]
+fn each_log_has_three_copies_for_one_sync_each() {
+    let mut fleet = running(8, 0);
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 3]);
+    assert!(fleet.store(4, 0).is_none());
+    let syncs = fleet.nodes[0].disk.syncs();
+    fleet.run(10_000);
+    assert_eq!(fleet.nodes[0].disk.syncs() - syncs, 4 * 20);
+    assert!(fleet.evidence.is_empty(), "{:?}", fleet.evidence);
+}
+
+#[test]
+fn tiny_fleets_confirm_with_the_witnesses_that_there_are() {
+    for nodes in 1..=4 {
+        let mut fleet = Fleet::new(nodes, 0);
+        fleet.run(5_000);
+        assert_eq!(fleet.whole_copies(0).len(), usize::from(nodes));
+        if nodes == 4 {
+            fleet.kill(2);
+            fleet.run(5_000);
+        }
+        assert!(fleet.is_current(0), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn confirmed_blocks_survive_an_empty_disk_and_an_old_one() {
+    let mut fleet = running(8, 1);
+    let backup = fleet.nodes[0].disk.backup();
+    for disk in [MemoryDisk::new(1), backup] {
+        fleet.run(30_000);
+        fleet.run_until(2_000, |fleet| fleet.nodes[0].promised != fleet.sealed(0));
+        fleet.restart_on(0, disk);
+        assert_comes_back(&mut fleet, 3_000);
+    }
+}
+
+#[test]
+fn one_surviving_witness_is_enough() {
+    let mut fleet = running(8, 2);
+    [1, 3].into_iter().for_each(|node| fleet.kill(node));
+    fleet.restart_on(0, MemoryDisk::new(2));
+    assert_comes_back(&mut fleet, 36_000);
+}
+
+#[test]
+fn the_whole_fleet_starts_cold() {
+    let mut fleet = running(8, 3);
+    (0..8).for_each(|node| fleet.kill(node));
+    fleet.run(60_000);
+    (0..8).for_each(|node| fleet.start(node));
+    assert_comes_back(&mut fleet, 3_000);
+    fleet.run(30_000);
+    assert!((0..8).all(|node| fleet.is_current(node) && fleet.whole_copies(node).len() == 4));
+}
+
+#[test]
+fn the_next_in_line_replace_dead_witnesses_until_they_return() {
+    let mut fleet = running(16, 4);
+    (1..=8).for_each(|node| fleet.kill(node));
+    let since = fleet.now;
+    fleet.run_until(3_500, |fleet| fleet.nodes[0].promised.closed > since);
+    fleet.run_until(10_000, |fleet| fleet.whole_copies(0) == [0, 9, 10, 11]);
+    fleet.run(20_000);
+    (1..=8).for_each(|node| fleet.start(node));
+    fleet.run_until(10_000, |fleet| fleet.holders(0) == [1, 2, 3]);
+    fleet.run(5_000);
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_witness_refills_its_empty_disk() {
+    let mut fleet = running(8, 5);
+    fleet.restart_on(2, MemoryDisk::new(5));
+    fleet.run_until(3_000, |fleet| {
+        [0, 1, 7].iter().all(|&log| fleet.whole_copies(log).contains(&2))
+    });
+}
+
+#[test]
+fn a_dead_owner_keeps_three_copies_as_its_witnesses_die_one_by_one() {
+    let mut fleet = running(12, 6);
+    fleet.kill(0);
+    for node in 1..=5 {
+        fleet.kill(node);
+        fleet.run_until(45_000, |fleet| fleet.whole_copies(0) == [node + 1, node + 2, node + 3]);
+    }
+    fleet.restart_on(0, MemoryDisk::new(6));
+    fleet.nodes[0].promised = fleet.sealed(0);
+    assert_comes_back(&mut fleet, 36_000);
+}
+
+#[test]
+fn flipped_bits_are_found_and_repaired_without_a_question() {
+    for seed in 0..6 {
+        let (mut fleet, node) = (running(5, seed), seed as u16 % 2);
+        let intact = fleet.sealed(0).blocks;
+        assert!((0..5).all(|_| fleet.nodes[usize::from(node)].disk.flip_bit("logs/0/")));
+        if seed >= 2 {
+            fleet.kill(node);
+            fleet.start(node);
+        }
+        fleet.run(if seed >= 2 { 6_000 } else { 66_000 });
+        let store = fleet.store(node, 0).unwrap();
+        assert!((0..intact).all(|number| store.block(number).is_some()), "seed {seed}");
+        assert!(fleet.is_current(0));
+    }
+}
+
+#[test]
+fn a_full_disk_stops_one_node_until_there_is_room() {
+    let mut fleet = running(8, 7);
+    fleet.nodes[1].disk.set_full(true);
+    fleet.run(10_000);
+    assert!(fleet.is_current(0) && !fleet.is_current(1));
+    assert_eq!(fleet.holders(0), [2, 3, 4]);
+    fleet.nodes[1].disk.set_full(false);
+    fleet.run_until(20_000, |fleet| fleet.is_current(1) && fleet.holders(0) == [1, 2, 3]);
+}
+
+#[test]
+fn a_log_that_nobody_has_goes_on_from_a_loss() {
+    let mut fleet = running(8, 8);
+    let sealed = fleet.sealed(0);
+    (0..4).for_each(|node| fleet.restart_on(node, MemoryDisk::new(8)));
+    fleet.run_until(10_000, |fleet| fleet.sealed(0) != sealed);
+    let resume = fleet.nodes[0].resumed.unwrap();
+    assert_eq!((resume.lost, resume.head), (true, sealed));
+    fleet.run(5_000);
+    fleet.restart_on(0, MemoryDisk::new(9));
+    fleet.run(5_000);
+    assert!(fleet.is_current(0) && !fleet.nodes[0].resumed.unwrap().lost);
+}
+
+#[test]
+fn a_loss_is_not_logged_while_a_holder_may_return() {
+    let mut fleet = running(8, 9);
+    fleet.kill(3);
+    (0..3).for_each(|node| fleet.restart_on(node, MemoryDisk::new(9)));
+    fleet.run(60_000);
+    assert_eq!(fleet.nodes[0].resumed, None);
+    fleet.start(3);
+    assert_comes_back(&mut fleet, 5_000);
+}
+
+#[test]
+fn a_witness_gives_up_a_tail_that_the_owner_has_abandoned() {
+    // With four nodes there is no spare, and the witness must change its copy.
+    for away_ms in [0, 3_000, 30_000] {
+        let mut fleet = running(4, away_ms);
+        fleet.meddler = Box::new(|from, to, message| {
+            let withheld = from.0 == 0 && to.0 != 1 || to.0 == 0 && !message.is_for_owner();
+            (!withheld && !matches!(message, CopyMessage::Fetch(_))).then_some((from, to, message))
+        });
+        fleet.run(3_000);
+        fleet.kill(1);
+        fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+        fleet.restart_on(0, MemoryDisk::new(0));
+        fleet.run(2_100 + away_ms);
+        fleet.start(1);
+        fleet.run_until(20_000, |fleet| fleet.is_current(0) && fleet.whole_copies(0).len() == 4);
+        assert!(fleet.evidence.is_empty());
+    }
+}
+
+#[test]
+fn logs_and_copies_expire() {
+    let timing = Timing { retention_ms: 10_000, lookback_ms: 5_000, ..Timing::default() };
+    let mut fleet = Fleet::with_timing(2, 0, timing);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(90_000);
+    fleet.nodes[0].block_ms = 1_000;
+    fleet.run(540_000);
+    for keeper in 0..2 {
+        let (store, head) = (fleet.store(keeper, 0).unwrap(), fleet.sealed(0));
+        assert_eq!((store.block(0), store.whole_from()), (None, SEGMENT_BLOCKS));
+        let log = Log::new(&head, &store);
+        log.state(&[], log.position_after(fleet.now.minus_ms(15_000)).unwrap()).unwrap();
+    }
+}
+
+/// Set `INQUEST_SEEDS` for more than the few that run by default.
+#[test]
+fn nothing_promised_is_lost_in_a_storm_of_faults() {
+    let seeds = std::env::var("INQUEST_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut fleet = running(4 + (seed % 5) as u8, seed);
+        let nodes = fleet.nodes.len() as u16;
+        let mut promises = Vec::new();
+        let backups: Vec<_> = fleet.nodes.iter().map(|node| node.disk.backup()).collect();
+        for round in 0..24 {
+            fleet.loss = [0.0, 0.02, 0.2][fleet.random.random_range(0..3)];
+            fleet.sealing = fleet.random.random_bool(0.85);
+            // Only two nodes ever lose data, so every log keeps two of its four copies.
+            let (node, unlucky) =
+                (fleet.random.random_range(0..nodes), fleet.random.random_range(0..2));
+            let (disk, operations) =
+                (fleet.nodes[usize::from(node)].disk.clone(), fleet.random.random_range(0..30));
+            match fleet.random.random_range(0..8) {
+                0 => fleet.restart_on(unlucky, MemoryDisk::new(round)),
+                1 => fleet.restart_on(unlucky, backups[usize::from(unlucky)].backup()),
+                2 => drop(fleet.nodes[usize::from(unlucky)].disk.flip_bit(".blocks")),
+                3 => disk.fail_after(operations, DiskFault::FailedSync),
+                4 => disk.fail_after(operations, DiskFault::PowerLoss),
+                5 => disk.set_full(true),
+                _ => fleet.kill(node),
+            }
+            let pause_ms = fleet.random.random_range(100..6_000);
+            fleet.run(pause_ms);
+            promises.extend(fleet.nodes.iter().map(|node| node.promised).zip(0..));
+            disk.set_full(false);
+            fleet.kill(node);
+            fleet.start(node);
+        }
+        (fleet.loss, fleet.sealing) = (0.0, true);
+        fleet.run_until(40_000, |fleet| (0..nodes).all(|node| fleet.is_current(node)));
+        fleet.run_until(60_000, |fleet| {
+            fleet.now.0 % 5_000 < 100 && (0..nodes).all(|node| fleet.whole_copies(node).len() >= 4)
+        });
+        for (head, node) in promises {
+            assert!(fleet.store(node, node).unwrap().has(&head), "node {node} lost {head:?}");
+        }
+        assert!(fleet.evidence.is_empty(), "{:?}", fleet.evidence);
+    }
+}

@@ -1,0 +1,363 @@
+//! Owners and witnesses on a faulty wire under a virtual clock. Each owner logs one record a
+//! block, and one trusted table stands in for the notaries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster, Evidence, Row, Seal};
+use inquest_log::{Entry, Head, Log, Packer, Record};
+use inquest_proto::copies::{
+    CopyMessage, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
+};
+use inquest_roster::{
+    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signed, Signer, Standing, Time, Timing,
+};
+use inquest_store::{LogStore, MemoryDisk, Shelf};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const STEP_MS: u64 = 20;
+
+/// Sees each message, with its sender and receiver. None drops it.
+type Meddler = Box<dyn FnMut(NodeId, NodeId, CopyMessage) -> Option<(NodeId, NodeId, CopyMessage)>>;
+
+pub struct Fleet {
+    pub now: Time,
+    pub cluster: Arc<Cluster>,
+    pub nodes: Vec<Node>,
+    pub rows: BTreeMap<NodeId, Row>,
+    pub evidence: Vec<Evidence>,
+    pub loss: f64,
+    pub sealing: bool,
+    pub meddler: Meddler,
+    pub random: ChaCha8Rng,
+    flying: BTreeMap<(Time, u64), (NodeId, NodeId, CopyMessage)>,
+    sent: u64,
+    seal: Option<Certified>,
+}
+
+pub struct Node {
+    pub disk: MemoryDisk,
+    /// The last head that a client would have been told is saved.
+    pub promised: Head,
+    pub resumed: Option<Resume>,
+    pub block_ms: u64,
+    process: Option<Process>,
+}
+
+struct Process {
+    shelf: Shelf,
+    witness: Witness,
+    owner: Owner,
+}
+
+enum Owner {
+    Recovering(Box<Recovery>),
+    Recording(Box<Recording>),
+}
+
+struct Recording {
+    replicator: Replicator,
+    packer: Packer,
+    signer: Signer,
+    lost: bool,
+    next_block: Time,
+    announced: bool,
+    sealed: bool,
+}
+
+impl Fleet {
+    pub fn new(nodes: u8, seed: u64) -> Self {
+        Self::with_timing(nodes, seed, Timing::default())
+    }
+
+    pub fn with_timing(nodes: u8, seed: u64, timing: Timing) -> Self {
+        let member = |index: u8| Member {
+            name: format!("r-{index}"),
+            key: key(index).public(),
+            address: format!("127.0.0.1:{}", 7000 + u16::from(index)),
+            standing: Standing::Active,
+        };
+        let (members, program) = ((0..nodes).map(member).collect(), inquest_rules::STANDARD.into());
+        let roster = Roster { version: 0, nodes: members, operators: Vec::new(), program, timing };
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut node = |_| {
+            let disk = MemoryDisk::new(random.random());
+            Node { disk, promised: Head::EMPTY, resumed: None, block_ms: 500, process: None }
+        };
+        let mut fleet = Self {
+            now: Time(1_800_000_000_000),
+            cluster: Arc::new(Cluster::new(Rosters::found(&key(255), roster).unwrap()).unwrap()),
+            nodes: (0..nodes).map(&mut node).collect(),
+            rows: BTreeMap::new(),
+            evidence: Vec::new(),
+            loss: 0.0,
+            sealing: true,
+            meddler: Box::new(|from, to, message| Some((from, to, message))),
+            random,
+            flying: BTreeMap::new(),
+            sent: 0,
+            seal: None,
+        };
+        (0..nodes).for_each(|node| fleet.start(node.into()));
+        fleet
+    }
+
+    /// Does nothing if the disk fails meanwhile, as a process that exits would.
+    pub fn start(&mut self, node: u16) {
+        let (me, slot) = (NodeId(node), &mut self.nodes[usize::from(node)]);
+        let start = || {
+            let shelf = Shelf::open(&slot.disk.folder()).ok()?;
+            let witness = Witness::new(self.cluster.clone(), me, shelf.clone(), self.now).ok()?;
+            let recovery = Recovery::new(self.cluster.rosters().clone(), shelf.pages(me)?);
+            Some(Process { shelf, witness, owner: Owner::Recovering(Box::new(recovery)) })
+        };
+        (slot.process, slot.resumed) = (start(), None);
+    }
+
+    /// Cuts the node's power.
+    pub fn kill(&mut self, node: u16) {
+        self.nodes[usize::from(node)].process = None;
+        self.nodes[usize::from(node)].disk.lose_power();
+    }
+
+    pub fn restart_on(&mut self, node: u16, disk: MemoryDisk) {
+        self.nodes[usize::from(node)].disk = disk;
+        self.start(node);
+    }
+
+    pub fn store(&self, keeper: u16, owner: u16) -> Option<LogStore> {
+        self.nodes[usize::from(keeper)].process.as_ref()?.shelf.pages(NodeId(owner))
+    }
+
+    pub fn sealed(&self, owner: u16) -> Head {
+        self.rows.get(&NodeId(owner)).map_or(Head::EMPTY, |row| row.head.body)
+    }
+
+    pub fn holders(&self, owner: u16) -> Vec<u16> {
+        self.rows[&NodeId(owner)].holders.iter().map(|node| node.0).collect()
+    }
+
+    pub fn is_current(&self, owner: u16) -> bool {
+        self.now.ms_since(self.sealed(owner).closed) <= 2_500
+    }
+
+    /// The running nodes that have every block of the sealed log intact.
+    pub fn whole_copies(&self, owner: u16) -> Vec<u16> {
+        let sealed = self.sealed(owner);
+        let whole = |store: LogStore| {
+            store.has(&sealed) && (0..sealed.blocks).all(|n| store.block(n).is_some())
+        };
+        (0..self.nodes.len() as u16)
+            .filter(|&node| self.store(node, owner).is_some_and(whole))
+            .collect()
+    }
+
+    pub fn signer(&mut self, node: u16) -> Signer {
+        let incarnation = Incarnation(self.random.random());
+        Signer::new(key(node as u8), self.cluster.rosters(), NodeId(node), incarnation)
+    }
+
+    pub fn send(&mut self, from: NodeId, to: NodeId, message: CopyMessage) {
+        let delay_ms = self.random.random_range(0..if self.loss > 0.0 { 150 } else { 2 });
+        if let Some(flight) =
+            (self.meddler)(from, to, message).filter(|_| !self.random.random_bool(self.loss))
+        {
+            self.sent += 1;
+            self.flying.insert((self.now.plus_ms(delay_ms), self.sent), flight);
+        }
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        (0..ms / STEP_MS).for_each(|_| self.step());
+    }
+
+    /// How long it took. Fails after `limit_ms`.
+    #[track_caller]
+    pub fn run_until(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) -> u64 {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now.ms_since(start) < limit_ms, "not done after {limit_ms} ms");
+            self.run(100);
+        }
+        self.now.ms_since(start)
+    }
+
+    fn step(&mut self) {
+        self.now = self.now.plus_ms(STEP_MS);
+        while let Some(flight) =
+            self.flying.first_entry().filter(|flight| flight.key().0 <= self.now)
+        {
+            let (from, to, message) = flight.remove();
+            self.visit(to, |process, now, sends, outputs| match &mut process.owner {
+                _ if !message.is_for_owner() => {
+                    process.witness.receive(now, from, message, outputs)
+                }
+                Owner::Recovering(recovery) => recovery.receive(now, from, message, sends),
+                Owner::Recording(own) => own.replicator.receive(now, from, message, sends),
+            });
+        }
+        let sealed = self.sealing && self.now.0.is_multiple_of(1_000);
+        if sealed {
+            self.make_seal();
+        }
+        for node in 0..self.nodes.len() as u16 {
+            self.drive_owner(node, sealed);
+            self.visit(NodeId(node), |process, now, _, outputs| {
+                for _ in 0..50 {
+                    if process.witness.next_deadline() <= now {
+                        process.witness.tick(now, outputs);
+                    }
+                }
+            });
+        }
+    }
+
+    /// Like a notary, takes only heads that extend the row.
+    fn make_seal(&mut self) {
+        for (node, index) in self.nodes.iter().zip(0..) {
+            let Some(Process { owner: Owner::Recording(own), .. }) = &node.process else {
+                continue;
+            };
+            let Some(confirmed) = own.replicator.confirmed() else { continue };
+            let (old, store) = (self.sealed(index), self.store(index, index).unwrap());
+            let next = store.label(old.blocks).filter(|_| confirmed.head.body.blocks > old.blocks);
+            if next.map_or(store.has(&old) && confirmed.head.body.blocks > old.blocks, |next| {
+                next.previous == old
+            }) {
+                self.rows.insert(
+                    NodeId(index),
+                    Row::new(confirmed.head.clone(), confirmed.holders.clone()),
+                );
+            }
+        }
+        self.seal = None;
+    }
+
+    fn certified(&mut self) -> Certified {
+        if self.seal.is_none() {
+            let signers: Vec<_> =
+                (0..self.nodes.len() as u16).map(|node| self.signer(node)).collect();
+            let (rosters, height) = (self.cluster.rosters(), self.now.0 / 1_000);
+            let horizon = Time(height * 1_000 - 2_000);
+            let seal =
+                Seal::signed_by(&signers, rosters, height, horizon, self.rows.values().cloned());
+            self.seal = Some(seal.certify(rosters).unwrap());
+        }
+        self.seal.clone().unwrap()
+    }
+
+    fn drive_owner(&mut self, node: u16, sealed: bool) {
+        let (me, now, mut sends) = (NodeId(node), self.now, Outbox::new());
+        let (row, rosters) = (self.rows.get(&me), self.cluster.rosters());
+        let slot = &mut self.nodes[usize::from(node)];
+        let Some(Process { shelf, owner, .. }) = &mut slot.process else { return };
+        let store = shelf.pages(me).unwrap();
+        let recover = || Owner::Recovering(Box::new(Recovery::new(rosters.clone(), store.clone())));
+        match owner {
+            Owner::Recovering(recovery) => {
+                if sealed {
+                    recovery.sealed(now, row, &mut sends);
+                }
+                if recovery.next_deadline() <= now {
+                    recovery.tick(now, &mut sends);
+                }
+                if let Some(resume) = recovery.finish() {
+                    let signer = Signer::new(
+                        key(node as u8),
+                        rosters,
+                        me,
+                        Incarnation(self.random.random()),
+                    );
+                    let recording = Recording::new(rosters, &store, signer, &resume, now);
+                    *owner = recording.map_or_else(recover, |own| Owner::Recording(Box::new(own)));
+                    slot.resumed = Some(resume);
+                }
+            }
+            Owner::Recording(own) => {
+                own.work(now, slot.block_ms, &mut sends);
+                if let Some(confirmed) = own.replicator.confirmed().filter(|_| own.sealed) {
+                    slot.promised = confirmed.head.body;
+                }
+                if row.is_some_and(|row| sealed && !own.take_row(&row.head)) {
+                    *owner = recover();
+                }
+            }
+        }
+        sends.into_iter().for_each(|(to, message)| self.send(me, to, message));
+    }
+
+    fn give_seal(&mut self, node: NodeId, seal: Certified) {
+        self.visit(node, |process, now, _, out| process.witness.seal(now, seal, out));
+    }
+
+    fn visit(
+        &mut self,
+        node: NodeId,
+        act: impl FnOnce(&mut Process, Time, &mut Outbox, &mut Vec<WitnessOutput>),
+    ) {
+        let Some(process) = &mut self.nodes[node.index()].process else { return };
+        let (mut sends, mut outputs) = (Outbox::new(), Vec::new());
+        act(process, self.now, &mut sends, &mut outputs);
+        for output in outputs {
+            match output {
+                WitnessOutput::Send(to, message) => sends.push((to, message)),
+                WitnessOutput::Evidence(evidence) => self.evidence.push(*evidence),
+                WitnessOutput::FetchSeal if self.sealing => {
+                    let seal = self.certified();
+                    self.give_seal(node, seal);
+                }
+                WitnessOutput::FetchSeal => {}
+            }
+        }
+        sends.into_iter().for_each(|(to, message)| self.send(node, to, message));
+    }
+}
+
+impl Recording {
+    fn new(
+        rosters: &Rosters,
+        store: &LogStore,
+        signer: Signer,
+        resume: &Resume,
+        now: Time,
+    ) -> Option<Self> {
+        let packer = match resume.lost || resume.head.blocks == 0 {
+            true => Packer::after_loss(&resume.head),
+            false => Packer::resume(&Log::new(&resume.head, store)).ok()?,
+        };
+        Some(Self {
+            replicator: Replicator::new(rosters.clone(), store.clone(), resume, now),
+            packer: packer.with_snapshot_floor(12),
+            signer,
+            lost: resume.lost,
+            next_block: now,
+            announced: false,
+            sealed: false,
+        })
+    }
+
+    fn work(&mut self, now: Time, block_ms: u64, sends: &mut Outbox) {
+        if now >= self.next_block && (self.sealed || !self.announced) {
+            let (mut packer, entry) =
+                (self.packer.clone(), if self.lost { Entry::Lost } else { Entry::Flush });
+            packer.push(&Record { position: 0, time: now, step: 0, entry });
+            let block = packer.close(now, self.signer.incarnation, 0);
+            if self.replicator.append(now, self.signer.sign(block.head), block.pages, sends).is_ok()
+            {
+                (self.packer, self.lost, self.announced) = (packer, false, true);
+            }
+            self.next_block = now.plus_ms(block_ms);
+        }
+        self.replicator.tick(now, sends);
+    }
+
+    fn take_row(&mut self, head: &Signed<Head>) -> bool {
+        self.sealed |= head.incarnation == self.signer.incarnation;
+        self.replicator.sealed(&head.body)
+    }
+}
+
+fn key(index: u8) -> SecretKey {
+    SecretKey::from_seed([index; 32])
+}

@@ -1,0 +1,147 @@
+//! Witnesses and owners that lie, played by rewriting messages on the test's own wire.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use inquest_check::FaultKind;
+use inquest_log::{Entry, Head, Log, Packer, Record};
+use inquest_proto::copies::{CopyMessage, Fetch, Holding, Offer};
+use inquest_roster::{NodeId, Signer};
+use inquest_store::{Label, MemoryDisk, SignedBlock};
+
+use crate::{Fleet, assert_comes_back, running};
+
+/// `count` blocks of another history of node 0, which branches off after `blocks`.
+fn fork(fleet: &Fleet, signer: &Signer, blocks: u64, count: u64) -> Vec<SignedBlock> {
+    let store = fleet.store(1, 0).unwrap();
+    let head = store.label(blocks - 1).unwrap().head.body;
+    let mut packer = Packer::resume(&Log::new(&head, &store)).unwrap();
+    let block = |index| {
+        let (previous, time) = (packer.head(), fleet.now.plus_ms(index + 1));
+        packer.push(&Record { position: 0, time, step: 0, entry: Entry::Flush });
+        let block = packer.close(time, signer.incarnation, 0);
+        SignedBlock { label: Label { head: signer.sign(block.head), previous }, pages: block.pages }
+    };
+    (0..count).map(block).collect()
+}
+
+fn offer(block: &SignedBlock) -> CopyMessage {
+    let (head, block) = (*block.head(), Some(block.clone()));
+    CopyMessage::Offer(Box::new(Offer { head, block, base: 0, keepers: Vec::new() }))
+}
+
+/// The part of `blocks` that answers a fetch.
+fn reply(fetch: Fetch, blocks: &[SignedBlock]) -> CopyMessage {
+    let wanted = blocks.iter().rev().skip_while(|block| block.head().root != fetch.head.root);
+    CopyMessage::Fetched(fetch, wanted.cloned().collect())
+}
+
+#[test]
+fn a_witness_that_acknowledges_and_discards_is_replaced() {
+    let mut fleet = running(8, 0);
+    fleet.meddler = Box::new(|from, to, message| match message {
+        CopyMessage::Offer(offer) if (from.0, to.0) == (0, 2) => Some((
+            to,
+            from,
+            CopyMessage::Holding(Holding { head: offer.head, from: 0, complete: true }),
+        )),
+        message => Some((from, to, message)),
+    });
+    fleet.run_until(120_000, |fleet| fleet.holders(0) == [1, 3, 4]);
+    fleet.run_until(5_000, |fleet| fleet.whole_copies(0) == [0, 1, 3, 4]);
+}
+
+#[test]
+fn an_owner_comes_back_past_a_witness_with_bad_copies_or_a_stale_tail() {
+    for lie in 0..4 {
+        let mut fleet = running(8, lie);
+        let signer = fleet.signer(0);
+        let abandoned = fork(&fleet, &signer, 5, 60);
+        let old_tail = fleet.store(1, 0).unwrap().label(3).unwrap().head;
+        fleet.run_until(2_000, |fleet| fleet.nodes[0].promised != fleet.sealed(0));
+        fleet.meddler = Box::new(move |from, to, message| {
+            let message = match (lie, message) {
+                (_, message) if (from.0, to.0) != (1, 0) => message,
+                (0, CopyMessage::Tail(_)) => CopyMessage::Tail(Some(old_tail.clone())),
+                (1, CopyMessage::Tail(_)) => {
+                    CopyMessage::Tail(Some(abandoned[59].label.head.clone()))
+                }
+                (1, CopyMessage::Fetched(fetch, _)) => reply(fetch, &abandoned),
+                (2, CopyMessage::Fetched(fetch, mut blocks)) => {
+                    blocks.iter_mut().for_each(|block| block.pages.swap(0, 1));
+                    CopyMessage::Fetched(fetch, blocks)
+                }
+                (3, CopyMessage::Fetched(..)) => return None,
+                (_, message) => message,
+            };
+            Some((from, to, message))
+        });
+        fleet.restart_on(0, MemoryDisk::new(0));
+        assert_comes_back(&mut fleet, 5_000);
+    }
+}
+
+#[test]
+fn an_owner_cannot_roll_back_what_is_sealed() {
+    // The false history ends before the true one, just after it, or far beyond it.
+    for count in [3, 32, 60] {
+        let mut fleet = running(8, count);
+        fleet.kill(0);
+        let signer = fleet.signer(0);
+        let rewritten = fork(&fleet, &signer, 6, count);
+        let last = offer(rewritten.last().unwrap());
+        fleet.meddler = Box::new(move |from, to, message| match message {
+            CopyMessage::Fetch(fetch) if to.0 == 0 => Some((to, from, reply(fetch, &rewritten))),
+            message => Some((from, to, message)),
+        });
+        for _ in 0..30 {
+            (1..=3).for_each(|witness| fleet.send(NodeId(0), NodeId(witness), last.clone()));
+            fleet.run(500);
+        }
+        assert_eq!(fleet.whole_copies(0), [1, 2, 3], "{count} blocks");
+    }
+}
+
+#[test]
+fn two_blocks_for_one_place_convict_their_owner() {
+    let mut fleet = running(8, 0);
+    fleet.kill(0);
+    let tail = fleet.store(1, 0).unwrap().head().unwrap();
+    let signer = Signer { incarnation: tail.incarnation, ..fleet.signer(0) };
+    let rival = fork(&fleet, &signer, tail.body.blocks - 1, 1);
+    fleet.send(NodeId(0), NodeId(1), offer(&rival[0]));
+    fleet.run(100);
+    let fault = fleet.evidence[0].verify(&fleet.cluster).unwrap();
+    assert_eq!((fault.node, fault.kind), (NodeId(0), FaultKind::Lied));
+    assert_eq!(fleet.store(1, 0).unwrap().head(), Some(tail));
+}
+
+#[test]
+fn a_stranger_can_neither_read_a_log_nor_hand_one_over() {
+    let mut fleet = running(8, 0);
+    let given = Rc::new(RefCell::new(Vec::new()));
+    let seen = given.clone();
+    fleet.meddler = Box::new(move |from, to, message| {
+        if let CopyMessage::Fetched(_, blocks) = &message {
+            seen.borrow_mut().push((to.0, blocks.is_empty()));
+        }
+        Some((from, to, message))
+    });
+    let fetch = Fetch { owner: NodeId(0), head: fleet.sealed(0), down_to: 0, recovering: false };
+    for (reader, keeper) in [(6, 0), (6, 1), (2, 1)] {
+        fleet.send(NodeId(reader), NodeId(keeper), CopyMessage::Fetch(fetch));
+        fleet.send(NodeId(reader), NodeId(5), CopyMessage::Adopt(NodeId(0)));
+        fleet.run(3_000);
+    }
+    assert_eq!(*given.borrow(), [(6, true), (6, true), (2, false)]);
+    assert!(fleet.store(5, 0).is_none());
+
+    let block = fleet.store(1, 0).unwrap().block(3).unwrap();
+    fleet.send(NodeId(1), NodeId(6), offer(&block));
+    fleet.run(100);
+    assert!(fleet.store(6, 0).is_none());
+    assert_eq!(
+        fleet.store(6, 1).and_then(|store| store.head()).map_or(Head::EMPTY, |h| h.body),
+        Head::EMPTY
+    );
+}
