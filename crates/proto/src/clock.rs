@@ -18,19 +18,13 @@ const DRIFT_PERIOD_MS: u64 = 5_000;
 pub struct Clock {
     /// The seal that gives the highest floor, and when it was heard on the steady clock.
     anchor: Option<(Time, Time)>,
-    latest_seal: Time,
 }
 
 impl Clock {
     pub fn observe_seal(&mut self, now: Now, seal_time: Time) {
-        self.latest_seal = self.latest_seal.max(seal_time);
         if self.floor(now).is_none_or(|floor| seal_time > floor) {
             self.anchor = Some((seal_time, now.steady));
         }
-    }
-
-    pub fn latest_seal(&self) -> Time {
-        self.latest_seal
     }
 
     /// May step back. The recorder never dates a record before the last one.

@@ -91,7 +91,7 @@ pub enum Output {
     Interrupted,
     /// Comes with every block, and whenever the phase changes.
     Status(Box<Status>),
-    /// A whole seal, as new as any that the node has heard of.
+    /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),
     /// Proof of a fault, to be kept and passed on.
     Evidence(Box<Evidence>),

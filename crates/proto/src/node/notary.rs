@@ -2,7 +2,7 @@
 
 use std::io;
 
-use inquest_check::Evidence;
+use inquest_check::{Evidence, Seal};
 use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved};
 use inquest_store::{Folder, Journal};
@@ -19,6 +19,8 @@ pub(super) struct NotaryMachine {
     /// `None` before the first timer, and after a failed write.
     running: Option<Running>,
     start_at: Time,
+    /// The height of the last seal that was put out.
+    announced: u64,
 }
 
 struct Running {
@@ -29,7 +31,7 @@ struct Running {
 
 impl NotaryMachine {
     pub fn new(credentials: Credentials, folder: Folder) -> Self {
-        Self { credentials, folder, running: None, start_at: Time(0) }
+        Self { credentials, folder, running: None, start_at: Time(0), announced: 0 }
     }
 
     fn try_handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) -> io::Result<()> {
@@ -68,6 +70,14 @@ impl NotaryMachine {
                     .into_iter()
                     .map(|votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))))),
             );
+            if let Some(seal) =
+                running.notary.latest().filter(|seal| seal.header.height > self.announced)
+            {
+                self.announced = seal.header.height;
+                out.extend(
+                    Seal::clone(seal).certify(self.credentials.cluster.rosters()).map(Output::Seal),
+                );
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use inquest_check::Row;
+use inquest_check::seal::{Header, Row};
 use inquest_log::{Head, Log};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
@@ -31,8 +31,8 @@ pub(super) struct Owner {
     clock: Clock,
     reporter: Reporter,
     life: Life,
-    /// The node's row in the latest seal that it has heard of, which may have none.
-    row: Option<Option<Row>>,
+    /// The latest seal that the node has heard of, and its row there if it has one.
+    seal: Option<(Header, Option<Row>)>,
     /// Watches that wait for recording to start.
     watches: Vec<(u64, Vec<TableId>)>,
     /// Why the last incarnation ended, until the next one records.
@@ -104,7 +104,7 @@ impl Owner {
             clock: Clock::default(),
             reporter,
             life: Life::Resting { until: Time(0) },
-            row: None,
+            seal: None,
             watches: Vec::new(),
             trouble: None,
             next_status: Time(0),
@@ -162,7 +162,7 @@ impl Owner {
             Life::Resting { .. } => {
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
-                if let Some(row) = &self.row {
+                if let Some((_, row)) = &self.seal {
                     recovery.sealed(now.steady, row.as_ref(), &mut self.outbox);
                 }
                 self.life = Life::CatchingUp(Box::new(recovery));
@@ -220,7 +220,7 @@ impl Owner {
                 ReporterOutput::Sealed { header, row } => {
                     self.clock.observe_seal(now, header.time);
                     self.sealed(now, row.as_ref(), out);
-                    self.row = Some(row);
+                    self.seal = Some((header, row));
                 }
             }
         }
@@ -328,13 +328,16 @@ impl Owner {
             time,
             clock_offset_ms: time.0.wrapping_sub(now.wall.0).cast_signed(),
             sealed_blocks: self.sealed_head().blocks,
-            seal_time: self.clock.latest_seal(),
             ..Status::default()
         };
+        if let Some((header, _)) = &self.seal {
+            (status.seal_height, status.seal_time, status.horizon) =
+                (header.height, header.time, header.horizon);
+        }
         match &self.life {
             Life::Resting { .. } => {}
             Life::CatchingUp(recovery) => {
-                drop(status.waiting_for.get_or_insert_with(|| recovery.waiting_for()))
+                status.waiting_for.get_or_insert_with(|| recovery.waiting_for());
             }
             Life::Writing(life) => life.describe(&mut status),
         }
@@ -342,7 +345,10 @@ impl Owner {
     }
 
     fn sealed_head(&self) -> Head {
-        self.row.iter().flatten().next().map_or(Head::EMPTY, |row| row.head.body)
+        self.seal
+            .as_ref()
+            .and_then(|(_, row)| row.as_ref())
+            .map_or(Head::EMPTY, |row| row.head.body)
     }
 
     fn moment(&self, now: Now) -> Moment {
