@@ -37,6 +37,12 @@ impl Cluster {
         &self.rosters
     }
 
+    /// The cluster as it was at a roster version.
+    pub fn up_to(&self, version: u32) -> Option<Self> {
+        let programs = self.programs.get(..=version as usize)?.to_vec();
+        Some(Self { rosters: self.rosters.up_to(version)?, programs })
+    }
+
     /// The latest roster.
     pub fn roster(&self) -> &Roster {
         self.rosters.latest()

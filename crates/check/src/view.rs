@@ -181,6 +181,13 @@ pub(crate) fn message_in(record: &Record) -> Option<Message> {
     Some(Message { tuple: event.tuple.clone(), present: event.present, sent_at })
 }
 
+/// The message that a record of `sender` sends, as its receiver will have it.
+pub(crate) fn message_out(sender: NodeId, record: &Record) -> Option<Message> {
+    let event = record.entry.event().filter(|event| event.tuple.is_outgoing())?;
+    let tuple = event.tuple.mirrored(sender);
+    Some(Message { tuple, present: event.present, sent_at: record.position })
+}
+
 /// An offset in `1..=limit` at which `holds` first fails, given that it holds at 0 and taking it to
 /// fail at `limit`. Near offsets are tried first, so few pages are read when the answer is near.
 pub(crate) fn gallop(limit: u64, mut holds: impl FnMut(u64) -> Read<bool>) -> Read<u64> {

@@ -107,6 +107,11 @@ impl Rosters {
         same_length.is_some_and(|version| version.fingerprint == other.fingerprint())
     }
 
+    /// The chain as it was at `version`.
+    pub fn up_to(&self, version: u32) -> Option<Self> {
+        Some(Self { root: self.root, versions: self.versions.get(..=version as usize)?.to_vec() })
+    }
+
     pub fn latest(&self) -> &Roster {
         &self.last().roster
     }

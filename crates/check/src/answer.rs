@@ -1,0 +1,237 @@
+//! An answer as clients see it. docs/answers.md describes each field.
+
+use inquest_roster::{Hash, NodeId, Position, Roster};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChangeKind, Fault, FaultKind};
+
+pub const ANSWER_VERSION: u32 = 1;
+
+/// Times are RFC 3339 in UTC.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Answer {
+    pub version: u32,
+    pub question: Asked,
+    pub digest: String,
+    pub complete: bool,
+    pub root: Option<String>,
+    pub root_causes: Vec<String>,
+    /// Why-not only.
+    pub outcome: Option<Outcome>,
+    /// `get` and `find`: what was held.
+    pub tuples: Vec<String>,
+    /// `find`: who held each of `tuples`.
+    pub nodes: Vec<String>,
+    /// The latest changes in the window, oldest first.
+    pub changes: Vec<Change>,
+    pub change_count: u64,
+    /// Whether the window has more changes than could be counted.
+    pub more_changes: bool,
+    /// Changes outside the window that may be the one that was meant. Not under the digest.
+    pub nearest: Vec<Change>,
+    /// Nearest to the question first.
+    pub vertices: Vec<Vertex>,
+    pub missing: Vec<Gap>,
+    pub faults: Vec<Accusation>,
+    /// Nodes that sealed a part of the explanation more than 10 s after the fact.
+    pub late: Vec<String>,
+    pub seal: SealUsed,
+    pub stats: Stats,
+    /// These three are in a saved answer only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_by: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Asked {
+    pub verb: String,
+    pub node: Option<String>,
+    pub tuple: Option<String>,
+    pub event: Option<String>,
+    pub change: Option<ChangeKind>,
+    pub gone: bool,
+    pub from: String,
+    pub to: String,
+    pub lookback_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    NeverOriginated,
+    /// It was there before the window, and went away.
+    Withdrawn,
+    Filtered,
+    NeverSent,
+    SentNotReceived,
+    LostSelection,
+    ArrivedLate,
+    Happened,
+    /// `--gone`: what it rests on was never taken back.
+    NeverRetracted,
+    /// `--gone`: it was not there to go away.
+    NeverHeld,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    /// For `why --event`.
+    pub id: String,
+    pub time: String,
+    pub change: ChangeKind,
+    pub tuple: String,
+    pub before: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vertex {
+    pub id: String,
+    pub node: String,
+    pub time: String,
+    pub kind: Kind,
+    pub tuple: String,
+    pub before: Option<String>,
+    pub rule: Option<String>,
+    pub status: Status,
+    pub reason: Option<String>,
+    pub self_reported: bool,
+    pub trigger: Option<String>,
+    pub causes: Vec<String>,
+    /// A send, receive or message in flight that takes its tuple back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withdrawal: bool,
+    /// The tuple in words, if its table has a template.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sentence: Option<String>,
+    /// Who gave an input and why, why a link was reset, or what stood in the way of an absence.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runner_up: Option<RunnerUp>,
+    /// `effects`: whether it still stood at the end of the window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub live: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RunnerUp {
+    pub tuple: String,
+    pub decided_by: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Input,
+    Retract,
+    Choice,
+    Appear,
+    Replace,
+    Disappear,
+    Send,
+    Receive,
+    Reset,
+    Absent,
+    Standing,
+    InFlight,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Verified,
+    Unverified,
+    Faulty,
+}
+
+/// A subtree that could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Gap {
+    pub node: String,
+    /// The vertex that needs it; none if the question itself does.
+    pub under: Option<String>,
+    pub reason: String,
+    pub on_trigger_path: bool,
+    /// Whether asking again can fill it.
+    pub retry: bool,
+}
+
+/// A proven fault, in words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Accusation {
+    pub node: String,
+    pub kind: FaultKind,
+    pub offence: String,
+    pub summary: String,
+    pub statements: Vec<String>,
+    pub on_trigger_path: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SealUsed {
+    pub height: u64,
+    pub horizon: String,
+    /// The fingerprint of the roster that the answer was checked against.
+    pub roster: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stats {
+    /// The logs that were read, confronted peers included.
+    pub nodes: usize,
+    pub round_trips: u32,
+    pub bytes: u64,
+}
+
+impl Answer {
+    pub fn names_a_liar(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::Lied)
+    }
+
+    /// Complete, with every vertex verified and nobody at fault.
+    pub fn is_clean(&self) -> bool {
+        let verified = self.vertices.iter().all(|vertex| vertex.status == Status::Verified);
+        self.complete && verified && self.faults.is_empty()
+    }
+
+    /// Covers the question and what was found, but not how far it is trusted.
+    pub(crate) fn digest(&self) -> Hash {
+        let vertices: Vec<_> = (self.vertices.iter())
+            .map(|v| (&v.id, &v.time, v.kind, &v.tuple, &v.before, v.withdrawal, &v.trigger, &v.causes))
+            .collect();
+        let listed = (&self.tuples, &self.nodes, &self.changes, self.change_count);
+        Hash::of_value("answer", &(&self.question, &self.root, vertices, listed))
+    }
+}
+
+impl Accusation {
+    pub fn of(fault: &Fault, roster: &Roster) -> Self {
+        Self {
+            node: roster.name(fault.node),
+            kind: fault.kind,
+            offence: fault.offence.to_owned(),
+            summary: fault.summary.clone(),
+            statements: fault.statements.clone(),
+            on_trigger_path: false,
+        }
+    }
+}
+
+/// The id of a record, as `why --event` takes it.
+pub fn event_id(roster: &Roster, node: NodeId, position: Position) -> String {
+    format!("{}@{position}", roster.name(node))
+}

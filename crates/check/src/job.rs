@@ -1,0 +1,182 @@
+//! The part of a walk that concerns one log. Jobs are independent, so any thread may work on one.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::{Head, PageId, PageRef, Unread};
+use inquest_roster::{Hash, NodeId, Signed};
+
+use crate::fetched::Fetched;
+use crate::look::Found;
+use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
+use crate::{Cluster, Evidence, Frame, Look, Reply, Request, Row, Served, Task, View};
+
+/// A liar can inflate its own part of a graph. Past this many tasks the rest is listed as a gap.
+pub const MAX_TASKS_PER_LOG: usize = 500_000;
+
+/// The unfinished tasks on one log, with the pages fetched so far.
+///
+/// Call [`Job::work`] first. Then, until [`Job::is_done`], send [`Job::request`] to one of
+/// [`Job::sources`] and [`Job::accept`] the reply, or [`Job::give_up`].
+pub struct Job {
+    cluster: Arc<Cluster>,
+    head: Signed<Head>,
+    holders: Vec<NodeId>,
+    pub(crate) frame: Frame,
+    pub(crate) pages: Fetched,
+    pending: Vec<Task>,
+    /// The pages at which pending tasks stopped.
+    lacking: Vec<PageRef>,
+    seen: HashSet<Task>,
+    pub(crate) found: HashMap<Task, Found>,
+    /// What the findings lead to in other logs.
+    pub(crate) leads: Vec<(NodeId, Look)>,
+    /// What the owner's replies prove against it.
+    pub(crate) evidence: Option<Evidence>,
+    /// Why no more pages are to be had.
+    pub(crate) unheard: Option<String>,
+    /// The longest chain of requests that led here.
+    pub(crate) round_trips: u32,
+    pub(crate) bytes: u64,
+}
+
+/// How far a reply went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// As far as a correct node's would.
+    Full,
+    /// Some way: worth asking again, but after the other sources.
+    Partial,
+    None,
+}
+
+impl Job {
+    pub(crate) fn new(cluster: Arc<Cluster>, row: &Row, frame: Frame) -> Self {
+        Self {
+            cluster,
+            head: row.head.clone(),
+            holders: row.holders.clone(),
+            frame,
+            pages: Fetched::default(),
+            pending: Vec::new(),
+            lacking: Vec::new(),
+            seen: HashSet::default(),
+            found: HashMap::default(),
+            leads: Vec::new(),
+            evidence: None,
+            unheard: None,
+            round_trips: 0,
+            bytes: 0,
+        }
+    }
+
+    /// The owner of the log.
+    pub fn node(&self) -> NodeId {
+        self.head.signer
+    }
+
+    /// Who may have the log, the likeliest first. The holders are only the owner's word, so the
+    /// roster's first choices are tried as well.
+    pub fn sources(&self) -> Vec<NodeId> {
+        let line = self.cluster.rosters().duties().witness_line(self.node());
+        let named = std::iter::once(self.node()).chain(self.holders.iter().copied());
+        itertools::Itertools::unique(named.chain(line.take(2 * inquest_roster::COPIES))).collect()
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Runs what can be run on the pages at hand.
+    pub fn work(&mut self) {
+        if !self.pages.is_empty() {
+            self.run_pending();
+        }
+        if self.unheard.is_some() {
+            self.abandon();
+        }
+    }
+
+    pub fn request(&self, source: NodeId) -> Request {
+        let tasks = self.pending.iter().take(MAX_REQUEST_TASKS).cloned().collect();
+        let have = self.pages.known_to(source);
+        Request { head: self.head.clone(), frame: self.frame, tasks, have }
+    }
+
+    /// Takes a reply, which moved `bytes` in all.
+    pub fn accept(&mut self, source: NodeId, reply: &Reply, bytes: usize) -> Progress {
+        self.round_trips += 1;
+        self.bytes += bytes as u64;
+        let (used, finished) = (self.pages.used_bytes(), self.found.len());
+        let listed = self.pages.add(source, &reply.pages);
+        self.run_pending();
+        if source == self.node() && self.evidence.is_none() {
+            self.evidence = self.evidence_in(reply, &listed);
+        }
+        let (used, finished) = (self.pages.used_bytes() - used, self.found.len() - finished);
+        let sent: usize = reply.pages.iter().map(|page| page.bytes.len()).sum();
+        if self.is_done() || used > MAX_REPLY_BYTES / 4 || finished > MAX_REQUEST_TASKS / 4 {
+            Progress::Full
+        } else if used > 0 || (sent > MAX_REPLY_BYTES && !listed.is_empty()) {
+            Progress::Partial
+        } else {
+            self.pages.forget_unused(source);
+            Progress::None
+        }
+    }
+
+    /// Leaves all that cannot be read from the pages at hand as a gap, now and later in this walk.
+    pub fn give_up(&mut self, reason: String) {
+        self.unheard = Some(reason);
+        self.abandon();
+    }
+
+    pub(crate) fn add(&mut self, task: Task) {
+        if self.seen.insert(task.clone()) {
+            self.pending.push(task);
+        }
+    }
+
+    fn run_pending(&mut self) {
+        let Self { cluster, head, frame, pages, pending, lacking, seen, found, leads, .. } = self;
+        let node = head.signer;
+        let mut view = View::new(cluster, head, pages);
+        let tasks = std::mem::take(pending);
+        lacking.clear();
+        let mut report = |task, result: Found, led_to: &[(NodeId, Look)]| {
+            if let Err(Unread::Missing(page) | Unread::Wrong(page)) = result {
+                pending.push(task);
+                lacking.push(page);
+            } else {
+                found.insert(task, result);
+                leads.extend(led_to.iter().filter(|(other, _)| *other != node).cloned());
+            }
+            found.len() < MAX_TASKS_PER_LOG
+        };
+        match frame.focus(&mut view) {
+            Ok(()) => {
+                let cut = frame.explore(&view, tasks, seen, &mut report);
+                found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));
+            }
+            Err(error) => tasks.into_iter().for_each(|task| _ = report(task, Err(error), &[])),
+        }
+    }
+
+    fn abandon(&mut self) {
+        let lost = PageRef { id: PageId { block: 0, index: 0 }, hash: Hash::default() };
+        self.found.extend(self.pending.drain(..).map(|task| (task, Err(Unread::Missing(lost)))));
+    }
+
+    fn evidence_in(&self, reply: &Reply, listed: &[(PageId, Hash)]) -> Option<Evidence> {
+        let admitted = reply.damaged.clone().map(Evidence::Damage);
+        let served = reply.served.as_ref().filter(|_| !self.lacking.is_empty());
+        let served = served.filter(|signed| signed.body == Served::of(self.head.body.root, listed));
+        let rewritten = served.and_then(|served| {
+            let ids: HashSet<_> = listed.iter().map(|(id, _)| *id).collect();
+            let wrong = self.lacking.iter().find(|page| ids.contains(&page.id))?;
+            Evidence::false_reply(&self.head, served, listed, &self.pages, wrong)
+        });
+        let mut candidates = rewritten.into_iter().chain(admitted);
+        candidates.find(|evidence| evidence.verify(&self.cluster).is_ok())
+    }
+}

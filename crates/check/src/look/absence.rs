@@ -1,0 +1,229 @@
+//! Why no tuple matched a pattern during a window, one level down.
+//!
+//! The rules name the obstacles at one instant. Those can only change when something that the
+//! rules read changes, so the window is covered by visiting just those instants.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashSet;
+use inquest_log::{Read, Record, Unread};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Kind, Obstacle, Pattern, Support};
+
+use super::changes::{Changed, first_after, versions};
+use super::effects::all_versions;
+use super::scrutiny::{Scrutinised, Scrutiny};
+use super::{Look, state};
+use crate::{ChangeKind, Cluster, Scope, View};
+
+/// The most instants that one window may need. Beyond that it must be narrowed.
+const MAX_INSTANTS: usize = 20_000;
+/// How many of the latest changes to an input table are searched for retractions.
+const MAX_RETRACTIONS: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct Absence {
+    pub pattern: Pattern,
+    /// Every matching record that stood at some time in the window, oldest first.
+    pub held: Vec<Record>,
+    pub ever_absent: bool,
+    /// The record that last took a match away.
+    pub removal: Option<Position>,
+    /// The first appearance after the window.
+    pub later: Option<Changed>,
+    pub hindrances: Vec<Hindrance>,
+    pub checked: Scrutinised,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Hindrance {
+    Blocked { by: Position },
+    Outranked { by: Position, decided_by: String },
+    /// The rules gave a send, and the tick had not ended yet.
+    Pending,
+    Missing(Pattern),
+    Condition { text: String, on: Support },
+}
+
+struct Sweep<'a> {
+    view: &'a View<'a>,
+    pattern: &'a Pattern,
+    kind: Kind,
+    end: Position,
+    /// The patterns whose changes are in `changes`.
+    watched: HashSet<Pattern>,
+    changes: BTreeSet<Position>,
+    hindrances: BTreeSet<Hindrance>,
+    /// The latest instance of each failed condition.
+    conditions: BTreeMap<String, Support>,
+}
+
+impl Absence {
+    pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
+        let start = view.log.position_after(scope.from)?;
+        let end = view.log.position_after(scope.to)?;
+        let table = view.cluster.latest_program().table(pattern.table());
+        let mut sweep = Sweep {
+            view,
+            pattern,
+            kind: table.map_or(Kind::Input, |table| table.kind),
+            end,
+            watched: HashSet::default(),
+            changes: BTreeSet::new(),
+            hindrances: BTreeSet::new(),
+            conditions: BTreeMap::new(),
+        };
+        let mut absence = Self {
+            pattern: pattern.clone(),
+            held: held_during(view, pattern, start, end)?,
+            ever_absent: false,
+            removal: None,
+            later: None,
+            hindrances: Vec::new(),
+            checked: Scrutinised::default(),
+        };
+        sweep.run(scope, start, &mut absence)?;
+        if absence.ever_absent {
+            let last = versions(view, pattern, view.floor..end, 1)?.0.pop();
+            absence.removal = last.filter(|last| !last.live).map(|last| last.position);
+            absence.later = first_after(view, pattern, scope.to, Some(ChangeKind::Appear))?;
+        }
+        let conditions = sweep.conditions.into_iter();
+        let conditions = conditions.map(|(text, on)| Hindrance::Condition { text, on });
+        absence.hindrances = sweep.hindrances.into_iter().chain(conditions).collect();
+        Ok(absence)
+    }
+
+    pub(super) fn leads(&self, view: &View) -> Vec<(NodeId, Look)> {
+        let node = view.node();
+        let absence = |pattern| Look::Absence(Box::new(pattern));
+        let mut leads: Vec<_> = self.checked.leads(node).collect();
+        if self.ever_absent {
+            let senders = senders(view.cluster, node, &self.pattern);
+            leads.extend(senders.into_iter().map(|(peer, sent)| (peer, absence(sent))));
+        }
+        leads.extend(self.hindrances.iter().filter_map(|hindrance| match hindrance {
+            Hindrance::Missing(pattern) => Some((node, absence(pattern.clone()))),
+            Hindrance::Blocked { by } => Some((node, Look::Step { position: *by })),
+            _ => None,
+        }));
+        leads
+    }
+}
+
+/// For a belief of `node`, each peer that could have sent it, with the send as that peer has it.
+pub(crate) fn senders(cluster: &Cluster, node: NodeId, belief: &Pattern) -> Vec<(NodeId, Pattern)> {
+    if !belief.is_message() || belief.is_outgoing() {
+        return Vec::new();
+    }
+    let peers: Vec<_> = match belief.peer() {
+        Some(peer) => vec![peer],
+        None => cluster.roster().active().collect(),
+    };
+    let others = peers.into_iter().filter(|&peer| peer != node);
+    others.map(|peer| (peer, belief.with_peer(peer).mirrored(node))).collect()
+}
+
+impl Sweep<'_> {
+    fn run(&mut self, scope: &Scope, start: Position, absence: &mut Absence) -> Read<()> {
+        let mut at = start;
+        for _ in 0..MAX_INSTANTS {
+            let is_last = at >= self.end;
+            let time = match at.checked_sub(1) {
+                Some(last) if !is_last => self.view.log.record(last)?.time,
+                _ => scope.to,
+            };
+            let mut scrutiny = Scrutiny::between_steps(self.view, at, time)?;
+            let mut live = scrutiny.live(self.pattern)?.iter().filter_map(|r| r.entry.event());
+            if !live.any(|event| self.pattern.matches(&event.tuple)) {
+                absence.ever_absent = true;
+                self.obstacles(&mut scrutiny, at)?;
+            }
+            for pattern in scrutiny.patterns_read() {
+                if self.watched.insert(pattern.clone()) {
+                    let later = all_versions(self.view, pattern, at..self.end)?;
+                    self.changes.extend(later.iter().map(|version| version.position));
+                }
+            }
+            if is_last && let Some(peer) = self.pattern.peer() && !self.pattern.is_outgoing() {
+                scrutiny.hear_silence(peer, &self.pattern.keys_only())?;
+            }
+            let mut checked = scrutiny.finish(&[])?;
+            absence.checked.offence = absence.checked.offence.take().or(checked.offence);
+            absence.checked.doubtful |= checked.doubtful;
+            // Each belief's own absence is held against its sender over the whole window.
+            if is_last {
+                if self.kind == Kind::Message && !self.pattern.is_outgoing() {
+                    absence.checked.heard.append(&mut checked.heard);
+                }
+                return Ok(());
+            }
+            at = match self.changes.range(at..).next() {
+                Some(&change) => self.view.step_end(change)?.min(self.end),
+                None => self.end,
+            };
+        }
+        Err(Unread::TooLarge)
+    }
+
+    fn obstacles(&mut self, scrutiny: &mut Scrutiny, at: Position) -> Read<()> {
+        let is_belief = self.kind == Kind::Message && !self.pattern.is_outgoing();
+        if self.kind == Kind::Input || is_belief {
+            return Ok(());
+        }
+        for obstacle in scrutiny.program.obstacles(self.view.node(), self.pattern, scrutiny)? {
+            let hindrance = match obstacle {
+                Obstacle::Missing(pattern) => Hindrance::Missing(pattern),
+                Obstacle::Blocked { by, .. } => Hindrance::Blocked { by },
+                Obstacle::Condition { text, on, .. } => {
+                    self.conditions.insert(text, on);
+                    continue;
+                }
+                Obstacle::Outranked { candidate, winner } => {
+                    let Some(by) = self.view.log.version(winner.tuple.key(), at)? else { continue };
+                    let decided_by = scrutiny.program.decided_by(&winner, &candidate);
+                    self.hindrances.retain(|h| !matches!(h, Hindrance::Outranked { .. }));
+                    Hindrance::Outranked { by: by.position, decided_by }
+                }
+                Obstacle::Owed(owed) if owed.tuple.is_outgoing() => {
+                    match state::unflushed(self.view, &owed.tuple, at)? {
+                        Some(claim) => scrutiny.accuse([claim]).map(|()| Hindrance::Pending)?,
+                        None => Hindrance::Pending,
+                    }
+                }
+                // A derived tuple that is owed is caught with all else that was read.
+                Obstacle::Owed(_) => continue,
+            };
+            self.hindrances.insert(hindrance);
+        }
+        self.retracted_inputs(scrutiny, at)
+    }
+
+    /// A rule that ranges over an input table cannot name the rows that are no longer there, such
+    /// as the one link that led to the origin. The log can.
+    fn retracted_inputs(&mut self, scrutiny: &Scrutiny, at: Position) -> Read<()> {
+        let program = scrutiny.program;
+        for pattern in scrutiny.patterns_read() {
+            let is_input = program.table(pattern.table()).is_some_and(|t| t.kind == Kind::Input);
+            if !is_input || pattern.exact_key().is_some() || self.watched.contains(pattern) {
+                continue;
+            }
+            let latest = versions(self.view, pattern, self.view.floor..at, MAX_RETRACTIONS)?.0;
+            let last: BTreeMap<_, _> = latest.into_iter().map(|v| (v.key, v.live)).collect();
+            let gone = last.iter().filter(|(_, live)| !**live);
+            let gone = gone.filter_map(|(key, _)| program.pattern_of_key(key));
+            self.hindrances.extend(gone.map(Hindrance::Missing));
+        }
+        Ok(())
+    }
+}
+
+fn held_during(view: &View, pattern: &Pattern, start: Position, end: Position) -> Read<Vec<Record>> {
+    let mut held: Vec<_> = view.live(pattern, start)?.into_iter().map(|(_, r)| r).collect();
+    for version in all_versions(view, pattern, start..end)?.iter().filter(|version| version.live) {
+        held.push(view.log.record(version.position)?);
+    }
+    held.retain(|record| record.entry.event().is_some_and(|event| pattern.matches(&event.tuple)));
+    held.sort_by_key(|record| record.position);
+    Ok(held)
+}

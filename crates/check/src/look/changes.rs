@@ -1,0 +1,229 @@
+//! The changes to a pattern in a window.
+
+use std::ops::Range;
+
+use inquest_log::{Read, Record, Version};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, Event, Pattern, Tuple};
+
+use super::first_that_holds;
+use crate::{ChangeKind, Claim, Scope, View};
+
+/// The most index entries that are counted for one window.
+pub(super) const MAX_VERSIONS: usize = 100_000;
+/// The most records that are read to find changes of one kind or value.
+const MAX_RECORDS: usize = 4096;
+/// How far past an empty window the next change is looked for.
+const NEAREST_MS: u64 = 3_600_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Changes {
+    /// Oldest first. For an instant, the last change at or before it.
+    pub latest: Vec<Changed>,
+    pub count: u64,
+    /// The search hit a limit, so `count` is a lower bound.
+    pub more: bool,
+    /// The changes on each side of an empty window.
+    pub nearest: Vec<Changed>,
+    /// The change to explain.
+    pub lead: Option<Position>,
+    pub offence: Option<Claim>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Changed {
+    pub position: Position,
+    pub time: Time,
+    pub kind: ChangeKind,
+    /// For a disappearance, the tuple that went.
+    pub tuple: Tuple,
+    pub before: Option<Tuple>,
+}
+
+struct Search<'a> {
+    view: &'a View<'a>,
+    pattern: &'a Pattern,
+    kind: Option<ChangeKind>,
+    found: Changes,
+}
+
+impl Changes {
+    /// With a `limit` of 0 the latest change is only listed, not explained.
+    pub(super) fn read(
+        view: &View,
+        scope: &Scope,
+        pattern: &Pattern,
+        kind: Option<ChangeKind>,
+        limit: u16,
+    ) -> Read<Self> {
+        let end = view.log.position_after(scope.to)?;
+        let mut search = Search { view, pattern, kind, found: Self::default() };
+        if scope.is_instant() {
+            search.found.latest = Vec::from_iter(search.last_before(end)?);
+            search.found.count = search.found.latest.len() as u64;
+        } else {
+            let start = view.log.position_after(scope.from.minus_ms(1))?;
+            search.window(start..end, usize::from(limit))?;
+            if search.found.latest.is_empty() && !search.found.more {
+                let earlier = search.last_before(start)?;
+                let later = first_after(view, pattern, scope.to, kind)?;
+                search.found.nearest = earlier.into_iter().chain(later).collect();
+                search.found.more = false;
+            }
+        }
+        let mut found = search.found;
+        // A record that only renews its support is explained if there is nothing else.
+        let real = found.latest.iter().rfind(|change| change.is_real()).or(found.latest.last());
+        found.lead = real.map(|change| change.position);
+        Ok(found)
+    }
+}
+
+impl Changed {
+    fn is_real(&self) -> bool {
+        self.kind != ChangeKind::Flip || self.before.as_ref() != Some(&self.tuple)
+    }
+}
+
+impl Search<'_> {
+    fn window(&mut self, positions: Range<Position>, limit: usize) -> Read<()> {
+        let (versions, cut) = versions(self.view, self.pattern, positions, MAX_VERSIONS)?;
+        let unfiltered = self.kind.is_none() && self.pattern.keys_only() == *self.pattern;
+        let reads = if unfiltered { limit } else { MAX_RECORDS };
+        for version in versions.iter().rev().take(reads) {
+            if let Some(change) = self.matching(version)? {
+                self.found.count += 1;
+                self.found.latest.push(change);
+            }
+        }
+        self.found.latest.truncate(limit);
+        self.found.latest.reverse();
+        if unfiltered {
+            self.found.count = versions.len() as u64;
+        }
+        self.found.more = cut || (!unfiltered && versions.len() > reads);
+        Ok(())
+    }
+
+    /// The last change before `end`, or else the newest record that has stood since the lookback.
+    fn last_before(&mut self, end: Position) -> Read<Option<Changed>> {
+        let (mut until, mut limit, mut renewal) = (end, 1, None);
+        loop {
+            let prefix = self.pattern.prefix();
+            let newest = self.view.log.changes(&prefix, self.view.floor.min(until)..until, limit)?;
+            for version in newest.iter().rev().filter(|v| self.pattern.matches_key(&v.key)) {
+                match self.matching(version)? {
+                    Some(change) if change.is_real() => return Ok(Some(change)),
+                    other => renewal = renewal.or(other),
+                }
+            }
+            match newest.first() {
+                Some(oldest) if newest.len() == limit => until = oldest.position,
+                _ => break,
+            }
+            if limit >= MAX_RECORDS {
+                self.found.more = true;
+                return Ok(renewal);
+            }
+            limit *= 8;
+        }
+        if renewal.is_some() {
+            return Ok(renewal);
+        }
+        let standing = self.view.live(self.pattern, end)?;
+        let newest = standing.into_iter().map(|(_, record)| record).max_by_key(|r| r.position);
+        Ok(match newest {
+            Some(record) => changed(self.view, &record)?.filter(|change| self.wanted(change)),
+            None => None,
+        })
+    }
+
+    fn matching(&mut self, version: &Version) -> Read<Option<Changed>> {
+        let record = self.view.cause(version.position)?;
+        if record.entry.key() != Some((version.key.clone(), version.live)) {
+            let claim = Claim::Misindexed { key: version.key.clone(), before: version.position + 1 };
+            self.found.offence = first_that_holds(self.view, [claim])?;
+            return Ok(None);
+        }
+        Ok(changed(self.view, &record)?.filter(|change| self.wanted(change)))
+    }
+
+    fn wanted(&self, change: &Changed) -> bool {
+        let mut sides = std::iter::once(&change.tuple).chain(&change.before);
+        let by_key = self.pattern.keys_only() == *self.pattern;
+        self.kind.is_none_or(|kind| kind == change.kind)
+            && (by_key || sides.any(|tuple| self.pattern.matches(tuple)))
+    }
+}
+
+/// The versions of a pattern's keys, by position, and whether older ones were cut off.
+pub(super) fn versions(
+    view: &View,
+    pattern: &Pattern,
+    positions: Range<Position>,
+    limit: usize,
+) -> Read<(Vec<Version>, bool)> {
+    if positions.is_empty() {
+        return Ok((Vec::new(), false));
+    }
+    let mut versions = view.log.changes(&pattern.prefix(), positions, limit)?;
+    let cut = versions.len() >= limit;
+    versions.retain(|version| pattern.matches_key(&version.key));
+    Ok((versions, cut))
+}
+
+/// The first change after `time` that is sealed so far.
+pub(super) fn first_after(
+    view: &View,
+    pattern: &Pattern,
+    time: Time,
+    kind: Option<ChangeKind>,
+) -> Read<Option<Changed>> {
+    let horizon = time.plus_ms(NEAREST_MS).min(view.head.body.closed);
+    let positions = view.log.position_after(time)?..view.log.position_after(horizon)?;
+    let mut search = Search { view, pattern, kind, found: Changes::default() };
+    for version in versions(view, pattern, positions, MAX_RECORDS)?.0.iter().take(16) {
+        if let Some(change) = search.matching(version)? {
+            return Ok(Some(change));
+        }
+    }
+    Ok(None)
+}
+
+/// The longest prefix that is held at the end of the window, unless a longer one changed in it.
+pub(super) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Pattern> {
+    let start = view.log.position_after(scope.from.minus_ms(1))?;
+    let end = view.log.position_after(scope.to)?;
+    let covering = pattern.covering();
+    for since in [start, view.floor] {
+        for candidate in &covering {
+            let changed = !versions(view, candidate, since..end, 1)?.0.is_empty();
+            if changed || !view.live(candidate, end)?.is_empty() {
+                return Ok(candidate.clone());
+            }
+        }
+    }
+    Ok(covering.first().unwrap_or(pattern).clone())
+}
+
+/// The tuple that the event at `position` took the place of.
+pub(super) fn superseded(view: &View, position: Position, event: &Event) -> Read<Option<Tuple>> {
+    let earlier = match event.cause {
+        Cause::Rule { replaces, .. } => replaces.filter(|&earlier| earlier < position),
+        _ => view.log.version(event.tuple.key(), position)?.map(|version| version.position),
+    };
+    let record = earlier.map(|earlier| view.cause(earlier)).transpose()?;
+    Ok(record.and_then(|record| Some(record.entry.event()?.tuple.clone())))
+}
+
+fn changed(view: &View, record: &Record) -> Read<Option<Changed>> {
+    let Some(event) = record.entry.event() else { return Ok(None) };
+    let Record { position, time, .. } = *record;
+    let before = if position < view.floor { None } else { superseded(view, position, event)? };
+    let (kind, tuple) = match (event.present, &before) {
+        (true, None) => (ChangeKind::Appear, &event.tuple),
+        (true, Some(_)) => (ChangeKind::Flip, &event.tuple),
+        (false, gone) => (ChangeKind::Disappear, gone.as_ref().unwrap_or(&event.tuple)),
+    };
+    Ok(Some(Changed { position, time, kind, tuple: tuple.clone(), before }))
+}

@@ -1,0 +1,112 @@
+//! From a record to those that cite it. Pointers run backwards, so the rules say which keys a
+//! tuple can affect, and the index gives the records of those keys.
+
+use std::ops::Range;
+
+use inquest_log::{Message, Read, Unread, Version};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, Kind, Pattern};
+
+use super::changes::{MAX_VERSIONS, versions};
+use crate::view::message_in;
+use crate::{Scope, View};
+
+#[derive(Debug, Default)]
+pub(crate) struct Effects {
+    /// In order of position.
+    pub records: Vec<Position>,
+    /// Whether the cause still stood at the end of the window.
+    pub live: bool,
+}
+
+impl Effects {
+    pub(super) fn of(view: &View, scope: &Scope, position: Position) -> Read<Self> {
+        let record = view.cause(position)?;
+        let Some(event) = record.entry.event() else { return Ok(Self::default()) };
+        let end = view.log.position_after(scope.to)?;
+        let start = (position + 1).max(view.floor);
+        let (program, _) = view.rules_at(start - 1)?;
+        let Some(own) = program.pattern_of_key(event.tuple.key()) else {
+            return Ok(Self::default());
+        };
+        let superseded = all_versions(view, &own, start..end)?.first().map(|next| next.position);
+        // Nothing cites a record after the block in which it stopped standing.
+        let until = match if event.present { superseded } else { Some(start - 1) } {
+            Some(last) => view.log.block_at(last)?.positions.end.min(end),
+            None => end,
+        };
+        let mut records = Vec::new();
+        for pattern in program.affected(view.node(), event) {
+            for version in all_versions(view, &pattern, start..until)? {
+                let later = view.log.record(version.position)?;
+                if later.entry.event().is_some_and(|later| cites(&later.cause, position)) {
+                    records.push(version.position);
+                }
+            }
+        }
+        records.sort_unstable();
+        records.dedup();
+        Ok(Self { records, live: event.present && superseded.is_none() })
+    }
+
+    pub(super) fn sends(view: &View, scope: &Scope) -> Read<Self> {
+        let start = view.log.position_after(scope.from)?;
+        let end = view.log.position_after(scope.to)?;
+        let program = view.cluster.latest_program();
+        let mut records = Vec::new();
+        for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
+            let Ok(pattern) = program.pattern(table.id, &[]) else { continue };
+            let pattern = pattern.outgoing();
+            let standing = view.log.state(&pattern.prefix(), start)?;
+            let later = all_versions(view, &pattern, start..end)?;
+            records.extend(standing.iter().chain(&later).map(|version| version.position));
+        }
+        records.sort_unstable();
+        Ok(Self { records, live: false })
+    }
+}
+
+/// Where the node logged `message`, if it did by the end of the window.
+pub(super) fn arrival(
+    view: &View,
+    scope: &Scope,
+    message: &Message,
+    sent: Time,
+) -> Read<Option<Position>> {
+    let key = message.tuple.key();
+    // A batch that waits longer than the hold time is refused.
+    let latest = sent.plus_ms(2 * view.cluster.roster().timing.hold_ms).max(scope.cutoff());
+    let end = view.log.position_after(latest.min(scope.to))?;
+    let candidates = if sent <= scope.cutoff() {
+        Vec::from_iter(view.log.version(key, end)?)
+    } else {
+        let start = view.log.position_after(sent.minus_ms(1))?;
+        view.log.changes(key, start.min(end)..end, MAX_VERSIONS)?
+    };
+    for version in candidates {
+        if message_in(&view.cause(version.position)?).as_ref() == Some(message) {
+            return Ok(Some(version.position));
+        }
+    }
+    Ok(None)
+}
+
+/// Every version of a pattern's keys in a span, or [`Unread::TooLarge`].
+pub(super) fn all_versions(
+    view: &View,
+    pattern: &Pattern,
+    positions: Range<Position>,
+) -> Read<Vec<Version>> {
+    match versions(view, pattern, positions, MAX_VERSIONS)? {
+        (versions, false) => Ok(versions),
+        (_, true) => Err(Unread::TooLarge),
+    }
+}
+
+fn cites(cause: &Cause, position: Position) -> bool {
+    match cause {
+        Cause::Rule { trigger, support, .. } => *trigger == position || support.contains(&position),
+        Cause::Choice { support, .. } => support.contains(&position),
+        _ => false,
+    }
+}

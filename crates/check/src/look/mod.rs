@@ -1,0 +1,211 @@
+//! What can be asked of one log.
+//!
+//! A [`Look`] is a pure function of a sealed log. The node that serves it runs it to learn which
+//! pages to send, and the checker runs it again on those pages, so nothing here is taken on trust.
+
+mod absence;
+mod changes;
+mod effects;
+mod receipt;
+mod scrutiny;
+mod sent;
+mod state;
+mod step;
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use inquest_log::{Cursor, Key, Message, Read, Unread};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Pattern;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use absence::{Absence, Hindrance, senders};
+pub(crate) use changes::{Changed, Changes};
+pub(crate) use effects::Effects;
+pub(crate) use receipt::Receipt;
+pub(crate) use scrutiny::{Heard, Scrutinised};
+pub(crate) use sent::Sent;
+pub(crate) use state::State;
+pub(crate) use step::Step;
+
+use crate::{ChangeKind, Claim, Evidence, Scope, View};
+
+/// Fewer tasks than this are not worth spreading over cores.
+const PARALLEL_TASKS: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Look {
+    /// A record, checked against its causes and the node's state.
+    Step { position: Position },
+    /// The time of a record.
+    Dated { position: Position },
+    /// The longest prefix that covers the address in a pattern.
+    Resolve(Box<Pattern>),
+    /// The latest `limit` changes in the window.
+    Changes { pattern: Box<Pattern>, kind: Option<ChangeKind>, limit: u16 },
+    /// What stood at the end of the window.
+    State(Box<Pattern>),
+    /// What kept a tuple from appearing during the window.
+    Absence(Box<Pattern>),
+    /// The sends that a peer at `cursor` must believe, and whether there were more by `time`.
+    Sent { pattern: Box<Pattern>, cursor: Option<Cursor>, time: Time },
+    /// The last send or withdrawal of a key that `cursor` covers.
+    LastSent { key: Box<Key>, cursor: Cursor },
+    /// The signed batch in which a receive came.
+    Batch { position: Position },
+    /// The signed batch that settles a disagreement about the belief `key`, given the sender's
+    /// last word on it.
+    Settle { key: Box<Key>, before: Position, cursor: Cursor, sent_at: Option<Position> },
+    /// The records that cite one.
+    Effects { position: Position },
+    /// The sends that stood at some time in the window.
+    Sends,
+    /// Where a message sent at `time` was received.
+    Arrival { message: Box<Message>, time: Time },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Task {
+    Look(Look),
+    Prove(Box<Claim>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Finding {
+    Step(Step),
+    Dated(Time),
+    Resolved(Pattern),
+    Changes(Box<Changes>),
+    State(Box<State>),
+    Absence(Box<Absence>),
+    Sent(Sent),
+    Position(Option<Position>),
+    Receipt(Box<Receipt>),
+    Effects(Effects),
+    Proof(Option<Box<Evidence>>),
+}
+
+/// What every look of one question shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Frame {
+    pub scope: Scope,
+    /// Whether the walk goes from causes to effects.
+    pub forward: bool,
+}
+
+pub(crate) type Found = Result<Arc<Finding>, Unread>;
+
+impl Frame {
+    /// Sets where the view's standing causes end.
+    pub(crate) fn focus(&self, view: &mut View) -> Read<()> {
+        let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
+        view.floor = if head.closed < cutoff { head.end } else { view.log.position_after(cutoff)? };
+        Ok(())
+    }
+
+    /// Runs `tasks` and then, level by level, what they lead to in the same log, leaving out all
+    /// that is in `seen`. `report` takes each result and says whether to go on.
+    pub(crate) fn explore(
+        &self,
+        view: &View,
+        mut tasks: Vec<Task>,
+        seen: &mut HashSet<Task>,
+        mut report: impl FnMut(Task, Found, &[(NodeId, Look)]) -> bool,
+    ) -> Vec<Task> {
+        let run = |task: &Task| {
+            let found = task.run(view, self).map(Arc::new);
+            let leads = found.as_ref().map(|finding| finding.leads(view, self));
+            (found.clone(), leads.unwrap_or_default())
+        };
+        let mut go_on = true;
+        while go_on && !tasks.is_empty() {
+            let results: Vec<_> = if tasks.len() < PARALLEL_TASKS {
+                tasks.iter().map(run).collect()
+            } else {
+                tasks.par_iter().map(run).collect()
+            };
+            for (task, (found, leads)) in std::mem::take(&mut tasks).into_iter().zip(results) {
+                go_on &= report(task, found, &leads);
+                let local = leads.into_iter().filter(|(node, _)| *node == view.node());
+                tasks.extend(local.map(|(_, look)| Task::Look(look)).filter(|t| seen.insert(t.clone())));
+            }
+        }
+        tasks
+    }
+}
+
+impl Task {
+    fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
+        match self {
+            Self::Look(look) => look.run(view, frame),
+            Self::Prove(claim) => {
+                let evidence = Evidence::prove(view.cluster, view.head, view.pages, (**claim).clone());
+                Ok(Finding::Proof(evidence?.map(Box::new)))
+            }
+        }
+    }
+}
+
+impl Look {
+    pub(crate) fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
+        let scope = &frame.scope;
+        Ok(match self {
+            Self::Step { position } => Finding::Step(Step::read(view, *position)?),
+            Self::Dated { position } => Finding::Dated(view.log.record(*position)?.time),
+            Self::Resolve(pattern) => Finding::Resolved(changes::resolve(view, scope, pattern)?),
+            Self::Changes { pattern, kind, limit } => {
+                Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
+            }
+            Self::State(pattern) => Finding::State(Box::new(State::read(view, scope, pattern)?)),
+            Self::Absence(pattern) => {
+                Finding::Absence(Box::new(Absence::read(view, scope, pattern)?))
+            }
+            Self::Sent { pattern, cursor, time } => {
+                Finding::Sent(Sent::read(view, pattern, *cursor, *time)?)
+            }
+            Self::LastSent { key, cursor } => {
+                let last = view.log.last_change(key, cursor.until, cursor.session)?;
+                Finding::Position(last.map(|version| version.position))
+            }
+            Self::Batch { position } => Finding::Receipt(Box::new(Receipt::of(view, *position)?)),
+            Self::Settle { key, before, cursor, sent_at } => {
+                Finding::Receipt(Box::new(Receipt::settle(view, key, *before, *cursor, *sent_at)?))
+            }
+            Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
+            Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
+            Self::Arrival { message, time } => {
+                Finding::Position(effects::arrival(view, scope, message, *time)?)
+            }
+        })
+    }
+}
+
+impl Finding {
+    /// The looks that the verdict is likely to need next. They only save round trips: the verdict
+    /// asks for whatever else it needs, and ignores the rest.
+    fn leads(&self, view: &View, frame: &Frame) -> Vec<(NodeId, Look)> {
+        let node = view.node();
+        let step = |position| (node, Look::Step { position });
+        match self {
+            Self::Step(found) => found.leads(node, frame),
+            Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
+            Self::State(state) => state.checked.leads(node).collect(),
+            Self::Absence(absence) => absence.leads(view),
+            Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
+            Self::Position(Some(position)) if frame.forward => vec![step(*position)],
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The first of `claims` that holds.
+fn first_that_holds(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Option<Claim>> {
+    for claim in claims {
+        if claim.holds(view)? {
+            return Ok(Some(claim));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,106 @@
+//! A receiver's side of a disagreement: the sender's signature, or the lack of one.
+
+use inquest_log::{Batch, Cursor, Key, LinkKey, Read};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::Tuple;
+
+use super::first_that_holds;
+use crate::view::{gallop, message_in};
+use crate::{Claim, View};
+
+#[derive(Debug)]
+pub(crate) enum Receipt {
+    /// The sender signed `batch`, which says what it sent at `sent_at`.
+    Signed { batch: Batch, sent_at: Position },
+    /// The receiver has no such signature, or ignored it.
+    Offence(Claim),
+    Unsettled,
+}
+
+impl Receipt {
+    /// The batch of the receive at `position`.
+    pub(super) fn of(view: &View, position: Position) -> Read<Self> {
+        let Some(message) = message_in(&view.log.record(position)?) else {
+            return Ok(Self::Unsettled);
+        };
+        let unbatched = Claim::Unbatched { position };
+        let link = LinkKey::Incoming.of(message.tuple.peer());
+        let Some(link) = view.log.version(&link, position)? else {
+            return Self::offence(view, [unbatched]);
+        };
+        match view.batch(link.position)? {
+            Some((batch, receives))
+                if receives.contains(&position) && batch.commitment.signer == message.tuple.peer() =>
+            {
+                Ok(Self::Signed { batch, sent_at: message.sent_at })
+            }
+            _ => Self::offence(view, [Claim::BadBatch { position: link.position }, unbatched]),
+        }
+    }
+
+    /// The node's belief `key` is not its sender's last word, which was at `sent_at`.
+    pub(super) fn settle(
+        view: &View,
+        key: &Key,
+        before: Position,
+        cursor: Cursor,
+        sent_at: Option<Position>,
+    ) -> Read<Self> {
+        let last = match view.log.version(key, before)? {
+            None => view.log.last_change(key, before, view.floor.min(before))?,
+            live => live,
+        };
+        let last = last.map(|version| view.log.record(version.position)).transpose()?;
+        let mut suspicions = vec![
+            Claim::Misindexed { key: key.clone(), before },
+            Claim::KeptAfterReset { key: key.clone(), before },
+        ];
+        suspicions.extend(last.iter().map(|last| Claim::DoesNotFollow { position: last.position }));
+        if let Some(claim) = first_that_holds(view, suspicions)? {
+            return Ok(Self::Offence(claim));
+        }
+        let claimed = last.and_then(|last| Some((last.position, message_in(&last)?.sent_at)));
+        match (claimed, sent_at) {
+            (Some((position, claimed)), _) if Some(claimed) >= sent_at => Self::of(view, position),
+            (_, Some(sent_at)) => {
+                let peer = Tuple::new(key, &[]).peer();
+                Self::missed(view, peer, before, cursor.session, sent_at)
+            }
+            _ => Ok(Self::Unsettled),
+        }
+    }
+
+    /// Finds the batch whose span has `sent_at`, a send that the node's state does not reflect.
+    fn missed(
+        view: &View,
+        peer: NodeId,
+        before: Position,
+        session: Position,
+        sent_at: Position,
+    ) -> Read<Self> {
+        let covering = |at: Position| {
+            let link = view.link(peer, at)?;
+            Ok(link.and_then(|link| Some((link.position, link.commitment.body.sent?)))
+                .filter(|(_, span)| span.session == session && span.until > sent_at))
+        };
+        let back = gallop(before, |back| Ok(covering(before - back)?.is_some()))?;
+        let Some((position, span)) = covering(before.saturating_sub(back - 1))? else {
+            return Ok(Self::Unsettled);
+        };
+        let batch = view.batch(position)?.filter(|_| span.from <= sent_at);
+        let Some((batch, receives)) = batch else {
+            return Self::offence(view, [Claim::BadBatch { position }, Claim::BrokenChain { position }]);
+        };
+        if let Some(index) = batch.messages.iter().position(|message| message.sent_at == sent_at) {
+            let hidden = Claim::Unindexed { position: receives[index], before };
+            if hidden.holds(view)? {
+                return Ok(Self::Offence(hidden));
+            }
+        }
+        Ok(Self::Signed { batch, sent_at })
+    }
+
+    fn offence(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Self> {
+        Ok(first_that_holds(view, claims)?.map_or(Self::Unsettled, Self::Offence))
+    }
+}

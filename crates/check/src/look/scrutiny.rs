@@ -1,0 +1,298 @@
+//! "Still stood": the rules re-run on a node's state at one position, down to its beliefs.
+//!
+//! What the node's own log can settle is settled here. Each belief that was read, present or
+//! absent, is left as a [`Heard`] for the verdict to hold against the sender's log.
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::{Key, LinkKey, Message, Read, Record, Unread};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Cause, Derivation, Facts, Kind, Pattern, Program, Support, Tuple};
+
+use super::{Look, first_that_holds};
+use crate::view::{message_in, tuples_matching};
+use crate::{Claim, Link, View};
+
+/// The most lookups that one step may need.
+const MAX_READS: usize = 1 << 20;
+
+pub(super) struct Scrutiny<'a> {
+    view: &'a View<'a>,
+    pub program: &'a Program,
+    hold_ms: u64,
+    before: Position,
+    time: Time,
+    /// Each lookup with its live records, in the order made.
+    reads: Vec<(Pattern, Vec<Record>)>,
+    read_index: HashMap<Pattern, usize>,
+    links: HashMap<NodeId, Option<Link>>,
+    result: Scrutinised,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Scrutinised {
+    /// A claim that holds against this node.
+    pub offence: Option<Box<Claim>>,
+    /// The state contradicts the rules, though no claim proves it.
+    pub doubtful: bool,
+    pub heard: Vec<Heard>,
+}
+
+/// What a node believed of one peer, for some keys, at one position.
+#[derive(Debug)]
+pub(crate) struct Heard {
+    pub peer: NodeId,
+    pub pattern: Pattern,
+    pub before: Position,
+    pub time: Time,
+    pub link: Option<Link>,
+    /// In key order.
+    pub beliefs: Vec<Message>,
+    /// Where the oldest of these beliefs that the step rests on was logged.
+    pub relied_on: Option<Position>,
+}
+
+impl<'a> Scrutiny<'a> {
+    /// `within` is a position in the block whose rules apply.
+    pub fn new(view: &'a View, within: Position, before: Position, time: Time) -> Read<Self> {
+        let (program, timing) = view.rules_at(within)?;
+        Ok(Self {
+            view,
+            program,
+            hold_ms: timing.hold_ms,
+            before,
+            time,
+            reads: Vec::new(),
+            read_index: HashMap::default(),
+            links: HashMap::default(),
+            result: Scrutinised::default(),
+        })
+    }
+
+    /// The state between two steps.
+    pub fn between_steps(view: &'a View, before: Position, time: Time) -> Read<Self> {
+        Self::new(view, before.saturating_sub(1), before, time)
+    }
+
+    pub fn evaluate(&mut self, pattern: &Pattern) -> Read<Vec<Derivation>> {
+        self.program.evaluate(self.view.node(), pattern, self)
+    }
+
+    /// The live records under a pattern's keys. They will be checked in [`Scrutiny::finish`].
+    pub fn live(&mut self, pattern: &Pattern) -> Read<&[Record]> {
+        let keys = pattern.keys_only();
+        if let Some(&index) = self.read_index.get(&keys) {
+            return Ok(&self.reads[index].1);
+        }
+        if self.reads.len() >= MAX_READS {
+            return Err(Unread::TooLarge);
+        }
+        let mut records = Vec::new();
+        for (key, record) in self.view.live(&keys, self.before)? {
+            if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
+                records.push(record);
+            } else {
+                self.accuse([Claim::Misindexed { key, before: self.before }])?;
+            }
+        }
+        self.read_index.insert(keys.clone(), self.reads.len());
+        self.reads.push((keys, records));
+        Ok(&self.reads[self.reads.len() - 1].1)
+    }
+
+    pub fn patterns_read(&self) -> impl Iterator<Item = &Pattern> {
+        self.reads.iter().map(|(pattern, _)| pattern)
+    }
+
+    /// Notes that the state is wrong, with the first claim that proves it.
+    pub fn accuse(&mut self, claims: impl IntoIterator<Item = Claim>) -> Read<()> {
+        if self.result.offence.is_none() {
+            self.result.offence = first_that_holds(self.view, claims)?.map(Box::new);
+            self.result.doubtful = true;
+        }
+        Ok(())
+    }
+
+    /// Notes that the record of `key` is not what the rules give.
+    pub fn accuse_key(&mut self, key: &[u8], step_of: Position) -> Read<()> {
+        if self.result.offence.is_some() {
+            return Ok(());
+        }
+        let key = Key::from_slice(key);
+        let before = self.view.step_end(step_of)?;
+        self.accuse([Claim::Inconsistent { key, before }])
+    }
+
+    /// Checks everything that was read, and everything under that. `cited` are the records that
+    /// the step rests on.
+    pub fn finish(mut self, cited: &[Position]) -> Read<Scrutinised> {
+        let mut next = 0;
+        while let Some((pattern, _)) = self.reads.get(next) {
+            if self.program.table(pattern.table()).is_some_and(|t| t.kind == Kind::Derived) {
+                self.check_derived(next)?;
+            }
+            next += 1;
+        }
+        let relied = self.rested_on(cited);
+        for (pattern, records) in std::mem::take(&mut self.reads) {
+            if pattern.is_message() && !pattern.is_outgoing() {
+                for peer in self.peers(&pattern, &records)? {
+                    self.hear(peer, &pattern, &records, &relied)?;
+                }
+            }
+        }
+        Ok(self.result)
+    }
+
+    /// Has a peer confronted although no session from it is open.
+    pub fn hear_silence(&mut self, peer: NodeId, pattern: &Pattern) -> Read<()> {
+        if self.fresh_link(peer)?.is_none() {
+            self.push_heard(peer, pattern, None, Vec::new(), None);
+        }
+        Ok(())
+    }
+
+    fn check_derived(&mut self, index: usize) -> Read<()> {
+        let mut winners = self.evaluate(&self.reads[index].0.clone())?;
+        winners.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
+        let logged = self.reads[index].1.iter().filter_map(|record| record.entry.event());
+        let logged = logged.map(|event| (&event.tuple, support_of(&event.cause)));
+        let given = winners.iter().map(|winner| (&winner.tuple, Some(&winner.support)));
+        let wrong = differences(logged, given, |(tuple, _)| tuple.key()).next();
+        match wrong.map(Key::from_slice) {
+            Some(key) => self.accuse_key(&key, self.before.saturating_sub(1)),
+            None => Ok(()),
+        }
+    }
+
+    /// `cited`, and all that lies under the derived tuples among them.
+    fn rested_on(&self, cited: &[Position]) -> HashSet<Position> {
+        let records = self.reads.iter().flat_map(|(_, records)| records);
+        let supports: HashMap<Position, &Support> = records
+            .filter_map(|r| Some((r.position, support_of(&r.entry.event()?.cause)?)))
+            .collect();
+        let (mut relied, mut queue) = (HashSet::default(), cited.to_vec());
+        while let Some(position) = queue.pop() {
+            if relied.insert(position) {
+                queue.extend(supports.get(&position).into_iter().copied().flatten());
+            }
+        }
+        relied
+    }
+
+    /// Every peer that could have contributed to a lookup.
+    fn peers(&self, pattern: &Pattern, beliefs: &[Record]) -> Read<Vec<NodeId>> {
+        if let Some(peer) = pattern.peer() {
+            return Ok(vec![peer]);
+        }
+        let links = self.view.log.state(&LinkKey::Incoming.prefix(), self.before)?;
+        let linked = links.iter().map(|link| Tuple::new(&link.key, &[]).peer());
+        let believed = beliefs.iter().filter_map(|record| Some(record.entry.event()?.tuple.peer()));
+        let mut peers: Vec<_> = linked.chain(believed).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        Ok(peers)
+    }
+
+    fn hear(
+        &mut self,
+        peer: NodeId,
+        pattern: &Pattern,
+        records: &[Record],
+        relied: &HashSet<Position>,
+    ) -> Read<()> {
+        let from_peer = |r: &&Record| r.entry.event().is_some_and(|e| e.tuple.peer() == peer);
+        let records: Vec<_> = records.iter().filter(from_peer).collect();
+        if let Some(odd) = records.iter().find(|record| message_in(record).is_none()) {
+            return self.accuse([Claim::DoesNotFollow { position: odd.position }]);
+        }
+        let beliefs: Vec<_> = records.iter().filter_map(|record| message_in(record)).collect();
+        match (self.fresh_link(peer)?, beliefs.first()) {
+            (Some(link), _) => {
+                let positions = records.iter().map(|record| record.position);
+                let relied_on = positions.filter(|position| relied.contains(position)).min();
+                self.push_heard(peer, pattern, Some(link), beliefs, relied_on);
+                Ok(())
+            }
+            (None, None) => Ok(()),
+            (None, Some(belief)) => {
+                let (key, before) = (Key::from_slice(belief.tuple.key()), self.before);
+                self.accuse([
+                    Claim::KeptAfterReset { key: key.clone(), before },
+                    Claim::Overheld { key, before },
+                ])
+            }
+        }
+    }
+
+    fn push_heard(
+        &mut self,
+        peer: NodeId,
+        pattern: &Pattern,
+        link: Option<Link>,
+        beliefs: Vec<Message>,
+        relied_on: Option<Position>,
+    ) {
+        let (pattern, before, time) = (pattern.with_peer(peer), self.before, self.time);
+        self.result.heard.push(Heard { peer, pattern, before, time, link, beliefs, relied_on });
+    }
+
+    /// The session from `peer`, unless its last commitment is older than the hold time.
+    fn fresh_link(&mut self, peer: NodeId) -> Read<Option<Link>> {
+        if let Some(link) = self.links.get(&peer) {
+            return Ok(link.clone());
+        }
+        let fresh = |link: &Link| self.time.ms_since(link.commitment.body.time) <= self.hold_ms;
+        let link = self.view.link(peer, self.before)?.filter(fresh);
+        self.links.insert(peer, link.clone());
+        Ok(link)
+    }
+}
+
+impl Facts for Scrutiny<'_> {
+    type Error = Unread;
+
+    fn matching(&mut self, pattern: &Pattern) -> Read<Vec<(Position, Tuple)>> {
+        Ok(tuples_matching(pattern, self.live(pattern)?))
+    }
+}
+
+impl Scrutinised {
+    pub(super) fn leads(&self, node: NodeId) -> impl Iterator<Item = (NodeId, Look)> {
+        self.heard.iter().map(move |heard| (heard.peer, heard.question(node)))
+    }
+}
+
+impl Heard {
+    /// What to ask the peer, about what it told `node`.
+    pub fn question(&self, node: NodeId) -> Look {
+        let cursor = self.link.as_ref().map(|link| link.cursor);
+        Look::Sent { pattern: Box::new(self.pattern.mirrored(node)), cursor, time: self.time }
+    }
+
+    /// The keys on which the beliefs are not the peer's `sent`.
+    pub fn disagreements<'a>(&'a self, sent: &'a [Message]) -> impl Iterator<Item = &'a [u8]> {
+        differences(self.beliefs.iter(), sent.iter(), |message| message.tuple.key())
+    }
+}
+
+/// The support of a derived tuple. A choice's requirements need not go on standing.
+fn support_of(cause: &Cause) -> Option<&Support> {
+    match cause {
+        Cause::Rule { support, .. } => Some(support),
+        _ => None,
+    }
+}
+
+/// The keys at which two sequences in key order differ.
+fn differences<'k, T: PartialEq + Copy>(
+    left: impl Iterator<Item = T>,
+    right: impl Iterator<Item = T>,
+    key: impl Fn(T) -> &'k [u8] + Copy,
+) -> impl Iterator<Item = &'k [u8]> {
+    use itertools::{EitherOrBoth, Itertools};
+    let pairs = left.merge_join_by(right, move |a, b| key(*a).cmp(key(*b)));
+    pairs.filter_map(move |pair| match pair {
+        EitherOrBoth::Both(a, b) if a == b => None,
+        differing => Some(key(differing.reduce(|a, _| a))),
+    })
+}

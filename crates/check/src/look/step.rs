@@ -1,0 +1,143 @@
+//! One record, with every check that its own log can settle.
+
+use inquest_log::{Entry, Note, Read, Record};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Cause, Event, Tuple};
+
+use super::scrutiny::{Scrutinised, Scrutiny};
+use super::{Frame, Look, changes, first_that_holds};
+use crate::view::message_in;
+use crate::{Claim, View};
+
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub record: Record,
+    /// Older than the lookback, and so a leaf.
+    pub standing: bool,
+    /// The tuple that a derivation or a retraction superseded.
+    pub before: Option<Tuple>,
+    pub rule: Option<Box<str>>,
+    /// The best candidate that lost, and what decided.
+    pub runner_up: Option<Box<(Tuple, String)>>,
+    pub checked: Scrutinised,
+}
+
+impl Step {
+    pub(super) fn read(view: &View, position: Position) -> Read<Self> {
+        let mut step = Self {
+            record: view.cause(position)?,
+            standing: position < view.floor,
+            before: None,
+            rule: None,
+            runner_up: None,
+            checked: Scrutinised::default(),
+        };
+        if step.standing {
+            return Ok(step);
+        }
+        let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
+        step.checked.offence = first_that_holds(view, claims)?.map(Box::new);
+        let Some(event) = step.record.entry.event().cloned() else { return Ok(step) };
+        if let Cause::Rule { rule, .. } | Cause::Choice { rule, .. } = event.cause {
+            step.rule = view.rules_at(position)?.0.rule_name(rule).map(Box::from);
+        }
+        if step.checked.offence.is_some() {
+            return Ok(step);
+        }
+        let given_back = matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
+        if given_back || matches!(event.cause, Cause::Rule { .. }) {
+            step.before = changes::superseded(view, position, &event)?;
+        }
+        match &event.cause {
+            Cause::Rule { support, .. } => step.check_rule(view, &event, support)?,
+            Cause::Choice { support, .. } => step.check_choice(view, support)?,
+            _ => {}
+        }
+        Ok(step)
+    }
+
+    /// The records of the same log that this one cites, its trigger first.
+    pub fn local_causes(&self) -> Vec<Position> {
+        let (trigger, support) = match self.record.entry.event().map(|event| &event.cause) {
+            _ if self.standing => return Vec::new(),
+            Some(Cause::Rule { trigger, support, .. }) => (Some(*trigger), &support[..]),
+            // The last requirement to be met is what made a choice possible.
+            Some(Cause::Choice { support, .. }) => (support.iter().copied().max(), &support[..]),
+            Some(Cause::Reset { reset }) => (Some(*reset), &[][..]),
+            _ => return Vec::new(),
+        };
+        let others = support.iter().copied().filter(|&cause| Some(cause) != trigger);
+        let earlier = trigger.into_iter().chain(others).filter(|&c| c < self.record.position);
+        itertools::Itertools::unique(earlier).collect()
+    }
+
+    /// For a send, the question that finds its receive.
+    pub fn arrival(&self, node: NodeId) -> Option<(NodeId, Look)> {
+        let message = Box::new(crate::view::message_out(node, &self.record)?);
+        let peer = self.record.entry.event()?.tuple.peer();
+        Some((peer, Look::Arrival { message, time: self.record.time }))
+    }
+
+    pub(super) fn leads(&self, node: NodeId, frame: &Frame) -> Vec<(NodeId, Look)> {
+        let mut leads: Vec<_> = self.checked.leads(node).collect();
+        if frame.forward {
+            leads.push((node, Look::Effects { position: self.record.position }));
+            leads.extend(self.arrival(node));
+            return leads;
+        }
+        let step = |node, position| (node, Look::Step { position });
+        leads.extend(self.local_causes().into_iter().map(|cause| step(node, cause)));
+        if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
+            leads.push(step(message.tuple.peer(), message.sent_at));
+            if let Entry::Event { note: Some(note), .. } = &self.record.entry
+                && let Note::Hints(hints) = &**note
+            {
+                leads.extend(hints.iter().map(|hint| step(hint.node, hint.position)));
+            }
+        }
+        leads
+    }
+
+    /// The record must be the best of all that the rules give, not just something that they allow.
+    fn check_rule(&mut self, view: &View, event: &Event, support: &[Position]) -> Read<()> {
+        let Record { position, time, .. } = self.record;
+        let mut scrutiny = Scrutiny::new(view, position, position, time)?;
+        let candidates = match scrutiny.program.pattern_of_key(event.tuple.key()) {
+            Some(pattern) => scrutiny.evaluate(&pattern)?,
+            None => Vec::new(),
+        };
+        let winner = candidates.first();
+        let logged = event.present.then_some((&event.tuple, support));
+        if winner.map(|winner| (&winner.tuple, &winner.support[..])) != logged {
+            scrutiny.accuse_key(event.tuple.key(), position)?;
+            scrutiny.accuse(support.iter().map(|&cause| Claim::Superseded { position, cause }))?;
+        } else if let Some(winner) = winner
+            && let Some(other) = candidates.iter().find(|other| other.tuple != winner.tuple)
+        {
+            let decided_by = scrutiny.program.decided_by(winner, other);
+            self.runner_up = Some(Box::new((other.tuple.clone(), decided_by)));
+        }
+        self.checked = scrutiny.finish(support)?;
+        Ok(())
+    }
+
+    /// Each requirement must have stood when the choice was made.
+    fn check_choice(&mut self, view: &View, support: &[Position]) -> Read<()> {
+        let Record { position, time, .. } = self.record;
+        let mut scrutiny = Scrutiny::new(view, position, position, time)?;
+        for &cause in support {
+            let record = view.cause(cause)?;
+            let key = record.entry.event().map(|event| event.tuple.key());
+            let stood = match key.and_then(|key| scrutiny.program.pattern_of_key(key)) {
+                Some(pattern) => scrutiny.live(&pattern)?.iter().any(|r| r.position == cause),
+                None => false,
+            };
+            if !stood {
+                let hidden = Claim::Unindexed { position: cause, before: position };
+                scrutiny.accuse([Claim::Superseded { position, cause }, hidden])?;
+            }
+        }
+        self.checked = scrutiny.finish(support)?;
+        Ok(())
+    }
+}

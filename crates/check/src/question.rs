@@ -1,0 +1,80 @@
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Pattern;
+use serde::{Deserialize, Serialize};
+
+/// An explanation is a pure function of this and the sealed logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub subject: Subject,
+    pub scope: Scope,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// The last change in the window or, for an instant, at or before it.
+    Why { node: NodeId, pattern: Pattern, change: Option<ChangeKind> },
+    /// One record. The window becomes the instant of that record.
+    Event { node: NodeId, position: Position },
+    WhyNot { node: NodeId, pattern: Pattern },
+    /// Why the tuple never went away.
+    WhyStill { node: NodeId, pattern: Pattern },
+    /// What the last change caused or, with no pattern, what all of the node's messages did.
+    Effects { node: NodeId, pattern: Option<Pattern> },
+    History { node: NodeId, pattern: Pattern },
+    Get { node: NodeId, pattern: Pattern },
+    Find { pattern: Pattern },
+}
+
+/// The time that a question is about. Both ends are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scope {
+    pub from: Time,
+    pub to: Time,
+    /// Causes this much older than `from` are standing leaves.
+    pub lookback_ms: u64,
+}
+
+impl Scope {
+    pub fn is_instant(&self) -> bool {
+        self.from >= self.to
+    }
+
+    pub fn cutoff(&self) -> Time {
+        self.from.minus_ms(self.lookback_ms)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Appear,
+    Flip,
+    Disappear,
+}
+
+impl Subject {
+    pub fn verb(&self) -> &'static str {
+        match self {
+            Self::Why { .. } | Self::Event { .. } => "why",
+            Self::WhyNot { .. } | Self::WhyStill { .. } => "why-not",
+            Self::Effects { .. } => "effects",
+            Self::History { .. } => "history",
+            Self::Get { .. } => "get",
+            Self::Find { .. } => "find",
+        }
+    }
+
+    /// The node that is asked, and what about.
+    pub fn about(&self) -> (Option<NodeId>, Option<&Pattern>) {
+        match self {
+            Self::Why { node, pattern, .. }
+            | Self::WhyNot { node, pattern }
+            | Self::WhyStill { node, pattern }
+            | Self::History { node, pattern }
+            | Self::Get { node, pattern } => (Some(*node), Some(pattern)),
+            Self::Effects { node, pattern } => (Some(*node), pattern.as_ref()),
+            Self::Event { node, .. } => (Some(*node), None),
+            Self::Find { pattern } => (None, Some(pattern)),
+        }
+    }
+}

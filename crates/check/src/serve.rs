@@ -1,0 +1,63 @@
+//! The other side of a question: which pages to send.
+
+use foldhash::HashSet;
+use inquest_log::{Head, Packed, PageId, Pages, Touched};
+use inquest_roster::{Signed, Signer};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, Damaged, Frame, Served, Task, View};
+
+/// A reply stops at the first page past this size. The asker comes back for the rest.
+pub const MAX_REPLY_BYTES: usize = 4 << 20;
+/// A request stops at the first level of causes past this many tasks.
+pub const MAX_REQUEST_TASKS: usize = 100_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// The sealed head of the log to read.
+    pub head: Signed<Head>,
+    pub frame: Frame,
+    pub tasks: Vec<Task>,
+    /// Pages that the asker has, in order.
+    pub have: Vec<PageId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reply {
+    pub pages: Vec<Packed>,
+    /// The owner signs for what it serves, so that a rewritten page convicts it.
+    pub served: Option<Signed<Served>>,
+    /// Added by an owner whose store found one of the pages damaged.
+    pub damaged: Option<Signed<Damaged>>,
+}
+
+/// The pages that the request's tasks read, and those of all that they lead to in the same log.
+pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Request) -> Reply {
+    let Request { head, frame, tasks, have } = request;
+    let touched = Touched::new(pages);
+    let mut view = View::new(cluster, head, &touched);
+    if frame.focus(&mut view).is_ok() {
+        let mut tasks = tasks.clone();
+        tasks.truncate(MAX_REQUEST_TASKS);
+        let mut seen: HashSet<_> = tasks.iter().cloned().collect();
+        let mut done = 0;
+        frame.explore(&view, tasks, &mut seen, |_, _, _| {
+            done += 1;
+            done < MAX_REQUEST_TASKS
+        });
+    }
+
+    let (mut reply, mut listed, mut bytes) = (Reply::default(), Vec::new(), 0);
+    for page in touched.pages().iter().filter(|page| have.binary_search(&page.id()).is_err()) {
+        if bytes > MAX_REPLY_BYTES {
+            break;
+        }
+        bytes += page.packed().bytes.len();
+        listed.push((page.id(), page.hash()));
+        reply.pages.push(page.packed().clone());
+    }
+    if signer.node == head.signer {
+        reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
+    }
+    reply
+}

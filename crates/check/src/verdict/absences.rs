@@ -1,0 +1,177 @@
+//! Why-not: absences explained by other absences, across nodes, down to what stood in the way.
+
+use foldhash::HashSet;
+use inquest_log::Record;
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Kind, Pattern};
+
+use super::confront::covers;
+use super::graph::{Body, Graph, Id};
+use crate::Look;
+use crate::answer::Outcome;
+use crate::look::{Absence, Finding, Hindrance, senders};
+use crate::view::{message_in, message_out};
+
+/// How many unreceived sends of one peer are shown.
+const MAX_IN_FLIGHT: usize = 4;
+
+impl<'w> Graph<'w> {
+    pub fn start_absent(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
+        let absence = self.absence(node, pattern, None)?;
+        if let Some(held) = absence.held.first() {
+            return self.happened(node, held);
+        }
+        self.nearest.extend(absence.later.iter().map(|change| (node, change)));
+        self.root = Some(self.add(Id::Absent(node, Box::new(pattern.clone())), Body::Absence, None));
+        Some(())
+    }
+
+    pub fn start_still(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
+        let state = self.state(node, pattern, None)?;
+        if let Some(removal) = &state.removal {
+            return self.happened(node, removal);
+        }
+        let root = self.add(Id::Still(node, Box::new(pattern.clone())), Body::Absence, None);
+        self.root = Some(root);
+        self.obstacles.extend(state.held.is_empty().then_some((Outcome::NeverHeld, root)));
+        Some(())
+    }
+
+    pub fn expand_absent(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
+        let Some(absence) = self.absence(node, pattern, Some(at)) else { return };
+        self.vertices[at].trust = self.judge(node, &absence.checked, Some(at));
+        let mut notes = Vec::new();
+        notes.extend((!absence.held.is_empty()).then(|| "for part of the window".to_owned()));
+        if pattern.is_outgoing() && absence.checked.offence.is_some() {
+            self.obstacles.push((Outcome::NeverSent, at));
+        }
+        for hindrance in &absence.hindrances {
+            match hindrance {
+                Hindrance::Missing(missing) => self.absent_cause(at, node, missing),
+                Hindrance::Blocked { by } => self.blocked(at, node, *by, Outcome::Filtered),
+                Hindrance::Outranked { by, decided_by } => {
+                    notes.push(format!("it lost on {decided_by}"));
+                    self.blocked(at, node, *by, Outcome::LostSelection);
+                }
+                Hindrance::Condition { text, .. } => notes.push(format!("`{text}` did not hold")),
+                Hindrance::Pending if absence.checked.offence.is_some() => {}
+                Hindrance::Pending => {
+                    notes.push("it waited for the end of a tick".to_owned());
+                    let too_late = absence.held.is_empty();
+                    self.obstacles.extend(too_late.then_some((Outcome::SentNotReceived, at)));
+                }
+            }
+        }
+        for (peer, sent) in senders(self.cluster, node, pattern) {
+            self.absent_cause(at, peer, &sent);
+            self.unreceived(at, absence, peer, &sent);
+        }
+        let given = matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice));
+        if let Some(removal) = absence.removal && (given || self.root == Some(at)) {
+            self.blocked(at, node, removal, Outcome::Withdrawn);
+        } else if given && absence.hindrances.is_empty() {
+            self.obstacles.push((Outcome::NeverOriginated, at));
+        }
+        self.vertices[at].note = (!notes.is_empty()).then(|| notes.join("; "));
+    }
+
+    pub fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
+        let Some(state) = self.state(node, pattern, Some(at)) else { return };
+        self.vertices[at].trust = self.judge(node, &state.checked, Some(at));
+        if pattern.is_outgoing() && state.checked.offence.is_some() {
+            self.obstacles.push((Outcome::NeverSent, at));
+        }
+        for support in &state.supports {
+            self.still_cause(at, node, support);
+        }
+        for record in state.held.iter().take(MAX_IN_FLIGHT) {
+            let Some(event) = record.entry.event() else { continue };
+            let program = self.cluster.latest_program();
+            if matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice)) {
+                self.blocked(at, node, record.position, Outcome::NeverRetracted);
+            } else if message_in(record).is_some()
+                && let Some(belief) = program.pattern_of_key(event.tuple.key())
+            {
+                self.still_cause(at, event.tuple.peer(), &belief.mirrored(node));
+            }
+        }
+    }
+
+    fn happened(&mut self, node: NodeId, record: &Record) -> Option<()> {
+        self.root = self.record(node, record.position, None);
+        self.obstacles.push((Outcome::Happened, self.root?));
+        Some(())
+    }
+
+    fn absence(&mut self, node: NodeId, keys: &Pattern, under: Option<usize>) -> Option<&'w Absence> {
+        match self.look(node, Look::Absence(Box::new(keys.clone())), under)? {
+            Finding::Absence(absence) => Some(absence),
+            _ => None,
+        }
+    }
+
+    fn absent_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
+        if self.absence(node, pattern, Some(at)).is_some_and(|absence| absence.ever_absent) {
+            self.deeper(at, Id::Absent(node, Box::new(pattern.clone())));
+        }
+    }
+
+    fn still_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
+        let Some(state) = self.state(node, pattern, Some(at)) else { return };
+        match &state.removal {
+            _ if !state.held.is_empty() => self.deeper(at, Id::Still(node, Box::new(pattern.clone()))),
+            Some(withdrawal) => {
+                let leaf = self.in_flight(at, node, withdrawal);
+                self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
+            }
+            None => {}
+        }
+    }
+
+    /// Absences explain one another in circles. Only edges that lead away from the question are
+    /// kept, so that the explanation has none.
+    fn deeper(&mut self, at: usize, id: Id) {
+        let cause = self.add(id, Body::Absence, Some(at));
+        if self.vertices[cause].depth > self.vertices[at].depth {
+            self.vertices[at].next.push(cause);
+        }
+    }
+
+    fn blocked(&mut self, at: usize, node: NodeId, by: Position, outcome: Outcome) {
+        if let Some(cause) = self.record(node, by, Some(at)) {
+            self.vertices[at].next.push(cause);
+            self.obstacles.push((outcome, cause));
+        }
+    }
+
+    /// The sends of `peer` that stood during the window and that the absent belief never reflected.
+    fn unreceived(&mut self, at: usize, belief: &'w Absence, peer: NodeId, sent: &Pattern) {
+        let node = self.vertices[at].id.node();
+        let Some(sends) = self.absence(peer, sent, Some(at)) else { return };
+        let from_peer = belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
+        let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
+        let heard = belief.checked.heard.iter().find(|heard| heard.peer == peer);
+        let link = heard.and_then(|heard| heard.link.as_ref());
+        let missed = sends.held.iter().filter(|send| !received.contains(&send.position));
+        for send in missed.take(MAX_IN_FLIGHT) {
+            let Some(message) = message_out(peer, send) else { continue };
+            if let Some(link) = link.filter(|link| covers(link.cursor, &message)) {
+                // The node's cursor has passed the send, so one of the two logs is false.
+                let cursor = inquest_log::Cursor { until: send.position + 1, ..link.cursor };
+                let before = heard.map_or(0, |heard| heard.before);
+                let trust = self.dispute(node, message.tuple.key(), (before, cursor), Some(at));
+                self.vertices[at].trust.lower_to(trust);
+            }
+            let leaf = self.in_flight(at, peer, send);
+            self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
+        }
+        // A belief that went although its send stood was reset.
+        if let Some(reset) = belief.removal.filter(|_| !sends.ever_absent && self.root != Some(at)) {
+            self.blocked(at, node, reset, Outcome::SentNotReceived);
+        }
+    }
+
+    fn kind_of(&self, pattern: &Pattern) -> Option<Kind> {
+        Some(self.cluster.latest_program().table(pattern.table())?.kind)
+    }
+}

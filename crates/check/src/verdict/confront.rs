@@ -1,0 +1,165 @@
+//! The checks that take the logs at both ends of a link.
+//!
+//! A disagreement is settled by the sender's signature. If the receiver holds one for what it
+//! logged, the sender's log is false; if not, the receiver's is.
+
+use inquest_log::{Batch, Cursor, Key, Message};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::Tuple;
+
+use super::graph::{Graph, Trust};
+use crate::look::{Finding, Heard, Receipt, Scrutinised, Sent};
+use crate::{Claim, Link, Look};
+
+/// How many keys of one lookup are settled, each by its own evidence.
+const MAX_DISPUTES: usize = 4;
+
+impl<'w> Graph<'w> {
+    /// The trust due to a step of `node`, once its peers have been confronted.
+    pub fn judge(&mut self, node: NodeId, checked: &'w Scrutinised, under: Option<usize>) -> Trust {
+        if let Some(claim) = &checked.offence {
+            return self.convict(node, claim, under);
+        }
+        let mut trust = Trust::Verified;
+        if checked.doubtful {
+            trust = Trust::unverified("it is not what the rules give for the node's state");
+        }
+        for heard in &checked.heard {
+            trust.lower_to(self.confront(node, heard, under));
+        }
+        trust
+    }
+
+    /// The sender's signed batch for the receive at `position`, or what its lack makes of the node.
+    pub fn receipt(
+        &mut self,
+        node: NodeId,
+        look: Look,
+        under: Option<usize>,
+    ) -> Result<(&'w Batch, Position), Trust> {
+        let unsettled = || Trust::unverified("its log and its peer's disagree, and neither is shown false");
+        let Some(Finding::Receipt(receipt)) = self.look(node, look, under) else {
+            return Err(unsettled());
+        };
+        match &**receipt {
+            Receipt::Signed { batch, sent_at } => Ok((batch, *sent_at)),
+            Receipt::Offence(claim) => Err(self.convict(node, claim, under)),
+            Receipt::Unsettled => Err(unsettled()),
+        }
+    }
+
+    /// Settles a belief `key` of `node` that is not what its sender had last sent by `cursor`.
+    pub fn dispute(
+        &mut self,
+        node: NodeId,
+        key: &[u8],
+        (before, cursor): (Position, Cursor),
+        under: Option<usize>,
+    ) -> Trust {
+        let belief = Tuple::new(key, &[]);
+        let (peer, send) = (belief.peer(), Key::from_slice(belief.mirrored(node).key()));
+        let unsettled = Trust::unverified(format!("{} disputes what it was told", self.name(peer)));
+        let last_sent = Look::LastSent { key: Box::new(send.clone()), cursor };
+        let Some(&Finding::Position(sent_at)) = self.look(peer, last_sent, under) else {
+            return unsettled;
+        };
+        let settle = Look::Settle { key: Box::new(Key::from_slice(key)), before, cursor, sent_at };
+        let (batch, position) = match self.receipt(node, settle, under) {
+            Ok(signed) => signed,
+            Err(trust) => return trust,
+        };
+        let against_peer = [
+            Claim::SentOtherwise { batch: Box::new(batch.clone()), position },
+            Claim::Unindexed { position, before: cursor.until },
+            Claim::Misindexed { key: send, before: cursor.until },
+        ];
+        // The peer's fault clears the node only if the node kept to what the peer signed for it.
+        let signed = batch.commitment.body.sent.is_some_and(|span| span.session == cursor.session);
+        match self.prove(peer, against_peer, under) {
+            Some(_) if signed => Trust::Verified,
+            _ => unsettled,
+        }
+    }
+
+    pub fn name(&self, node: NodeId) -> String {
+        self.cluster.roster().name(node)
+    }
+
+    fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {
+        let Some(Finding::Sent(sent)) = self.look(heard.peer, heard.question(node), under) else {
+            return self.unheard(node, heard, under);
+        };
+        let mut trust = Trust::Verified;
+        if sent.behind {
+            trust = self.check_lag(node, heard, sent, under);
+        }
+        let Some(link) = &heard.link else { return trust };
+        for (index, key) in heard.disagreements(&sent.standing).enumerate() {
+            if index == MAX_DISPUTES || matches!(trust, Trust::Faulty(_)) {
+                let peer = self.name(heard.peer);
+                trust.lower_to(Trust::unverified(format!("{peer} disputes much of what it was told")));
+                break;
+            }
+            trust.lower_to(self.dispute(node, key, (heard.before, link.cursor), under));
+        }
+        trust
+    }
+
+    /// Without the sender, a belief is known to have stood only if it came in the latest batch.
+    fn unheard(&mut self, node: NodeId, heard: &Heard, under: Option<usize>) -> Trust {
+        let Some(link) = &heard.link else { return Trust::Verified };
+        if !self.is_genuine(node, link) {
+            return self.convict(node, &Claim::BadBatch { position: link.position }, under);
+        }
+        match heard.relied_on {
+            None => Trust::Verified,
+            Some(position) if position > link.position => {
+                self.receipt(node, Look::Batch { position }, under).err().unwrap_or(Trust::Verified)
+            }
+            Some(_) => {
+                let peer = self.name(heard.peer);
+                Trust::unverified(format!("{peer} could not confirm that its message still stood"))
+            }
+        }
+    }
+
+    /// The sender had said more than the node admits to having heard. That is innocent only if the
+    /// commitment that the node holds is real, and it had acknowledged nothing later.
+    fn check_lag(&mut self, node: NodeId, heard: &Heard, sent: &Sent, under: Option<usize>) -> Trust {
+        if let Some(link) = heard.link.as_ref().filter(|link| !self.is_genuine(node, link)) {
+            return self.convict(node, &Claim::BadBatch { position: link.position }, under);
+        }
+        let held = heard.link.as_ref().map(|link| link.cursor);
+        for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
+            let Some(acked) = ack.body.received else { continue };
+            let further = held.is_some_and(|held| (acked.session, acked.until) > (held.session, held.until));
+            let earlier = ack.body.position <= heard.before;
+            if !(further || held.is_none()) || !(earlier || ack.body.time < heard.time) {
+                continue;
+            }
+            let commitment = Box::new(ack.clone());
+            let mut claims = vec![Claim::FalseAck { commitment: commitment.clone() }];
+            claims.extend((!earlier).then_some(Claim::Unreached { commitment }));
+            claims.extend(heard.link.iter().map(|link| Claim::BrokenChain { position: link.position }));
+            if let Some(trust) = self.prove(node, claims, under) {
+                return trust;
+            }
+            let same_session = held.is_some_and(|held| held.session == acked.session);
+            if same_session && earlier && ack.verify(self.cluster.rosters()).is_ok() {
+                return Trust::unverified("it had acknowledged more than its log shows");
+            }
+        }
+        Trust::Verified
+    }
+
+    fn is_genuine(&mut self, node: NodeId, link: &Link) -> bool {
+        let (commitment, rosters) = (&link.commitment, self.cluster.rosters());
+        let genuine = || commitment.body.to == node && commitment.verify(rosters).is_ok();
+        *self.genuine.entry((node, link.position)).or_insert_with(genuine)
+    }
+}
+
+/// Whether `send`, in the receiver's form, is covered by a cursor.
+pub(super) fn covers(cursor: Cursor, send: &Message) -> bool {
+    (cursor.session..cursor.until).contains(&send.sent_at)
+}

@@ -1,0 +1,281 @@
+//! The explanation while it is being built, and its access to the findings.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::{Message, Unread};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Pattern, Tuple};
+
+use crate::answer::Outcome;
+use crate::look::{Changed, Changes, Finding, State, Step};
+use crate::{
+    Certified, Claim, Cluster, Evidence, Fault, FaultKind, Job, Look, Question, Subject, Task,
+};
+
+/// A node is named once; further faults only mark their vertices.
+const MAX_FAULTS_PER_NODE: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Id {
+    Record(NodeId, Position),
+    /// A send that the node signed for a receiver, but that is not in its log.
+    Unlogged(NodeId, Position, NodeId),
+    /// A send that had not been received by the end of the window.
+    InFlight(NodeId, Position),
+    Absent(NodeId, Box<Pattern>),
+    /// The absence of a tuple's removal.
+    Still(NodeId, Box<Pattern>),
+}
+
+pub(super) enum Body<'w> {
+    Step(&'w Step),
+    /// In the receiver's form.
+    Message { message: Message, receiver: NodeId, time: Time },
+    Absence,
+}
+
+/// Ordered from best to worst.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Trust {
+    Verified,
+    Unverified(String),
+    Faulty(String),
+}
+
+pub(super) struct Vertex<'w> {
+    pub id: Id,
+    pub body: Body<'w>,
+    pub before: Option<&'w Tuple>,
+    /// Edges away from the question: to causes or, in `effects`, to effects.
+    pub next: Vec<usize>,
+    pub trigger: Option<usize>,
+    /// The number of edges from the question.
+    pub depth: usize,
+    pub trust: Trust,
+    pub note: Option<String>,
+    pub live: Option<bool>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Gap {
+    pub node: NodeId,
+    pub under: Option<usize>,
+    pub reason: String,
+    pub retry: bool,
+}
+
+pub(super) struct Graph<'w> {
+    pub cluster: &'w Cluster,
+    pub seal: &'w Certified,
+    pub question: &'w Question,
+    jobs: &'w BTreeMap<NodeId, Job>,
+    pub forward: bool,
+    /// The findings that are needed and not there yet.
+    pub wanted: Vec<(NodeId, Task)>,
+    pub read: HashSet<NodeId>,
+    pub vertices: Vec<Vertex<'w>>,
+    index: HashMap<Id, usize>,
+    pub root: Option<usize>,
+    /// Where a question without a root starts.
+    pub starts: Vec<usize>,
+    pub gaps: Vec<Gap>,
+    /// Each with the vertex that it was found under.
+    pub faults: Vec<(Fault, &'w Evidence, Option<usize>)>,
+    /// Whether the commitment logged at a position verifies.
+    pub genuine: HashMap<(NodeId, Position), bool>,
+    /// What stood in the way in a why-not, the most direct first.
+    pub obstacles: Vec<(Outcome, usize)>,
+    pub changes: Option<(NodeId, &'w Changes)>,
+    pub nearest: Vec<(NodeId, &'w Changed)>,
+    pub held: Vec<(NodeId, &'w Tuple)>,
+}
+
+impl Id {
+    pub fn node(&self) -> NodeId {
+        match *self {
+            Self::Record(node, _)
+            | Self::Unlogged(node, ..)
+            | Self::InFlight(node, _)
+            | Self::Absent(node, _)
+            | Self::Still(node, _) => node,
+        }
+    }
+}
+
+impl Trust {
+    pub fn unverified(reason: impl Into<String>) -> Self {
+        Self::Unverified(reason.into())
+    }
+
+    pub fn lower_to(&mut self, other: Self) {
+        if std::mem::discriminant(self) != std::mem::discriminant(&other) && other > *self {
+            *self = other;
+        }
+    }
+}
+
+impl<'w> Graph<'w> {
+    pub fn new(
+        cluster: &'w Cluster,
+        seal: &'w Certified,
+        question: &'w Question,
+        jobs: &'w BTreeMap<NodeId, Job>,
+    ) -> Self {
+        Self {
+            cluster,
+            seal,
+            question,
+            jobs,
+            forward: matches!(question.subject, Subject::Effects { .. }),
+            wanted: Vec::new(),
+            read: HashSet::default(),
+            vertices: Vec::new(),
+            index: HashMap::default(),
+            root: None,
+            starts: Vec::new(),
+            gaps: Vec::new(),
+            faults: Vec::new(),
+            genuine: HashMap::default(),
+            obstacles: Vec::new(),
+            changes: None,
+            nearest: Vec::new(),
+            held: Vec::new(),
+        }
+    }
+
+    /// A finding. If it cannot be had, that is listed as a gap under a vertex.
+    pub fn look(&mut self, node: NodeId, look: Look, under: Option<usize>) -> Option<&'w Finding> {
+        let task = Task::Look(look);
+        match self.find(node, &task)? {
+            Ok(finding) => Some(finding),
+            Err(error) => {
+                self.unread(node, task, error, under);
+                None
+            }
+        }
+    }
+
+    /// None if the task has yet to be run.
+    pub fn find(&mut self, node: NodeId, task: &Task) -> Option<Result<&'w Finding, Unread>> {
+        if self.seal.row(node).is_none() {
+            return Some(Err(Unread::Unsealed));
+        }
+        self.read.insert(node);
+        let found = self.jobs.get(&node).and_then(|job| job.found.get(task));
+        if found.is_none() {
+            self.wanted.push((node, task.clone()));
+        }
+        found.map(|found| found.as_deref().map_err(|error| *error))
+    }
+
+    pub fn unread(&mut self, node: NodeId, task: Task, error: Unread, under: Option<usize>) {
+        match error {
+            Unread::Missing(_) | Unread::Wrong(_) => {
+                let reason = self.jobs.get(&node).and_then(|job| job.unheard.as_deref());
+                self.gap(node, under, reason.unwrap_or("its log could not be fetched"), true);
+            }
+            Unread::Unsealed => self.gap(node, under, "it has not sealed its log that far", true),
+            Unread::TooLarge => {
+                self.gap(node, under, "its part is too large to follow; narrow the question", false);
+            }
+            Unread::Malformed(flaw) => {
+                if let Task::Look(look) = task {
+                    let frame = self.jobs[&node].frame;
+                    self.convict(node, &Claim::Unreadable { look: Box::new(look), frame }, under);
+                }
+                self.gap(node, under, &format!("its sealed log is malformed: {flaw}"), false);
+            }
+        }
+    }
+
+    pub fn gap(&mut self, node: NodeId, under: Option<usize>, reason: &str, retry: bool) {
+        self.gaps.push(Gap { node, under, reason: reason.to_owned(), retry });
+    }
+
+    pub fn state(&mut self, node: NodeId, keys: &Pattern, under: Option<usize>) -> Option<&'w State> {
+        match self.look(node, Look::State(Box::new(keys.clone())), under)? {
+            Finding::State(state) => Some(state),
+            _ => None,
+        }
+    }
+
+    /// The vertex of a record, added if it is new.
+    pub fn record(&mut self, node: NodeId, position: Position, under: Option<usize>) -> Option<usize> {
+        let id = Id::Record(node, position);
+        if let Some(&known) = self.index.get(&id) {
+            return Some(known);
+        }
+        let Finding::Step(step) = self.look(node, Look::Step { position }, under)? else {
+            return None;
+        };
+        let added = self.add(id, Body::Step(step), under);
+        self.vertices[added].before = step.before.as_ref();
+        Some(added)
+    }
+
+    pub fn add(&mut self, id: Id, body: Body<'w>, under: Option<usize>) -> usize {
+        let depth = under.map_or(0, |under| self.vertices[under].depth + 1);
+        *self.index.entry(id).or_insert_with_key(|id| {
+            self.vertices.push(Vertex {
+                id: id.clone(),
+                body,
+                before: None,
+                next: Vec::new(),
+                trigger: None,
+                depth,
+                trust: Trust::Verified,
+                note: None,
+                live: None,
+            });
+            self.vertices.len() - 1
+        })
+    }
+
+    /// The trust left to a step of `node`, given a claim that holds against it.
+    pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
+        let named = self.faults.iter().filter(|(fault, ..)| fault.node == node);
+        if named.filter(|(fault, ..)| fault.kind == FaultKind::Lied).count() >= MAX_FAULTS_PER_NODE {
+            return Trust::Faulty("one of many steps that contradict its own log".to_owned());
+        }
+        self.prove(node, [claim.clone()], under)
+            .unwrap_or_else(|| Trust::unverified("it contradicts its log, but the evidence is out of reach"))
+    }
+
+    /// Tries each claim. If one is proven, names the node and says what that does to its word.
+    pub fn prove(
+        &mut self,
+        node: NodeId,
+        claims: impl IntoIterator<Item = Claim>,
+        under: Option<usize>,
+    ) -> Option<Trust> {
+        let tasks = claims.into_iter().map(|claim| Task::Prove(Box::new(claim)));
+        let tried: Vec<_> = tasks.filter_map(|task| Some((self.find(node, &task)?, task))).collect();
+        for (found, _) in &tried {
+            if let Ok(Finding::Proof(Some(evidence))) = *found
+                && let Some(trust) = self.admit(evidence, under)
+            {
+                return Some(trust);
+            }
+        }
+        if let Some((error, task)) = tried.into_iter().find_map(|(found, t)| Some((found.err()?, t))) {
+            self.unread(node, task, error, under);
+        }
+        None
+    }
+
+    /// Names a node if, and only if, the evidence checks.
+    pub fn admit(&mut self, evidence: &'w Evidence, under: Option<usize>) -> Option<Trust> {
+        let fault = evidence.verify(self.cluster).ok()?;
+        let trust = match fault.kind {
+            FaultKind::Lied => Trust::Faulty(fault.summary.clone()),
+            FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
+        };
+        let like = |known: &Fault| (known.node, known.kind) == (fault.node, fault.kind);
+        let alike: Vec<_> = self.faults.iter().map(|(known, ..)| known).filter(|k| like(k)).collect();
+        if alike.len() < MAX_FAULTS_PER_NODE && !alike.contains(&&fault) {
+            self.faults.push((fault, evidence, under));
+        }
+        Some(trust)
+    }
+}

@@ -1,0 +1,178 @@
+//! From what the looks found to an answer. Only this module says what is verified.
+//!
+//! The verdict is a pure function of the findings. It is built afresh each time, in an order that
+//! does not depend on when pages arrived. If it needs a finding that is not there yet, it says so
+//! instead of answering.
+//!
+//! | condition   | where it is checked                                              |
+//! |-------------|------------------------------------------------------------------|
+//! | sealed      | a look can only reach a page by hash, from a certified head      |
+//! | follows     | `look::step`                                                     |
+//! | matches     | `confront`, for each receive                                     |
+//! | still stood | `look::scrutiny` in the node's log, `confront` in the sender's   |
+//! | connected   | `trust`                                                          |
+
+mod absences;
+mod confront;
+mod graph;
+mod records;
+mod render;
+mod trust;
+
+use std::collections::BTreeMap;
+
+use inquest_roster::NodeId;
+use inquest_rules::Pattern;
+
+use self::graph::{Graph, Id, Trust};
+use crate::look::{Changes, Finding};
+use crate::{Certified, ChangeKind, Cluster, Job, Look, Question, Subject, Task, Verdict};
+
+/// How many of a window's changes `why` lists, and how many `history` does.
+const CHANGES_BESIDE: u16 = 10;
+const CHANGES_IN_HISTORY: u16 = 1000;
+
+pub(crate) fn reach(
+    cluster: &Cluster,
+    seal: &Certified,
+    question: &Question,
+    jobs: &BTreeMap<NodeId, Job>,
+) -> Result<Verdict, Vec<(NodeId, Task)>> {
+    let mut graph = Graph::new(cluster, seal, question, jobs);
+    graph.start();
+    let mut next = 0;
+    while let Some(vertex) = graph.vertices.get(next) {
+        match vertex.id.clone() {
+            Id::Record(node, _) => graph.expand_record(next, node),
+            Id::Absent(node, pattern) => graph.expand_absent(next, node, &pattern),
+            Id::Still(node, pattern) => graph.expand_still(next, node, &pattern),
+            Id::Unlogged(..) | Id::InFlight(..) => {}
+        }
+        next += 1;
+    }
+    if !graph.wanted.is_empty() {
+        return Err(graph.wanted);
+    }
+    for evidence in jobs.values().filter_map(|job| job.evidence.as_ref()) {
+        graph.admit(evidence, None);
+    }
+    graph.demand_connection();
+    Ok(graph.into_verdict())
+}
+
+impl<'w> Graph<'w> {
+    /// Finds the vertices that the question starts from.
+    fn start(&mut self) -> Option<()> {
+        match &self.question.subject {
+            Subject::Why { node, pattern, change } => self.start_at_change(*node, pattern, *change),
+            Subject::Effects { node, pattern: Some(pattern) } => {
+                self.start_at_change(*node, pattern, None)
+            }
+            &Subject::Event { node, position } => {
+                self.look(node, Look::Dated { position }, None)?;
+                self.root = self.record(node, position, None);
+                Some(())
+            }
+            Subject::Effects { node, pattern: None } => {
+                let Finding::Effects(sends) = self.look(*node, Look::Sends, None)? else { return None };
+                self.starts = sends.records.iter().filter_map(|&p| self.record(*node, p, None)).collect();
+                Some(())
+            }
+            Subject::WhyNot { node, pattern } => {
+                let pattern = self.resolved(*node, pattern)?;
+                self.start_absent(*node, pattern)
+            }
+            Subject::WhyStill { node, pattern } => {
+                let pattern = self.resolved(*node, pattern)?;
+                self.start_still(*node, pattern)
+            }
+            Subject::History { node, pattern } => {
+                let pattern = self.resolved(*node, pattern)?;
+                self.list_changes(*node, pattern, None, CHANGES_IN_HISTORY).map(drop)
+            }
+            Subject::Get { node, pattern } => self.list_held(*node, pattern),
+            Subject::Find { pattern } => {
+                let (seal, from) = (self.seal, self.question.scope.from);
+                let roster = self.cluster.roster();
+                // A node that left before the window held nothing in it.
+                let lived = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= from);
+                for (node, _) in roster.members().filter(|&(n, _)| roster.is_active(n) || lived(n)) {
+                    self.list_held(node, pattern);
+                }
+                Some(())
+            }
+        }
+    }
+
+    fn start_at_change(
+        &mut self,
+        node: NodeId,
+        pattern: &'w Pattern,
+        kind: Option<ChangeKind>,
+    ) -> Option<()> {
+        let pattern = self.resolved(node, pattern)?;
+        // Asked for together, so that both travel in the first request.
+        let state = self.state(node, pattern, None);
+        let changes = self.list_changes(node, pattern, kind, CHANGES_BESIDE)?;
+        self.root = changes.lead.and_then(|position| self.record(node, position, None));
+        if let Some(root) = self.root {
+            let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
+            self.vertices[root].before = change.and_then(|change| change.before.as_ref());
+        }
+        // The change itself may be true although the node has since ignored what it was told.
+        let trust = self.judge(node, &state?.checked, self.root);
+        self.doubt_question(node, trust);
+        Some(())
+    }
+
+    fn list_changes(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        kind: Option<ChangeKind>,
+        limit: u16,
+    ) -> Option<&'w Changes> {
+        let look = Look::Changes { pattern: Box::new(pattern.clone()), kind, limit };
+        let Finding::Changes(changes) = self.look(node, look, None)? else { return None };
+        if let Some(claim) = &changes.offence {
+            let trust = self.convict(node, claim, None);
+            self.doubt_question(node, trust);
+        }
+        if changes.more && changes.latest.is_empty() {
+            self.gap(node, None, "too many changes to search; narrow the window", false);
+        }
+        self.changes = Some((node, changes));
+        self.nearest.extend(changes.nearest.iter().map(|change| (node, change)));
+        Some(changes)
+    }
+
+    fn list_held(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
+        let pattern = self.resolved(node, pattern)?;
+        let state = self.state(node, pattern, None)?;
+        let held = state.held.iter().filter_map(|record| record.entry.event());
+        self.held.extend(held.map(|event| (node, &event.tuple)));
+        let trust = self.judge(node, &state.checked, None);
+        self.doubt_question(node, trust);
+        Some(())
+    }
+
+    /// The question has no vertex to mark, so a doubt that nothing else shows becomes a gap.
+    fn doubt_question(&mut self, node: NodeId, trust: Trust) {
+        if let Trust::Unverified(reason) = trust
+            && self.gaps.is_empty()
+        {
+            self.gap(node, self.root, &reason, false);
+        }
+    }
+
+    /// The pattern with an address replaced by its longest match.
+    fn resolved(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<&'w Pattern> {
+        if !pattern.address() {
+            return Some(pattern);
+        }
+        match self.look(node, Look::Resolve(Box::new(pattern.clone())), None)? {
+            Finding::Resolved(pattern) => Some(pattern),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The edges of a vertex that is a record: back to its causes, or on to its effects.
+
+use inquest_log::{Message, Unread};
+use inquest_roster::NodeId;
+
+use super::graph::{Body, Graph, Id, Trust};
+use crate::look::{Finding, Step};
+use crate::view::{message_in, message_out};
+use crate::{Claim, Look, Task};
+
+/// A receive that is logged later than this after its send must show its signed batch, or a liar
+/// could pass off an old message as a new one.
+const PROMPT_MS: u64 = 1_000;
+
+impl<'w> Graph<'w> {
+    pub fn expand_record(&mut self, at: usize, node: NodeId) {
+        let Body::Step(step) = self.vertices[at].body else { return };
+        let trust = self.judge(node, &step.checked, Some(at));
+        self.vertices[at].trust.lower_to(trust);
+        if self.forward {
+            return self.follow_effects(at, node, step);
+        }
+        if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
+            let send = self.send_of(at, node, step, message);
+            (self.vertices[at].next, self.vertices[at].trigger) = (Vec::from_iter(send), send);
+            return;
+        }
+        for (index, position) in step.local_causes().into_iter().enumerate() {
+            let cause = self.record(node, position, Some(at));
+            self.vertices[at].next.extend(cause);
+            if index == 0 {
+                self.vertices[at].trigger = cause;
+            }
+        }
+    }
+
+    /// A message that `sender` logged and `receiver` had not by the end of the window.
+    pub fn in_flight(&mut self, under: usize, sender: NodeId, send: &inquest_log::Record) -> Option<usize> {
+        let (message, receiver) = (message_out(sender, send)?, send.entry.event()?.tuple.peer());
+        let body = Body::Message { message, receiver, time: send.time };
+        let leaf = self.add(Id::InFlight(sender, send.position), body, Some(under));
+        self.vertices[under].next.push(leaf);
+        Some(leaf)
+    }
+
+    /// "Matches": the vertex of the send that a receive logs.
+    fn send_of(&mut self, at: usize, node: NodeId, receive: &Step, message: Message) -> Option<usize> {
+        let (peer, sent_at, under) = (message.tuple.peer(), message.sent_at, Some(at));
+        let task = Task::Look(Look::Step { position: sent_at });
+        let logged = self.find(peer, &task)?;
+        let matching = match logged {
+            Ok(Finding::Step(send)) => {
+                let to_node = send.record.entry.event().is_some_and(|e| e.tuple.peer() == node);
+                (to_node && message_out(peer, &send.record).as_ref() == Some(&message)).then_some(send)
+            }
+            _ => None,
+        };
+        let delay = matching.and_then(|send| receive.record.time.0.checked_sub(send.record.time.0));
+        if delay.is_some_and(|delay| delay <= PROMPT_MS) {
+            return self.record(peer, sent_at, under);
+        }
+
+        let receipt = self.receipt(node, Look::Batch { position: receive.record.position }, under);
+        let forged = matches!(receipt, Err(Trust::Faulty(_)));
+        if let Err(error) = logged && !(forged && error == Unread::Unsealed) {
+            self.unread(peer, task, error, under);
+        }
+        let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
+        if matching.is_some() || logged.is_err() {
+            return matching.and_then(|_| self.record(peer, sent_at, under));
+        }
+        let body = Body::Message { message, receiver: node, time: batch.commitment.body.time };
+        let send = self.add(Id::Unlogged(peer, sent_at, node), body, under);
+        let claim = Claim::SentOtherwise { batch: Box::new(batch.clone()), position: sent_at };
+        self.vertices[send].trust = self.convict(peer, &claim, Some(send));
+        Some(send)
+    }
+
+    fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {
+        let (position, under) = (step.record.position, Some(at));
+        if let Some(Finding::Effects(effects)) = self.look(node, Look::Effects { position }, under) {
+            self.vertices[at].live = Some(effects.live);
+            for &effect in &effects.records {
+                let Some(effect) = self.record(node, effect, under) else { continue };
+                self.vertices[at].next.push(effect);
+                if let Body::Step(later) = self.vertices[effect].body
+                    && later.local_causes().first() == Some(&position)
+                {
+                    self.vertices[effect].trigger = under;
+                }
+            }
+        }
+        let Some((peer, arrival)) = step.arrival(node) else { return };
+        let next = match self.look(peer, arrival, under) {
+            Some(&Finding::Position(Some(receive))) => {
+                let receive = self.record(peer, receive, under);
+                self.vertices[at].next.extend(receive);
+                receive
+            }
+            Some(_) => self.in_flight(at, node, &step.record),
+            None => None,
+        };
+        if let Some(next) = next {
+            self.vertices[next].trigger = under;
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The graph as the [`Answer`] that clients see.
+
+use inquest_log::{Entry, Note, ResetReason};
+use inquest_roster::{Hash, NodeId, Roster, Time};
+use inquest_rules::{Cause, Event, Program, Tuple};
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use super::graph::{Body, Graph, Id, Trust, Vertex};
+use super::trust::is_self_reported;
+use crate::answer::{self, ANSWER_VERSION, Accusation, Asked, Kind, RunnerUp, SealUsed, Status, event_id};
+use crate::look::{Changed, Step};
+use crate::{Answer, Subject, Verdict};
+
+/// Vertices are rendered on several cores in runs of this many.
+const RUN: usize = 2048;
+
+impl Graph<'_> {
+    pub fn into_verdict(self) -> Verdict {
+        let ids = map(&self.vertices, |_, vertex| self.id(&vertex.id));
+        let paths = self.trigger_paths();
+        let mut on_path = vec![false; ids.len()];
+        paths.iter().for_each(|&at| on_path[at] = true);
+        let on_path = |under: Option<usize>| under.is_none_or(|at| on_path[at]);
+        let roster = self.roster();
+        let gap = |gap: &super::graph::Gap| answer::Gap {
+            node: roster.name(gap.node),
+            under: gap.under.map(|at| ids[at].clone()),
+            reason: gap.reason.clone(),
+            on_trigger_path: on_path(gap.under),
+            retry: gap.retry,
+        };
+        let accusation = |(fault, _, under): &(crate::Fault, _, Option<usize>)| {
+            let served_falsely = || paths.iter().any(|&at| self.vertices[at].id.node() == fault.node);
+            let on_trigger_path = if under.is_some() { on_path(*under) } else { served_falsely() };
+            Accusation { on_trigger_path, ..Accusation::of(fault, roster) }
+        };
+        let changes = self.changes.iter().flat_map(|(node, found)| found.latest.iter().map(|c| (*node, c)));
+        let finds = matches!(self.question.subject, Subject::Find { .. });
+        let mut answer = Answer {
+            version: ANSWER_VERSION,
+            question: self.asked(),
+            complete: self.gaps.is_empty(),
+            root: self.root.map(|at| ids[at].clone()),
+            root_causes: self.root_causes(&paths).into_iter().map(|at| ids[at].clone()).collect(),
+            outcome: self.outcome(),
+            tuples: self.held.iter().map(|(_, tuple)| self.show(tuple)).collect(),
+            nodes: self.held.iter().filter(|_| finds).map(|(node, _)| roster.name(*node)).collect(),
+            changes: changes.map(|change| self.change(change)).collect(),
+            change_count: self.changes.map_or(0, |(_, found)| found.count),
+            more_changes: self.changes.is_some_and(|(_, found)| found.more),
+            nearest: self.nearest.iter().map(|&change| self.change(change)).collect(),
+            vertices: self.render_vertices(&ids),
+            missing: self.gaps.iter().unique().map(gap).collect(),
+            faults: self.faults.iter().map(accusation).collect(),
+            late: self.late(),
+            seal: SealUsed {
+                height: self.seal.height(),
+                horizon: self.seal.horizon().to_string(),
+                roster: self.cluster.rosters().fingerprint().to_string(),
+            },
+            ..Answer::default()
+        };
+        answer.stats.nodes = self.read.len();
+        answer.digest = answer.digest().to_string();
+        Verdict { answer, evidence: self.faults.iter().map(|(_, proof, _)| (*proof).clone()).collect() }
+    }
+
+    fn render_vertices(&self, ids: &[String]) -> Vec<answer::Vertex> {
+        let mut causes = vec![Vec::new(); if self.forward { ids.len() } else { 0 }];
+        for (at, vertex) in self.vertices.iter().enumerate().filter(|_| self.forward) {
+            vertex.next.iter().for_each(|&effect| causes[effect].push(at));
+        }
+        map(&self.vertices, |at, vertex| {
+            let causes = causes.get(at).unwrap_or(&vertex.next);
+            let (status, reason) = match &vertex.trust {
+                Trust::Verified => (Status::Verified, None),
+                Trust::Unverified(reason) => (Status::Unverified, Some(reason.clone())),
+                Trust::Faulty(reason) => (Status::Faulty, Some(reason.clone())),
+            };
+            let mut rendered = answer::Vertex {
+                id: ids[at].clone(),
+                node: self.roster().name(vertex.id.node()),
+                time: self.time(vertex).to_string(),
+                kind: Kind::Absent,
+                tuple: String::new(),
+                before: vertex.before.map(|tuple| self.show(tuple)),
+                rule: None,
+                status,
+                reason,
+                self_reported: false,
+                trigger: vertex.trigger.map(|trigger| ids[trigger].clone()),
+                causes: causes.iter().unique().map(|&cause| ids[cause].clone()).collect(),
+                withdrawal: false,
+                sentence: None,
+                note: vertex.note.clone(),
+                runner_up: None,
+                live: vertex.live,
+            };
+            self.describe(vertex, &mut rendered);
+            rendered
+        })
+    }
+
+    fn describe(&self, vertex: &Vertex, out: &mut answer::Vertex) {
+        match (&vertex.id, &vertex.body) {
+            (_, Body::Step(step)) => self.describe_step(step, vertex.before, out),
+            (id, Body::Message { message, receiver, .. }) => {
+                out.kind = if matches!(id, Id::InFlight(..)) { Kind::InFlight } else { Kind::Send };
+                out.withdrawal = !message.present;
+                self.describe_tuple(&message.tuple.mirrored(*receiver), out);
+            }
+            (Id::Absent(_, pattern) | Id::Still(_, pattern), Body::Absence) => {
+                out.tuple = self.program().show_pattern(pattern, self.roster());
+                out.withdrawal = matches!(vertex.id, Id::Still(..));
+                out.rule = pattern.is_outgoing().then(|| "send".to_owned());
+            }
+            _ => {}
+        }
+    }
+
+    fn describe_step(&self, step: &Step, before: Option<&Tuple>, out: &mut answer::Vertex) {
+        let entry = &step.record.entry;
+        out.self_reported = is_self_reported(entry);
+        out.rule = step.rule.as_deref().map(str::to_owned);
+        out.runner_up = step.runner_up.as_deref().map(|(tuple, decided_by)| RunnerUp {
+            tuple: self.show(tuple),
+            decided_by: decided_by.clone(),
+        });
+        if let Entry::Event { event, note } = entry {
+            out.kind = kind_of(event);
+            out.withdrawal = !event.present && matches!(out.kind, Kind::Send | Kind::Receive);
+            self.describe_tuple(before.filter(|_| !event.present).unwrap_or(&event.tuple), out);
+            if let Some(Note::Author { who, why }) = note.as_deref() {
+                out.note = Some([who, why].iter().filter(|part| !part.is_empty()).join(": "));
+            }
+        } else {
+            let (kind, tuple, note) = describe_link(entry, self.roster());
+            (out.kind, out.tuple, out.note) = (kind, tuple, Some(note));
+        }
+        if step.standing {
+            out.kind = Kind::Standing;
+        }
+    }
+
+    fn describe_tuple(&self, tuple: &Tuple, out: &mut answer::Vertex) {
+        out.tuple = self.show(tuple);
+        out.sentence = self.program().sentence(tuple, self.roster());
+    }
+
+    fn id(&self, id: &Id) -> String {
+        let roster = self.roster();
+        match id {
+            Id::Record(node, position) => event_id(roster, *node, *position),
+            Id::Unlogged(node, position, to) => {
+                format!("{}>{}", event_id(roster, *node, *position), roster.name(*to))
+            }
+            Id::InFlight(node, position) => format!("{}>", event_id(roster, *node, *position)),
+            Id::Absent(node, pattern) | Id::Still(node, pattern) => {
+                let hash = Hash::of_value("absence", &(matches!(id, Id::Still(..)), pattern));
+                format!("{}!{}", roster.name(*node), hex::encode(&hash.0[..8]))
+            }
+        }
+    }
+
+    fn time(&self, vertex: &Vertex) -> Time {
+        match &vertex.body {
+            Body::Step(step) => step.record.time,
+            Body::Message { time, .. } => *time,
+            Body::Absence => self.question.scope.to,
+        }
+    }
+
+    fn late(&self) -> Vec<String> {
+        let was_late = |(node, time): &(NodeId, Time)| {
+            self.seal.row(*node).is_some_and(|row| row.was_late(*time, *time))
+        };
+        let asked = self.question.subject.about().0.map(|node| (node, self.question.scope.to));
+        let dated = self.vertices.iter().map(|vertex| (vertex.id.node(), self.time(vertex)));
+        let late = dated.chain(asked).filter(was_late).map(|(node, _)| node);
+        late.sorted().dedup().map(|node| self.roster().name(node)).collect()
+    }
+
+    fn asked(&self) -> Asked {
+        let (subject, scope, roster) = (&self.question.subject, self.question.scope, self.roster());
+        let (node, pattern) = subject.about();
+        Asked {
+            verb: subject.verb().to_owned(),
+            node: node.map(|node| roster.name(node)),
+            tuple: pattern.map(|pattern| self.program().show_pattern(pattern, roster)),
+            event: match *subject {
+                Subject::Event { node, position } => Some(event_id(roster, node, position)),
+                _ => None,
+            },
+            change: if let Subject::Why { change, .. } = subject { *change } else { None },
+            gone: matches!(subject, Subject::WhyStill { .. }),
+            from: scope.from.to_string(),
+            to: scope.to.to_string(),
+            lookback_ms: scope.lookback_ms,
+        }
+    }
+
+    fn change(&self, (node, change): (NodeId, &Changed)) -> answer::Change {
+        answer::Change {
+            id: event_id(self.roster(), node, change.position),
+            time: change.time.to_string(),
+            change: change.kind,
+            tuple: self.show(&change.tuple),
+            before: change.before.as_ref().map(|tuple| self.show(tuple)),
+        }
+    }
+
+    fn show(&self, tuple: &Tuple) -> String {
+        self.program().show(tuple, self.roster())
+    }
+
+    fn program(&self) -> &Program {
+        self.cluster.latest_program()
+    }
+
+    fn roster(&self) -> &Roster {
+        self.cluster.roster()
+    }
+}
+
+fn map<T: Sync, U: Send>(items: &[T], each: impl Fn(usize, &T) -> U + Sync) -> Vec<U> {
+    let each = |(at, item)| each(at, item);
+    if items.len() < RUN {
+        items.iter().enumerate().map(each).collect()
+    } else {
+        items.par_iter().enumerate().with_min_len(RUN).map(each).collect()
+    }
+}
+
+fn kind_of(event: &Event) -> Kind {
+    match (&event.cause, event.present) {
+        (Cause::Input, true) => Kind::Input,
+        (Cause::Choice { .. }, true) => Kind::Choice,
+        (Cause::Input | Cause::Choice { .. }, false) => Kind::Retract,
+        (Cause::Receive { .. }, _) => Kind::Receive,
+        (Cause::Rule { .. }, _) if event.tuple.is_outgoing() => Kind::Send,
+        (Cause::Rule { replaces: None, .. }, true) => Kind::Appear,
+        (Cause::Rule { .. }, true) => Kind::Replace,
+        (Cause::Rule { .. } | Cause::Reset { .. }, _) => Kind::Disappear,
+    }
+}
+
+/// The kind, tuple and note of a record that is not an event.
+fn describe_link(entry: &Entry, roster: &Roster) -> (Kind, String, String) {
+    let (peer, note) = match *entry {
+        Entry::Reset { peer, reason } => {
+            let name = roster.name(peer);
+            let note = match reason {
+                ResetReason::Silent => format!("it heard nothing from {name} within the hold time"),
+                ResetReason::Reopened => format!("{name} started its messages afresh"),
+                ResetReason::Restarted => "it restarted".to_owned(),
+                ResetReason::Excluded => format!("the roster excluded {name}"),
+            };
+            (name, note)
+        }
+        Entry::Open { peer } => {
+            (roster.name(peer), format!("it started its messages to {} afresh", roster.name(peer)))
+        }
+        Entry::Upgrade { roster_version } => {
+            return (Kind::Input, format!("rules({roster_version})"), "the rules changed".to_owned());
+        }
+        Entry::Lost => (String::new(), "it lost its whole log".to_owned()),
+        _ => (String::new(), "a link record, which causes nothing".to_owned()),
+    };
+    (Kind::Reset, format!("reset({peer})"), note)
+}

@@ -1,0 +1,95 @@
+//! What holds of the graph as a whole: connection, root causes and the outcome of a why-not.
+
+use inquest_log::Entry;
+use inquest_rules::Cause;
+use itertools::Itertools;
+
+use super::graph::{Body, Graph, Id, Trust};
+use crate::Subject;
+use crate::answer::Outcome;
+
+impl Graph<'_> {
+    /// "Connected": a true event that only a false step cites is authentic, but not a cause.
+    pub fn demand_connection(&mut self) {
+        let mut connected = vec![false; self.vertices.len()];
+        let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
+        while let Some(at) = queue.pop() {
+            if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
+                queue.extend(&self.vertices[at].next);
+            }
+        }
+        for (vertex, _) in self.vertices.iter_mut().zip(connected).filter(|(_, linked)| !linked) {
+            let reason = "authentic, but only steps that are not verified link it to the question";
+            vertex.trust.lower_to(Trust::unverified(reason));
+        }
+    }
+
+    /// The chains of triggers from the root and from each obstacle, the most direct first.
+    pub fn trigger_paths(&self) -> Vec<usize> {
+        if self.forward {
+            return Vec::from_iter(self.root);
+        }
+        let mut seen = vec![false; self.vertices.len()];
+        let mut path = Vec::new();
+        for start in self.ranked_obstacles().map(|(_, at)| at).chain(self.root) {
+            let chain = std::iter::successors(Some(start), |&at| self.vertices[at].trigger);
+            path.extend(chain.take_while(|&at| !std::mem::replace(&mut seen[at], true)));
+        }
+        path
+    }
+
+    /// What set the change off or stood in its way, among `trigger_paths`.
+    pub fn root_causes(&self, trigger_paths: &[usize]) -> Vec<usize> {
+        let is_cause = |&at: &usize| {
+            let vertex = &self.vertices[at];
+            match (&vertex.id, &vertex.body) {
+                (_, Body::Step(step)) => step.standing || is_self_reported(&step.record.entry),
+                (Id::InFlight(..), _) => true,
+                (Id::Absent(..), _) => self.root != Some(at) || vertex.next.is_empty(),
+                _ => false,
+            }
+        };
+        trigger_paths.iter().copied().filter(|&at| self.is_verified(at)).filter(is_cause).collect()
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        if !matches!(self.question.subject, Subject::WhyNot { .. } | Subject::WhyStill { .. }) {
+            return None;
+        }
+        let trusted = |&(outcome, at): &(Outcome, usize)| {
+            matches!(outcome, Outcome::NeverSent | Outcome::Happened) || self.is_verified(at)
+        };
+        let doubted = !self.gaps.is_empty() || (0..self.vertices.len()).any(|at| !self.is_verified(at));
+        Some(match self.ranked_obstacles().find(trusted).map(|(outcome, _)| outcome) {
+            Some(Outcome::SentNotReceived) if !self.nearest.is_empty() => Outcome::ArrivedLate,
+            // That nobody originated it is known only if everybody was heard.
+            None | Some(Outcome::NeverOriginated) if doubted => Outcome::Unknown,
+            Some(outcome) => outcome,
+            None if self.vertices.iter().any(|vertex| vertex.note.is_some()) => Outcome::Filtered,
+            None => Outcome::NeverOriginated,
+        })
+    }
+
+    /// Whatever kept back something that existed comes first. Inputs that were never given are
+    /// everywhere in a why-not, so they count only if nothing did.
+    fn ranked_obstacles(&self) -> impl Iterator<Item = (Outcome, usize)> {
+        let rank = |&(outcome, at): &(Outcome, usize)| match outcome {
+            Outcome::NeverOriginated => 3,
+            Outcome::Withdrawn if self.vertices[at].depth > 1 => 2,
+            Outcome::Withdrawn => 1,
+            _ => 0,
+        };
+        let kept_back = self.obstacles.iter().any(|obstacle| rank(obstacle) <= 1);
+        let worst = if kept_back { 1 } else { 3 };
+        self.obstacles.iter().copied().filter(move |o| rank(o) <= worst).sorted_by_key(rank)
+    }
+
+    fn is_verified(&self, at: usize) -> bool {
+        self.vertices[at].trust == Trust::Verified
+    }
+}
+
+/// Whether the record is the node's own word, which nobody can check.
+pub(super) fn is_self_reported(entry: &Entry) -> bool {
+    entry.event().is_none_or(|event| matches!(event.cause, Cause::Input | Cause::Choice { .. }))
+}

@@ -1,0 +1,168 @@
+//! One question's way through the logs, without I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Time};
+
+use crate::look::Finding;
+use crate::{
+    Answer, Certified, Cluster, Evidence, Frame, Job, Look, Progress, Proof, Question, Reply,
+    Request, Subject, Task, verdict,
+};
+
+/// How often [`Walk::run`] asks a source that keeps giving a little.
+const MAX_PARTIAL_REPLIES: usize = 16;
+
+/// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
+/// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
+pub struct Walk {
+    cluster: Arc<Cluster>,
+    seal: Certified,
+    question: Question,
+    /// The jobs that are not out.
+    jobs: BTreeMap<NodeId, Job>,
+    /// Tasks that wait for their log's job, with the round trips that led to them.
+    waiting: BTreeMap<NodeId, (Vec<Task>, u32)>,
+    out: foldhash::HashSet<NodeId>,
+    round_trips: u32,
+}
+
+/// A checked answer.
+pub struct Verdict {
+    pub answer: Answer,
+    /// The evidence for each of the answer's faults.
+    pub evidence: Vec<Evidence>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    #[error("{asked} is newer than the sealed horizon, {horizon}")]
+    TooNew { asked: Time, horizon: Time },
+    #[error("{asked} is past retention; history is kept back to {oldest}")]
+    TooOld { asked: Time, oldest: Time },
+}
+
+impl Walk {
+    pub fn new(cluster: Arc<Cluster>, seal: Certified, question: Question) -> Result<Self, Refused> {
+        let scope = question.scope;
+        let oldest = seal.time().minus_ms(cluster.roster().timing.retention_ms);
+        if !matches!(question.subject, Subject::Event { .. }) {
+            if scope.to > seal.horizon() {
+                return Err(Refused::TooNew { asked: scope.to, horizon: seal.horizon() });
+            } else if scope.from < oldest {
+                return Err(Refused::TooOld { asked: scope.from, oldest });
+            }
+        }
+        let (jobs, waiting, out) = Default::default();
+        Ok(Self { cluster, seal, question, jobs, waiting, out, round_trips: 0 })
+    }
+
+    /// The jobs that have something to do and are not out already.
+    pub fn jobs(&mut self) -> Vec<Job> {
+        let frame = self.frame();
+        let ready = self.waiting.extract_if(.., |node, _| !self.out.contains(node));
+        let mut jobs = Vec::new();
+        for (node, (tasks, round_trips)) in ready {
+            let Some(row) = self.seal.row(node) else { continue };
+            let mut job = (self.jobs.remove(&node))
+                .unwrap_or_else(|| Job::new(self.cluster.clone(), row, frame));
+            tasks.into_iter().for_each(|task| job.add(task));
+            if job.is_done() {
+                self.jobs.insert(node, job);
+            } else {
+                job.frame = frame;
+                job.round_trips = job.round_trips.max(round_trips);
+                jobs.push(job);
+            }
+        }
+        self.out.extend(jobs.iter().map(Job::node));
+        jobs
+    }
+
+    /// Takes back a job that is done.
+    pub fn finish(&mut self, mut job: Job) {
+        self.out.remove(&job.node());
+        self.round_trips = self.round_trips.max(job.round_trips);
+        for (node, look) in job.leads.drain(..) {
+            let (tasks, round_trips) = self.waiting.entry(node).or_default();
+            tasks.push(Task::Look(look));
+            *round_trips = job.round_trips.max(*round_trips);
+        }
+        if let Subject::Event { position, .. } = self.question.subject
+            && let Some(Ok(finding)) = job.found.get(&Task::Look(Look::Dated { position }))
+            && let Finding::Dated(time) = **finding
+        {
+            (self.question.scope.from, self.question.scope.to) = (time, time);
+        }
+        self.jobs.insert(job.node(), job);
+    }
+
+    /// How many records and lookups have been checked, leaving out the jobs that are out.
+    pub fn progress(&self) -> usize {
+        self.jobs.values().map(|job| job.found.len()).sum()
+    }
+
+    pub fn conclude(&mut self) -> Option<Verdict> {
+        assert!(self.out.is_empty(), "a verdict needs every job back");
+        match verdict::reach(&self.cluster, &self.seal, &self.question, &self.jobs) {
+            Ok(mut verdict) => {
+                verdict.answer.stats.round_trips = self.round_trips;
+                verdict.answer.stats.bytes = self.jobs.values().map(|job| job.bytes).sum();
+                Some(verdict)
+            }
+            Err(wanted) => {
+                for (node, task) in wanted {
+                    self.waiting.entry(node).or_insert((Vec::new(), self.round_trips)).0.push(task);
+                }
+                None
+            }
+        }
+    }
+
+    /// Drives the walk to its end, with `work` getting each round of jobs done.
+    pub fn drive(&mut self, mut work: impl FnMut(&mut [Job])) -> Verdict {
+        loop {
+            let mut jobs = self.jobs();
+            if jobs.is_empty() && let Some(verdict) = self.conclude() {
+                return verdict;
+            }
+            work(&mut jobs);
+            jobs.into_iter().for_each(|job| self.finish(job));
+        }
+    }
+
+    /// Drives the walk one request at a time. `call` gives a source's reply, if it has one.
+    pub fn run(&mut self, mut call: impl FnMut(NodeId, &Request) -> Option<Reply>) -> Verdict {
+        self.drive(|jobs| {
+            for job in jobs {
+                job.work();
+                for source in job.sources() {
+                    let mut partial = 0;
+                    while !job.is_done() && partial < MAX_PARTIAL_REPLIES {
+                        let Some(reply) = call(source, &job.request(source)) else { break };
+                        let bytes = reply.pages.iter().map(|page| page.bytes.len()).sum();
+                        match job.accept(source, &reply, bytes) {
+                            Progress::Full => {}
+                            Progress::Partial => partial += 1,
+                            Progress::None => break,
+                        }
+                    }
+                }
+                if !job.is_done() {
+                    job.give_up("neither it nor its witnesses served its log".to_owned());
+                }
+            }
+        })
+    }
+
+    /// All that it takes to repeat this walk offline.
+    pub fn proof(&self) -> Proof {
+        Proof::of(&self.cluster, &self.seal, &self.question, self.jobs.values())
+    }
+
+    fn frame(&self) -> Frame {
+        let forward = matches!(self.question.subject, Subject::Effects { .. });
+        Frame { scope: self.question.scope, forward }
+    }
+}
