@@ -211,7 +211,9 @@ impl Answer {
     /// Covers the question and what was found, but not how far it is trusted.
     pub(crate) fn digest(&self) -> Hash {
         let vertices: Vec<_> = (self.vertices.iter())
-            .map(|v| (&v.id, &v.time, v.kind, &v.tuple, &v.before, v.withdrawal, &v.trigger, &v.causes))
+            .map(|v| {
+                (&v.id, &v.time, v.kind, &v.tuple, &v.before, v.withdrawal, &v.trigger, &v.causes)
+            })
             .collect();
         let listed = (&self.tuples, &self.nodes, &self.changes, self.change_count);
         Hash::of_value("answer", &(&self.question, &self.root, vertices, listed))

@@ -80,7 +80,7 @@ impl Job {
     pub fn sources(&self) -> Vec<NodeId> {
         let line = self.cluster.rosters().duties().witness_line(self.node());
         let named = std::iter::once(self.node()).chain(self.holders.iter().copied());
-        itertools::Itertools::unique(named.chain(line.take(2 * inquest_roster::COPIES))).collect()
+        itertools::Itertools::unique(named.chain(line.take(3 * inquest_roster::COPIES))).collect()
     }
 
     pub fn is_done(&self) -> bool {

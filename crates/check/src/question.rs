@@ -12,17 +12,41 @@ pub struct Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
     /// The last change in the window or, for an instant, at or before it.
-    Why { node: NodeId, pattern: Pattern, change: Option<ChangeKind> },
+    Why {
+        node: NodeId,
+        pattern: Pattern,
+        change: Option<ChangeKind>,
+    },
     /// One record. The window becomes the instant of that record.
-    Event { node: NodeId, position: Position },
-    WhyNot { node: NodeId, pattern: Pattern },
+    Event {
+        node: NodeId,
+        position: Position,
+    },
+    WhyNot {
+        node: NodeId,
+        pattern: Pattern,
+    },
     /// Why the tuple never went away.
-    WhyStill { node: NodeId, pattern: Pattern },
+    WhyStill {
+        node: NodeId,
+        pattern: Pattern,
+    },
     /// What the last change caused or, with no pattern, what all of the node's messages did.
-    Effects { node: NodeId, pattern: Option<Pattern> },
-    History { node: NodeId, pattern: Pattern },
-    Get { node: NodeId, pattern: Pattern },
-    Find { pattern: Pattern },
+    Effects {
+        node: NodeId,
+        pattern: Option<Pattern>,
+    },
+    History {
+        node: NodeId,
+        pattern: Pattern,
+    },
+    Get {
+        node: NodeId,
+        pattern: Pattern,
+    },
+    Find {
+        pattern: Pattern,
+    },
 }
 
 /// The time that a question is about. Both ends are included.

@@ -230,7 +230,8 @@ fn signed_hash(saved: &Answer) -> Hash {
 }
 
 fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Rejected> {
-    let rejected = |e: serde_json::Error| if e.is_eof() { Rejected::Cut } else { Rejected::Syntax(e) };
+    let rejected =
+        |e: serde_json::Error| if e.is_eof() { Rejected::Cut } else { Rejected::Syntax(e) };
     serde_json::from_slice(bytes).map_err(rejected)
 }
 

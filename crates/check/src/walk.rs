@@ -44,7 +44,11 @@ pub enum Refused {
 }
 
 impl Walk {
-    pub fn new(cluster: Arc<Cluster>, seal: Certified, question: Question) -> Result<Self, Refused> {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        seal: Certified,
+        question: Question,
+    ) -> Result<Self, Refused> {
         let scope = question.scope;
         let oldest = seal.time().minus_ms(cluster.roster().timing.retention_ms);
         if !matches!(question.subject, Subject::Event { .. }) {
@@ -124,7 +128,9 @@ impl Walk {
     pub fn drive(&mut self, mut work: impl FnMut(&mut [Job])) -> Verdict {
         loop {
             let mut jobs = self.jobs();
-            if jobs.is_empty() && let Some(verdict) = self.conclude() {
+            if jobs.is_empty()
+                && let Some(verdict) = self.conclude()
+            {
                 return verdict;
             }
             work(&mut jobs);

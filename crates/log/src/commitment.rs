@@ -37,14 +37,14 @@ pub struct Span {
 }
 
 /// How much of a session a receiver has logged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     pub session: Position,
     pub until: Position,
 }
 
 /// A send as it travels: the tuple is in the receiver's form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message {
     pub tuple: Tuple,
     pub present: bool,

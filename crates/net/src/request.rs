@@ -7,14 +7,10 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
-// Stand-ins until these types land.
-type ReadRequest = Bytes;
-type ReadReply = Bytes;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
-    Read(ReadRequest),
+    Read(Box<inquest_check::Request>),
     /// The latest seal that the node can get, if it is higher than `after`. Notaries have it at
     /// hand. Gives [`Response::Seal`].
     Seal { after: Option<u64> },
@@ -41,7 +37,7 @@ pub enum Request {
 /// Nothing in a response is to be believed until the caller has checked it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
-    Read(ReadReply),
+    Read(Box<inquest_check::Reply>),
     Seal(Option<Box<Seal>>),
     Status(Box<Status>),
     Written(Written),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fault::{Fault, Found};
 use super::{index, received, state, steps, told};
-use crate::View;
+use crate::{Frame, Look, View};
 
 /// A statement about one log that is false of every log that a correct node writes, whatever the
 /// accuser puts in its fields. Any claim also holds if testing it runs into a malformed page.
@@ -14,6 +14,8 @@ use crate::View;
 pub enum Claim {
     /// The committed tree is invalid, as this lookup shows.
     Malformed(Lookup),
+    /// The same, as a part of a question shows.
+    Unreadable { look: Box<Look>, frame: Frame },
     /// The record is dated before the one before it, or outside its block's time.
     Misdated { position: Position },
     /// The record is not what its own causes give.
@@ -81,7 +83,7 @@ impl Claim {
     /// The name that [`Fault::offence`](super::Fault::offence) has for it.
     pub fn offence(&self) -> &'static str {
         match self {
-            Self::Malformed(_) => MALFORMED,
+            Self::Malformed(_) | Self::Unreadable { .. } => MALFORMED,
             Self::Misdated { .. } => "misdated",
             Self::DoesNotFollow { .. } => "does-not-follow",
             Self::Inconsistent { .. } => "inconsistent",
@@ -113,6 +115,11 @@ impl Claim {
     fn find(&self, view: &View) -> Found {
         match self {
             Self::Malformed(lookup) => lookup.run(&view.log).map(|()| None),
+            Self::Unreadable { look, frame } => {
+                let mut view = View::new(view.cluster, view.head, view.pages);
+                frame.focus(&mut view)?;
+                look.run(&view, frame).map(|_| None)
+            }
             Self::Misdated { position } => steps::misdated(view, *position),
             Self::DoesNotFollow { position } => steps::does_not_follow(view, *position),
             Self::Inconsistent { key, before } => state::inconsistent(view, key, *before),

@@ -37,12 +37,20 @@ pub(crate) struct Absence {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Hindrance {
-    Blocked { by: Position },
-    Outranked { by: Position, decided_by: String },
+    Blocked {
+        by: Position,
+    },
+    Outranked {
+        by: Position,
+        decided_by: String,
+    },
     /// The rules gave a send, and the tick had not ended yet.
     Pending,
     Missing(Pattern),
-    Condition { text: String, on: Support },
+    Condition {
+        text: String,
+        on: Support,
+    },
 }
 
 struct Sweep<'a> {
@@ -145,7 +153,10 @@ impl Sweep<'_> {
                     self.changes.extend(later.iter().map(|version| version.position));
                 }
             }
-            if is_last && let Some(peer) = self.pattern.peer() && !self.pattern.is_outgoing() {
+            if is_last
+                && let Some(peer) = self.pattern.peer()
+                && !self.pattern.is_outgoing()
+            {
                 scrutiny.hear_silence(peer, &self.pattern.keys_only())?;
             }
             let mut checked = scrutiny.finish(&[])?;
@@ -218,7 +229,12 @@ impl Sweep<'_> {
     }
 }
 
-fn held_during(view: &View, pattern: &Pattern, start: Position, end: Position) -> Read<Vec<Record>> {
+fn held_during(
+    view: &View,
+    pattern: &Pattern,
+    start: Position,
+    end: Position,
+) -> Read<Vec<Record>> {
     let mut held: Vec<_> = view.live(pattern, start)?.into_iter().map(|(_, r)| r).collect();
     for version in all_versions(view, pattern, start..end)?.iter().filter(|version| version.live) {
         held.push(view.log.record(version.position)?);

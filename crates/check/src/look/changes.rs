@@ -110,7 +110,8 @@ impl Search<'_> {
         let (mut until, mut limit, mut renewal) = (end, 1, None);
         loop {
             let prefix = self.pattern.prefix();
-            let newest = self.view.log.changes(&prefix, self.view.floor.min(until)..until, limit)?;
+            let newest =
+                self.view.log.changes(&prefix, self.view.floor.min(until)..until, limit)?;
             for version in newest.iter().rev().filter(|v| self.pattern.matches_key(&v.key)) {
                 match self.matching(version)? {
                     Some(change) if change.is_real() => return Ok(Some(change)),
@@ -141,7 +142,8 @@ impl Search<'_> {
     fn matching(&mut self, version: &Version) -> Read<Option<Changed>> {
         let record = self.view.cause(version.position)?;
         if record.entry.key() != Some((version.key.clone(), version.live)) {
-            let claim = Claim::Misindexed { key: version.key.clone(), before: version.position + 1 };
+            let claim =
+                Claim::Misindexed { key: version.key.clone(), before: version.position + 1 };
             self.found.offence = first_that_holds(self.view, [claim])?;
             return Ok(None);
         }

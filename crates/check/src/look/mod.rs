@@ -101,7 +101,8 @@ impl Frame {
     /// Sets where the view's standing causes end.
     pub(crate) fn focus(&self, view: &mut View) -> Read<()> {
         let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
-        view.floor = if head.closed < cutoff { head.end } else { view.log.position_after(cutoff)? };
+        view.floor =
+            if head.closed < cutoff { head.end } else { view.log.position_after(cutoff)? };
         Ok(())
     }
 
@@ -129,7 +130,9 @@ impl Frame {
             for (task, (found, leads)) in std::mem::take(&mut tasks).into_iter().zip(results) {
                 go_on &= report(task, found, &leads);
                 let local = leads.into_iter().filter(|(node, _)| *node == view.node());
-                tasks.extend(local.map(|(_, look)| Task::Look(look)).filter(|t| seen.insert(t.clone())));
+                tasks.extend(
+                    local.map(|(_, look)| Task::Look(look)).filter(|t| seen.insert(t.clone())),
+                );
             }
         }
         tasks
@@ -141,7 +144,8 @@ impl Task {
         match self {
             Self::Look(look) => look.run(view, frame),
             Self::Prove(claim) => {
-                let evidence = Evidence::prove(view.cluster, view.head, view.pages, (**claim).clone());
+                let evidence =
+                    Evidence::prove(view.cluster, view.head, view.pages, (**claim).clone());
                 Ok(Finding::Proof(evidence?.map(Box::new)))
             }
         }

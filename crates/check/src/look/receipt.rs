@@ -11,7 +11,10 @@ use crate::{Claim, View};
 #[derive(Debug)]
 pub(crate) enum Receipt {
     /// The sender signed `batch`, which says what it sent at `sent_at`.
-    Signed { batch: Batch, sent_at: Position },
+    Signed {
+        batch: Batch,
+        sent_at: Position,
+    },
     /// The receiver has no such signature, or ignored it.
     Offence(Claim),
     Unsettled,
@@ -30,7 +33,8 @@ impl Receipt {
         };
         match view.batch(link.position)? {
             Some((batch, receives))
-                if receives.contains(&position) && batch.commitment.signer == message.tuple.peer() =>
+                if receives.contains(&position)
+                    && batch.commitment.signer == message.tuple.peer() =>
             {
                 Ok(Self::Signed { batch, sent_at: message.sent_at })
             }
@@ -80,7 +84,8 @@ impl Receipt {
     ) -> Read<Self> {
         let covering = |at: Position| {
             let link = view.link(peer, at)?;
-            Ok(link.and_then(|link| Some((link.position, link.commitment.body.sent?)))
+            Ok(link
+                .and_then(|link| Some((link.position, link.commitment.body.sent?)))
                 .filter(|(_, span)| span.session == session && span.until > sent_at))
         };
         let back = gallop(before, |back| Ok(covering(before - back)?.is_some()))?;
@@ -89,7 +94,10 @@ impl Receipt {
         };
         let batch = view.batch(position)?.filter(|_| span.from <= sent_at);
         let Some((batch, receives)) = batch else {
-            return Self::offence(view, [Claim::BadBatch { position }, Claim::BrokenChain { position }]);
+            return Self::offence(
+                view,
+                [Claim::BadBatch { position }, Claim::BrokenChain { position }],
+            );
         };
         if let Some(index) = batch.messages.iter().position(|message| message.sent_at == sent_at) {
             let hidden = Claim::Unindexed { position: receives[index], before };

@@ -38,7 +38,9 @@ impl State {
             let Cause::Rule { support, .. } = &event.cause else { continue };
             for &cause in support {
                 let key = view.log.standing(cause, end)?.entry.key();
-                state.supports.extend(key.and_then(|(key, _)| scrutiny.program.pattern_of_key(&key)));
+                state
+                    .supports
+                    .extend(key.and_then(|(key, _)| scrutiny.program.pattern_of_key(&key)));
             }
             if event.tuple.is_outgoing()
                 && let Some(claim) = unflushed(view, &event.tuple, end)?

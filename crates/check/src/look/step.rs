@@ -44,7 +44,8 @@ impl Step {
         if step.checked.offence.is_some() {
             return Ok(step);
         }
-        let given_back = matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
+        let given_back =
+            matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
         if given_back || matches!(event.cause, Cause::Rule { .. }) {
             step.before = changes::superseded(view, position, &event)?;
         }

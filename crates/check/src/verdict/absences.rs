@@ -22,7 +22,8 @@ impl<'w> Graph<'w> {
             return self.happened(node, held);
         }
         self.nearest.extend(absence.later.iter().map(|change| (node, change)));
-        self.root = Some(self.add(Id::Absent(node, Box::new(pattern.clone())), Body::Absence, None));
+        self.root =
+            Some(self.add(Id::Absent(node, Box::new(pattern.clone())), Body::Absence, None));
         Some(())
     }
 
@@ -67,7 +68,9 @@ impl<'w> Graph<'w> {
             self.unreceived(at, absence, peer, &sent);
         }
         let given = matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice));
-        if let Some(removal) = absence.removal && (given || self.root == Some(at)) {
+        if let Some(removal) = absence.removal
+            && (given || self.root == Some(at))
+        {
             self.blocked(at, node, removal, Outcome::Withdrawn);
         } else if given && absence.hindrances.is_empty() {
             self.obstacles.push((Outcome::NeverOriginated, at));
@@ -103,7 +106,12 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
-    fn absence(&mut self, node: NodeId, keys: &Pattern, under: Option<usize>) -> Option<&'w Absence> {
+    fn absence(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        under: Option<usize>,
+    ) -> Option<&'w Absence> {
         match self.look(node, Look::Absence(Box::new(keys.clone())), under)? {
             Finding::Absence(absence) => Some(absence),
             _ => None,
@@ -119,7 +127,9 @@ impl<'w> Graph<'w> {
     fn still_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
         let Some(state) = self.state(node, pattern, Some(at)) else { return };
         match &state.removal {
-            _ if !state.held.is_empty() => self.deeper(at, Id::Still(node, Box::new(pattern.clone()))),
+            _ if !state.held.is_empty() => {
+                self.deeper(at, Id::Still(node, Box::new(pattern.clone())))
+            }
             Some(withdrawal) => {
                 let leaf = self.in_flight(at, node, withdrawal);
                 self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
@@ -148,7 +158,8 @@ impl<'w> Graph<'w> {
     fn unreceived(&mut self, at: usize, belief: &'w Absence, peer: NodeId, sent: &Pattern) {
         let node = self.vertices[at].id.node();
         let Some(sends) = self.absence(peer, sent, Some(at)) else { return };
-        let from_peer = belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
+        let from_peer =
+            belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
         let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
         let heard = belief.checked.heard.iter().find(|heard| heard.peer == peer);
         let link = heard.and_then(|heard| heard.link.as_ref());
@@ -166,7 +177,8 @@ impl<'w> Graph<'w> {
             self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
         }
         // A belief that went although its send stood was reset.
-        if let Some(reset) = belief.removal.filter(|_| !sends.ever_absent && self.root != Some(at)) {
+        if let Some(reset) = belief.removal.filter(|_| !sends.ever_absent && self.root != Some(at))
+        {
             self.blocked(at, node, reset, Outcome::SentNotReceived);
         }
     }

@@ -37,7 +37,8 @@ impl<'w> Graph<'w> {
         look: Look,
         under: Option<usize>,
     ) -> Result<(&'w Batch, Position), Trust> {
-        let unsettled = || Trust::unverified("its log and its peer's disagree, and neither is shown false");
+        let unsettled =
+            || Trust::unverified("its log and its peer's disagree, and neither is shown false");
         let Some(Finding::Receipt(receipt)) = self.look(node, look, under) else {
             return Err(unsettled());
         };
@@ -97,7 +98,9 @@ impl<'w> Graph<'w> {
         for (index, key) in heard.disagreements(&sent.standing).enumerate() {
             if index == MAX_DISPUTES || matches!(trust, Trust::Faulty(_)) {
                 let peer = self.name(heard.peer);
-                trust.lower_to(Trust::unverified(format!("{peer} disputes much of what it was told")));
+                trust.lower_to(Trust::unverified(format!(
+                    "{peer} disputes much of what it was told"
+                )));
                 break;
             }
             trust.lower_to(self.dispute(node, key, (heard.before, link.cursor), under));
@@ -125,14 +128,21 @@ impl<'w> Graph<'w> {
 
     /// The sender had said more than the node admits to having heard. That is innocent only if the
     /// commitment that the node holds is real, and it had acknowledged nothing later.
-    fn check_lag(&mut self, node: NodeId, heard: &Heard, sent: &Sent, under: Option<usize>) -> Trust {
+    fn check_lag(
+        &mut self,
+        node: NodeId,
+        heard: &Heard,
+        sent: &Sent,
+        under: Option<usize>,
+    ) -> Trust {
         if let Some(link) = heard.link.as_ref().filter(|link| !self.is_genuine(node, link)) {
             return self.convict(node, &Claim::BadBatch { position: link.position }, under);
         }
         let held = heard.link.as_ref().map(|link| link.cursor);
         for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
             let Some(acked) = ack.body.received else { continue };
-            let further = held.is_some_and(|held| (acked.session, acked.until) > (held.session, held.until));
+            let further =
+                held.is_some_and(|held| (acked.session, acked.until) > (held.session, held.until));
             let earlier = ack.body.position <= heard.before;
             if !(further || held.is_none()) || !(earlier || ack.body.time < heard.time) {
                 continue;
@@ -140,7 +150,9 @@ impl<'w> Graph<'w> {
             let commitment = Box::new(ack.clone());
             let mut claims = vec![Claim::FalseAck { commitment: commitment.clone() }];
             claims.extend((!earlier).then_some(Claim::Unreached { commitment }));
-            claims.extend(heard.link.iter().map(|link| Claim::BrokenChain { position: link.position }));
+            claims.extend(
+                heard.link.iter().map(|link| Claim::BrokenChain { position: link.position }),
+            );
             if let Some(trust) = self.prove(node, claims, under) {
                 return trust;
             }

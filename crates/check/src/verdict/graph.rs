@@ -31,7 +31,11 @@ pub(super) enum Id {
 pub(super) enum Body<'w> {
     Step(&'w Step),
     /// In the receiver's form.
-    Message { message: Message, receiver: NodeId, time: Time },
+    Message {
+        message: Message,
+        receiver: NodeId,
+        time: Time,
+    },
     Absence,
 }
 
@@ -177,7 +181,12 @@ impl<'w> Graph<'w> {
             }
             Unread::Unsealed => self.gap(node, under, "it has not sealed its log that far", true),
             Unread::TooLarge => {
-                self.gap(node, under, "its part is too large to follow; narrow the question", false);
+                self.gap(
+                    node,
+                    under,
+                    "its part is too large to follow; narrow the question",
+                    false,
+                );
             }
             Unread::Malformed(flaw) => {
                 if let Task::Look(look) = task {
@@ -193,7 +202,12 @@ impl<'w> Graph<'w> {
         self.gaps.push(Gap { node, under, reason: reason.to_owned(), retry });
     }
 
-    pub fn state(&mut self, node: NodeId, keys: &Pattern, under: Option<usize>) -> Option<&'w State> {
+    pub fn state(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        under: Option<usize>,
+    ) -> Option<&'w State> {
         match self.look(node, Look::State(Box::new(keys.clone())), under)? {
             Finding::State(state) => Some(state),
             _ => None,
@@ -201,7 +215,12 @@ impl<'w> Graph<'w> {
     }
 
     /// The vertex of a record, added if it is new.
-    pub fn record(&mut self, node: NodeId, position: Position, under: Option<usize>) -> Option<usize> {
+    pub fn record(
+        &mut self,
+        node: NodeId,
+        position: Position,
+        under: Option<usize>,
+    ) -> Option<usize> {
         let id = Id::Record(node, position);
         if let Some(&known) = self.index.get(&id) {
             return Some(known);
@@ -235,11 +254,13 @@ impl<'w> Graph<'w> {
     /// The trust left to a step of `node`, given a claim that holds against it.
     pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
         let named = self.faults.iter().filter(|(fault, ..)| fault.node == node);
-        if named.filter(|(fault, ..)| fault.kind == FaultKind::Lied).count() >= MAX_FAULTS_PER_NODE {
+        if named.filter(|(fault, ..)| fault.kind == FaultKind::Lied).count() >= MAX_FAULTS_PER_NODE
+        {
             return Trust::Faulty("one of many steps that contradict its own log".to_owned());
         }
-        self.prove(node, [claim.clone()], under)
-            .unwrap_or_else(|| Trust::unverified("it contradicts its log, but the evidence is out of reach"))
+        self.prove(node, [claim.clone()], under).unwrap_or_else(|| {
+            Trust::unverified("it contradicts its log, but the evidence is out of reach")
+        })
     }
 
     /// Tries each claim. If one is proven, names the node and says what that does to its word.
@@ -250,7 +271,8 @@ impl<'w> Graph<'w> {
         under: Option<usize>,
     ) -> Option<Trust> {
         let tasks = claims.into_iter().map(|claim| Task::Prove(Box::new(claim)));
-        let tried: Vec<_> = tasks.filter_map(|task| Some((self.find(node, &task)?, task))).collect();
+        let tried: Vec<_> =
+            tasks.filter_map(|task| Some((self.find(node, &task)?, task))).collect();
         for (found, _) in &tried {
             if let Ok(Finding::Proof(Some(evidence))) = *found
                 && let Some(trust) = self.admit(evidence, under)
@@ -258,7 +280,9 @@ impl<'w> Graph<'w> {
                 return Some(trust);
             }
         }
-        if let Some((error, task)) = tried.into_iter().find_map(|(found, t)| Some((found.err()?, t))) {
+        if let Some((error, task)) =
+            tried.into_iter().find_map(|(found, t)| Some((found.err()?, t)))
+        {
             self.unread(node, task, error, under);
         }
         None
@@ -272,7 +296,8 @@ impl<'w> Graph<'w> {
             FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
         };
         let like = |known: &Fault| (known.node, known.kind) == (fault.node, fault.kind);
-        let alike: Vec<_> = self.faults.iter().map(|(known, ..)| known).filter(|k| like(k)).collect();
+        let alike: Vec<_> =
+            self.faults.iter().map(|(known, ..)| known).filter(|k| like(k)).collect();
         if alike.len() < MAX_FAULTS_PER_NODE && !alike.contains(&&fault) {
             self.faults.push((fault, evidence, under));
         }

@@ -74,8 +74,11 @@ impl<'w> Graph<'w> {
                 Some(())
             }
             Subject::Effects { node, pattern: None } => {
-                let Finding::Effects(sends) = self.look(*node, Look::Sends, None)? else { return None };
-                self.starts = sends.records.iter().filter_map(|&p| self.record(*node, p, None)).collect();
+                let Finding::Effects(sends) = self.look(*node, Look::Sends, None)? else {
+                    return None;
+                };
+                self.starts =
+                    sends.records.iter().filter_map(|&p| self.record(*node, p, None)).collect();
                 Some(())
             }
             Subject::WhyNot { node, pattern } => {
@@ -96,7 +99,8 @@ impl<'w> Graph<'w> {
                 let roster = self.cluster.roster();
                 // A node that left before the window held nothing in it.
                 let lived = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= from);
-                for (node, _) in roster.members().filter(|&(n, _)| roster.is_active(n) || lived(n)) {
+                for (node, _) in roster.members().filter(|&(n, _)| roster.is_active(n) || lived(n))
+                {
                     self.list_held(node, pattern);
                 }
                 Some(())

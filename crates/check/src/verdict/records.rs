@@ -35,7 +35,12 @@ impl<'w> Graph<'w> {
     }
 
     /// A message that `sender` logged and `receiver` had not by the end of the window.
-    pub fn in_flight(&mut self, under: usize, sender: NodeId, send: &inquest_log::Record) -> Option<usize> {
+    pub fn in_flight(
+        &mut self,
+        under: usize,
+        sender: NodeId,
+        send: &inquest_log::Record,
+    ) -> Option<usize> {
         let (message, receiver) = (message_out(sender, send)?, send.entry.event()?.tuple.peer());
         let body = Body::Message { message, receiver, time: send.time };
         let leaf = self.add(Id::InFlight(sender, send.position), body, Some(under));
@@ -44,14 +49,21 @@ impl<'w> Graph<'w> {
     }
 
     /// "Matches": the vertex of the send that a receive logs.
-    fn send_of(&mut self, at: usize, node: NodeId, receive: &Step, message: Message) -> Option<usize> {
+    fn send_of(
+        &mut self,
+        at: usize,
+        node: NodeId,
+        receive: &Step,
+        message: Message,
+    ) -> Option<usize> {
         let (peer, sent_at, under) = (message.tuple.peer(), message.sent_at, Some(at));
         let task = Task::Look(Look::Step { position: sent_at });
         let logged = self.find(peer, &task)?;
         let matching = match logged {
             Ok(Finding::Step(send)) => {
                 let to_node = send.record.entry.event().is_some_and(|e| e.tuple.peer() == node);
-                (to_node && message_out(peer, &send.record).as_ref() == Some(&message)).then_some(send)
+                (to_node && message_out(peer, &send.record).as_ref() == Some(&message))
+                    .then_some(send)
             }
             _ => None,
         };
@@ -62,7 +74,9 @@ impl<'w> Graph<'w> {
 
         let receipt = self.receipt(node, Look::Batch { position: receive.record.position }, under);
         let forged = matches!(receipt, Err(Trust::Faulty(_)));
-        if let Err(error) = logged && !(forged && error == Unread::Unsealed) {
+        if let Err(error) = logged
+            && !(forged && error == Unread::Unsealed)
+        {
             self.unread(peer, task, error, under);
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
@@ -78,7 +92,8 @@ impl<'w> Graph<'w> {
 
     fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {
         let (position, under) = (step.record.position, Some(at));
-        if let Some(Finding::Effects(effects)) = self.look(node, Look::Effects { position }, under) {
+        if let Some(Finding::Effects(effects)) = self.look(node, Look::Effects { position }, under)
+        {
             self.vertices[at].live = Some(effects.live);
             for &effect in &effects.records {
                 let Some(effect) = self.record(node, effect, under) else { continue };

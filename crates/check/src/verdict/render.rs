@@ -8,7 +8,9 @@ use rayon::prelude::*;
 
 use super::graph::{Body, Graph, Id, Trust, Vertex};
 use super::trust::is_self_reported;
-use crate::answer::{self, ANSWER_VERSION, Accusation, Asked, Kind, RunnerUp, SealUsed, Status, event_id};
+use crate::answer::{
+    self, ANSWER_VERSION, Accusation, Asked, Kind, RunnerUp, SealUsed, Status, event_id,
+};
 use crate::look::{Changed, Step};
 use crate::{Answer, Subject, Verdict};
 
@@ -31,11 +33,13 @@ impl Graph<'_> {
             retry: gap.retry,
         };
         let accusation = |(fault, _, under): &(crate::Fault, _, Option<usize>)| {
-            let served_falsely = || paths.iter().any(|&at| self.vertices[at].id.node() == fault.node);
+            let served_falsely =
+                || paths.iter().any(|&at| self.vertices[at].id.node() == fault.node);
             let on_trigger_path = if under.is_some() { on_path(*under) } else { served_falsely() };
             Accusation { on_trigger_path, ..Accusation::of(fault, roster) }
         };
-        let changes = self.changes.iter().flat_map(|(node, found)| found.latest.iter().map(|c| (*node, c)));
+        let changes =
+            self.changes.iter().flat_map(|(node, found)| found.latest.iter().map(|c| (*node, c)));
         let finds = matches!(self.question.subject, Subject::Find { .. });
         let mut answer = Answer {
             version: ANSWER_VERSION,
@@ -63,7 +67,10 @@ impl Graph<'_> {
         };
         answer.stats.nodes = self.read.len();
         answer.digest = answer.digest().to_string();
-        Verdict { answer, evidence: self.faults.iter().map(|(_, proof, _)| (*proof).clone()).collect() }
+        Verdict {
+            answer,
+            evidence: self.faults.iter().map(|(_, proof, _)| (*proof).clone()).collect(),
+        }
     }
 
     fn render_vertices(&self, ids: &[String]) -> Vec<answer::Vertex> {
@@ -262,7 +269,11 @@ fn describe_link(entry: &Entry, roster: &Roster) -> (Kind, String, String) {
             (roster.name(peer), format!("it started its messages to {} afresh", roster.name(peer)))
         }
         Entry::Upgrade { roster_version } => {
-            return (Kind::Input, format!("rules({roster_version})"), "the rules changed".to_owned());
+            return (
+                Kind::Input,
+                format!("rules({roster_version})"),
+                "the rules changed".to_owned(),
+            );
         }
         Entry::Lost => (String::new(), "it lost its whole log".to_owned()),
         _ => (String::new(), "a link record, which causes nothing".to_owned()),

@@ -59,7 +59,8 @@ impl Graph<'_> {
         let trusted = |&(outcome, at): &(Outcome, usize)| {
             matches!(outcome, Outcome::NeverSent | Outcome::Happened) || self.is_verified(at)
         };
-        let doubted = !self.gaps.is_empty() || (0..self.vertices.len()).any(|at| !self.is_verified(at));
+        let doubted =
+            !self.gaps.is_empty() || (0..self.vertices.len()).any(|at| !self.is_verified(at));
         Some(match self.ranked_obstacles().find(trusted).map(|(outcome, _)| outcome) {
             Some(Outcome::SentNotReceived) if !self.nearest.is_empty() => Outcome::ArrivedLate,
             // That nobody originated it is known only if everybody was heard.
