@@ -73,8 +73,8 @@ impl Fetched {
         self.used_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
+    pub fn len(&self) -> usize {
+        self.pages.len()
     }
 
     fn is_full(&self) -> bool {

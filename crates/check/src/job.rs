@@ -83,13 +83,18 @@ impl Job {
         itertools::Itertools::unique(named.chain(line.take(3 * inquest_roster::COPIES))).collect()
     }
 
+    /// How many pages it has been sent.
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
+    }
+
     pub fn is_done(&self) -> bool {
         self.pending.is_empty()
     }
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
-        if !self.pages.is_empty() {
+        if self.page_count() > 0 {
             self.run_pending();
         }
         if self.unheard.is_some() {

@@ -1,1 +1,18 @@
 //! Asking a running cluster, and presenting its answers.
+//!
+//! An [`Asker`] fetches what `inquest_check` requests, from many nodes at once. Nothing here
+//! decides what is true.
+
+mod asker;
+mod fetch;
+mod fleet;
+mod hedge;
+mod query;
+pub mod screen;
+mod seals;
+mod when;
+
+pub use asker::{AskError, Asker, Inquiry};
+pub use fleet::{Fleet, NodeStatus};
+pub use query::{BadQuery, Query, Verb};
+pub use when::{BadTime, When, parse_span_ms};

@@ -1,0 +1,172 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use inquest_check::{
+    Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
+    Walk, save_answer,
+};
+use inquest_net::{CallError, Change, Client, Dir, DirError, Request, Response, Written};
+use inquest_roster::{NodeId, SecretKey, Time};
+use rand::seq::IndexedRandom;
+use tokio::task::JoinSet;
+
+use crate::fetch::{Fetcher, off_thread};
+use crate::seals::Seals;
+
+/// How long a question about the recent past waits for its seal.
+const SEAL_WAIT: Duration = Duration::from_secs(12);
+/// A question that is this far ahead of the asker's clock is refused without waiting.
+const FUTURE_MS: u64 = 3_000;
+const WRITE_WAIT: Duration = Duration::from_secs(30);
+const PUBLISH_WAIT: Duration = Duration::from_millis(500);
+const PUBLISH_TO: usize = 4;
+/// A verdict over this many findings costs about as much as checking one page.
+const FINDINGS_PER_PAGE: usize = 32;
+
+/// An operator's way to a cluster. Cheap to clone; clones share connections and the latest seal.
+#[derive(Clone)]
+pub struct Asker(Arc<Inner>);
+
+struct Inner {
+    client: Client,
+    key: SecretKey,
+    seals: Seals,
+    fetcher: Fetcher,
+}
+
+/// A finished question, which can still give its proof.
+pub struct Inquiry {
+    pub answer: Answer,
+    /// The evidence for each of the answer's faults.
+    pub evidence: Vec<Evidence>,
+    walk: Walk,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AskError {
+    #[error(transparent)]
+    Dir(#[from] DirError),
+    #[error(transparent)]
+    Program(#[from] BadProgram),
+    #[error("no notary gave a seal; is the cluster running, and is this its roster?")]
+    NoSeal,
+    #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected" } else { "" })]
+    Refused { refused: Refused, stalled: bool },
+    #[error("{node}: {error}")]
+    Call { node: String, error: CallError },
+    #[error("{0} did not confirm in time; the change may or may not be saved")]
+    Unconfirmed(String),
+}
+
+impl Asker {
+    pub fn open(dir: &Dir) -> Result<Self, AskError> {
+        let key = dir.operator_key()?;
+        Self::with_client(Client::new(dir.rosters()?, key.clone()), key)
+    }
+
+    /// `key` is the client's, and signs saved answers.
+    pub fn with_client(client: Client, key: SecretKey) -> Result<Self, AskError> {
+        let seals = Seals::new(Cluster::new(client.rosters())?);
+        Ok(Self(Arc::new(Inner { client, key, seals, fetcher: Fetcher::default() })))
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.0.seals.cluster()
+    }
+
+    /// The newest seal to be had. Getting it also brings [`Asker::cluster`] up to date.
+    pub async fn seal(&self) -> Result<Certified, AskError> {
+        self.0.seals.latest(self.client()).await.ok_or(AskError::NoSeal)
+    }
+
+    /// A seal whose horizon covers `time`, if one comes soon, and otherwise the newest.
+    pub async fn seal_for(&self, time: Time) -> Result<Certified, AskError> {
+        let soon = time.ms_since(Time::now()) <= FUTURE_MS;
+        let wait = if soon { SEAL_WAIT } else { Duration::ZERO };
+        self.0.seals.covering(self.client(), time, wait).await.ok_or(AskError::NoSeal)
+    }
+
+    pub async fn ask(&self, question: Question) -> Result<Inquiry, AskError> {
+        self.ask_watched(question, |_| {}).await
+    }
+
+    /// Like [`Asker::ask`], telling `progress` now and then how many checks are done.
+    pub async fn ask_watched(
+        &self,
+        question: Question,
+        mut progress: impl FnMut(usize),
+    ) -> Result<Inquiry, AskError> {
+        let seal = match question.subject {
+            Subject::Event { .. } => self.seal().await?,
+            _ => self.seal_for(question.scope.to).await?,
+        };
+        let stalled = Time::now().ms_since(seal.time()) > 10_000;
+        let mut walk = Walk::new(self.cluster(), seal, question)
+            .map_err(|refused| AskError::Refused { refused, stalled })?;
+        let mut out = JoinSet::new();
+        loop {
+            for job in walk.jobs() {
+                let inner = self.0.clone();
+                out.spawn(async move { inner.fetcher.complete(&inner.client, job).await });
+            }
+            let mut back = out.join_next().await;
+            if back.is_none() {
+                let verdict;
+                (walk, verdict) =
+                    off_thread(walk.progress() / FINDINGS_PER_PAGE, walk, Walk::conclude).await;
+                if let Some(Verdict { answer, evidence }) = verdict {
+                    return Ok(Inquiry { answer, evidence, walk });
+                }
+            }
+            while let Some(job) = back {
+                walk.finish(job.unwrap_or_else(|e| std::panic::resume_unwind(e.into_panic())));
+                back = out.try_join_next();
+            }
+            progress(walk.progress());
+        }
+    }
+
+    /// Gives inputs or takes them back. Returns once witnesses hold them.
+    pub async fn write(
+        &self,
+        node: NodeId,
+        changes: Vec<Change>,
+        why: String,
+    ) -> Result<Written, AskError> {
+        let name = || self.cluster().roster().name(node);
+        let request = Request::Write { changes, why };
+        match tokio::time::timeout(WRITE_WAIT, self.client().call(node, &request)).await {
+            Ok(Ok(Response::Written(written))) => Ok(written),
+            Ok(Ok(_)) => Err(AskError::Call { node: name(), error: CallError::Garbled }),
+            Ok(Err(error)) => Err(AskError::Call { node: name(), error }),
+            Err(_) => Err(AskError::Unconfirmed(name())),
+        }
+    }
+
+    /// Hands evidence to a few notaries, so that `status` shows it to everyone.
+    pub async fn publish(&self, evidence: &[Evidence]) {
+        let cluster = self.cluster();
+        let notaries = cluster.rosters().duties().notaries();
+        let chosen: Vec<_> = notaries.choose_multiple(&mut rand::rng(), PUBLISH_TO).collect();
+        let calls = itertools::iproduct!(evidence, chosen).map(|(evidence, &notary)| async move {
+            self.client().call(notary, &Request::Accuse(Box::new(evidence.clone()))).await
+        });
+        let calls = futures_util::future::join_all(calls.collect::<Vec<_>>());
+        let _best_effort = tokio::time::timeout(PUBLISH_WAIT, calls).await;
+    }
+
+    /// The text of a saved answer, under this operator's signature.
+    pub fn save(&self, answer: &Answer, proof: &Proof) -> String {
+        save_answer(answer, proof, &self.0.key)
+    }
+}
+
+impl Inquiry {
+    pub fn proof(&self) -> Proof {
+        self.walk.proof()
+    }
+}

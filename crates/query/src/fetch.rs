@@ -1,0 +1,169 @@
+//! Getting one job done, from its log's owner or from a witness.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use inquest_check::{Job, Progress};
+use inquest_net::{CallError, Client, Refusal, Request, Response};
+use inquest_roster::NodeId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::hedge::{Race, Turn};
+
+/// How long a source has before it counts as silent, and how long if it has lately been silent.
+const PATIENCE: Duration = Duration::from_secs(6);
+const SHORT_PATIENCE: Duration = Duration::from_millis(400);
+/// How long one job may take in all, however much its sources drip.
+const JOB_DEADLINE: Duration = Duration::from_secs(30);
+/// How long a slow or silent node is asked last.
+const GRUDGE: Duration = Duration::from_secs(20);
+/// The least head start of a source. A first call also pays for a handshake.
+const HEAD_START: Duration = Duration::from_millis(25);
+const FIRST_HEAD_START: Duration = Duration::from_millis(100);
+const HEAD_START_PER_TASK: Duration = Duration::from_micros(100);
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+/// More pages than this are checked off the async threads.
+const INLINE_PAGES: usize = 128;
+
+/// What an asker has learned of how nodes respond. It only decides who is asked first.
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+struct Memory {
+    records: HashMap<NodeId, Record>,
+    /// Tracks the median reply, which 5% of slow nodes cannot move.
+    typical: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+enum Record {
+    Prompt,
+    Slow { until: Instant },
+    Silent { until: Instant },
+}
+
+impl Fetcher {
+    pub async fn complete(&self, client: &Client, mut job: Job) -> Job {
+        job = off_thread(job.page_count(), job, Job::work).await.0;
+        let deadline = Instant::now() + JOB_DEADLINE;
+        while !job.is_done() {
+            let advanced;
+            (job, advanced) = self.advance(client, job).await;
+            if !job.is_done() && (!advanced || Instant::now() > deadline) {
+                job.give_up("neither it nor its witnesses served its log".to_owned());
+            }
+        }
+        job
+    }
+
+    /// Races the sources until one has taken the job as far as a reply can.
+    async fn advance(&self, client: &Client, mut job: Job) -> (Job, bool) {
+        let mut sources = job.sources();
+        let holders = sources.len().min(1 + inquest_roster::COPIES);
+        sources[..holders].sort_by_key(|&node| client.lately_failed(node) || self.is_shunned(node));
+        let (mut sources, mut asked) = (VecDeque::from(sources), Vec::new());
+        let (mut race, mut advanced) = (Race::new(), false);
+        loop {
+            match race.turn(!sources.is_empty()).await {
+                Turn::Start => {
+                    let Some(source) = sources.pop_front() else { continue };
+                    let request = job.request(source);
+                    let (head_start, patience) = self.allowance(source, request.tasks.len());
+                    race.start(read(client, source, request), head_start, patience);
+                    asked.push((source, Instant::now()));
+                }
+                Turn::Reply((source, reply)) => {
+                    let Some(index) = asked.iter().position(|(node, _)| *node == source) else {
+                        continue;
+                    };
+                    let (_, since) = asked.remove(index);
+                    let Some((reply, bytes)) = reply else { continue };
+                    let (took, pages) = (since.elapsed(), reply.pages.len());
+ let progress;
+                    (job, progress) =
+                        off_thread(pages, job, move |job| job.accept(source, &reply, bytes)).await;
+                    advanced |= progress != Progress::None;
+                    if progress == Progress::Full {
+                        self.note_win(source, took, &asked[..index]);
+                        return (job, true);
+                    }
+                }
+                Turn::Over => {
+                    let silent = Record::Silent { until: Instant::now() + GRUDGE };
+                    self.memory.lock().records.extend(asked.iter().map(|(node, _)| (*node, silent)));
+                    return (job, advanced);
+                }
+            }
+        }
+    }
+
+    fn is_shunned(&self, node: NodeId) -> bool {
+        match self.memory.lock().records.get(&node) {
+            Some(Record::Slow { until } | Record::Silent { until }) => *until > Instant::now(),
+            _ => false,
+        }
+    }
+
+    /// The head start and the patience that a source gets.
+    fn allowance(&self, source: NodeId, tasks: usize) -> (Duration, Duration) {
+        let memory = self.memory.lock();
+        let record = memory.records.get(&source);
+        let least = if record.is_some() { HEAD_START } else { FIRST_HEAD_START };
+        let usual = least + 3 * memory.typical.unwrap_or_default();
+        let head_start = usual + HEAD_START_PER_TASK * u32::try_from(tasks).unwrap_or(u32::MAX);
+        match record {
+            Some(Record::Silent { until }) if *until > Instant::now() => {
+                (Duration::ZERO, SHORT_PATIENCE + head_start)
+            }
+            _ => (head_start, PATIENCE + head_start),
+        }
+    }
+
+    /// `beaten` were asked before the winner, and have not replied.
+    fn note_win(&self, winner: NodeId, took: Duration, beaten: &[(NodeId, Instant)]) {
+        let mut memory = self.memory.lock();
+        let typical = memory.typical.unwrap_or(took.min(FIRST_HEAD_START));
+        memory.typical = Some(typical.mul_f64(if took > typical { 1.05 } else { 0.95 }));
+        memory.records.insert(winner, Record::Prompt);
+        let slow = Record::Slow { until: Instant::now() + GRUDGE };
+        memory.records.extend(beaten.iter().map(|(node, _)| (*node, slow)));
+    }
+}
+
+async fn read(
+    client: &Client,
+    source: NodeId,
+    request: inquest_check::Request,
+) -> (NodeId, Option<(Box<inquest_check::Reply>, usize)>) {
+    let request = Request::Read(Box::new(request));
+    loop {
+        match client.call_counted(source, &request).await {
+            Ok((Response::Read(reply), bytes)) => return (source, Some((reply, bytes))),
+            Err(CallError::Refused(Refusal::Busy)) => tokio::time::sleep(BUSY_PAUSE).await,
+            _ => return (source, None),
+        }
+    }
+}
+
+/// Runs `work` here if it is small, and on a blocking thread if not, so that one huge question
+/// does not hold up others.
+pub(crate) async fn off_thread<S: Send + 'static, T: Send + 'static>(
+    pages: usize,
+    mut state: S,
+    work: impl FnOnce(&mut S) -> T + Send + 'static,
+) -> (S, T) {
+    let run = move || {
+        let result = work(&mut state);
+        (state, result)
+    };
+    if pages <= INLINE_PAGES {
+        return run();
+    }
+    let joined = tokio::task::spawn_blocking(run).await;
+    joined.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}

@@ -1,0 +1,130 @@
+//! `inquest status`: the latest seal, and every fault that the notaries can prove.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inquest_check::answer::Accusation;
+use inquest_check::{Certified, Cluster, Evidence};
+use inquest_net::{Request, Response};
+use inquest_roster::{COPIES, NodeId, Standing, Time};
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{AskError, Asker};
+
+/// How many notaries are asked for evidence. Liars are under a third of them.
+const ASKED: usize = 10;
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long the rest are waited for, once more than a third have replied.
+const GRACE: Duration = Duration::from_millis(150);
+const MAX_PAGES_OF_EVIDENCE: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fleet {
+    pub horizon: String,
+    pub horizon_lag_ms: u64,
+    pub seal_height: u64,
+    pub roster_version: u32,
+    /// The fleet's total of sealed events, on each node's own word.
+    pub events: u64,
+    /// The active nodes that the horizon has moved on without.
+    pub overdue: Vec<String>,
+    /// The nodes that sealed something more than 10 s late in the last hour.
+    pub late: Vec<String>,
+    /// One for each node and kind of fault.
+    pub faults: Vec<Accusation>,
+    /// The evidence for each of `faults`.
+    #[serde(skip)]
+    pub evidence: Vec<Evidence>,
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub standing: Standing,
+    pub notary: bool,
+    pub witnesses: Vec<String>,
+    pub sealed_until: Option<String>,
+    pub events: u64,
+}
+
+impl Asker {
+    pub async fn status(&self) -> Result<Fleet, AskError> {
+        let (seal, offered) = tokio::join!(self.seal(), self.offered_evidence());
+        let (seal, cluster) = (seal?, self.cluster());
+        let roster = cluster.roster();
+        let mut proven = BTreeMap::new();
+        for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode) {
+            if let Ok(fault) = evidence.verify(&cluster) {
+                let accusation = Accusation::of(&fault, roster);
+                proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
+            }
+        }
+        let (faults, evidence) = proven.into_values().unzip();
+        let nodes: Vec<_> = roster.members().map(|(node, _)| describe(&cluster, &seal, node)).collect();
+        let hour_ago = seal.time().minus_ms(3_600_000);
+        let late = seal.rows().filter(|row| row.was_late(hour_ago, seal.time()));
+        Ok(Fleet {
+            horizon: seal.horizon().to_string(),
+            horizon_lag_ms: Time::now().ms_since(seal.horizon()),
+            seal_height: seal.height(),
+            roster_version: roster.version,
+            events: nodes.iter().fold(0, |sum, node| sum.saturating_add(node.events)),
+            overdue: roster.active().filter(|&n| seal.is_overdue(n)).map(|n| roster.name(n)).collect(),
+            late: late.map(|row| roster.name(row.head.signer)).collect(),
+            faults,
+            evidence,
+            nodes,
+        })
+    }
+
+    async fn offered_evidence(&self) -> Vec<Evidence> {
+        let cluster = self.cluster();
+        let notaries = cluster.rosters().duties().notaries();
+        let asked: Vec<_> = notaries.choose_multiple(&mut rand::rng(), ASKED).copied().collect();
+        let mut calls: FuturesUnordered<_> = asked.iter().map(|&n| self.evidence_at(n)).collect();
+        let (mut offered, mut replies, mut deadline) = (Vec::new(), 0, Instant::now() + PATIENCE);
+        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
+            replies += usize::from(reply.is_some());
+            offered.extend(reply.into_iter().flatten());
+            if replies * 3 > asked.len() {
+                deadline = deadline.min(Instant::now() + GRACE);
+            }
+        }
+        offered
+    }
+
+    async fn evidence_at(&self, notary: NodeId) -> Option<Vec<Evidence>> {
+        let mut all = Vec::new();
+        for _ in 0..MAX_PAGES_OF_EVIDENCE {
+            let request = Request::Faults { skip: all.len() as u64 };
+            let Ok(Response::Faults { evidence, total }) = self.client().call(notary, &request).await
+            else {
+                return None;
+            };
+            let is_last = evidence.is_empty() || (all.len() + evidence.len()) as u64 >= total;
+            all.extend(evidence);
+            if is_last {
+                break;
+            }
+        }
+        Some(all)
+    }
+}
+
+fn describe(cluster: &Cluster, seal: &Certified, node: NodeId) -> NodeStatus {
+    let (roster, row) = (cluster.roster(), seal.row(node));
+    let holders = row.iter().flat_map(|row| &row.holders).take(COPIES);
+    NodeStatus {
+        name: roster.name(node),
+        standing: roster.member(node).map_or(Standing::Retired, |member| member.standing),
+        notary: cluster.rosters().duties().is_notary(node),
+        witnesses: holders.map(|&holder| roster.name(holder)).collect(),
+        sealed_until: row.map(|row| row.head.body.closed.to_string()),
+        events: row.map_or(0, |row| row.head.body.events),
+    }
+}

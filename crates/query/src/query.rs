@@ -1,0 +1,126 @@
+//! A question as it is typed, on the command line or in a URL.
+
+use inquest_check::{ChangeKind, Cluster, Question, Scope, Subject};
+use inquest_roster::{NodeId, Time, UnknownNode};
+use inquest_rules::{ParseError, Pattern};
+use jiff::Zoned;
+use serde::{Deserialize, Serialize};
+
+use crate::{BadTime, When, parse_span_ms};
+
+const AROUND_MS: u64 = 5 * 60_000;
+/// How far back `history` goes when no time is given.
+const HISTORY_MS: u64 = 24 * 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verb {
+    Why,
+    WhyNot,
+    Effects,
+    History,
+    Get,
+    Find,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Query {
+    pub node: Option<String>,
+    pub tuple: Option<String>,
+    pub event: Option<String>,
+    pub change: Option<ChangeKind>,
+    pub gone: bool,
+    pub at: Option<String>,
+    pub around: Option<String>,
+    pub from: Option<String>,
+    pub to: Option<String>,
+    pub lookback: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadQuery {
+    #[error(transparent)]
+    Node(#[from] UnknownNode),
+    #[error("in `{text}`, column {}: {}{}", .error.column, .error.message, hint(.error))]
+    Tuple { text: String, error: ParseError },
+    #[error(transparent)]
+    Time(#[from] BadTime),
+    #[error("{0}")]
+    Usage(&'static str),
+}
+
+impl Query {
+    pub fn question(&self, verb: Verb, cluster: &Cluster, now: &Zoned) -> Result<Question, BadQuery> {
+        let pattern = || self.pattern(cluster)?.ok_or(BadQuery::Usage("give a tuple"));
+        let node = || self.node(cluster);
+        let subject = match (verb, &self.event) {
+            (Verb::Why, Some(event)) => event_subject(event, cluster)?,
+            (Verb::Why, None) => Subject::Why { node: node()?, pattern: pattern()?, change: self.change },
+            (Verb::WhyNot, _) if self.gone => Subject::WhyStill { node: node()?, pattern: pattern()? },
+            (Verb::WhyNot, _) => Subject::WhyNot { node: node()?, pattern: pattern()? },
+            (Verb::Effects, _) => Subject::Effects { node: node()?, pattern: self.pattern(cluster)? },
+            (Verb::History, _) => Subject::History { node: node()?, pattern: pattern()? },
+            (Verb::Get, _) => Subject::Get { node: node()?, pattern: pattern()? },
+            (Verb::Find, _) => Subject::Find { pattern: pattern()? },
+        };
+        let mut scope = self.scope(cluster, now)?;
+        let timeless = [&self.at, &self.around, &self.from].iter().all(|time| time.is_none());
+        if verb == Verb::History && timeless {
+            let kept_ms = cluster.roster().timing.retention_ms;
+            scope.from = scope.to.minus_ms(HISTORY_MS.min(kept_ms / 2));
+        }
+        Ok(Question { subject, scope })
+    }
+
+    /// The window. A minute or an `around` that has not ended yet ends now.
+    pub fn scope(&self, cluster: &Cluster, now: &Zoned) -> Result<Scope, BadQuery> {
+        let when = |text: &Option<String>| text.as_ref().map(|t| When::parse(t, now)).transpose();
+        let now = Time::from(now.timestamp());
+        let until = |when: When, last: Time| last.min(now.max(when.first));
+        let (from, to) = match (when(&self.at)?, when(&self.around)?, when(&self.from)?, when(&self.to)?) {
+            (None, None, None, None) => (now, now),
+            (Some(at), None, None, None) => (at.first, until(at, at.last)),
+            (None, Some(at), None, None) => {
+                (at.first.minus_ms(AROUND_MS), until(at, at.first.plus_ms(AROUND_MS)))
+            }
+            (None, None, Some(from), None) => (from.first, now.max(from.first)),
+            (None, None, Some(from), Some(to)) => (from.first, until(to, to.last)),
+            (None, None, None, Some(to)) => (until(to, to.last), until(to, to.last)),
+            _ => return Err(BadQuery::Usage("give one of --at, --around, or --from with --to")),
+        };
+        if from > to {
+            return Err(BadQuery::Usage("the window ends before it starts; swap --from and --to"));
+        }
+        let lookback_ms = match &self.lookback {
+            None => cluster.roster().timing.lookback_ms,
+            Some(text) => parse_span_ms(text)
+                .ok_or(BadQuery::Usage("a lookback is a length of time, such as 90m or 7d"))?,
+        };
+        Ok(Scope { from, to, lookback_ms })
+    }
+
+    fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {
+        let name = self.node.as_ref().ok_or(BadQuery::Usage("give a node and a tuple"))?;
+        Ok(cluster.roster().find(name.trim())?)
+    }
+
+    fn pattern(&self, cluster: &Cluster) -> Result<Option<Pattern>, BadQuery> {
+        let parse = |text: &String| {
+            let pattern = cluster.latest_program().parse_pattern(text, cluster.roster());
+            pattern.map_err(|error| BadQuery::Tuple { text: text.clone(), error })
+        };
+        self.tuple.as_ref().map(parse).transpose()
+    }
+}
+
+fn event_subject(event: &str, cluster: &Cluster) -> Result<Subject, BadQuery> {
+    let parts = event.trim().rsplit_once('@').and_then(|(name, at)| Some((name, at.parse().ok()?)));
+    let (name, position) =
+        parts.ok_or(BadQuery::Usage("an event id looks like r-3@1207; `history` lists them"))?;
+    Ok(Subject::Event { node: cluster.roster().find(name)?, position })
+}
+
+fn hint(error: &ParseError) -> String {
+    error.hint.as_ref().map(|hint| format!("; {hint}")).unwrap_or_default()
+}

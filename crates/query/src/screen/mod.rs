@@ -1,0 +1,266 @@
+//! An answer as text. The first screen is the verdict, whatever the answer's size.
+
+mod trail;
+mod words;
+
+use std::fmt::Write;
+
+use foldhash::HashMap;
+use inquest_check::answer::{Accusation, Answer, Change, Kind, Outcome, Status, Vertex};
+use inquest_check::{ChangeKind, FaultKind};
+use itertools::Itertools;
+use jiff::tz::TimeZone;
+
+pub use words::{deed, repeat_command};
+
+/// How many root causes, gaps, faults and other changes the verdict lists.
+const LISTED: usize = 3;
+
+/// Lays out one answer, with times in one zone.
+pub struct Screen<'a> {
+    answer: &'a Answer,
+    zone: TimeZone,
+    by_id: HashMap<&'a str, &'a Vertex>,
+    text: String,
+}
+
+impl<'a> Screen<'a> {
+    pub fn new(answer: &'a Answer, zone: TimeZone) -> Self {
+        let by_id = answer.vertices.iter().map(|vertex| (vertex.id.as_str(), vertex)).collect();
+        Self { answer, zone, by_id, text: String::new() }
+    }
+
+    pub fn verdict(mut self) -> String {
+        match self.answer.question.verb.as_str() {
+            "get" | "find" => self.holdings(),
+            "history" => self.history(),
+            "why-not" => self.why_not(),
+            "effects" => self.effects(),
+            _ => self.why(),
+        }
+        self.trust();
+        self.line("ASKED", repeat_command(&self.answer.question));
+        self.text
+    }
+
+    fn why(&mut self) {
+        let Some(root) = self.root() else { return self.no_change() };
+        self.headline(root);
+        self.causes();
+        self.trail(root);
+        let others = self.answer.changes.iter().rev().filter(|change| change.id != root.id);
+        if self.answer.change_count > 1 {
+            let count = self.change_count();
+            self.line("ALSO", format!("{count} changes matched; this explains the last, {}", root.id));
+            others.take(LISTED).for_each(|change| self.point_to("", change));
+        }
+    }
+
+    fn headline(&mut self, root: &Vertex) {
+        let label = match root.kind {
+            _ if root.withdrawal => "GONE",
+            Kind::Disappear | Kind::Retract => "GONE",
+            Kind::Standing => "STANDING",
+            _ if root.before.is_some() => "FLIPPED",
+            _ => "APPEARED",
+        };
+        let before = root.before.as_ref().filter(|_| label == "FLIPPED");
+        let before = before.map(|before| format!("{before}  ->  ")).unwrap_or_default();
+        let time = self.time(&root.time, "%H:%M:%S%.3f %Z");
+        self.line(label, format!("{time}  {}  {before}{}", root.node, root.tuple));
+    }
+
+    fn no_change(&mut self) {
+        let question = &self.answer.question;
+        let tuple = question.tuple.as_deref().or(question.event.as_deref()).unwrap_or_default();
+        if !self.answer.complete && self.answer.nearest.is_empty() {
+            return self.line("UNKNOWN", format!("the changes to {tuple} could not be read"));
+        }
+        self.line("NONE", format!("no change to {tuple} {}", self.window()));
+        self.answer.nearest.iter().for_each(|change| self.point_to("NEAREST", change));
+        if self.answer.nearest.is_empty() {
+            self.line("", "why-not says why it never appeared");
+        }
+    }
+
+    fn why_not(&mut self) {
+        let (question, outcome) = (&self.answer.question, self.answer.outcome);
+        let outcome = outcome.unwrap_or(Outcome::Unknown);
+        let (node, tuple) = (question.node.as_deref(), question.tuple.as_deref());
+        let (node, tuple) = (node.unwrap_or_default(), tuple.unwrap_or_default());
+        match self.root() {
+            Some(root) if outcome == Outcome::Happened => {
+                self.line("DID", format!("it did happen after all, {}", self.window()));
+                self.headline(root);
+            }
+            _ => {
+                let label = if question.gone { "STAYED" } else { "ABSENT" };
+                let outcome = words::outcome(outcome);
+                self.line(label, format!("{tuple} at {node} {}: {outcome}", self.window()));
+            }
+        }
+        self.causes();
+        self.root().into_iter().for_each(|root| self.trail(root));
+        self.answer.nearest.iter().for_each(|change| self.point_to("LATER", change));
+    }
+
+    fn effects(&mut self) {
+        match self.root() {
+            Some(root) => self.headline(root),
+            None if self.answer.question.tuple.is_some() => return self.no_change(),
+            None => {}
+        }
+        let is_message = |v: &&Vertex| matches!(v.kind, Kind::Send | Kind::Receive);
+        let effects = self.answer.vertices.iter().filter(|v| Some(&v.id) != self.answer.root.as_ref());
+        let (messages, changes): (Vec<_>, Vec<_>) = effects.partition(is_message);
+        let nodes = changes.iter().map(|vertex| &vertex.node).unique().count();
+        let live = changes.iter().filter(|vertex| vertex.live == Some(true)).count();
+        let (changed, messages) = (changes.len(), messages.len());
+        let summary = format!("{changed} changes on {nodes} nodes, {live} still live");
+        self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
+        self.rows(changes.iter().map(|&vertex| (vertex, 0)).sorted_by_key(|(v, _)| &v.time).collect());
+    }
+
+    fn history(&mut self) {
+        if self.answer.changes.is_empty() {
+            return self.no_change();
+        }
+        let (count, shown) = (self.change_count(), self.answer.changes.len());
+        let cut = if shown as u64 == self.answer.change_count { String::new() } else { format!("; the last {shown}") };
+        self.line("CHANGES", format!("{count} {}{cut}", self.window()));
+        for change in &self.answer.changes {
+            let (time, did) = (self.time(&change.time, "%F %H:%M:%S%.3f"), changed(change.change));
+            let _ = writeln!(self.text, "  {time}  {:<14} {did:<11} {}", change.id, change.tuple);
+        }
+    }
+
+    fn holdings(&mut self) {
+        let answer = self.answer;
+        for (index, tuple) in answer.tuples.iter().enumerate() {
+            let node = answer.nodes.get(index).map(|node| format!("{node:<8}"));
+            let _ = writeln!(self.text, "{}{tuple}", node.unwrap_or_default());
+        }
+        if answer.tuples.is_empty() {
+            let (tuple, time) = (&answer.question.tuple, &answer.question.to);
+            let (tuple, time) = (tuple.as_deref().unwrap_or_default(), self.time(time, "%F %T%.3f %Z"));
+            self.line(if answer.complete { "NONE" } else { "UNKNOWN" }, format!("no {tuple} found at {time}"));
+        }
+    }
+
+    /// Root causes in rank order, with those of one kind and table folded into the first.
+    fn causes(&mut self) {
+        let causes = self.answer.root_causes.iter().filter_map(|id| self.by_id.get(id.as_str()).copied());
+        let causes: Vec<_> = causes.collect();
+        let sort = |vertex: &'a Vertex| (vertex.kind, vertex.tuple.split('(').next());
+        let counts = causes.iter().map(|vertex| sort(vertex)).counts();
+        for (index, cause) in causes.iter().unique_by(|v| sort(v)).take(LISTED).enumerate() {
+            let reported = if cause.self_reported { "  (self-reported)" } else { "" };
+            let more = Some(counts[&sort(cause)] - 1).filter(|&more| more > 0);
+            let more = more.map(|more| format!(", and {more} more like it")).unwrap_or_default();
+            let text = format!("{} {}{more}{reported}", cause.node, deed(cause));
+            self.line(if index == 0 { "CAUSE" } else { "" }, text);
+        }
+        if causes.is_empty() && !self.answer.is_clean() {
+            self.line("CAUSE", "not established: the trail ends at the fault or gap below");
+        }
+    }
+
+    fn trust(&mut self) {
+        let answer = self.answer;
+        let count = |status| answer.vertices.iter().filter(|v| v.status == status).count();
+        let mut parts = vec![if answer.complete { "complete" } else { "PARTIAL" }.to_owned()];
+        if !answer.vertices.is_empty() {
+            parts.push(format!("{} of {} verified", count(Status::Verified), answer.vertices.len()));
+        }
+        for (status, word) in [(Status::Faulty, "faulty"), (Status::Unverified, "unverified")] {
+            parts.extend(Some(count(status)).filter(|&n| n > 0).map(|n| format!("{n} {word}")));
+        }
+        self.line("TRUST", parts.join("; "));
+        let faults = answer.faults.iter().unique_by(|fault| (&fault.node, fault.kind));
+        let faults = faults.sorted_by_key(|fault| !fault.on_trigger_path).map(|fault| {
+            (fault_label(fault), format!("{} ({})", fault.summary, place(fault.on_trigger_path)))
+        });
+        self.some_of(faults.collect(), "faults");
+        let gaps = answer.missing.iter().sorted_by_key(|gap| !gap.on_trigger_path);
+        let gaps = gaps.unique_by(|gap| &gap.node).map(|gap| {
+            let under = gap.under.as_ref().map(|id| format!(" under {id}")).unwrap_or_default();
+            let retry = if gap.retry { "asking again may help" } else { "asking again will not help" };
+            let place = place(gap.on_trigger_path);
+            ("GAP", format!("{}{under}: {} ({place}; {retry})", gap.node, gap.reason))
+        });
+        self.some_of(gaps.collect(), "nodes with gaps");
+        if !answer.late.is_empty() {
+            self.line("LATE", format!("sealed late: {}", answer.late.iter().take(8).join(", ")));
+        }
+    }
+
+    fn some_of(&mut self, lines: Vec<(&str, String)>, what: &str) {
+        lines.iter().take(LISTED).for_each(|(label, text)| self.line(label, text));
+        if lines.len() > LISTED {
+            self.line("", format!("and {} more {what}; --json lists all", lines.len() - LISTED));
+        }
+    }
+
+    fn point_to(&mut self, label: &str, change: &Change) {
+        let (did, time) = (changed(change.change), self.time(&change.time, "%F %T%.3f"));
+        self.line(label, format!("{did} at {time}: inquest why --event {}", change.id));
+    }
+
+    fn change_count(&self) -> String {
+        let more = if self.answer.more_changes { "at least " } else { "" };
+        format!("{more}{}", self.answer.change_count)
+    }
+
+    fn window(&self) -> String {
+        let question = &self.answer.question;
+        let to = self.time(&question.to, "%F %T%.3f %Z");
+        match (question.from == question.to, question.verb.as_str()) {
+            (true, "why-not") => format!("at {to}"),
+            (true, _) => format!("up to {to}"),
+            (false, _) => format!("from {} to {to}", self.time(&question.from, "%F %T%.3f")),
+        }
+    }
+
+    fn root(&self) -> Option<&'a Vertex> {
+        self.by_id.get(self.answer.root.as_deref()?).copied()
+    }
+
+    fn time(&self, time: &str, format: &str) -> String {
+        let zoned = time.parse::<jiff::Timestamp>().map(|time| time.to_zoned(self.zone.clone()));
+        zoned.map_or_else(|_| time.to_owned(), |zoned| zoned.strftime(format).to_string())
+    }
+
+    fn line(&mut self, label: &str, text: impl AsRef<str>) {
+        let _ = writeln!(self.text, "{label:<7} {}", printable(text.as_ref()));
+    }
+}
+
+/// A fault with the statements that prove it.
+pub fn fault_in_full(fault: &Accusation) -> String {
+    let statements = fault.statements.iter().map(|text| format!("        - {}\n", printable(text)));
+    format!("{:<7} {}\n{}", fault_label(fault), printable(&fault.summary), statements.format(""))
+}
+
+fn fault_label(fault: &Accusation) -> &'static str {
+    match fault.kind {
+        FaultKind::Lied => "LIAR",
+        FaultKind::LostData => "LOST",
+    }
+}
+
+/// Liars choose some of this text, and must not be able to steer the terminal with it.
+fn printable(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}
+
+fn place(on_trigger_path: bool) -> &'static str {
+    if on_trigger_path { "on the trigger path" } else { "in the background" }
+}
+
+fn changed(kind: ChangeKind) -> &'static str {
+    match kind {
+        ChangeKind::Appear => "appeared",
+        ChangeKind::Flip => "flipped",
+        ChangeKind::Disappear => "disappeared",
+    }
+}
