@@ -1,7 +1,12 @@
 //! The command line.
 
 mod admin;
+mod ask;
+mod exit;
 mod lab;
+mod saved;
+mod status;
+mod write;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,6 +14,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use inquest_net::Dir;
 
+/// One question keeps about this many threads busy, and more only slow the start.
+const MAX_THREADS: usize = 8;
+
+/// Ask why a distributed computation produced, changed or lost a result
 #[derive(Parser)]
 #[command(name = "inquest", version)]
 struct Cli {
@@ -25,6 +34,20 @@ struct Cli {
 #[derive(clap::Subcommand)]
 enum Command {
     #[command(flatten)]
+    Ask(ask::Command),
+    /// Give inputs; returns once they are saved
+    Put(write::Args),
+    /// Take inputs back; returns once that is saved
+    Drop(write::Args),
+    /// Check a saved answer or evidence, offline
+    Check(saved::Check),
+    /// Read a saved answer, and unfold parts of it
+    Show(saved::Show),
+    /// Show the horizon, overdue nodes and proven faults
+    Status,
+    /// List the proven faults, and save their evidence
+    Faults(status::Faults),
+    #[command(flatten)]
     Admin(admin::Command),
     /// Test clusters, loads, lies and benchmarks
     #[command(subcommand)]
@@ -33,15 +56,33 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { dir, json, command } = Cli::parse();
-    let result = match command {
-        Command::Admin(command) => admin::run(command, &Dir::new(dir), json),
-        Command::Lab(command) => lab::run(command, &Dir::new(dir), json),
-    };
-    result.map_or_else(
-        |error| {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        },
-        |()| ExitCode::SUCCESS,
-    )
+    run(command, &Dir::new(dir), json).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        exit::of_error(&error)
+    })
+}
+
+fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let done = |()| ExitCode::SUCCESS;
+    match command {
+        Command::Ask(command) => block_on(ask::run(command, dir, json)),
+        Command::Put(args) => block_on(write::run(args, true, dir, json)),
+        Command::Drop(args) => block_on(write::run(args, false, dir, json)),
+        Command::Check(args) => saved::check(args, dir, json),
+        Command::Show(args) => saved::show(args, json),
+        Command::Status => block_on(status::status(dir, json)),
+        Command::Faults(args) => block_on(status::faults(args, dir, json)),
+        Command::Admin(command) => admin::run(command, dir, json).map(done),
+        Command::Lab(command) => lab::run(command, dir, json).map(done),
+    }
+}
+
+/// Runs a command to its end, without waiting for the calls that it left unanswered.
+fn block_on(command: impl Future<Output = anyhow::Result<ExitCode>>) -> anyhow::Result<ExitCode> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(cores.min(MAX_THREADS)).enable_all().build()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
 }

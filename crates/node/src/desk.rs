@@ -90,7 +90,7 @@ impl Desk {
         })
     }
 
-    fn read(&self, _request: &bytes::Bytes) -> Response {
+    fn read(&self, _request: &inquest_check::Request) -> Response {
         invalid("this node has no copy of that log".into())
     }
 

@@ -1,11 +1,11 @@
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
     Walk, save_answer,
 };
-use inquest_net::{CallError, Change, Client, Dir, DirError, Request, Response, Written};
+use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
 use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
@@ -18,6 +18,9 @@ const SEAL_WAIT: Duration = Duration::from_secs(12);
 /// A question that is this far ahead of the asker's clock is refused without waiting.
 const FUTURE_MS: u64 = 3_000;
 const WRITE_WAIT: Duration = Duration::from_secs(30);
+/// How long a write waits for a node that is starting or busy.
+const START_WAIT: Duration = Duration::from_secs(15);
+const RETRY: Duration = Duration::from_millis(100);
 const PUBLISH_WAIT: Duration = Duration::from_millis(500);
 const PUBLISH_TO: usize = 4;
 /// A verdict over this many findings costs about as much as checking one page.
@@ -139,7 +142,21 @@ impl Asker {
     ) -> Result<Written, AskError> {
         let name = || self.cluster().roster().name(node);
         let request = Request::Write { changes, why };
-        match tokio::time::timeout(WRITE_WAIT, self.client().call(node, &request)).await {
+        let patient_until = Instant::now() + START_WAIT;
+        let call = async {
+            loop {
+                match self.client().call(node, &request).await {
+                    // Nothing was logged, so trying again cannot write twice.
+                    Err(CallError::Refused(Refusal::Busy | Refusal::NotRecording(_)))
+                        if Instant::now() < patient_until =>
+                    {
+                        tokio::time::sleep(RETRY).await
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
+        match tokio::time::timeout(WRITE_WAIT, call).await {
             Ok(Ok(Response::Written(written))) => Ok(written),
             Ok(Ok(_)) => Err(AskError::Call { node: name(), error: CallError::Garbled }),
             Ok(Err(error)) => Err(AskError::Call { node: name(), error }),

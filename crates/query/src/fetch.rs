@@ -84,7 +84,7 @@ impl Fetcher {
                     let (_, since) = asked.remove(index);
                     let Some((reply, bytes)) = reply else { continue };
                     let (took, pages) = (since.elapsed(), reply.pages.len());
- let progress;
+                    let progress;
                     (job, progress) =
                         off_thread(pages, job, move |job| job.accept(source, &reply, bytes)).await;
                     advanced |= progress != Progress::None;
@@ -95,7 +95,10 @@ impl Fetcher {
                 }
                 Turn::Over => {
                     let silent = Record::Silent { until: Instant::now() + GRUDGE };
-                    self.memory.lock().records.extend(asked.iter().map(|(node, _)| (*node, silent)));
+                    self.memory
+                        .lock()
+                        .records
+                        .extend(asked.iter().map(|(node, _)| (*node, silent)));
                     return (job, advanced);
                 }
             }

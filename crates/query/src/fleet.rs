@@ -58,14 +58,16 @@ impl Asker {
         let (seal, cluster) = (seal?, self.cluster());
         let roster = cluster.roster();
         let mut proven = BTreeMap::new();
-        for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode) {
+        for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode)
+        {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
         }
         let (faults, evidence) = proven.into_values().unzip();
-        let nodes: Vec<_> = roster.members().map(|(node, _)| describe(&cluster, &seal, node)).collect();
+        let nodes: Vec<_> =
+            roster.members().map(|(node, _)| describe(&cluster, &seal, node)).collect();
         let hour_ago = seal.time().minus_ms(3_600_000);
         let late = seal.rows().filter(|row| row.was_late(hour_ago, seal.time()));
         Ok(Fleet {
@@ -74,7 +76,11 @@ impl Asker {
             seal_height: seal.height(),
             roster_version: roster.version,
             events: nodes.iter().fold(0, |sum, node| sum.saturating_add(node.events)),
-            overdue: roster.active().filter(|&n| seal.is_overdue(n)).map(|n| roster.name(n)).collect(),
+            overdue: roster
+                .active()
+                .filter(|&n| seal.is_overdue(n))
+                .map(|n| roster.name(n))
+                .collect(),
             late: late.map(|row| roster.name(row.head.signer)).collect(),
             faults,
             evidence,
@@ -102,7 +108,8 @@ impl Asker {
         let mut all = Vec::new();
         for _ in 0..MAX_PAGES_OF_EVIDENCE {
             let request = Request::Faults { skip: all.len() as u64 };
-            let Ok(Response::Faults { evidence, total }) = self.client().call(notary, &request).await
+            let Ok(Response::Faults { evidence, total }) =
+                self.client().call(notary, &request).await
             else {
                 return None;
             };

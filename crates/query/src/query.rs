@@ -51,15 +51,26 @@ pub enum BadQuery {
 }
 
 impl Query {
-    pub fn question(&self, verb: Verb, cluster: &Cluster, now: &Zoned) -> Result<Question, BadQuery> {
+    pub fn question(
+        &self,
+        verb: Verb,
+        cluster: &Cluster,
+        now: &Zoned,
+    ) -> Result<Question, BadQuery> {
         let pattern = || self.pattern(cluster)?.ok_or(BadQuery::Usage("give a tuple"));
         let node = || self.node(cluster);
         let subject = match (verb, &self.event) {
             (Verb::Why, Some(event)) => event_subject(event, cluster)?,
-            (Verb::Why, None) => Subject::Why { node: node()?, pattern: pattern()?, change: self.change },
-            (Verb::WhyNot, _) if self.gone => Subject::WhyStill { node: node()?, pattern: pattern()? },
+            (Verb::Why, None) => {
+                Subject::Why { node: node()?, pattern: pattern()?, change: self.change }
+            }
+            (Verb::WhyNot, _) if self.gone => {
+                Subject::WhyStill { node: node()?, pattern: pattern()? }
+            }
             (Verb::WhyNot, _) => Subject::WhyNot { node: node()?, pattern: pattern()? },
-            (Verb::Effects, _) => Subject::Effects { node: node()?, pattern: self.pattern(cluster)? },
+            (Verb::Effects, _) => {
+                Subject::Effects { node: node()?, pattern: self.pattern(cluster)? }
+            }
             (Verb::History, _) => Subject::History { node: node()?, pattern: pattern()? },
             (Verb::Get, _) => Subject::Get { node: node()?, pattern: pattern()? },
             (Verb::Find, _) => Subject::Find { pattern: pattern()? },
@@ -78,17 +89,20 @@ impl Query {
         let when = |text: &Option<String>| text.as_ref().map(|t| When::parse(t, now)).transpose();
         let now = Time::from(now.timestamp());
         let until = |when: When, last: Time| last.min(now.max(when.first));
-        let (from, to) = match (when(&self.at)?, when(&self.around)?, when(&self.from)?, when(&self.to)?) {
-            (None, None, None, None) => (now, now),
-            (Some(at), None, None, None) => (at.first, until(at, at.last)),
-            (None, Some(at), None, None) => {
-                (at.first.minus_ms(AROUND_MS), until(at, at.first.plus_ms(AROUND_MS)))
-            }
-            (None, None, Some(from), None) => (from.first, now.max(from.first)),
-            (None, None, Some(from), Some(to)) => (from.first, until(to, to.last)),
-            (None, None, None, Some(to)) => (until(to, to.last), until(to, to.last)),
-            _ => return Err(BadQuery::Usage("give one of --at, --around, or --from with --to")),
-        };
+        let (from, to) =
+            match (when(&self.at)?, when(&self.around)?, when(&self.from)?, when(&self.to)?) {
+                (None, None, None, None) => (now, now),
+                (Some(at), None, None, None) => (at.first, until(at, at.last)),
+                (None, Some(at), None, None) => {
+                    (at.first.minus_ms(AROUND_MS), until(at, at.first.plus_ms(AROUND_MS)))
+                }
+                (None, None, Some(from), None) => (from.first, now.max(from.first)),
+                (None, None, Some(from), Some(to)) => (from.first, until(to, to.last)),
+                (None, None, None, Some(to)) => (until(to, to.last), until(to, to.last)),
+                _ => {
+                    return Err(BadQuery::Usage("give one of --at, --around, or --from with --to"));
+                }
+            };
         if from > to {
             return Err(BadQuery::Usage("the window ends before it starts; swap --from and --to"));
         }

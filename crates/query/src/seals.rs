@@ -39,7 +39,8 @@ struct Known {
 
 impl Seals {
     pub fn new(cluster: Cluster) -> Self {
-        let known = Known { cluster: Arc::new(cluster), seal: None, refreshed: None, helpful: None };
+        let known =
+            Known { cluster: Arc::new(cluster), seal: None, refreshed: None, helpful: None };
         Self { known: Mutex::new(known), refreshing: tokio::sync::Mutex::default() }
     }
 

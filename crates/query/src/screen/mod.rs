@@ -51,7 +51,10 @@ impl<'a> Screen<'a> {
         let others = self.answer.changes.iter().rev().filter(|change| change.id != root.id);
         if self.answer.change_count > 1 {
             let count = self.change_count();
-            self.line("ALSO", format!("{count} changes matched; this explains the last, {}", root.id));
+            self.line(
+                "ALSO",
+                format!("{count} changes matched; this explains the last, {}", root.id),
+            );
             others.take(LISTED).for_each(|change| self.point_to("", change));
         }
     }
@@ -111,14 +114,17 @@ impl<'a> Screen<'a> {
             None => {}
         }
         let is_message = |v: &&Vertex| matches!(v.kind, Kind::Send | Kind::Receive);
-        let effects = self.answer.vertices.iter().filter(|v| Some(&v.id) != self.answer.root.as_ref());
+        let effects =
+            self.answer.vertices.iter().filter(|v| Some(&v.id) != self.answer.root.as_ref());
         let (messages, changes): (Vec<_>, Vec<_>) = effects.partition(is_message);
         let nodes = changes.iter().map(|vertex| &vertex.node).unique().count();
         let live = changes.iter().filter(|vertex| vertex.live == Some(true)).count();
         let (changed, messages) = (changes.len(), messages.len());
         let summary = format!("{changed} changes on {nodes} nodes, {live} still live");
         self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
-        self.rows(changes.iter().map(|&vertex| (vertex, 0)).sorted_by_key(|(v, _)| &v.time).collect());
+        self.rows(
+            changes.iter().map(|&vertex| (vertex, 0)).sorted_by_key(|(v, _)| &v.time).collect(),
+        );
     }
 
     fn history(&mut self) {
@@ -126,7 +132,11 @@ impl<'a> Screen<'a> {
             return self.no_change();
         }
         let (count, shown) = (self.change_count(), self.answer.changes.len());
-        let cut = if shown as u64 == self.answer.change_count { String::new() } else { format!("; the last {shown}") };
+        let cut = if shown as u64 == self.answer.change_count {
+            String::new()
+        } else {
+            format!("; the last {shown}")
+        };
         self.line("CHANGES", format!("{count} {}{cut}", self.window()));
         for change in &self.answer.changes {
             let (time, did) = (self.time(&change.time, "%F %H:%M:%S%.3f"), changed(change.change));
@@ -142,14 +152,19 @@ impl<'a> Screen<'a> {
         }
         if answer.tuples.is_empty() {
             let (tuple, time) = (&answer.question.tuple, &answer.question.to);
-            let (tuple, time) = (tuple.as_deref().unwrap_or_default(), self.time(time, "%F %T%.3f %Z"));
-            self.line(if answer.complete { "NONE" } else { "UNKNOWN" }, format!("no {tuple} found at {time}"));
+            let (tuple, time) =
+                (tuple.as_deref().unwrap_or_default(), self.time(time, "%F %T%.3f %Z"));
+            self.line(
+                if answer.complete { "NONE" } else { "UNKNOWN" },
+                format!("no {tuple} found at {time}"),
+            );
         }
     }
 
     /// Root causes in rank order, with those of one kind and table folded into the first.
     fn causes(&mut self) {
-        let causes = self.answer.root_causes.iter().filter_map(|id| self.by_id.get(id.as_str()).copied());
+        let causes =
+            self.answer.root_causes.iter().filter_map(|id| self.by_id.get(id.as_str()).copied());
         let causes: Vec<_> = causes.collect();
         let sort = |vertex: &'a Vertex| (vertex.kind, vertex.tuple.split('(').next());
         let counts = causes.iter().map(|vertex| sort(vertex)).counts();
@@ -170,7 +185,11 @@ impl<'a> Screen<'a> {
         let count = |status| answer.vertices.iter().filter(|v| v.status == status).count();
         let mut parts = vec![if answer.complete { "complete" } else { "PARTIAL" }.to_owned()];
         if !answer.vertices.is_empty() {
-            parts.push(format!("{} of {} verified", count(Status::Verified), answer.vertices.len()));
+            parts.push(format!(
+                "{} of {} verified",
+                count(Status::Verified),
+                answer.vertices.len()
+            ));
         }
         for (status, word) in [(Status::Faulty, "faulty"), (Status::Unverified, "unverified")] {
             parts.extend(Some(count(status)).filter(|&n| n > 0).map(|n| format!("{n} {word}")));
@@ -184,7 +203,8 @@ impl<'a> Screen<'a> {
         let gaps = answer.missing.iter().sorted_by_key(|gap| !gap.on_trigger_path);
         let gaps = gaps.unique_by(|gap| &gap.node).map(|gap| {
             let under = gap.under.as_ref().map(|id| format!(" under {id}")).unwrap_or_default();
-            let retry = if gap.retry { "asking again may help" } else { "asking again will not help" };
+            let retry =
+                if gap.retry { "asking again may help" } else { "asking again will not help" };
             let place = place(gap.on_trigger_path);
             ("GAP", format!("{}{under}: {} ({place}; {retry})", gap.node, gap.reason))
         });

@@ -28,7 +28,11 @@ impl<'a> Screen<'a> {
             if first && level < depth {
                 let role = |id| if vertex.trigger.as_ref() == Some(id) { "* " } else { "- " };
                 let causes = vertex.causes.iter().rev();
-                stack.extend(causes.filter_map(|id| Some((*self.by_id.get(id.as_str())?, level + 1, role(id)))));
+                stack.extend(
+                    causes.filter_map(|id| {
+                        Some((*self.by_id.get(id.as_str())?, level + 1, role(id)))
+                    }),
+                );
             }
         }
         Some(self.text)
@@ -36,7 +40,8 @@ impl<'a> Screen<'a> {
 
     /// The trail in order of time. Sends and receives in good standing are left out.
     pub(super) fn trail(&mut self, root: &'a Vertex) {
-        let mut path = if root.kind == Kind::Absent { self.path_to_cause(root) } else { vec![root] };
+        let mut path =
+            if root.kind == Kind::Absent { self.path_to_cause(root) } else { vec![root] };
         let mut seen: HashSet<_> = path.iter().map(|vertex| vertex.id.as_str()).collect();
         while let Some(trigger) = path.last().and_then(|last| last.trigger.as_deref())
             && let Some(&vertex) = self.by_id.get(trigger)
@@ -75,7 +80,11 @@ impl<'a> Screen<'a> {
     }
 
     fn row(&self, vertex: &Vertex) -> String {
-        let time = if vertex.kind == Kind::Absent { String::new() } else { self.time(&vertex.time, "%T%.3f") };
+        let time = if vertex.kind == Kind::Absent {
+            String::new()
+        } else {
+            self.time(&vertex.time, "%T%.3f")
+        };
         let mut row = format!("{time:<12}  {:<7} {}", vertex.node, deed(vertex));
         if let Some(runner_up) = &vertex.runner_up {
             let _ = write!(row, "; won on {}, runner-up {}", runner_up.decided_by, runner_up.tuple);
@@ -94,9 +103,11 @@ impl<'a> Screen<'a> {
         for vertex in &self.answer.vertices {
             vertex.causes.iter().for_each(|cause| _ = parents.entry(cause).or_insert(vertex));
         }
-        let cause = self.answer.root_causes.first().and_then(|id| self.by_id.get(id.as_str()).copied());
+        let cause =
+            self.answer.root_causes.first().and_then(|id| self.by_id.get(id.as_str()).copied());
         let faulty = || self.answer.vertices.iter().find(|vertex| vertex.status == Status::Faulty);
-        let parent = |at: &&Vertex| parents.get(at.id.as_str()).copied().filter(|_| at.id != root.id);
+        let parent =
+            |at: &&Vertex| parents.get(at.id.as_str()).copied().filter(|_| at.id != root.id);
         let chain = std::iter::successors(cause.or_else(faulty).or(Some(root)), parent);
         let mut path: Vec<_> = chain.take(self.answer.vertices.len()).collect();
         path.reverse();

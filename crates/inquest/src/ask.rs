@@ -1,0 +1,166 @@
+//! The questions.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use indicatif::{ProgressBar, ProgressStyle};
+use inquest_check::{Answer, ChangeKind};
+use inquest_net::Dir;
+use inquest_query::screen::Screen;
+use inquest_query::{Asker, BadQuery, Query, Verb};
+use jiff::Zoned;
+use jiff::tz::TimeZone;
+
+use crate::exit;
+
+/// Progress is shown only for a question that takes longer than this.
+const QUIET: Duration = Duration::from_millis(300);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Explain the last change of a tuple: its appearance, flip or disappearance
+    Why {
+        #[arg(required_unless_present = "event")]
+        node: Option<String>,
+        #[arg(required_unless_present = "event")]
+        tuple: Option<String>,
+        /// Explain the last change of this kind
+        #[arg(long, value_parser = change_kind())]
+        change: Option<ChangeKind>,
+        /// Explain this change, as listed by `history`
+        #[arg(long, value_name = "ID", conflicts_with = "change")]
+        event: Option<String>,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Explain why a tuple never appeared
+    WhyNot {
+        #[command(flatten)]
+        about: About,
+        /// Explain why it never went away
+        #[arg(long)]
+        gone: bool,
+    },
+    /// Show what a change went on to cause or, with no tuple, all that a node caused
+    Effects {
+        node: String,
+        tuple: Option<String>,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// List the changes of a tuple, by default in the last day
+    History(About),
+    /// Show what a node held
+    Get(About),
+    /// Show which nodes held a tuple
+    Find {
+        tuple: String,
+        #[command(flatten)]
+        options: Options,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct About {
+    node: String,
+    /// Such as 'route(10.4.0.0/16)'; `_` matches anything
+    tuple: String,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// An instant, or a minute if given without seconds [default: now]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    at: Option<String>,
+    /// Five minutes each way
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    around: Option<String>,
+    /// The start of the window
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    from: Option<String>,
+    /// The end of the window [default: now]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    to: Option<String>,
+    /// How far behind the window to follow causes [default: 7d]
+    #[arg(long, value_name = "SPAN")]
+    lookback: Option<String>,
+    /// Write the answer with its proofs, for `check` and `show`
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+}
+
+pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let (verb, query, save) = command.into_query();
+    let asker = Asker::open(dir)?;
+    let now = Zoned::now();
+    let question = match query.question(verb, &asker.cluster(), &now) {
+        // The name may be in a roster version that this folder has yet to see.
+        Err(BadQuery::Node(_) | BadQuery::Tuple { .. }) if asker.seal().await.is_ok() => {
+            query.question(verb, &asker.cluster(), &now)?
+        }
+        question => question?,
+    };
+
+    let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
+    let bar = ProgressBar::new_spinner().with_style(style);
+    let progress = |checks| {
+        if bar.elapsed() > QUIET {
+            bar.set_position(checks as u64);
+        }
+    };
+    let inquiry = asker.ask_watched(question, progress).await;
+    bar.finish_and_clear();
+    let inquiry = inquiry?;
+
+    report(&inquiry.answer, json)?;
+    if let Some(path) = save {
+        let text = asker.save(&inquiry.answer, &inquiry.proof());
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    asker.publish(&inquiry.evidence).await;
+    let code = exit::of_answer(&inquiry.answer);
+    // The process is about to end, and freeing a large walk takes longer than printing it.
+    std::mem::forget(inquiry);
+    Ok(code)
+}
+
+pub fn report(answer: &Answer, json: bool) -> anyhow::Result<()> {
+    if json {
+        return exit::print_json(answer);
+    }
+    exit::print(&Screen::new(answer, TimeZone::system()).verdict());
+    Ok(())
+}
+
+impl Command {
+    fn into_query(self) -> (Verb, Query, Option<PathBuf>) {
+        let mut query = Query::default();
+        let of = |verb, about: About| (verb, Some(about.node), Some(about.tuple), about.options);
+        let (verb, node, tuple, options) = match self {
+            Self::Why { node, tuple, change, event, options } => {
+                (query.change, query.event) = (change, event);
+                (Verb::Why, node, tuple, options)
+            }
+            Self::WhyNot { about, gone } => {
+                query.gone = gone;
+                of(Verb::WhyNot, about)
+            }
+            Self::Effects { node, tuple, options } => (Verb::Effects, Some(node), tuple, options),
+            Self::History(about) => of(Verb::History, about),
+            Self::Get(about) => of(Verb::Get, about),
+            Self::Find { tuple, options } => (Verb::Find, None, Some(tuple), options),
+        };
+        let Options { at, around, from, to, lookback, save } = options;
+        (verb, Query { node, tuple, at, around, from, to, lookback, ..query }, save)
+    }
+}
+
+fn change_kind() -> impl TypedValueParser<Value = ChangeKind> {
+    let names = PossibleValuesParser::new(["appear", "flip", "disappear"]);
+    names.try_map(|name| serde_json::from_value(name.into()))
+}

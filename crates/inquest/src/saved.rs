@@ -1,0 +1,84 @@
+//! `check` and `show`: saved files, offline.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use inquest_check::{Answer, Checked, Cluster, check_file};
+use inquest_net::{Dir, read_rosters};
+use inquest_query::screen::{Screen, fault_in_full};
+use jiff::tz::TimeZone;
+use serde_json::json;
+
+use crate::{ask, exit};
+
+#[derive(clap::Args)]
+pub struct Check {
+    file: PathBuf,
+    /// The roster to trust [default: the one in --dir]
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Show {
+    file: PathBuf,
+    /// Unfold the causes of this vertex, or of `root`
+    #[arg(long, value_name = "ID")]
+    unfold: Option<String>,
+    /// How many levels to unfold
+    #[arg(long, default_value_t = 4)]
+    depth: usize,
+}
+
+pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let rosters = read_rosters(&args.roster.unwrap_or_else(|| dir.roster_path()))?;
+    let (fingerprint, cluster) = (rosters.fingerprint().to_string(), Cluster::new(rosters)?);
+    let checked = check_file(&read(&args.file)?, &cluster);
+    let checked = checked.with_context(|| format!("{} does not check", args.file.display()))?;
+    let faults = match &checked {
+        Checked::Answer(answer) => &answer.faults[..],
+        Checked::Evidence(fault) => std::slice::from_ref(fault),
+    };
+    if json {
+        let mut report = json!({ "valid": true, "roster": fingerprint, "faults": faults });
+        if let Checked::Answer(answer) = &checked {
+            report["digest"] = json!(answer.digest);
+            report["complete"] = json!(answer.complete);
+            report["missing"] = json!(answer.missing);
+            report["signed_by"] = json!(answer.signed_by);
+        }
+        exit::print_json(&report)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    exit::print(&format!("VALID   against the roster with fingerprint {fingerprint}\n"));
+    if let Checked::Answer(answer) = &checked {
+        let saver = answer.signed_by.as_deref().unwrap_or_default();
+        exit::print(&format!("SAVED   by {saver}; digest {}\n", answer.digest));
+        ask::report(answer, false)?;
+    }
+    faults.iter().for_each(|fault| exit::print(&format!("\n{}", fault_in_full(fault))));
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
+    let name = args.file.display();
+    let text = String::from_utf8(read(&args.file)?)?;
+    let mut answer: Answer = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
+    (answer.proof, answer.signature) = (None, None);
+    match args.unfold.as_deref() {
+        None => ask::report(&answer, json)?,
+        Some(id) => {
+            let id = answer.root.as_deref().filter(|_| id == "root").unwrap_or(id);
+            let tree = Screen::new(&answer, TimeZone::system()).unfolded(id, args.depth);
+            exit::print(&tree.with_context(|| format!("{name} has no vertex `{id}`"))?);
+        }
+    }
+    eprintln!("This is what the file says. `inquest check {name}` checks it.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,50 @@
+//! `put` and `drop`.
+
+use std::process::ExitCode;
+
+use inquest_net::{Change, Dir};
+use inquest_query::{Asker, BadQuery};
+
+use crate::exit;
+
+#[derive(clap::Args)]
+pub struct Args {
+    node: String,
+    #[arg(required = true, value_name = "TUPLE")]
+    tuples: Vec<String>,
+    /// A reason, which is logged with the change
+    #[arg(long, default_value = "", hide_default_value = true)]
+    why: String,
+}
+
+/// Gives the tuples if `present`, and takes them back if not.
+pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let asker = Asker::open(dir)?;
+    let parse = || {
+        let cluster = asker.cluster();
+        let (program, roster) = (cluster.latest_program(), cluster.roster());
+        let change = |text: &String| {
+            let tuple = if present {
+                program.parse_tuple(text, roster)
+            } else {
+                program.parse_key(text, roster)
+            };
+            let tuple = tuple.map_err(|error| BadQuery::Tuple { text: text.clone(), error })?;
+            Ok(Change { tuple, present })
+        };
+        let changes: Result<Vec<_>, BadQuery> = args.tuples.iter().map(change).collect();
+        Ok::<_, BadQuery>((roster.find(args.node.trim())?, changes?))
+    };
+    let (node, changes) = match parse() {
+        // The name may be in a roster version that this folder has yet to see.
+        Err(_) if asker.seal().await.is_ok() => parse()?,
+        parsed => parsed?,
+    };
+    let time = asker.write(node, changes, args.why).await?.time;
+    if json {
+        exit::print_json(&serde_json::json!({ "time": time.to_string() }))?;
+    } else {
+        exit::print(&format!("saved at {time}\n"));
+    }
+    Ok(ExitCode::SUCCESS)
+}
