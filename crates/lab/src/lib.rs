@@ -31,6 +31,12 @@ pub fn new_seed() -> u64 {
     rand::random::<u32>().into()
 }
 
+/// Reads a flag such as `5` or `5%`.
+pub fn percent(text: &str) -> Result<f64, String> {
+    let number = text.trim_end_matches('%').parse().ok();
+    number.filter(|share| (0.0..=100.0).contains(share)).ok_or("give a number from 0 to 100".into())
+}
+
 /// One of a seed's independent streams of random numbers.
 fn seeded(seed: u64, purpose: &str, index: usize) -> ChaCha8Rng {
     ChaCha8Rng::from_seed(Hash::of_value("lab", &(seed, purpose, index as u64)).0)

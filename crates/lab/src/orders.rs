@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::lies::Lie;
+use crate::lies::{Kind, Lie};
 use crate::load::pace::Tally;
 use crate::scheduler::{Job, Progress};
 
@@ -42,6 +42,7 @@ pub enum Report {
 /// What a node's process has used since it started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
+    pub pid: u32,
     pub events: u64,
     /// User and system time.
     pub cpu_us: u64,
@@ -54,5 +55,6 @@ pub struct Usage {
     pub bytes_received: u64,
     /// Whether the load has yet to originate some of its prefixes.
     pub filling: bool,
-    pub lying: bool,
+    pub rate: u32,
+    pub lies: Vec<Kind>,
 }

@@ -35,7 +35,7 @@ pub struct Up {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=4_000_000))]
     prefixes: Option<u32>,
     /// The share of nodes that lie, in mixed ways
-    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = percent)]
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = inquest_lab::percent)]
     liars: f64,
     /// Spread the nodes over these machines, one HOST or HOST:FIRST_PORT a line. Run the same
     /// command on each. The seed then gives every key, so keep it secret
@@ -100,10 +100,4 @@ impl Up {
         let timing = Timing { tick_ms: self.tick_ms, ..Timing::default() };
         Ok(Blueprint { plan, program, timing, hosts })
     }
-}
-
-/// Reads `5` or `5%`.
-pub fn percent(text: &str) -> Result<f64, String> {
-    let number = text.trim_end_matches('%').parse().ok();
-    number.filter(|share| (0.0..=100.0).contains(share)).ok_or("give a number from 0 to 100".into())
 }

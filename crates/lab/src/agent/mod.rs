@@ -99,7 +99,9 @@ impl Agent {
                 let data = self.lab.dir.data_path(&self.lab.name(self.me));
                 let mut usage = usage::measure(&status, &data, self.me);
                 usage.filling = self.application.lock().is_filling();
-                usage.lying = !self.standing.lock().lies.is_empty();
+                let standing = self.standing.lock();
+                usage.rate = standing.rate;
+                usage.lies = standing.lies.iter().map(|lie| lie.kind).collect();
                 return Ok(Report::Usage(usage));
             }
             Order::Die => std::process::exit(137),

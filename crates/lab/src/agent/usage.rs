@@ -12,6 +12,7 @@ use crate::orders::Usage;
 pub fn measure(status: &Status, data: &Path, me: NodeId) -> Usage {
     let cpu = clock_gettime(ClockId::ProcessCPUTime);
     Usage {
+        pid: std::process::id(),
         events: status.events,
         cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
         resident_bytes: memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64),

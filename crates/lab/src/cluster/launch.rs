@@ -1,10 +1,12 @@
 //! `lab up`, `lab start` and `lab down`.
 
+use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Result, bail, ensure};
-use inquest_net::{Dir, Status};
+use anyhow::{Context, Result, bail, ensure};
+use inquest_net::Dir;
 use inquest_roster::{NodeId, Time};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Blueprint, Lab, POLL, Plan, STEP_WAIT, Site, process};
 use crate::lies::Lie;
@@ -14,6 +16,33 @@ use crate::orders::Order;
 pub async fn down(dir: &Dir) -> Result<usize> {
     process::stop(dir, &Plan::read(dir)?.names()).await
 }
+
+/// Runs `task` on a new cluster in a folder of its own under `parent`, then removes both, even
+/// after an error or Ctrl-C.
+pub async fn with_scratch<T>(
+    parent: &Path,
+    blueprint: &Blueprint,
+    task: impl AsyncFnOnce(Lab) -> Result<T>,
+) -> Result<T> {
+    let made = std::fs::create_dir_all(parent)
+        .and_then(|()| tempfile::Builder::new().prefix("inquest-").tempdir_in(parent));
+    let folder =
+        made.with_context(|| format!("cannot write in {}; set --dir", parent.display()))?;
+    let dir = Dir::new(folder.path());
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+    let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
+    let stop = futures::future::select_all(signals.iter_mut().map(|one| Box::pin(one.recv())));
+    let result = tokio::select! {
+        result = async { task(Lab::up(&dir, blueprint).await?).await } => result,
+        _ = stop => Err(Interrupted.into()),
+    };
+    process::kill(&dir, &blueprint.plan.names()).await?;
+    result
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
 
 impl Lab {
     /// Makes the cluster and starts this machine's share of it. Returns once the links are sealed.
@@ -43,12 +72,15 @@ impl Lab {
             ensure!(self.is_local(node), "{name} belongs to another machine; start it there");
             process::spawn(&self.dir, &name).await?;
         }
-        self.each(nodes, |node| self.await_status(node, |_| true)).await.into_iter().collect()
+        let answers =
+            |node| self.wait_for(node, async move || self.status(node).await.map(|_| true));
+        self.each(nodes, answers).await.into_iter().collect()
     }
 
     pub async fn recording(&self, nodes: &[NodeId]) -> Result<()> {
-        let waits = self.each(nodes, |node| self.await_status(node, |status| status.recording));
-        waits.await.into_iter().collect()
+        let records =
+            |node| self.wait_for(node, async move || Ok(self.status(node).await?.recording));
+        self.each(nodes, records).await.into_iter().collect()
     }
 
     /// Kills nodes without warning, wherever they run.
@@ -62,15 +94,16 @@ impl Lab {
         Ok(())
     }
 
-    pub(super) async fn await_status(
+    /// Polls until `ready` says yes, and gives up early if the process of `node` ends.
+    pub(super) async fn wait_for(
         &self,
         node: NodeId,
-        wanted: impl Fn(&Status) -> bool,
+        ready: impl AsyncFn() -> Result<bool>,
     ) -> Result<()> {
         let (name, started) = (self.name(node), Instant::now());
         loop {
-            let status = self.status(node).await;
-            if status.as_ref().is_ok_and(&wanted) {
+            let ready = ready().await;
+            if matches!(ready, Ok(true)) {
                 return Ok(());
             }
             if self.is_local(node) && !self.is_running(node) {
@@ -79,7 +112,7 @@ impl Lab {
                 bail!("{name} has stopped; {} ends with:\n{words}", log.display());
             }
             if started.elapsed() > STEP_WAIT {
-                status?;
+                ready?;
                 bail!(
                     "{name} saw no new seal in {} s; are two thirds of the notaries up, and can \
                      they reach one another?",

@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, stream};
 pub use hosts::{Hosts, listen_address};
+use inquest_check::seal::Header;
 use inquest_net::{CallError, Change, Client, Dir, Refusal, Request, Response, Status};
 use inquest_roster::{NodeId, Roster, Rosters, Time, decode, encode};
 use inquest_rules::Program;
-pub use launch::down;
+pub use launch::{Interrupted, down, with_scratch};
 pub use plan::{Blueprint, Plan, Site, draw_liars};
 
 use crate::orders::{Order, Report};
@@ -100,8 +101,17 @@ impl Lab {
 
     /// Waits until `node` knows of a seal whose horizon covers `time`.
     pub async fn sealed(&self, node: NodeId, time: Time) -> Result<()> {
-        let covered = self.await_status(node, |status| status.horizon >= time).await;
-        covered.context("the horizon stands still; `inquest status` shows which nodes are overdue")
+        let covers =
+            async || Ok(self.seal(node, None).await?.is_some_and(|seal| seal.horizon >= time));
+        self.wait_for(node, covers).await
+    }
+
+    /// The latest seal that `node` can get, if it is higher than `after`. Unchecked.
+    pub async fn seal(&self, node: NodeId, after: Option<u64>) -> Result<Option<Header>> {
+        match self.call(node, &Request::Seal { after }).await? {
+            Response::Seal(seal) => Ok(seal.map(|seal| seal.header)),
+            _ => bail!("{} gave no seal", self.name(node)),
+        }
     }
 
     /// Runs `task` for many nodes at once, and gives the results in order.
