@@ -153,6 +153,9 @@ impl Replicator {
         self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms));
         self.staff(now, out);
         if self.copies() < self.wanted() {
+            if self.seats.len() == self.line_length {
+                self.seats.iter_mut().for_each(|seat| seat.forgive(now));
+            }
             self.seat_up_to(self.seats.len() * 2);
         }
         let reminder = self.offer(None);

@@ -189,48 +189,51 @@ fn logs_and_copies_expire() {
     }
 }
 
-/// Set `INQUEST_SEEDS` for more than the few that run by default.
+/// `INQUEST_STORMS=100..200` runs other seeds than the usual few.
 #[test]
 fn nothing_promised_is_lost_in_a_storm_of_faults() {
-    let seeds = std::env::var("INQUEST_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
-        println!("seed {seed}");
-        let mut fleet = running(4 + (seed % 5) as u8, seed);
-        let nodes = fleet.nodes.len() as u16;
-        let mut promises = Vec::new();
-        let backups: Vec<_> = fleet.nodes.iter().map(|node| node.disk.backup()).collect();
-        for round in 0..24 {
-            fleet.loss = [0.0, 0.02, 0.2][fleet.random.random_range(0..3)];
-            fleet.sealing = fleet.random.random_bool(0.85);
-            // Only two nodes ever lose data, so every log keeps two of its four copies.
-            let (node, unlucky) =
-                (fleet.random.random_range(0..nodes), fleet.random.random_range(0..2));
-            let (disk, operations) =
-                (fleet.nodes[usize::from(node)].disk.clone(), fleet.random.random_range(0..30));
-            match fleet.random.random_range(0..8) {
-                0 => fleet.restart_on(unlucky, MemoryDisk::new(round)),
-                1 => fleet.restart_on(unlucky, backups[usize::from(unlucky)].backup()),
-                2 => drop(fleet.nodes[usize::from(unlucky)].disk.flip_bit(".blocks")),
-                3 => disk.fail_after(operations, DiskFault::FailedSync),
-                4 => disk.fail_after(operations, DiskFault::PowerLoss),
-                5 => disk.set_full(true),
-                _ => fleet.kill(node),
-            }
-            let pause_ms = fleet.random.random_range(100..6_000);
-            fleet.run(pause_ms);
-            promises.extend(fleet.nodes.iter().map(|node| node.promised).zip(0..));
-            disk.set_full(false);
-            fleet.kill(node);
-            fleet.start(node);
+    let seeds = std::env::var("INQUEST_STORMS").unwrap_or("0..6".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(storm);
+}
+
+fn storm(seed: u64) {
+    println!("seed {seed}");
+    let mut fleet = running(4 + (seed % 5) as u8, seed);
+    let nodes = fleet.nodes.len() as u16;
+    let mut promises = Vec::new();
+    let backups: Vec<_> = fleet.nodes.iter().map(|node| node.disk.backup()).collect();
+    for round in 0..24 {
+        fleet.loss = [0.0, 0.02, 0.2][fleet.random.random_range(0..3)];
+        fleet.sealing = fleet.random.random_bool(0.85);
+        // Only two nodes ever lose data, so every log keeps two of its four copies.
+        let (node, unlucky) =
+            (fleet.random.random_range(0..nodes), fleet.random.random_range(0..2));
+        let (disk, operations) =
+            (fleet.nodes[usize::from(node)].disk.clone(), fleet.random.random_range(0..30));
+        match fleet.random.random_range(0..8) {
+            0 => fleet.restart_on(unlucky, MemoryDisk::new(round)),
+            1 => fleet.restart_on(unlucky, backups[usize::from(unlucky)].backup()),
+            2 => drop(fleet.nodes[usize::from(unlucky)].disk.flip_bit(".blocks")),
+            3 => disk.fail_after(operations, DiskFault::FailedSync),
+            4 => disk.fail_after(operations, DiskFault::PowerLoss),
+            5 => disk.set_full(true),
+            _ => fleet.kill(node),
         }
-        (fleet.loss, fleet.sealing) = (0.0, true);
-        fleet.run_until(40_000, |fleet| (0..nodes).all(|node| fleet.is_current(node)));
-        fleet.run_until(60_000, |fleet| {
-            fleet.now.0 % 5_000 < 100 && (0..nodes).all(|node| fleet.whole_copies(node).len() >= 4)
-        });
-        for (head, node) in promises {
-            assert!(fleet.store(node, node).unwrap().has(&head), "node {node} lost {head:?}");
-        }
-        assert!(fleet.evidence.is_empty(), "{:?}", fleet.evidence);
+        let pause_ms = fleet.random.random_range(100..6_000);
+        fleet.run(pause_ms);
+        promises.extend(fleet.nodes.iter().map(|node| node.promised).zip(0..));
+        disk.set_full(false);
+        fleet.kill(node);
+        fleet.start(node);
     }
+    (fleet.loss, fleet.sealing) = (0.0, true);
+    fleet.run_until(40_000, |fleet| (0..nodes).all(|node| fleet.is_current(node)));
+    fleet.run_until(60_000, |fleet| {
+        fleet.now.0 % 5_000 < 100 && (0..nodes).all(|node| fleet.whole_copies(node).len() >= 4)
+    });
+    for (head, node) in promises {
+        assert!(fleet.store(node, node).unwrap().has(&head), "node {node} lost {head:?}");
+    }
+    assert!(fleet.evidence.is_empty(), "{:?}", fleet.evidence);
 }

@@ -177,10 +177,27 @@ impl Fleet {
     pub fn run_until(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) -> u64 {
         let start = self.now;
         while !done(self) {
-            assert!(self.now.ms_since(start) < limit_ms, "not done after {limit_ms} ms");
+            assert!(self.now.ms_since(start) < limit_ms, "not done in time:\n{}", self.describe());
             self.run(100);
         }
         self.now.ms_since(start)
+    }
+
+    /// For each log, what each node lacks of it.
+    fn describe(&self) -> String {
+        let nodes = 0..self.nodes.len() as u16;
+        let mut text = String::new();
+        for owner in nodes.clone() {
+            let (row, resumed) = (self.rows.get(&NodeId(owner)), self.nodes[usize::from(owner)].resumed);
+            let row = row.map(|row| (row.head.body.blocks, &row.holders));
+            text += &format!("log {owner}: sealed {row:?}, resumed {:?}\n", resumed.map(|r| (r.head.blocks, r.lost)));
+            for (node, store) in nodes.clone().filter_map(|node| Some((node, self.store(node, owner)?))) {
+                let blocks = store.head().map_or(0, |head| head.body.blocks);
+                let missing: Vec<_> = (0..blocks).filter(|&n| store.block(n).is_none()).collect();
+                text += &format!("  node {node} has {blocks} blocks but for {missing:?}\n");
+            }
+        }
+        text
     }
 
     fn step(&mut self) {

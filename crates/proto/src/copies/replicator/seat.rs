@@ -18,7 +18,8 @@ const ASK_MS: u64 = 1_000;
 /// A dismissed witness is tried again after this long, doubling each time up to about 17 minutes.
 const SHUN_MS: u64 = 1_000;
 const MAX_SHUN_DOUBLINGS: u32 = 10;
-const MAX_FAILED_CHALLENGES: u32 = 2;
+/// One that fails this many challenges in a row is treated as if dismissed four times.
+const MAX_FAILED_CHALLENGES: u32 = 3;
 
 pub(super) struct Seat {
     pub node: NodeId,
@@ -129,6 +130,9 @@ impl Seat {
             post.stalled &= post.owed.is_some_and(|(_, since)| now.ms_since(since) > REMIND_MS);
         } else if fetching && now.ms_since(post.since) < CATCH_UP_MS {
             post.owed = Some((blocks, now));
+        } else if self.held < blocks {
+            // It may have taken back its word, as after a restart.
+            post.owed.get_or_insert((blocks, now));
         }
     }
 
@@ -152,6 +156,11 @@ impl Seat {
         due
     }
 
+    /// There is nobody else to ask, so it gets another chance soon.
+    pub fn forgive(&mut self, now: Time) {
+        self.next_ask = self.next_ask.min(now.plus_ms(2 * ASK_MS));
+    }
+
     pub fn needs_asking(&mut self, now: Time) -> bool {
         let due = self.post.is_none() && now >= self.next_ask;
         if due {
@@ -165,8 +174,8 @@ impl Seat {
         let Some(post) = &mut self.post else { return };
         post.failed_challenges += u32::from(post.challenge.replace(page).is_some());
         if post.failed_challenges >= MAX_FAILED_CHALLENGES {
+            self.dismissals = self.dismissals.saturating_add(3);
             self.dismiss(now);
-            self.next_ask = now.plus_ms(SHUN_MS << 6).max(self.next_ask);
         }
     }
 
