@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use application::Application;
-use inquest_net::{Change, Dir, Request, Response};
+use inquest_check::Cluster;
+use inquest_net::{Change, Dir, Request, Response, read_key};
 use inquest_node::{App, Config, Desk, Hooks, Reply, Serving, Update};
 use inquest_roster::{NodeId, Time, decode, encode};
 use inquest_rules::Value;
@@ -38,7 +39,8 @@ pub fn run(dir: &Dir, name: &str) -> Result<()> {
     let config = Config { listen: listen_address(address), ..Config::in_dir(dir, name) };
 
     let standing = Standing::load(dir, name)?;
-    let liar = Liar::new(dir, me)?;
+    let (cluster, key) = (Cluster::new(dir.rosters()?)?, read_key(&config.key)?);
+    let liar = Liar::new(Arc::new(cluster), me, key, lab.plan.seed);
     standing.lies.iter().for_each(|lie| liar.tell(lie.clone()));
     let agent = Arc::new(Agent {
         application: Mutex::new(Application::new(&lab, me, &standing, Time::now())),
@@ -49,7 +51,8 @@ pub fn run(dir: &Dir, name: &str) -> Result<()> {
         lab,
         me,
     });
-    let node = inquest_node::start(config, Hooks { serving: agent.clone(), ..liar.hooks() })?;
+    let node =
+        inquest_node::start(config, Hooks { serving: agent.clone(), conduct: Arc::new(liar) })?;
     let app = agent.app.get_or_init(|| node.app());
     node.runtime().spawn(agent.clone().work(app.clone()));
     node.runtime().spawn(agent.clone().keep_pace(app.clone()));

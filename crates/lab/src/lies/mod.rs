@@ -1,68 +1,70 @@
-//! Nodes that lie.
+//! Nodes that lie, one kind a file.
+//!
+//! A [`Liar`] sits in the seams of an otherwise correct node, so whatever it does not lie about is
+//! signed, indexed and copied as usual. It has no I/O, and runs the same on a real process and in
+//! the simulator. All liars collude: none of them reports a fault of another.
 
-use std::sync::Arc;
+mod aim;
+mod backdate;
+mod bad_notary;
+mod bad_witness;
+mod drip;
+mod drop_acked;
+mod equivocate;
+mod erase_log;
+mod false_accusation;
+mod false_cause;
+mod false_input;
+mod false_receipt;
+mod false_send;
+mod false_snapshot;
+mod flood;
+mod forgery;
+mod hide_better;
+mod kind;
+mod liar;
+mod placement;
+mod random;
+mod rewrite_log;
+mod stale_belief;
+mod stonewall;
+mod story;
+mod suppress_send;
+mod withhold_acks;
+mod withhold_log;
 
-use anyhow::Result;
-use inquest_net::{Dir, Request, Response};
-use inquest_node::{Desk, Hooks, Reply, Serving};
-use inquest_roster::NodeId;
+pub use kind::Kind;
+pub use liar::Liar;
+pub use placement::Placement;
+
+use inquest_log::Key;
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Kind {
-    Stonewall,
-}
-
-impl Kind {
-    pub const ALL: [Self; 1] = [Self::Stonewall];
-}
-
-impl std::str::FromStr for Kind {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|kind| kind.to_string() == text).ok_or("no such lie".into())
-    }
-}
-
-impl std::fmt::Display for Kind {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("stonewall")
-    }
-}
-
+/// An order to lie. With neither `about` nor `to`, the node lies at every chance.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lie {
     pub kind: Kind,
+    /// Tuples of other tables count too if they have the same prefix, job and task.
     pub about: Option<Pattern>,
+    /// The peer at the other end of the messages, or the node to frame, leave out or flood.
     pub to: Option<NodeId>,
 }
 
-/// Honest until it is told a lie. Clones share their lies.
-#[derive(Clone)]
-pub struct Liar(Arc<Mutex<Vec<Lie>>>);
-
-impl Liar {
-    pub fn new(_dir: &Dir, _me: NodeId) -> Result<Self> {
-        Ok(Self(Arc::default()))
-    }
-
-    pub fn tell(&self, lie: Lie) {
-        self.0.lock().push(lie);
-    }
-
-    pub fn hooks(&self) -> Hooks {
-        Hooks::default()
+impl From<Kind> for Lie {
+    fn from(kind: Kind) -> Self {
+        Self { kind, about: None, to: None }
     }
 }
 
-impl Serving for Liar {
-    fn reply(&self, _: &Desk, request: &Request, response: Response) -> Reply {
-        match request {
-            Request::Read(_) if !self.0.lock().is_empty() => Reply::Never,
-            _ => Reply::Now(response),
-        }
-    }
+/// One lie that was really told: the ground truth for tests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Told {
+    pub kind: Kind,
+    /// The node's latest log time.
+    pub time: Time,
+    /// The first record that is false, or where the missing one belongs.
+    pub position: Option<Position>,
+    pub key: Option<Key>,
 }

@@ -175,8 +175,12 @@ fn run(engine: &mut Engine, at: Position, event: &Event, out: &mut Vec<Event>) {
     match event.cause {
         Cause::Input => drop(engine.input(at, tuple, present, out)),
         Cause::Choice { .. } => drop(engine.choose(at, tuple, present, out)),
-        Cause::Receive { sent_at } if is_message(engine.program(), event) => {
+        Cause::Receive { sent_at } => {
             engine.receive(at, tuple, present, sent_at, out);
+            // The engine logs an invalid message too, without effects.
+            if out.len() == 1 && !is_message(engine.program(), event) {
+                out.clear();
+            }
         }
         _ => {}
     }

@@ -1,0 +1,191 @@
+//! Puts the lies that a node has been told to tell into its seams.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use inquest_check::Cluster;
+use inquest_log::{Batch, Commitment, Message, Record};
+use inquest_net::{Request, Response};
+use inquest_node::{Desk, Reply, Serving};
+use inquest_proto::{Conduct, Input, Invention, Now, Output, Role, Scene, Step};
+use inquest_roster::{Incarnation, NodeId, Position, SecretKey, Signer, Time};
+use inquest_rules::{Cause, Engine, Event, Refused};
+use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+
+use super::aim::Aim;
+use super::story::{Plot, Run, Span, Story};
+use super::{Kind, Lie, Told};
+
+/// A node's conduct for one run of its process. Honest until it is told a lie. Clones are one liar.
+#[derive(Clone)]
+pub struct Liar(Arc<Shared>);
+
+struct Shared {
+    /// Spares an honest node the lock.
+    lying: AtomicBool,
+    mind: Mutex<Mind>,
+}
+
+struct Mind {
+    cluster: Arc<Cluster>,
+    signer: Signer,
+    rng: ChaCha8Rng,
+    time: Time,
+    position: Position,
+    closed: Time,
+    stories: Vec<(Kind, Aim, Box<dyn Story>)>,
+    told: Vec<Told>,
+}
+
+impl Liar {
+    pub fn new(cluster: Arc<Cluster>, me: NodeId, key: SecretKey, seed: u64) -> Self {
+        let mind = Mind {
+            signer: Signer::new(key, cluster.rosters(), me, Incarnation::default()),
+            cluster,
+            rng: crate::seeded(seed, "liar", me.index()),
+            time: Time(0),
+            position: 0,
+            closed: Time(0),
+            stories: Vec::new(),
+            told: Vec::new(),
+        };
+        Self(Arc::new(Shared { lying: AtomicBool::new(false), mind: Mutex::new(mind) }))
+    }
+
+    /// From now on the node tells this lie, as well as any earlier ones.
+    pub fn tell(&self, lie: Lie) {
+        let mut mind = self.0.mind.lock();
+        let aim = Aim::of(mind.cluster.latest_program(), &lie);
+        mind.stories.push((lie.kind, aim, lie.kind.story()));
+        self.0.lying.store(true, Ordering::Release);
+    }
+
+    /// The first few thousand lies that it has told.
+    pub fn told(&self) -> Vec<Told> {
+        self.0.mind.lock().told.clone()
+    }
+
+    /// What it makes of the response that a correct node gives an operator.
+    pub fn answer(&self, request: &Request, response: Response) -> Reply {
+        let mut reply = Reply::Now(response);
+        if let Reply::Now(Response::Faults { evidence, total }) = &mut reply
+            && self.is_lying()
+        {
+            (*evidence, *total) = (Vec::new(), 0);
+        }
+        self.each(None, |story, plot| story.reply(plot, request, &mut reply));
+        reply
+    }
+
+    fn is_lying(&self) -> bool {
+        self.0.lying.load(Ordering::Acquire)
+    }
+
+    fn each(&self, scene: Option<&Scene>, mut seam: impl FnMut(&mut dyn Story, &mut Plot)) {
+        if !self.is_lying() {
+            return;
+        }
+        let Mind { cluster, signer, rng, time, position, closed, stories, told } =
+            &mut *self.0.mind.lock();
+        if let Some(scene) = scene {
+            (*time, *position, *closed) = (scene.time, scene.position, scene.closed);
+            signer.incarnation = scene.signer.incarnation;
+            signer.roster_version = scene.signer.roster_version;
+        }
+        let (time, position, closed) = (*time, *position, *closed);
+        for (kind, aim, story) in stories {
+            let kind = *kind;
+            let mut plot = Plot { kind, aim, cluster, signer, rng, time, position, closed, told };
+            seam(&mut **story, &mut plot);
+        }
+    }
+}
+
+impl Conduct for Liar {
+    fn step(
+        &self,
+        scene: &Scene,
+        engine: &mut Engine,
+        at: Position,
+        step: &Step,
+        out: &mut Vec<Event>,
+    ) -> Result<(), Refused> {
+        if let Some(event) = self.is_lying().then(|| opener(step)).flatten() {
+            let mut ignored = false;
+            self.each(Some(scene), |story, plot| {
+                ignored = ignored || story.ignores(plot, engine, at, &event);
+            });
+            if ignored {
+                out.push(event);
+                return Ok(());
+            }
+        }
+        step.run(engine, at, out)?;
+        let mut run = Run { step, at, events: out };
+        self.each(Some(scene), |story, plot| story.edit(plot, engine, &mut run));
+        Ok(())
+    }
+
+    fn invent(&self, scene: &Scene, engine: &mut Engine) -> Vec<Invention> {
+        let mut inventions = Vec::new();
+        self.each(Some(scene), |story, plot| inventions.extend(story.invent(plot, engine)));
+        inventions
+    }
+
+    fn accept(&self, scene: &Scene, batch: &mut Batch) {
+        self.each(Some(scene), |story, plot| story.accept(plot, batch));
+    }
+
+    fn record(&self, scene: &Scene, record: &mut Record) {
+        self.each(Some(scene), |story, plot| story.record(plot, record));
+    }
+
+    fn indexes(&self, scene: &Scene, record: &Record) -> bool {
+        let mut indexed = true;
+        self.each(Some(scene), |story, plot| indexed &= story.indexes(plot, record));
+        indexed
+    }
+
+    fn messages(&self, scene: &Scene, to: NodeId, span: &Span, messages: &mut Vec<Message>) {
+        self.each(Some(scene), |story, plot| story.messages(plot, to, span, messages));
+    }
+
+    fn commitment(&self, scene: &Scene, commitment: &mut Commitment) {
+        self.each(Some(scene), |story, plot| story.commitment(plot, commitment));
+    }
+
+    fn input(&self, role: Role, _: Now, input: Input, out: &mut Vec<Output>) -> Option<Input> {
+        if let Input::Cluster(cluster) = &input {
+            self.0.mind.lock().cluster = cluster.clone();
+        }
+        let mut admitted = true;
+        self.each(None, |story, plot| admitted &= story.admits(plot, role, &input, out));
+        admitted.then_some(input)
+    }
+
+    fn outputs(&self, role: Role, now: Now, out: &mut Vec<Output>) {
+        if self.is_lying() {
+            out.retain(|output| !matches!(output, Output::Evidence(_)));
+        }
+        self.each(None, |story, plot| story.outputs(plot, role, now, out));
+    }
+}
+
+impl Serving for Liar {
+    fn reply(&self, _: &Desk, request: &Request, response: Response) -> Reply {
+        self.answer(request, response)
+    }
+}
+
+/// The event that a receive or an input is logged as.
+fn opener(step: &Step) -> Option<Event> {
+    let (tuple, present, cause) = match *step {
+        Step::Input { tuple, present } => (tuple, present, Cause::Input),
+        Step::Receive(Message { tuple, present, sent_at }) => {
+            (tuple, *present, Cause::Receive { sent_at: *sent_at })
+        }
+        _ => return None,
+    };
+    Some(Event { tuple: tuple.clone(), present, cause })
+}
