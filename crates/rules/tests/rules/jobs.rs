@@ -23,7 +23,7 @@ fn submitted(last: usize) -> Network {
     network
 }
 
-fn finished(last: usize) -> Network {
+pub fn finished(last: usize) -> Network {
     let mut network = submitted(last);
     for (task, worker) in [("a.1", 1), ("b-2", 2), ("c", last)] {
         assert_eq!(network.get(0, "done"), [""; 0]);

@@ -1,5 +1,9 @@
 //! Tests of the rule language through its public interface.
 
+mod agreement;
+mod errors;
+mod hostile;
 mod jobs;
+mod model;
 mod network;
 mod routing;

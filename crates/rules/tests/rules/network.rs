@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_roster::{Member, NodeId, Position, PublicKey, Roster, Standing, Timing};
-use inquest_rules::{Cause, Engine, Event, Kind, Obstacle, Pattern, Program, Refused};
+use inquest_rules::{Cause, Engine, Event, Kind, Obstacle, Pattern, Program, Refused, Tuple};
 
 pub fn roster(nodes: u16) -> Roster {
     let member = |index| Member {
@@ -111,13 +111,13 @@ impl Network {
         let pattern = self.pattern(pattern);
         let Node { me, engine, .. } = &mut self.nodes[node];
         let Ok(obstacles) = self.program.obstacles(*me, &pattern, engine);
-        let show = |tuple| self.program.show(tuple, &self.roster);
-        let describe = |obstacle| match obstacle {
-            &Obstacle::Missing(ref it) => {
+        let show = |tuple: &Tuple| self.program.show(tuple, &self.roster);
+        let describe = |obstacle: &Obstacle| match obstacle {
+            Obstacle::Missing(it) => {
                 format!("missing {}", self.program.show_pattern(it, &self.roster))
             }
-            &Obstacle::Blocked { by, .. } => {
-                format!("blocked by {}", show(&self.nodes[node].event(by).unwrap().tuple))
+            Obstacle::Blocked { by, .. } => {
+                format!("blocked by {}", show(&self.nodes[node].event(*by).unwrap().tuple))
             }
             Obstacle::Condition { text, .. } => format!("not {text}"),
             Obstacle::Outranked { candidate, winner } => {

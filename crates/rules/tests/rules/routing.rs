@@ -10,7 +10,7 @@ fn link(network: &mut Network, a: usize, b: usize, cost: u64) {
 }
 
 /// r-0 reaches r-3 through r-1 at cost 2, or through r-2 at cost 6.
-fn diamond() -> Network {
+pub fn diamond() -> Network {
     let mut network = Network::new(STANDARD, 4);
     for (a, b, cost) in [(0, 1, 1), (1, 3, 1), (0, 2, 5), (2, 3, 1)] {
         link(&mut network, a, b, cost);
