@@ -1,0 +1,51 @@
+# Prometheus alerting rules for nodes scraped under job="inquest". See docs/deploy.md.
+groups:
+  - name: inquest
+    rules:
+      - alert: InquestHorizonLag
+        # The median, because any one node may be cut off or lying.
+        expr: quantile(0.5, inquest_horizon_lag_seconds) > 10
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Questions about the last {{ $value | humanizeDuration }} are refused. Check the notaries.
+
+      - alert: InquestQuorumMargin
+        expr: quantile(0.5, inquest_quorum_margin) < 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: One more notary down stops sealing. Restart or retire those that are down.
+
+      - alert: InquestMissingCopies
+        expr: inquest_missing_copies > 0 or inquest_unconfirmed_blocks > 30
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Too few witnesses hold the log of {{ $labels.instance }}. Check its network and their disks.
+
+      - alert: InquestDiskDaysLeft
+        expr: predict_linear(inquest_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of {{ $labels.instance }} fills within three days.
+
+      - alert: InquestLiar
+        expr: max(inquest_liars) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A node reports a proven lie. `inquest status` checks the evidence and names the liar.
+
+      - alert: InquestLostData
+        expr: max(inquest_nodes_with_lost_data) > max(inquest_nodes_with_lost_data offset 1h)
+        labels: { severity: ticket }
+        annotations:
+          summary: A node has lost data that it had signed for. `inquest status` names it.
+
+      - alert: InquestNotRecording
+        expr: inquest_recording == 0 or up{job="inquest"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or not recording. Its /ready says why."
