@@ -51,7 +51,7 @@ impl Responder {
     /// Sends `bytes` where an encoded response belongs.
     pub fn send_raw(self, bytes: &[u8]) {
         let message = [&self.number.to_le_bytes(), bytes].concat();
-        self.outbox.push_any_length(Lane::Bulk, message.into());
+        self.outbox.push(Lane::Bulk, message.into());
     }
 }
 

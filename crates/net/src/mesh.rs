@@ -22,7 +22,7 @@ use crate::calls::{Call, Responder, split_number};
 use crate::directory::{Directory, Party};
 use crate::outbox::Outbox;
 use crate::tls::{Acceptor, Dialer, Stream, explain};
-use crate::wire::{Lane, Traffic, Wire};
+use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
 const MAX_DIALS: usize = 256;
 /// Connections that have not yet proved a key.
@@ -122,6 +122,9 @@ impl Mesh {
 
     /// Queues `message`, and connects if need be. Never blocks.
     pub fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
+        if message.len() > lane.limit_between_nodes() {
+            return tracing::error!("a message of {} bytes is too long to send", message.len());
+        }
         let peer = self.peer(to);
         if !peer.outbox.push(lane, message) {
             self.traffic().dropped.fetch_add(1, Relaxed);
@@ -224,7 +227,7 @@ impl Mesh {
 
         let (reader, writer) = tokio::io::split(stream);
         let (opened, heard) = (Instant::now(), AtomicBool::new(false));
-        let read = wire.read(reader, |lane, message| {
+        let read = wire.read(reader, Lane::limit_between_nodes, |lane, message| {
             heard.store(true, Relaxed);
             Ok(handler.message(node, lane, message))
         });
@@ -264,7 +267,7 @@ impl Mesh {
         let connection = last_operator.fetch_add(1, Relaxed);
         let outbox = Arc::new(Outbox::default());
         let (reader, writer) = tokio::io::split(stream);
-        let read = wire.read(reader, |_, message| {
+        let read = wire.read(reader, |_| MAX_MESSAGE_BYTES, |_, message| {
             let (number, request) = split_number(message)?;
             let responder = Responder { number, outbox: outbox.clone() };
             handler.call(Call { operator: operator.clone(), connection, request, responder });

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::wire::{LANES, Lane, MAX_MESSAGE_BYTES};
+use crate::wire::{LANES, Lane};
 
 /// A lane that holds this much takes no more, so it never holds more than this and one message.
 const LANE_BYTES: usize = 8 << 20;
@@ -30,12 +30,8 @@ struct Queue {
 }
 
 impl Outbox {
-    /// Returns false, and drops the message, if it is too long or its lane is full.
+    /// Returns false, and drops the message, if its lane is full.
     pub fn push(&self, lane: Lane, message: Bytes) -> bool {
-        message.len() <= MAX_MESSAGE_BYTES && self.push_any_length(lane, message)
-    }
-
-    pub fn push_any_length(&self, lane: Lane, message: Bytes) -> bool {
         let mut lanes = self.lanes.lock();
         let queue = &mut lanes[lane as usize];
         if queue.bytes >= LANE_BYTES {

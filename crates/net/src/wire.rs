@@ -24,8 +24,10 @@ use crate::outbox::Outbox;
 
 /// A peer that sends a longer message loses its connection.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// The limit in the bulk lane between nodes, where a block with a snapshot is one message.
+const MAX_COPY_BYTES: usize = 256 << 20;
 /// What all connections together may hold in messages that have not fully arrived.
-const MAX_PARTIAL_BYTES: usize = 256 << 20;
+const MAX_PARTIAL_BYTES: usize = 384 << 20;
 const FRAGMENT_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 4;
 /// How long a sender goes unread after one of its messages found no room.
@@ -46,6 +48,10 @@ pub enum Lane {
 
 impl Lane {
     const ALL: [Self; LANES] = [Self::Quick, Self::Seal, Self::Bulk, Self::Gossip];
+
+    pub(crate) fn limit_between_nodes(self) -> usize {
+        if self == Self::Bulk { MAX_COPY_BYTES } else { MAX_MESSAGE_BYTES }
+    }
 }
 
 /// Totals over a process's connections, before encryption.
@@ -108,19 +114,21 @@ impl Wire {
     pub async fn read(
         &self,
         stream: impl AsyncRead + Unpin,
+        limit: fn(Lane) -> usize,
         deliver: impl FnMut(Lane, Bytes) -> io::Result<bool>,
     ) -> io::Result<Infallible> {
         let evicted = Arc::new(Notify::new());
         tokio::select! {
             biased;
             () = evicted.notified() => Err(io::Error::other("left a long message unfinished")),
-            failed = self.read_fragments(stream, &evicted, deliver) => failed,
+            failed = self.read_fragments(stream, limit, &evicted, deliver) => failed,
         }
     }
 
     async fn read_fragments(
         &self,
         mut stream: impl AsyncRead + Unpin,
+        limit: fn(Lane) -> usize,
         evicted: &Arc<Notify>,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<bool>,
     ) -> io::Result<Infallible> {
@@ -138,7 +146,7 @@ impl Wire {
             let slot = &mut unfinished[lane as usize];
             if last == 0 || slot.is_some() {
                 let partial = slot.get_or_insert_with(|| Partial::new(self, evicted));
-                partial.extend(&bytes)?;
+                partial.extend(&bytes, limit(lane))?;
                 if last == 0 {
                     continue;
                 }
@@ -181,8 +189,8 @@ impl<'a> Partial<'a> {
         Self { wire, age, bytes: Vec::new() }
     }
 
-    fn extend(&mut self, fragment: &[u8]) -> io::Result<()> {
-        if self.bytes.len() + fragment.len() > MAX_MESSAGE_BYTES {
+    fn extend(&mut self, fragment: &[u8], limit: usize) -> io::Result<()> {
+        if self.bytes.len() + fragment.len() > limit {
             return Err(io::Error::other("sent a message over the length limit"));
         }
         self.bytes.extend_from_slice(fragment);
@@ -220,7 +228,7 @@ mod tests {
         let mut arrived = Vec::new();
         let Err(error) = tokio::select! {
             failed = wire.write(near, outbox) => failed,
-            failed = wire.read(far, |lane, message| {
+            failed = wire.read(far, |_| MAX_MESSAGE_BYTES, |lane, message| {
                 arrived.push((lane, message));
                 if arrived.len() < count { Ok(true) } else { Err(io::ErrorKind::Other.into()) }
             }) => failed,
@@ -245,8 +253,7 @@ mod tests {
     #[tokio::test]
     async fn a_message_over_the_limit_ends_the_connection() {
         let (outbox, huge) = (Outbox::default(), Bytes::from(vec![0; MAX_MESSAGE_BYTES + 1]));
-        assert!(!outbox.push(Lane::Bulk, huge.clone()));
-        outbox.push_any_length(Lane::Bulk, huge);
+        outbox.push(Lane::Bulk, huge);
         assert!(carry(&outbox, 1).await.unwrap_err().to_string().contains("length limit"));
     }
 
@@ -257,7 +264,7 @@ mod tests {
         let mut hoard = Vec::new();
         for _ in 0..=MAX_PARTIAL_BYTES / MAX_MESSAGE_BYTES {
             let mut partial = Partial::new(&wire, &signal);
-            partial.extend(&fragment).unwrap();
+            partial.extend(&fragment, MAX_MESSAGE_BYTES).unwrap();
             partial.bytes = Vec::new();
             hoard.push(partial);
         }

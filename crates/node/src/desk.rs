@@ -7,7 +7,7 @@ use std::time::Duration;
 use inquest_check::{Certified, Cluster};
 use inquest_log::Pages;
 use inquest_net::{Change, Refusal, Request, Response, Written};
-use inquest_proto::{Author, Input, Phase};
+use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, Signer};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -143,12 +143,7 @@ fn invalid(reason: String) -> Response {
 
 async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written, Refusal> {
     let seconds = WRITE_TIMEOUT.as_secs();
-    timeout(WRITE_TIMEOUT, app.recording()).await.map_err(|_| {
-        Refusal::NotRecording(match app.recorder_status().phase {
-            Phase::CatchingUp => "it waits to hear from its witnesses and the notaries".into(),
-            _ => "it waits for a seal, which takes its witnesses and a quorum of notaries".into(),
-        })
-    })?;
+    timeout(WRITE_TIMEOUT, app.recording()).await.map_err(|_| Refusal::NotRecording(app.0.obstacle().unwrap_or_default()))?;
     let submitted = timeout(WRITE_TIMEOUT, app.submit(changes, Some(author), true)).await;
     let mut ticket = submitted.map_err(|_| Refusal::Busy)?;
     timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;

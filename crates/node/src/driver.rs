@@ -88,10 +88,11 @@ fn dispatch(hub: &Hub, outputs: &mut Vec<Output>) {
             Output::Standing { id, tuples } => hub.subscribers.start(id, tuples),
             Output::Changed(changes) => hub.subscribers.publish(&changes),
             Output::Status(status) => {
-                let before = hub.status.send_replace(*status).phase;
-                let phase = hub.status.borrow().phase;
-                if phase != before {
-                    tracing::info!("the log is now in phase {phase:?}");
+                let (before, _) = (hub.obstacle(), hub.status.send_replace(*status));
+                match hub.obstacle() {
+                    now if now == before => {}
+                    Some(why) => tracing::info!("not recording: {why}"),
+                    None => tracing::info!("recording"),
                 }
                 hub.writes.forget_abandoned();
             }

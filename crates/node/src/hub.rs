@@ -84,6 +84,16 @@ impl Hub {
         }
     }
 
+    /// What keeps the node from recording as a member, if anything does.
+    pub fn obstacle(&self) -> Option<String> {
+        if !self.cluster().roster().is_active(self.me) {
+            return Some("the roster does not list it as active".into());
+        }
+        let status = self.status.borrow();
+        let waiting_for = status.waiting_for.as_deref().unwrap_or("its witnesses and a seal");
+        (status.phase != Phase::Recording).then(|| format!("it is waiting for {waiting_for}"))
+    }
+
     /// Ends every thread. The first outcome stands.
     pub fn stop(&self, outcome: Result<(), String>) {
         self.stopped.send_modify(|stopped| _ = stopped.get_or_insert(outcome));

@@ -26,15 +26,10 @@ pub(crate) async fn serve(hub: Arc<Hub>, listener: TcpListener) {
     }
 }
 
-async fn ready(State(hub): State<Arc<Hub>>) -> (StatusCode, &'static str) {
-    let not_ready = |why| (StatusCode::SERVICE_UNAVAILABLE, why);
-    if !hub.cluster().roster().is_active(hub.me) {
-        return not_ready("the roster does not list this node as active\n");
-    }
-    match hub.status.borrow().phase {
-        Phase::Recording => (StatusCode::OK, "recording\n"),
-        Phase::CatchingUp => not_ready("catching up with its witnesses and the notaries\n"),
-        Phase::Announcing => not_ready("waiting for its first block to be sealed\n"),
+async fn ready(State(hub): State<Arc<Hub>>) -> (StatusCode, String) {
+    match hub.obstacle() {
+        None => (StatusCode::OK, "recording\n".into()),
+        Some(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
     }
 }
 

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 
 /// A sender that has this much waiting gets no more in.
 const SENDER_BYTES: usize = 8 << 20;
-/// Above this, only senders below their equal share get more in.
+/// Above this, a sender gets no more in than its equal share.
 const TOTAL_BYTES: usize = 32 << 20;
 /// What an item costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 256;
@@ -47,7 +47,7 @@ impl<T> FairQueue<T> {
         let state = self.state.lock();
         let waiting = state.backlogs.get(&sender).map_or(0, |backlog| backlog.bytes);
         let share = TOTAL_BYTES / state.backlogs.len().max(1);
-        if waiting >= SENDER_BYTES || (state.bytes >= TOTAL_BYTES && waiting >= share) {
+        if waiting >= SENDER_BYTES || (state.bytes >= TOTAL_BYTES && waiting + bytes > share) {
             return Err(item);
         }
         self.append(state, sender, bytes + OVERHEAD_BYTES, item);
@@ -137,7 +137,7 @@ mod tests {
             (0..120).for_each(|liar| drop(queue.push(liar, 10_000, ())));
         }
         assert!(queue.state.lock().bytes < 2 * TOTAL_BYTES);
-        assert!(queue.push(0, 10, ()).is_err());
+        assert!(queue.push(0, 10_000, ()).is_err());
         assert!((0..100).all(|_| queue.push(1000, 1000, ()).is_ok()));
         while queue.pop().is_some() {}
         assert_eq!(queue.state.lock().bytes, 0);

@@ -1,0 +1,72 @@
+//! Evidence finds its way to the notaries, and metrics show the state of the cluster.
+
+use inquest_check::Evidence;
+use inquest_log::Head;
+use inquest_net::{Request, Response, read_key};
+use inquest_roster::{Hash, Incarnation, Signer, Time};
+
+use crate::site::{Site, eventually};
+
+/// Two histories in the name of `r-1`, signed with the key of `signer`.
+fn two_heads(site: &Site, signer: &str) -> Request {
+    let key = read_key(&site.dir.key_path(signer)).unwrap();
+    let signer = Signer::new(key, &site.dir.rosters().unwrap(), site.node("r-1"), Incarnation([1; 8]));
+    let head = |root| Head { blocks: 1, end: 1, closed: Time(1), root: Hash([root; 32]), events: 0 };
+    Request::Accuse(Box::new(Evidence::TwoHeads(Box::new([1, 2].map(|n| signer.sign(head(n)))))))
+}
+
+fn kept(site: &Site, name: &str) -> Option<usize> {
+    match site.call(name, &Request::Faults { skip: 0 }) {
+        Ok(Response::Faults { evidence, .. }) => Some(evidence.len()),
+        _ => None,
+    }
+}
+
+#[test]
+fn true_evidence_reaches_every_notary_and_stays() {
+    let mut site = Site::running(8);
+    let rosters = site.dir.rosters().unwrap();
+    let (notaries, others): (Vec<_>, Vec<_>) =
+        (0..8).map(|n| format!("r-{n}")).partition(|name| rosters.duties().is_notary(site.node(name)));
+    let forged = site.call(&others[0], &two_heads(&site, "r-0")).unwrap_err();
+    assert!(forged.to_string().contains("forged"), "{forged}");
+
+    site.kill(&notaries[0]);
+    for _ in 0..2 {
+        site.call(&others[0], &two_heads(&site, "r-1")).unwrap();
+    }
+    for notary in &notaries[1..] {
+        eventually(notary, || kept(&site, notary) == Some(1));
+    }
+    site.start(&notaries[0]);
+    eventually("the notary that was down", || kept(&site, &notaries[0]) == Some(1));
+
+    notaries.iter().chain(&others).for_each(|name| site.kill(name));
+    site.start(&notaries[1]);
+    eventually("a restart", || site.metric(&notaries[1], "inquest_liars") == Some(1.0));
+}
+
+#[test]
+fn every_sample_alert_has_its_metric_and_outages_move_them() {
+    let mut site = Site::running(4);
+    let metric = |site: &Site, name| site.metric("r-0", name);
+    let alerts = include_str!("../../../../deploy/alerts.yml");
+    let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("inquest_")) {
+        eventually(name, || metric(&site, name).is_some());
+    }
+    eventually("a margin", || metric(&site, "inquest_quorum_margin") == Some(1.0));
+    eventually("three copies", || metric(&site, "inquest_missing_copies") == Some(0.0));
+
+    site.kill("r-3");
+    eventually("no margin", || metric(&site, "inquest_quorum_margin") == Some(0.0));
+    eventually("a missing copy", || metric(&site, "inquest_missing_copies") == Some(1.0));
+}
+
+#[test]
+fn a_node_without_a_quorum_is_not_ready_and_says_why() {
+    let mut site = Site::new(4);
+    site.start("r-0");
+    eventually("a reason", || site.page("r-0", "/ready").contains("waiting for a seal"));
+    assert!(site.page("r-0", "/ready").starts_with("HTTP/1.1 503"));
+}

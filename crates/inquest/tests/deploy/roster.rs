@@ -1,0 +1,118 @@
+//! Changing the roster of a running cluster.
+
+use std::fs;
+
+use inquest_net::{CallError, Refusal, Request, read_key};
+use inquest_roster::{Roster, Rosters, SecretKey};
+use serde_json::json;
+
+use crate::site::{Site, eventually};
+
+const ROUTE: &str = "route(10.4.0.0/16";
+
+/// `r-0` originates a prefix, which reaches `r-2` through `r-1`.
+fn routed(nodes: usize) -> Site {
+    let site = Site::running(nodes);
+    site.link("r-0", "r-1");
+    site.link("r-1", "r-2");
+    site.put("r-0", "originate(10.4.0.0/16)");
+    site.await_holding("r-2", ROUTE, true);
+    site
+}
+
+#[test]
+fn a_node_joins_and_another_retires() {
+    let mut site = routed(4);
+    let address = site.free_address().to_string();
+    let added = site.run(&["roster", "add", "edge", &address]);
+    assert_eq!(added, json!({"version": 1, "adopted": 4, "missed": ["edge"]}));
+    site.start("edge");
+    site.await_ready("edge");
+    site.link("r-2", "edge");
+    site.await_holding("edge", ROUTE, true);
+
+    site.run(&["roster", "retire", "r-3"]);
+    site.kill("r-3");
+    eventually("three copies", || site.status("r-0").unwrap().holders.contains(&site.node("edge")));
+    site.assert_nobody_is_accused();
+}
+
+#[test]
+fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
+    let mut site = routed(5);
+    site.run(&["roster", "rotate", "r-1"]);
+    assert!(site.await_exit("r-1").contains("gives this node another key"));
+    site.start("r-1");
+    site.await_ready("r-1");
+    site.put("r-0", "originate(10.5.0.0/16)");
+    site.await_holding("r-2", "route(10.5.0.0/16", true);
+    site.assert_nobody_is_accused();
+}
+
+#[test]
+fn new_rules_reach_a_node_that_was_down_and_an_old_roster_file() {
+    let mut site = routed(5);
+    let old_roster = fs::read(site.dir.roster_path()).unwrap();
+    site.kill("r-2");
+    let added = "\nderived far(prefix: prefix).\nrule distant: far(P) :- route(P, _, C, _), C > 1.\n";
+    fs::write(site.path("next.rules"), inquest_rules::STANDARD.to_owned() + added).unwrap();
+    assert_eq!(site.run(&["roster", "rules", "next.rules"])["missed"], json!(["r-2"]));
+
+    site.start("r-2");
+    eventually("gossip", || site.status("r-2").is_some_and(|status| status.roster_version == 1));
+    site.await_holding("r-2", "far(10.4.0.0/16", true);
+    site.assert_nobody_is_accused();
+
+    fs::write(site.dir.roster_path(), old_roster).unwrap();
+    assert_eq!(site.run(&["roster", "pull"]), json!({"version": 1}));
+    assert_eq!(site.run(&["roster", "show"])["version"], 1);
+}
+
+#[test]
+fn quarantine_retracts_a_nodes_word_and_a_rebuilt_machine_returns() {
+    let mut site = routed(5);
+    site.run(&["roster", "quarantine", "r-1"]);
+    site.await_holding("r-2", ROUTE, false);
+    assert!(site.page("r-1", "/ready").contains("does not list it as active"));
+
+    site.kill("r-1");
+    fs::remove_dir_all(site.dir.data_path("r-1")).unwrap();
+    site.run(&["roster", "readmit", "r-1"]);
+    fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
+    site.start("r-1");
+    site.await_ready("r-1");
+    site.await_holding("r-2", ROUTE, true);
+    let lies = |name| site.metric(name, "inquest_liars");
+    site.put("r-1", "originate(10.5.0.0/16)");
+    site.await_holding("r-2", "route(10.5.0.0/16", true);
+    assert_eq!(["r-0", "r-1", "r-2", "r-3", "r-4"].map(lies), [Some(0.0); 5]);
+}
+
+#[test]
+fn operators_may_do_only_what_the_roster_says() {
+    let site = Site::running(2);
+    let public = site.run(&["keygen", "ana.key"])["key"].as_str().unwrap().to_owned();
+    let ana = read_key(&site.path("ana.key")).unwrap();
+    let ask = || site.call_as(ana.clone(), "r-0", &Request::Status);
+    let write = || site.call_as(ana.clone(), "r-0", &site.write_request("originate(10.0.0.0/8)"));
+    assert!(ask().unwrap_err().to_string().contains("does not list this key"));
+
+    site.run(&["roster", "allow", "ana", &public]);
+    ask().unwrap();
+    assert_eq!(write().unwrap_err(), CallError::Refused(Refusal::ReadOnly));
+    site.run(&["roster", "allow", "ana", &public, "--write"]);
+    write().unwrap();
+    site.run(&["roster", "revoke", "ana"]);
+    assert!(matches!(ask(), Err(CallError::Unreachable(_))));
+}
+
+#[test]
+fn a_node_takes_no_chain_from_another_root() {
+    let site = Site::running(1);
+    let (first, root) = (site.dir.rosters().unwrap().latest().clone(), SecretKey::generate());
+    let second = Roster { version: 1, ..first.clone() };
+    let foreign = Rosters::found(&root, first).unwrap().extended(&root, second).unwrap();
+    let refusal = site.call("r-0", &Request::Adopt(foreign.to_json())).unwrap_err();
+    assert!(refusal.to_string().contains("does not continue"), "{refusal}");
+    assert_eq!(site.status("r-0").unwrap().roster_version, 0);
+}

@@ -1,0 +1,248 @@
+//! A folder with a roster, and the node processes that run from it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use inquest_net::{CallError, Change, Client, Dir, Request, Response, Status};
+use inquest_roster::{NodeId, SecretKey};
+use inquest_rules::Program;
+use serde_json::{Value, json};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Site {
+    pub dir: Dir,
+    folder: tempfile::TempDir,
+    /// A loopback address of its own, so that no other test's socket takes a stopped node's port.
+    host: Ipv4Addr,
+    ports: Vec<u16>,
+    metrics: BTreeMap<String, SocketAddr>,
+    processes: BTreeMap<String, Child>,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Site {
+    /// Founds a cluster of `r-0`, `r-1` and so on, and starts none of it.
+    pub fn new(nodes: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let [a, b, ..] = *SecretKey::generate().seed();
+        let mut site = Self {
+            dir: Dir::new(folder.path()),
+            folder,
+            host: Ipv4Addr::new(127, a, b, 2),
+            ports: Vec::new(),
+            metrics: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
+        };
+        let list: String = (0..nodes).map(|n| format!("r-{n} {}\n", site.free_address())).collect();
+        fs::write(site.path("nodes.txt"), list).unwrap();
+        site.run(&["roster", "init", "nodes.txt"]);
+        site
+    }
+
+    pub fn running(nodes: usize) -> Self {
+        let mut site = Self::new(nodes);
+        (0..nodes).for_each(|number| site.start(&format!("r-{number}")));
+        (0..nodes).for_each(|number| site.await_ready(&format!("r-{number}")));
+        site
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn free_address(&mut self) -> SocketAddr {
+        let mut free = std::iter::repeat_with(|| TcpListener::bind((self.host, 0))?.local_addr());
+        let address = free.find(|free| !self.ports.contains(&free.as_ref().unwrap().port()));
+        let address = address.unwrap().unwrap();
+        self.ports.push(address.port());
+        address
+    }
+
+    /// Runs a command that must succeed, and gives its JSON.
+    pub fn run(&self, arguments: &[&str]) -> Value {
+        let output = self.command(arguments).arg("--json").output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{arguments:?}: {complaint}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// Runs a command that must fail, and say `expected`.
+    pub fn refuse(&self, arguments: &[&str], expected: &str) {
+        let output = self.command(arguments).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && complaint.contains(expected), "{arguments:?}: {complaint}");
+    }
+
+    /// Writes `NAME.toml`. As on a real machine, the node gets a copy of the roster as it is at the
+    /// first call, and no later one.
+    pub fn configure(&mut self, name: &str) -> String {
+        if !self.metrics.contains_key(name) {
+            let metrics = self.free_address();
+            self.metrics.insert(name.into(), metrics);
+            fs::copy(self.dir.roster_path(), self.path(&format!("{name}.json"))).unwrap();
+        }
+        let config = format!(
+            "name = '{name}'\nroster = '{name}.json'\nkey = 'keys/{name}.key'\n\
+             data = 'nodes/{name}'\nsocket = 'sockets/{name}'\nmetrics = '{}'\n",
+            self.metrics[name]
+        );
+        fs::write(self.path(&format!("{name}.toml")), &config).unwrap();
+        config
+    }
+
+    pub fn start(&mut self, name: &str) {
+        self.configure(name);
+        let log = File::options().append(true).create(true).open(self.path(&format!("{name}.log")));
+        let mut command = self.command(&["node", "--config", &format!("{name}.toml")]);
+        let process = command.stderr(log.unwrap()).spawn().unwrap();
+        assert!(self.processes.insert(name.into(), process).is_none());
+    }
+
+    pub fn kill(&mut self, name: &str) {
+        let mut process = self.processes.remove(name).unwrap();
+        process.kill().unwrap();
+        process.wait().unwrap();
+    }
+
+    /// Waits for the node to stop of its own accord, and gives its log.
+    pub fn await_exit(&mut self, name: &str) -> String {
+        let process = self.processes.get_mut(name).unwrap();
+        eventually("the node to stop", || process.try_wait().unwrap().is_some());
+        self.processes.remove(name);
+        fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
+    }
+
+    pub fn await_ready(&self, name: &str) {
+        eventually(name, || self.page(name, "/ready").starts_with("HTTP/1.1 200"));
+    }
+
+    /// The whole HTTP response, or nothing if the node is down.
+    pub fn page(&self, name: &str, path: &str) -> String {
+        let mut response = String::new();
+        let _ = TcpStream::connect(self.metrics[name]).and_then(|mut stream| {
+            write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")?;
+            stream.read_to_string(&mut response)
+        });
+        response
+    }
+
+    pub fn metric(&self, name: &str, metric: &str) -> Option<f64> {
+        let page = self.page(name, "/metrics");
+        page.lines().find_map(|line| line.strip_prefix(metric)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    pub fn node(&self, name: &str) -> NodeId {
+        self.dir.rosters().unwrap().latest().find(name).unwrap()
+    }
+
+    pub fn call(&self, name: &str, request: &Request) -> Result<Response, CallError> {
+        self.call_as(self.dir.operator_key().unwrap(), name, request)
+    }
+
+    pub fn call_as(&self, key: SecretKey, name: &str, request: &Request) -> Result<Response, CallError> {
+        let client = Client::new(self.dir.rosters().unwrap(), key);
+        self.runtime.block_on(client.call(self.node(name), request))
+    }
+
+    pub fn status(&self, name: &str) -> Option<Status> {
+        match self.call(name, &Request::Status) {
+            Ok(Response::Status(status)) => Some(*status),
+            _ => None,
+        }
+    }
+
+    pub fn write_request(&self, tuple: &str) -> Request {
+        let rosters = self.dir.rosters().unwrap();
+        let program = Program::parse(&rosters.latest().program).unwrap();
+        let tuple = program.parse_tuple(tuple, rosters.latest()).unwrap();
+        Request::Write { changes: vec![Change { tuple, present: true }], why: String::new() }
+    }
+
+    pub fn put(&self, name: &str, tuple: &str) {
+        self.call(name, &self.write_request(tuple)).unwrap();
+    }
+
+    pub fn link(&self, one: &str, other: &str) {
+        self.put(one, &format!("link({other}, 1)"));
+        self.put(other, &format!("link({one}, 1)"));
+    }
+
+    /// Connects to the node's application stream.
+    pub fn attach(&self, name: &str) -> Stream {
+        let socket = UnixStream::connect(self.dir.socket_path(name)).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut stream = Stream(BufReader::new(socket));
+        assert_eq!(stream.receive(), json!({"type": "hello", "protocol": 1, "node": name}));
+        stream
+    }
+
+    /// Waits until the node does or does not hold a tuple that starts with `text`.
+    pub fn await_holding(&self, name: &str, text: &str, held: bool) {
+        eventually(&format!("{text} at {name} to be {held}"), || {
+            let mut stream = self.attach(name);
+            stream.send(&json!({"watch": [text.split('(').next()]}).to_string());
+            stream.receive().to_string().contains(text) == held
+        });
+    }
+
+    /// Gives witnesses a few seals in which to replay everything, and checks that they found nothing.
+    pub fn assert_nobody_is_accused(&self) {
+        for name in self.processes.keys() {
+            self.put(name, "originate(192.0.2.0/24)");
+        }
+        let now = inquest_roster::Time::now();
+        for name in self.processes.keys() {
+            eventually("the horizon", || self.status(name).is_some_and(|at| at.horizon > now));
+            assert_eq!(self.status(name).unwrap().faults, 0, "at {name}");
+        }
+    }
+
+    fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_inquest"));
+        command.current_dir(self.folder.path()).env("INQUEST_DIR", self.folder.path()).args(arguments);
+        command
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for name in self.processes.keys().cloned().collect::<Vec<_>>() {
+            self.kill(&name);
+            if std::thread::panicking() {
+                let log = fs::read_to_string(self.path(&format!("{name}.log")));
+                eprintln!("--- {name}\n{}", log.unwrap_or_default());
+            }
+        }
+    }
+}
+
+pub struct Stream(pub BufReader<UnixStream>);
+
+impl Stream {
+    pub fn send(&mut self, line: &str) {
+        writeln!(self.0.get_mut(), "{line}").unwrap();
+    }
+
+    /// `null` at the end of the stream.
+    pub fn receive(&mut self) -> Value {
+        let mut line = String::new();
+        self.0.read_line(&mut line).unwrap();
+        if line.is_empty() { Value::Null } else { serde_json::from_str(&line).unwrap() }
+    }
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
