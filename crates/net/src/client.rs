@@ -257,7 +257,8 @@ impl Line {
             Err(error) => return error,
         };
         self.state.lock().doubtful = false;
-        let read = transport.wire.read(reader, |_| MAX_MESSAGE_BYTES, |_, message| self.deliver(message));
+        let read =
+            transport.wire.read(reader, |_| MAX_MESSAGE_BYTES, |_, message| self.deliver(message));
         let write = async {
             // If the node has refused our key, the reader is about to learn that.
             let failed = transport.wire.write(writer, &self.outbox).await;

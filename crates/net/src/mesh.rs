@@ -267,12 +267,16 @@ impl Mesh {
         let connection = last_operator.fetch_add(1, Relaxed);
         let outbox = Arc::new(Outbox::default());
         let (reader, writer) = tokio::io::split(stream);
-        let read = wire.read(reader, |_| MAX_MESSAGE_BYTES, |_, message| {
-            let (number, request) = split_number(message)?;
-            let responder = Responder { number, outbox: outbox.clone() };
-            handler.call(Call { operator: operator.clone(), connection, request, responder });
-            Ok(true)
-        });
+        let read = wire.read(
+            reader,
+            |_| MAX_MESSAGE_BYTES,
+            |_, message| {
+                let (number, request) = split_number(message)?;
+                let responder = Responder { number, outbox: outbox.clone() };
+                handler.call(Call { operator: operator.clone(), connection, request, responder });
+                Ok(true)
+            },
+        );
         tokio::select! {
             biased;
             _ = wire.write(writer, &outbox) => {}

@@ -143,7 +143,9 @@ fn invalid(reason: String) -> Response {
 
 async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written, Refusal> {
     let seconds = WRITE_TIMEOUT.as_secs();
-    timeout(WRITE_TIMEOUT, app.recording()).await.map_err(|_| Refusal::NotRecording(app.0.obstacle().unwrap_or_default()))?;
+    timeout(WRITE_TIMEOUT, app.recording())
+        .await
+        .map_err(|_| Refusal::NotRecording(app.0.obstacle().unwrap_or_default()))?;
     let submitted = timeout(WRITE_TIMEOUT, app.submit(changes, Some(author), true)).await;
     let mut ticket = submitted.map_err(|_| Refusal::Busy)?;
     timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;

@@ -10,8 +10,10 @@ use crate::site::{Site, eventually};
 /// Two histories in the name of `r-1`, signed with the key of `signer`.
 fn two_heads(site: &Site, signer: &str) -> Request {
     let key = read_key(&site.dir.key_path(signer)).unwrap();
-    let signer = Signer::new(key, &site.dir.rosters().unwrap(), site.node("r-1"), Incarnation([1; 8]));
-    let head = |root| Head { blocks: 1, end: 1, closed: Time(1), root: Hash([root; 32]), events: 0 };
+    let signer =
+        Signer::new(key, &site.dir.rosters().unwrap(), site.node("r-1"), Incarnation([1; 8]));
+    let head =
+        |root| Head { blocks: 1, end: 1, closed: Time(1), root: Hash([root; 32]), events: 0 };
     Request::Accuse(Box::new(Evidence::TwoHeads(Box::new([1, 2].map(|n| signer.sign(head(n)))))))
 }
 
@@ -26,8 +28,9 @@ fn kept(site: &Site, name: &str) -> Option<usize> {
 fn true_evidence_reaches_every_notary_and_stays() {
     let mut site = Site::running(8);
     let rosters = site.dir.rosters().unwrap();
-    let (notaries, others): (Vec<_>, Vec<_>) =
-        (0..8).map(|n| format!("r-{n}")).partition(|name| rosters.duties().is_notary(site.node(name)));
+    let (notaries, others): (Vec<_>, Vec<_>) = (0..8)
+        .map(|n| format!("r-{n}"))
+        .partition(|name| rosters.duties().is_notary(site.node(name)));
     let forged = site.call(&others[0], &two_heads(&site, "r-0")).unwrap_err();
     assert!(forged.to_string().contains("forged"), "{forged}");
 

@@ -54,7 +54,8 @@ fn new_rules_reach_a_node_that_was_down_and_an_old_roster_file() {
     let mut site = routed(5);
     let old_roster = fs::read(site.dir.roster_path()).unwrap();
     site.kill("r-2");
-    let added = "\nderived far(prefix: prefix).\nrule distant: far(P) :- route(P, _, C, _), C > 1.\n";
+    let added =
+        "\nderived far(prefix: prefix).\nrule distant: far(P) :- route(P, _, C, _), C > 1.\n";
     fs::write(site.path("next.rules"), inquest_rules::STANDARD.to_owned() + added).unwrap();
     assert_eq!(site.run(&["roster", "rules", "next.rules"])["missed"], json!(["r-2"]));
 

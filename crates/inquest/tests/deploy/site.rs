@@ -78,7 +78,10 @@ impl Site {
     pub fn refuse(&self, arguments: &[&str], expected: &str) {
         let output = self.command(arguments).output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && complaint.contains(expected), "{arguments:?}: {complaint}");
+        assert!(
+            !output.status.success() && complaint.contains(expected),
+            "{arguments:?}: {complaint}"
+        );
     }
 
     /// Writes `NAME.toml`. As on a real machine, the node gets a copy of the roster as it is at the
@@ -147,7 +150,12 @@ impl Site {
         self.call_as(self.dir.operator_key().unwrap(), name, request)
     }
 
-    pub fn call_as(&self, key: SecretKey, name: &str, request: &Request) -> Result<Response, CallError> {
+    pub fn call_as(
+        &self,
+        key: SecretKey,
+        name: &str,
+        request: &Request,
+    ) -> Result<Response, CallError> {
         let client = Client::new(self.dir.rosters().unwrap(), key);
         self.runtime.block_on(client.call(self.node(name), request))
     }
@@ -207,7 +215,10 @@ impl Site {
 
     fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_inquest"));
-        command.current_dir(self.folder.path()).env("INQUEST_DIR", self.folder.path()).args(arguments);
+        command
+            .current_dir(self.folder.path())
+            .env("INQUEST_DIR", self.folder.path())
+            .args(arguments);
         command
     }
 }
