@@ -1,17 +1,43 @@
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use chacha20::ChaCha20Rng;
+use chacha20::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
+
+use crate::Hash;
 
 /// An Ed25519 public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
-    /// The only signature check in the system, so every party accepts the same signatures.
+    /// Accepts the signatures that ZIP 215 does, so that a batch accepts the same ones as a single
+    /// check. AWS-LC is quicker for one, and accepts all of them but some that a signer has bent.
     pub fn verifies(&self, message: &[u8], signature: &Signature) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.0).verify(message, signature.as_bytes()).is_ok()
+            || batch_verifies(&[(*self, *signature, message.to_vec())])
     }
+
+    /// The same as [`Self::verifies`] on each, at half the cost.
+    pub(crate) fn all_verify(signed: &[(Self, Signature, Vec<u8>)]) -> bool {
+        if signed.len() < MIN_BATCH {
+            return signed.iter().all(|(key, signature, message)| key.verifies(message, signature));
+        }
+        batch_verifies(signed)
+    }
+}
+
+const MIN_BATCH: usize = 4;
+
+fn batch_verifies(signed: &[(PublicKey, Signature, Vec<u8>)]) -> bool {
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    for (key, Signature([r, s]), message) in signed {
+        let signature = ed25519_zebra::Signature::from_components(*r, *s);
+        batch.queue((key.0.into(), signature, message));
+    }
+    // The weights follow from the whole batch, so no signer can foresee them.
+    batch.verify(ChaCha20Rng::from_seed(Hash::of_value("batch", signed).0)).is_ok()
 }
 
 /// An Ed25519 signature, in two halves because serde's arrays stop at 32.
@@ -60,5 +86,37 @@ impl SecretKey {
 
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature::from_bytes(self.pair.sign(message).as_ref()).expect("signatures are 64 bytes")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn batch() -> Vec<(PublicKey, Signature, Vec<u8>)> {
+        let keys = (0..8).map(|seed| SecretKey::from_seed([seed; 32]));
+        keys.map(|key| (key.public(), key.sign(b"text"), b"text".to_vec())).collect()
+    }
+
+    #[test]
+    fn one_bad_signature_fails_a_batch() {
+        assert!(PublicKey::all_verify(&batch()));
+        for index in 0..8 {
+            let mut signed = batch();
+            signed[index].2.push(0);
+            assert!(!PublicKey::all_verify(&signed));
+            assert!(!signed[index].0.verifies(&signed[index].2, &signed[index].1));
+        }
+    }
+
+    #[test]
+    fn a_bent_signature_passes_alone_as_it_does_in_a_batch() {
+        // The key is the neutral point and R has order 4, so only a cofactored check accepts this.
+        let mut neutral = [0; 32];
+        neutral[0] = 1;
+        let (key, bent) = (PublicKey(neutral), Signature([[0; 32]; 2]));
+        assert!(UnparsedPublicKey::new(&ED25519, &key.0).verify(b"", bent.as_bytes()).is_err());
+        assert!(key.verifies(b"", &bent));
+        assert!(PublicKey::all_verify(&[batch(), vec![(key, bent, Vec::new())]].concat()));
     }
 }

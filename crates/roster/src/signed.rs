@@ -1,6 +1,8 @@
+use std::borrow::Borrow;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Incarnation, NodeId, Rosters, SecretKey, Signature};
+use crate::{Hash, Incarnation, NodeId, PublicKey, Rosters, SecretKey, Signature};
 
 /// Something that a node can sign.
 pub trait Statement: Serialize {
@@ -30,11 +32,26 @@ pub enum Forged {
 
 impl<T: Statement> Signed<T> {
     pub fn verify(&self, rosters: &Rosters) -> Result<(), Forged> {
+        let genuine =
+            self.key(rosters)?.verifies(&self.message(rosters.cluster()), &self.signature);
+        genuine.then_some(()).ok_or(Forged::Signature)
+    }
+
+    /// The same as [`Self::verify`] on each, but quicker.
+    pub fn verify_all(
+        all: impl IntoIterator<Item = impl Borrow<Self>>,
+        rosters: &Rosters,
+    ) -> Result<(), Forged> {
+        let parts =
+            |one: &Self| Ok((one.key(rosters)?, one.signature, one.message(rosters.cluster())));
+        let all = all.into_iter().map(|one| parts(one.borrow())).collect::<Result<Vec<_>, _>>()?;
+        PublicKey::all_verify(&all).then_some(()).ok_or(Forged::Signature)
+    }
+
+    fn key(&self, rosters: &Rosters) -> Result<PublicKey, Forged> {
         let version = self.roster_version;
         let roster = rosters.version(version).ok_or(Forged::UnknownVersion(version))?;
-        let member = roster.member(self.signer).ok_or(Forged::UnknownSigner)?;
-        let genuine = member.key.verifies(&self.message(rosters.cluster()), &self.signature);
-        genuine.then_some(()).ok_or(Forged::Signature)
+        Ok(roster.member(self.signer).ok_or(Forged::UnknownSigner)?.key)
     }
 
     fn message(&self, cluster: Hash) -> Vec<u8> {

@@ -70,9 +70,13 @@ impl Certificate {
             return Err(Uncertified::Signers);
         }
         let body = Vote { height: header.height, round: self.round, phase, header: header.hash() };
-        self.signatures.iter().try_for_each(|&(signer, incarnation, signature)| {
-            let vote = Signed { signer, roster_version, incarnation, body, signature };
-            vote.verify(rosters).map_err(|_| Uncertified::Signature)
-        })
+        let votes = self.signatures.iter().map(|&(signer, incarnation, signature)| Signed {
+            signer,
+            roster_version,
+            incarnation,
+            body,
+            signature,
+        });
+        Signed::verify_all(votes, rosters).map_err(|_| Uncertified::Signature)
     }
 }
