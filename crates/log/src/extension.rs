@@ -17,6 +17,21 @@ pub struct Extension {
     steps: Vec<(u32, Summary)>,
 }
 
+/// An [`Extension`] without its base, if the receiver has that already.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abridged {
+    base: Option<Peaks>,
+    steps: Vec<(u32, Summary)>,
+}
+
+impl Abridged {
+    /// The inverse of [`Extension::abridged`].
+    pub fn restored(self, known: Option<&Extension>) -> Option<Extension> {
+        let base = self.base.or_else(|| Some(known?.base.clone()))?;
+        Some(Extension { base, steps: self.steps })
+    }
+}
+
 impl Extension {
     pub(crate) fn at(base: Peaks) -> Self {
         Self { base, steps: Vec::new() }
@@ -84,6 +99,21 @@ impl Extension {
             }
         }
         narrow
+    }
+
+    /// The one extension that is based at `head` and has no steps, if this one leads there.
+    pub fn ending_at(&self, head: &Head) -> Option<Self> {
+        let mut end = self.clone();
+        let arrives =
+            self.base.is_valid() && self.steps.len() <= MAX_STEPS && end.rebase(head.blocks);
+        let exact = arrives && end.steps.is_empty() && !end.base.peaks.is_empty();
+        (exact && end.base.summary() == Summary::of(head)).then_some(end)
+    }
+
+    /// Leaves out the base if `known` has the same one.
+    pub fn abridged(self, known: Option<&Self>) -> Abridged {
+        let base = Some(self.base).filter(|base| known.is_none_or(|known| known.base != *base));
+        Abridged { base, steps: self.steps }
     }
 
     /// The number of blocks in the base.

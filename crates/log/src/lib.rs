@@ -28,7 +28,7 @@ mod writer;
 pub use audit::{Discrepancy, IndexAudit};
 pub use block::{Block, Opened, Outline, Probe};
 pub use commitment::{Batch, Commitment, Cursor, Hint, Message, Span};
-pub use extension::Extension;
+pub use extension::{Abridged, Extension};
 pub use head::Head;
 pub use header::BlockInfo;
 pub use lookup::Version;

@@ -1,9 +1,11 @@
 //! How one seal follows from the last: a pure function of the leader's changes and time.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use inquest_check::seal::{Certificate, Header, Row, Seal, Table, Tree};
-use inquest_log::{Extension, Head};
+use inquest_log::{Abridged, Extension, Head};
 use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
@@ -15,16 +17,27 @@ pub(crate) const MAX_HOLDERS: usize = 9;
 const MAX_LATE_SPANS: usize = 8;
 const LATE_MS: u64 = 10_000;
 
-/// The latest seal that a notary knows. Before the first, a seal of height 0 that nobody signed.
-pub(crate) struct Tip {
+/// A seal, with what it takes to check the next one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
     pub seal: Arc<Seal>,
+    pub peaks: Peaks,
+}
+
+/// For each row, the peaks of that log's history tree. They are two thirds of a whole extension
+/// and hardly change, so notaries keep them. They need no signature: the head is their hash.
+type Peaks = BTreeMap<NodeId, Arc<Extension>>;
+
+/// The latest ledger that a notary knows. Before the first, one of height 0 that nobody signed.
+pub(crate) struct Tip {
+    pub ledger: Arc<Ledger>,
     pub tree: Tree,
 }
 
 /// What a leader adds to the table. Both lists are by ascending signer.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
-    pub heads: Vec<(Signed<Head>, Extension)>,
+    pub heads: Vec<(Signed<Head>, Abridged)>,
     pub holdings: Vec<Signed<Holding>>,
 }
 
@@ -32,6 +45,7 @@ pub(crate) struct Changes {
 pub(crate) struct Draft {
     pub table: Table,
     pub tree: Tree,
+    peaks: Peaks,
 }
 
 impl Tip {
@@ -48,32 +62,49 @@ impl Tip {
             leader: NodeId(0),
             passed_over: Vec::new(),
         };
-        Self::of(Seal { header, certificate: Certificate::default(), table: Table::default() })
+        let table = Table::default();
+        let draft = Draft { tree: table.tree(), table, peaks: Peaks::new() };
+        Self::drafted(header, Certificate::default(), draft)
     }
 
-    pub fn of(seal: Seal) -> Self {
-        Self { tree: seal.table.tree(), seal: Arc::new(seal) }
+    /// None unless the seal is certified and the peaks are those of its rows.
+    pub fn checked(ledger: Arc<Ledger>, rosters: &Rosters) -> Option<Self> {
+        let Ledger { seal, peaks } = &*ledger;
+        Seal::clone(seal).certify(rosters).ok()?;
+        let fits = |row: &Row| {
+            let kept = peaks.get(&row.head.signer);
+            kept.is_some_and(|kept| kept.ending_at(&row.head.body).as_ref() == Some(kept))
+        };
+        let whole = peaks.len() == seal.table.rows().count() && seal.table.rows().all(fits);
+        whole.then(|| Self { tree: seal.table.tree(), ledger: ledger.clone() })
     }
 
     pub fn drafted(header: Header, certificate: Certificate, draft: Draft) -> Self {
-        Self { seal: Arc::new(Seal { header, certificate, table: draft.table }), tree: draft.tree }
+        let seal = Arc::new(Seal { header, certificate, table: draft.table });
+        Self { ledger: Arc::new(Ledger { seal, peaks: draft.peaks }), tree: draft.tree }
+    }
+
+    pub fn seal(&self) -> &Arc<Seal> {
+        &self.ledger.seal
     }
 
     pub fn header(&self) -> &Header {
-        &self.seal.header
+        &self.seal().header
     }
 
     pub fn table(&self) -> &Table {
-        &self.seal.table
+        &self.seal().table
     }
 
     /// Whether the next seal may have this head. Its signature is not checked.
     pub fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
-        let old = self.table().row(head.signer).map(|row| &row.head);
-        let versions = old.map_or(0, |old| old.roster_version)..=self.header().next_roster_version;
-        versions.contains(&head.roster_version)
-            && head.body.blocks > old.map_or(0, |old| old.body.blocks)
-            && extension.proves(old.map(|old| &old.body), &head.body)
+        self.peaks_after(head, extension).is_some()
+    }
+
+    /// The least that proves an admitted head to a notary with this tip.
+    pub fn abridge(&self, head: &Signed<Head>, extension: &Extension) -> Abridged {
+        let old = self.table().row(head.signer).map(|row| &row.head.body);
+        extension.narrowed(old).abridged(self.peaks_of(head.signer))
     }
 
     /// Whether the next seal could still take anything from this report.
@@ -81,42 +112,37 @@ impl Tip {
         self.admits(&report.head, &report.extension) || lacks_holding(self.table(), report)
     }
 
-    /// Whether every change is signed by its node, and every head extends the sealed one.
-    pub fn accepts(&self, changes: &Changes, rosters: &Rosters) -> bool {
-        let Changes { heads, holdings } = changes;
-        heads.is_sorted_by(|(a, _), (b, _)| a.signer < b.signer)
-            && holdings.is_sorted_by(|a, b| a.signer < b.signer)
-            && heads.iter().all(|(head, extension)| self.admits(head, extension))
-            && heads.iter().all(|(head, _)| head.verify(rosters).is_ok())
-            && holdings.iter().all(|holding| self.accepts_holding(holding, rosters))
-    }
-
-    pub fn accepts_holding(&self, holding: &Signed<Holding>, rosters: &Rosters) -> bool {
-        let row = self.table().row(holding.signer);
-        let oldest = row.map_or(0, |row| row.head.roster_version);
-        (oldest..=self.header().next_roster_version).contains(&holding.roster_version)
+    /// Whether the next seal may have this statement. Its signature is not checked.
+    pub fn admits_holding(&self, holding: &Signed<Holding>) -> bool {
+        self.versions_for(holding.signer).contains(&holding.roster_version)
             && holding.body.holders.len() <= MAX_HOLDERS
-            && holding.verify(rosters).is_ok()
     }
 
-    /// The table of a seal at `time` with accepted `changes`.
-    pub fn draft(&self, changes: &Changes, time: Time) -> Draft {
-        let mut table = self.table().clone();
+    /// The table of a seal at `time`, if every change is admitted. Signatures are not checked.
+    pub fn draft(&self, changes: &Changes, time: Time) -> Option<Draft> {
+        let Changes { heads, holdings } = changes;
+        let sound = heads.is_sorted_by(|(a, _), (b, _)| a.signer < b.signer)
+            && holdings.is_sorted_by(|a, b| a.signer < b.signer)
+            && holdings.iter().all(|holding| self.admits_holding(holding));
+        let (mut table, mut peaks) =
+            sound.then(|| (self.table().clone(), self.ledger.peaks.clone()))?;
         // Time that the horizon has not passed is nobody's delay: no quorum was there to seal it.
         let late_until = time.minus_ms(LATE_MS).min(self.header().horizon);
-        for (head, _) in &changes.heads {
+        for (head, abridged) in heads {
+            let extension = abridged.clone().restored(self.peaks_of(head.signer))?;
+            peaks.insert(head.signer, Arc::new(self.peaks_after(head, &extension)?));
             let row = match table.row(head.signer) {
                 Some(old) => advanced(old, head, late_until),
                 None => Row::new(head.clone(), Vec::new()),
             };
             table.insert(row);
         }
-        for holding in &changes.holdings {
+        for holding in holdings {
             if let Some(old) = table.row(holding.signer).filter(|row| takes(row, &holding.body)) {
                 table.insert(reheld(old, &holding.body));
             }
         }
-        Draft { tree: table.tree(), table }
+        Some(Draft { tree: table.tree(), table, peaks })
     }
 
     /// The least time that an active node has closed, unless it is overdue.
@@ -125,6 +151,30 @@ impl Tip {
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));
         let least = active.map(|row| row.head.body.closed).filter(|&at| at >= overdue).min();
         least.unwrap_or(overdue).min(time).max(self.header().horizon)
+    }
+
+    fn peaks_of(&self, node: NodeId) -> Option<&Extension> {
+        self.ledger.peaks.get(&node).map(Arc::as_ref)
+    }
+
+    fn peaks_after(&self, head: &Signed<Head>, extension: &Extension) -> Option<Extension> {
+        let old = self.table().row(head.signer).map(|row| &row.head.body);
+        let extends = self.versions_for(head.signer).contains(&head.roster_version)
+            && extension.proves(old, &head.body);
+        extends.then(|| extension.ending_at(&head.body))?
+    }
+
+    /// A node's row never goes back to an earlier roster, where it may have had another key.
+    fn versions_for(&self, node: NodeId) -> RangeInclusive<u32> {
+        let oldest = self.table().row(node).map_or(0, |row| row.head.roster_version);
+        oldest..=self.header().next_roster_version
+    }
+}
+
+impl Changes {
+    pub fn are_signed(&self, rosters: &Rosters) -> bool {
+        Signed::verify_all(self.heads.iter().map(|(head, _)| head), rosters).is_ok()
+            && Signed::verify_all(&self.holdings, rosters).is_ok()
     }
 }
 

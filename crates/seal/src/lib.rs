@@ -22,6 +22,7 @@ mod tendermint;
 mod waking;
 
 pub use clock::Now;
+pub use ledger::Ledger;
 pub use message::{Holding, Item, Message, Proposal, Quorum, Report, Standing};
 pub use notary::{Notary, NotaryOutput};
 pub use reporter::{Reporter, ReporterOutput};

@@ -9,6 +9,8 @@ use inquest_log::{Extension, Head};
 use inquest_roster::{Hash, NodeId, Signed, Statement, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::Ledger;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// A node's newest head, to one of its notaries.
@@ -56,7 +58,7 @@ pub enum Message {
     Behind {
         after: u64,
     },
-    Latest(Arc<Seal>),
+    Latest(Arc<Ledger>),
     /// Asks for a [`Standing`]. The asker is at this height, locked in this round.
     Hello {
         nonce: u64,

@@ -159,7 +159,7 @@ impl Notary {
 
     /// None unless this node has a seat.
     pub fn latest(&self) -> Option<&Arc<Seal>> {
-        Some(&self.tip.seal).filter(|seal| seal.header.height > 0 && self.is_seated())
+        Some(self.tip.seal()).filter(|seal| seal.header.height > 0 && self.is_seated())
     }
 
     fn dispatch(&mut self, from: NodeId, message: Message) {
@@ -174,7 +174,7 @@ impl Notary {
                 self.on_hello(from, nonce, (height, locked))
             }
             Message::Behind { after } => self.on_behind(from, after),
-            Message::Latest(seal) => self.on_latest(from, seal),
+            Message::Latest(ledger) => self.on_latest(from, ledger),
             Message::Standing(standing) => self.on_standing(from, *standing),
             Message::Wish { height, round } => self.on_wish(from, height, round),
             Message::Propose(proposal) => self.on_proposal(from, proposal),
@@ -252,7 +252,7 @@ impl Notary {
 
     /// A base has all that was appended before it.
     fn save_base(&mut self) {
-        self.out.saves = vec![self.journal.base(&self.tip.seal, &self.height.entries())];
+        self.out.saves = vec![self.journal.base(&self.tip.ledger, &self.height.entries())];
     }
 }
 

@@ -132,11 +132,11 @@ impl Reports {
     }
 
     pub fn changes(&self, tip: &Tip) -> Changes {
-        let narrowed = self.heads.iter().map(|(&node, report)| {
-            let old = tip.table().row(node).map(|row| &row.head.body);
-            (report.head.clone(), report.extension.narrowed(old))
-        });
-        Changes { heads: narrowed.collect(), holdings: self.holdings.values().cloned().collect() }
+        let abridge = |report: &Arc<Report>| {
+            (report.head.clone(), tip.abridge(&report.head, &report.extension))
+        };
+        let heads = self.heads.values().map(abridge).collect();
+        Changes { heads, holdings: self.holdings.values().cloned().collect() }
     }
 
     /// Forgets what `tip` has settled. Returns a report to complain about, if any is overlooked.
@@ -187,7 +187,8 @@ fn check(report: &Report, tip: &Tip, rosters: &Rosters) -> Result<bool, Forged> 
     let holding_fits = holding.as_ref().is_none_or(|holding| {
         (holding.signer, holding.roster_version, holding.body.blocks)
             == (head.signer, head.roster_version, head.body.blocks)
-            && tip.accepts_holding(holding, rosters)
+            && tip.admits_holding(holding)
+            && holding.verify(rosters).is_ok()
     });
     (holding_fits && head.verify(rosters).is_ok()).then_some(true).ok_or(Forged)
 }

@@ -7,12 +7,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::Seal;
 use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Quorum;
-use crate::ledger::{Tip, hash_changes};
+use crate::ledger::{Ledger, Tip, hash_changes};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -45,21 +44,23 @@ pub(crate) struct Journal {
 }
 
 const MIN_JOURNAL_BYTES: usize = 256 << 10;
-const JOURNAL_BASES: usize = 16;
+const JOURNAL_BASES: usize = 4;
 
 impl Saved {
     /// The latest seal, and the entries of the height after it. What does not check is left out:
     /// a notary never relies on its disk alone.
     pub(crate) fn load(&self, rosters: &Rosters) -> (Tip, Vec<Entry>) {
-        let base = self.base.as_ref().and_then(|base| decode::<(Seal, Vec<Entry>)>(base).ok());
         let genesis = Tip::genesis(rosters);
-        let (mut tip, mut entries) = match base {
-            Some((seal, entries)) if seal == *genesis.seal => (genesis, entries),
-            Some((seal, entries)) if seal.clone().certify(rosters).is_ok() => {
-                (Tip::of(seal), entries)
-            }
-            _ => (genesis, Vec::new()),
-        };
+        let base = self.base.as_ref().and_then(|base| {
+            let (ledger, entries) = decode::<(Arc<Ledger>, Vec<Entry>)>(base).ok()?;
+            let tip = if ledger == genesis.ledger {
+                Tip::genesis(rosters)
+            } else {
+                Tip::checked(ledger, rosters)?
+            };
+            Some((tip, entries))
+        });
+        let (mut tip, mut entries) = base.unwrap_or((genesis, Vec::new()));
         for (height, entry) in
             self.appended.iter().filter_map(|bytes| decode::<(u64, _)>(bytes).ok())
         {
@@ -90,8 +91,8 @@ impl Journal {
         first || self.appended_bytes > MIN_JOURNAL_BYTES.max(JOURNAL_BASES * self.base_bytes)
     }
 
-    pub fn base(&mut self, seal: &Seal, entries: &[Entry]) -> Save {
-        let bytes = encode(&(seal, entries));
+    pub fn base(&mut self, ledger: &Ledger, entries: &[Entry]) -> Save {
+        let bytes = encode(&(ledger, entries));
         *self = Self { base_bytes: bytes.len(), appended_bytes: 0 };
         Save::Base(bytes)
     }
@@ -104,6 +105,6 @@ fn replay(tip: &Tip, entries: &[Entry], decided: &Quorum, rosters: &Rosters) -> 
         Entry::Changes(bytes) if hash_changes(bytes) == header.changes => decode(bytes).ok(),
         _ => None,
     })?;
-    let draft = tip.draft(&changes, header.time);
+    let draft = tip.draft(&changes, header.time)?;
     (draft.tree.root() == header.table).then(|| Tip::drafted(header.clone(), votes.clone(), draft))
 }

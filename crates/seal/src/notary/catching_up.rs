@@ -2,31 +2,31 @@
 
 use std::sync::Arc;
 
-use inquest_check::seal::Seal;
 use inquest_roster::NodeId;
 
 use super::Notary;
 use crate::Message;
-use crate::ledger::Tip;
+use crate::ledger::{Ledger, Tip};
 
 impl Notary {
     pub(super) fn on_behind(&mut self, from: NodeId, after: u64) {
         if self.tip.header().height > after {
-            self.send(from, Message::Latest(self.tip.seal.clone()));
+            self.send(from, Message::Latest(self.tip.ledger.clone()));
         }
     }
 
-    pub(super) fn on_latest(&mut self, from: NodeId, seal: Arc<Seal>) {
-        let known = self.rosters.version(seal.header.next_roster_version).is_some();
-        if seal.header.height < self.height.number || !known {
+    pub(super) fn on_latest(&mut self, from: NodeId, ledger: Arc<Ledger>) {
+        let header = &ledger.seal.header;
+        let known = self.rosters.version(header.next_roster_version).is_some();
+        if header.height < self.height.number || !known {
             return;
         }
-        match Arc::unwrap_or_clone(seal).certify(&self.rosters) {
-            Ok(certified) => {
-                self.take_tip(Tip::of(certified.seal().clone()), None);
+        match Tip::checked(ledger, &self.rosters) {
+            Some(tip) => {
+                self.take_tip(tip, None);
                 self.save_base();
             }
-            Err(_) => self.shun(from),
+            None => self.shun(from),
         }
     }
 

@@ -70,7 +70,10 @@ impl Notary {
         }
         let (header, prevotes) = match &self.height.lock {
             Some(lock) => (lock.header.clone(), Some(lock.votes.clone())),
-            None => (self.compose(), None),
+            None => match self.compose() {
+                Some(header) => (header, None),
+                None => return self.give_up(),
+            },
         };
         let changes = self.height.changes(header.changes).cloned();
         let round = self.height.round.number;
@@ -155,7 +158,7 @@ impl Notary {
         }
     }
 
-    fn compose(&mut self) -> Header {
+    fn compose(&mut self) -> Option<Header> {
         let (now, round) = (self.now.steady, self.height.round.number);
         let mut version = self.height.roster_version;
         // After a failed round, the first duty is to get any seal out.
@@ -166,10 +169,10 @@ impl Notary {
         let time = self.cluster_time().max(self.tip.header().time.plus_ms(1));
         let changes = self.reports.changes(&self.tip);
         let encoded = Bytes::from(encode(&changes));
-        let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time));
-        let header = self.header_for(&draft, hash, time, version, round).expect("a known version");
+        let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
+        let header = self.header_for(&draft, hash, time, version, round)?;
         self.height.round.changes = Some((hash, encoded));
         self.height.checked = Some((header.hash(), draft));
-        header
+        Some(header)
     }
 }

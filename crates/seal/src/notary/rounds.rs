@@ -88,7 +88,7 @@ impl Notary {
         };
         let draft = match self.height.checked.take() {
             Some((checked, draft)) if checked == header.hash() => Some(draft),
-            _ => decode(&changes).ok().map(|changes| self.tip.draft(&changes, header.time)),
+            _ => decode(&changes).ok().and_then(|changes| self.tip.draft(&changes, header.time)),
         };
         let Some(draft) = draft.filter(|draft| draft.tree.root() == header.table) else {
             // Only a damaged table of our own leads here. Another notary's seal replaces it.
@@ -110,7 +110,7 @@ impl Notary {
         }
         self.sealed(last.round.leader);
         // A leader whose seal had to be finished by a later round has failed too.
-        if self.tip.seal.certificate.round > self.tip.header().round {
+        if self.tip.seal().certificate.round > self.tip.header().round {
             self.give_up();
         }
         self.begin_round();

@@ -36,7 +36,7 @@ impl Notary {
             self.row_asks.remove(&from);
             let excerpt = Excerpt {
                 header: self.tip.header().clone(),
-                certificate: self.tip.seal.certificate.clone(),
+                certificate: self.tip.seal().certificate.clone(),
                 node,
                 row: self.tip.table().row(node).cloned(),
                 path: self.tip.tree.path(node),

@@ -145,7 +145,7 @@ impl Notary {
                 Message::Changes(changes.clone())
             }
             (Item::Quorum(_), _) if height == header.height => {
-                let (header, votes) = (header.clone(), self.tip.seal.certificate.clone());
+                let (header, votes) = (header.clone(), self.tip.seal().certificate.clone());
                 Message::Quorum(Phase::Precommit, Arc::new(Quorum { header, votes }))
             }
             _ => Message::Ready { height: header.height, phase: Phase::Precommit },

@@ -167,12 +167,10 @@ impl Notary {
         let Ok(changes) = decode::<Changes>(changes) else { return false };
         let &Header { time, next_roster_version: version, round, .. } = header;
         let forward = time > self.tip.header().time && version >= self.height.roster_version;
-        if !forward || !self.tip.accepts(&changes, &self.rosters) {
-            return false;
-        }
-        let draft = self.tip.draft(&changes, time);
-        let valid =
-            self.header_for(&draft, header.changes, time, version, round).as_ref() == Some(header);
+        let Some(draft) = self.tip.draft(&changes, time).filter(|_| forward) else { return false };
+        let valid = self.header_for(&draft, header.changes, time, version, round).as_ref()
+            == Some(header)
+            && changes.are_signed(&self.rosters);
         if valid {
             self.height.checked = Some((hash, draft));
         }

@@ -19,7 +19,7 @@ pub enum Lie {
     NeverFinishes,
     /// Takes every other clock to say what its own does.
     ReadsOnlyOwnClock,
-    /// See [`Fleet::add_twin`](super::Fleet::add_twin).
+    /// See [`Fleet::add_twin`](super::Fleet::add_twin). It also ignores the locks of others.
     Twin,
 }
 
@@ -46,6 +46,8 @@ impl Lie {
                 !all.iter().any(|one| shunned(one))
             }
             (Self::NeverFinishes, Message::Vote(vote)) => vote.body.phase == Phase::Prevote,
+            (Self::Twin, Message::Quorum(phase, _)) => *phase == Phase::Precommit,
+            (Self::Twin, Message::Propose(proposal)) => proposal.prevotes.is_none(),
             _ => true,
         }
     }
