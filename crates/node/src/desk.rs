@@ -1,14 +1,15 @@
 //! What a correct node answers to each request.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use inquest_check::{Certified, Cluster};
-use inquest_log::Pages;
+use inquest_check::{Certified, Cluster, Damaged};
+use inquest_log::{Page, PageRef, Pages, Read, Unread};
 use inquest_net::{Change, Refusal, Request, Response, Written};
 use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, Signer};
+use inquest_store::LogStore;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -90,8 +91,16 @@ impl Desk {
         })
     }
 
-    fn read(&self, _request: &inquest_check::Request) -> Response {
-        invalid("this node has no copy of that log".into())
+    fn read(&self, request: &inquest_check::Request) -> Response {
+        let owner = request.head.signer;
+        let Some(log) = self.hub.shelf.pages(owner) else {
+            return invalid("this node has no copy of that log".into());
+        };
+        let (pages, signer) = (NotingDamage { log, first: OnceLock::new() }, self.signer());
+        let mut reply = inquest_check::serve(&self.cluster(), &signer, &pages, request);
+        let damaged = pages.first.into_inner().filter(|_| owner == self.hub.me);
+        reply.damaged = damaged.map(|page| signer.sign(Damaged { owner, page }));
+        Response::Read(Box::new(reply))
     }
 
     fn blocks(&self, owner: NodeId, from: u64, until: u64) -> Response {
@@ -134,6 +143,23 @@ impl Desk {
             Ok(permit) => Answer::Later(Box::pin(async move { (response.await, permit).0 })),
             Err(_) => Answer::Ready(Response::Refused(Refusal::Busy)),
         }
+    }
+}
+
+/// The store gives [`Unread::Wrong`] only for a block that fails its own checksum, so no request
+/// can make a sound node admit to damage.
+struct NotingDamage {
+    log: LogStore,
+    first: OnceLock<PageRef>,
+}
+
+impl Pages for NotingDamage {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.log.page(reference).inspect_err(|unread| {
+            if let Unread::Wrong(page) = unread {
+                let _ = self.first.set(*page);
+            }
+        })
     }
 }
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `network` | every connection, and the metrics page |
 //! | `owner`, `witness`, `notary` | one state machine each, and its disk writes |
-//! | `serving`, twice | operators' requests |
+//! | `serving` | operators' requests; up to six while they are busy |
 //! | `gossip` | evidence and roster versions |
 //! | `stream` | the application's socket, once something connects to it |
 //!

@@ -24,7 +24,6 @@ use crate::{
     App, Config, Desk, Plainly, Serving, driver, gossip, metrics, roster, serving, stream,
 };
 
-const SERVING_THREADS: usize = 2;
 /// Room for every node of a large fleet to connect at once.
 const LISTEN_BACKLOG: u32 = 4_096;
 /// How long the last replies have to leave when the node stops.
@@ -106,11 +105,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     node.spawn("witness", |hub| driver::drive(&hub, Role::Witness, machines.witness))?;
     node.spawn("notary", |hub| driver::drive(&hub, Role::Notary, machines.notary))?;
     node.spawn("gossip", |hub| gossip::gossip(&hub))?;
-    let desk = Desk::new(node.hub.clone());
-    for _ in 0..SERVING_THREADS {
-        let (desk, seam) = (desk.clone(), hooks.serving.clone());
-        node.spawn("serving", move |_| serving::serve(&desk, &seam))?;
-    }
+    node.spawn("serving", |hub| serving::serve(Desk::new(hub), hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
     tokio::spawn(mesh.listen(listener));
     Ok(node)
