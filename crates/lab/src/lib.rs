@@ -3,6 +3,7 @@
 //! Nothing here runs in `inquest node`.
 
 pub mod agent;
+pub mod bench;
 pub mod cluster;
 pub mod lies;
 pub mod load;

@@ -10,7 +10,7 @@ use inquest_lab::cluster::{self, Lab};
 use inquest_lab::lies::{Kind, Lie};
 use inquest_lab::orders::Order;
 use inquest_lab::workflow::Workflow;
-use inquest_lab::{agent, mrt};
+use inquest_lab::{agent, bench, mrt};
 use inquest_net::Dir;
 use serde_json::{Value, json};
 
@@ -63,6 +63,8 @@ pub enum Command {
         #[arg(long, conflicts_with = "nodes")]
         all: bool,
     },
+    /// Plant causes, ask about them, check every answer and print the figures
+    Bench(bench::Options),
     /// Stop this machine's nodes, and keep their data
     Down,
     /// The process of one lab node
@@ -128,6 +130,12 @@ async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
             Ok((format!("the load is {rate} events a node a second"), json!({"rate": rate})))
         }
         Command::Start { nodes, all } => start(&Lab::open(dir)?, &nodes, all).await,
+        Command::Bench(options) => {
+            let figures = bench::run(dir, options).await?;
+            let broken = figures.broken_promises().join(", ");
+            ensure!(broken.is_empty(), "these must be zero: {broken}\n{figures}");
+            Ok((figures.to_string(), figures.to_json()))
+        }
         Command::Down => {
             let stopped = cluster::down(dir).await?;
             Ok((format!("stopped {stopped} nodes"), json!({"stopped": stopped})))

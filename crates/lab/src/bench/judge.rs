@@ -1,0 +1,237 @@
+//! Whether an answer is right, by what the lab knows and the asker does not.
+
+use std::collections::{HashMap, HashSet};
+
+use inquest_check::answer::{Answer, Kind, Outcome, Status, Vertex};
+use inquest_check::{FaultKind, Question};
+use inquest_roster::{COPIES, NodeId, Rosters, Time};
+
+use crate::cluster::Lab;
+use crate::orders::Usage;
+
+/// Lies that leave the liar's messages as a correct node's, and its log with its witnesses.
+const LIES_TO_ASKERS: [&str; 8] = [
+    "rewrite-log",
+    "erase-log",
+    "false-accusation",
+    "bad-witness",
+    "bad-notary",
+    "stonewall",
+    "drip",
+    "flood",
+];
+
+/// A question, and what must be in its answer.
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub question: Question,
+    pub expected: Expected,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Expected {
+    /// One of these is a verified root cause.
+    pub any_root_cause: Vec<Mark>,
+    /// All of these are verified vertices.
+    pub vertices: Vec<Mark>,
+    pub root_tuple: Option<String>,
+    pub outcome: Option<Outcome>,
+    /// The nodes through which the oracle says that the cause travels.
+    pub carriers: Vec<NodeId>,
+    /// The planted prefix or job. Inputs about it are exactly `given`, at correct nodes.
+    pub topic: Option<String>,
+    pub given: HashSet<Mark>,
+}
+
+/// A vertex, by its node, kind and tuple.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Mark {
+    pub node: String,
+    pub kind: Kind,
+    pub tuple: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Verified,
+    /// The trail ends at a real liar or a real outage.
+    Stopped,
+    /// A sound answer about something else, because a liar kept the cause from getting there.
+    Diverted,
+    Wrong(String),
+}
+
+/// Breaches of the promises, in the order of [`ZEROS`](super::figures::ZEROS).
+pub type Breaches = [u64; 4];
+
+/// Who lies, and who is down.
+#[derive(Clone)]
+pub struct Truth {
+    rosters: Rosters,
+    nodes: HashMap<String, (NodeId, Condition)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Condition {
+    Correct,
+    LiesToAskers,
+    LiesToPeers,
+    DownSince(Time),
+}
+
+impl Truth {
+    pub fn new(lab: &Lab, usage: &[Option<Usage>]) -> Self {
+        let condition = |node: NodeId| {
+            let lies = match (&usage[node.index()], lab.plan.liars.get(&node.index())) {
+                (Some(usage), _) => usage.lies.clone(),
+                (None, Some(_)) => return Condition::LiesToPeers,
+                (None, None) => return Condition::DownSince(Time::default()),
+            };
+            match lies.iter().map(|kind| LIES_TO_ASKERS.contains(&&kind.to_string()[..])).min() {
+                None => Condition::Correct,
+                Some(true) => Condition::LiesToAskers,
+                Some(false) => Condition::LiesToPeers,
+            }
+        };
+        let nodes = lab.nodes().into_iter().map(|node| (lab.name(node), (node, condition(node))));
+        Self { rosters: lab.rosters.clone(), nodes: nodes.collect() }
+    }
+
+    /// The nodes that are up and do not lie, ascending.
+    pub fn correct(&self) -> Vec<NodeId> {
+        self.those(|condition| condition == Condition::Correct)
+    }
+
+    /// The nodes that will carry a planted cause faithfully, ascending.
+    pub fn carriers(&self) -> Vec<NodeId> {
+        self.those(|condition| matches!(condition, Condition::Correct | Condition::LiesToAskers))
+    }
+
+    pub fn liar_count(&self) -> usize {
+        self.nodes.keys().filter(|name| self.lies(name)).count()
+    }
+
+    pub fn goes_down(&mut self, nodes: &[NodeId], time: Time) {
+        for (node, condition) in self.nodes.values_mut() {
+            if nodes.contains(node) && *condition == Condition::Correct {
+                *condition = Condition::DownSince(time);
+            }
+        }
+    }
+
+    pub fn judge(&self, case: &Case, answer: &Answer) -> (Verdict, Breaches) {
+        let (verdict, expected) = (self.verdict(case, answer), &case.expected);
+        let planted = answer.vertices.iter().filter(|vertex| {
+            matches!(vertex.kind, Kind::Input | Kind::Retract)
+                && expected.topic.as_ref().is_some_and(|topic| vertex.tuple.contains(topic))
+        });
+        let fabricated = planted
+            .filter(|vertex| vertex.status == Status::Verified && !self.lies(&vertex.node))
+            .filter(|vertex| !expected.given.contains(&Mark::of(vertex)))
+            .count();
+        let called_liars = answer.faults.iter().filter(|fault| fault.kind == FaultKind::Lied);
+        let framed = called_liars.filter(|fault| !self.lies(&fault.node)).count();
+        let faulty = answer.vertices.iter().any(|vertex| vertex.status == Status::Faulty);
+        let unnamed = usize::from(faulty && answer.faults.is_empty());
+        match [fabricated, framed, 0, unnamed].map(|count| count as u64) {
+            [0, 0, 0, 0] => (verdict, [0; 4]),
+            breaches => (Verdict::Wrong("it breaks a promise".into()), breaches),
+        }
+    }
+
+    fn verdict(&self, case: &Case, answer: &Answer) -> Verdict {
+        let Case { question, expected } = case;
+        let mut gaps = answer.missing.iter();
+        if let Some(gap) = gaps.find(|gap| !self.may_be_missing(&gap.node, question.scope.to)) {
+            return Verdict::Wrong(format!(
+                "nothing justifies a gap at {}: {}",
+                gap.node, gap.reason
+            ));
+        }
+        let Err(lack) = expected.check(answer) else { return Verdict::Verified };
+        let root_causes =
+            answer.vertices.iter().filter(|vertex| answer.root_causes.contains(&vertex.id));
+        let is_trouble =
+            |name: &str| self.condition(name).is_some_and(|is| is != Condition::Correct);
+        let ends_at_trouble = |vertex: &Vertex| {
+            let mut words = vertex.tuple.split(|c: char| !c.is_alphanumeric() && c != '-');
+            self.condition(&vertex.node) == Some(Condition::LiesToPeers)
+                || vertex.kind == Kind::Reset && words.any(is_trouble)
+        };
+        let faithful = self.carriers();
+        let is_faithful = |node: &NodeId| faithful.binary_search(node).is_ok();
+        if !answer.missing.is_empty()
+            || answer.faults.iter().any(|fault| is_trouble(&fault.node))
+            || root_causes.clone().any(ends_at_trouble)
+        {
+            Verdict::Stopped
+        } else if answer.is_clean() && !expected.carriers.iter().all(is_faithful) {
+            Verdict::Diverted
+        } else {
+            Verdict::Wrong(lack)
+        }
+    }
+
+    /// A log is out of reach only if its owner withheld it or was down, or no witness is left.
+    fn may_be_missing(&self, name: &str, at: Time) -> bool {
+        match self.nodes.get(name) {
+            None | Some((_, Condition::Correct)) => false,
+            Some((_, Condition::LiesToPeers)) => true,
+            Some((_, Condition::DownSince(since))) if *since <= at => true,
+            Some(&(node, _)) => {
+                let mut witnesses = self.rosters.duties().witness_line(node).take(COPIES);
+                let condition = |witness| self.condition(&self.rosters.latest().name(witness));
+                witnesses.all(|witness| condition(witness) != Some(Condition::Correct))
+            }
+        }
+    }
+
+    fn condition(&self, name: &str) -> Option<Condition> {
+        self.nodes.get(name).map(|&(_, condition)| condition)
+    }
+
+    fn lies(&self, name: &str) -> bool {
+        matches!(self.condition(name), Some(Condition::LiesToAskers | Condition::LiesToPeers))
+    }
+
+    fn those(&self, wanted: impl Fn(Condition) -> bool) -> Vec<NodeId> {
+        let matching = self.nodes.values().filter(|&&(_, condition)| wanted(condition));
+        let mut nodes: Vec<_> = matching.map(|&(node, _)| node).collect();
+        nodes.sort_unstable();
+        nodes
+    }
+}
+
+impl Expected {
+    /// Says what the answer lacks, if anything.
+    fn check(&self, answer: &Answer) -> Result<(), String> {
+        let verified = || answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified);
+        let mut root_causes = verified().filter(|vertex| answer.root_causes.contains(&vertex.id));
+        if let Some(first) = self.any_root_cause.first()
+            && !root_causes.any(|vertex| self.any_root_cause.contains(&Mark::of(vertex)))
+        {
+            return Err(format!("no verified root cause is like {first:?}"));
+        }
+        if !self.vertices.is_empty() {
+            let found: HashSet<_> = verified().map(Mark::of).collect();
+            if let Some(mark) = self.vertices.iter().find(|mark| !found.contains(mark)) {
+                return Err(format!("no verified vertex is {mark:?}"));
+            }
+        }
+        let root = answer.vertices.iter().find(|vertex| Some(&vertex.id) == answer.root.as_ref());
+        let root_tuple = root.map(|root| &root.tuple);
+        if self.root_tuple.as_ref().is_some_and(|tuple| Some(tuple) != root_tuple) {
+            return Err(format!("the root is {root_tuple:?}, not {:?}", self.root_tuple));
+        }
+        if self.outcome.is_some() && self.outcome != answer.outcome {
+            return Err(format!("the outcome is {:?}, not {:?}", answer.outcome, self.outcome));
+        }
+        Ok(())
+    }
+}
+
+impl Mark {
+    fn of(vertex: &Vertex) -> Self {
+        Self { node: vertex.node.clone(), kind: vertex.kind, tuple: vertex.tuple.clone() }
+    }
+}

@@ -1,0 +1,146 @@
+//! `inquest lab bench`: plant causes, ask about them on a schedule, and judge every answer.
+
+mod ask;
+mod figures;
+mod judge;
+mod meter;
+mod options;
+mod plant;
+mod probes;
+mod shapes;
+mod workloads;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+pub use figures::Figures;
+use inquest_net::Dir;
+use inquest_roster::{NodeId, Timing};
+use inquest_rules::STANDARD;
+use judge::Truth;
+pub use options::{Options, Workload};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::{self, Blueprint, Hosts, Lab, Plan, Site, draw_liars};
+use crate::load::prefix_count;
+use crate::topology::Topology;
+
+const FILL_WAIT: Duration = Duration::from_secs(600);
+/// How long the pace gets to settle once the prefixes are in.
+const SETTLE: Duration = Duration::from_secs(10);
+
+/// Runs a benchmark on the cluster that is up in `dir`, or else on one of its own.
+pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
+    let seed = options.seed.unwrap_or_else(crate::new_seed);
+    let is_up = |lab: &Lab| {
+        lab.plan.site != Site::All || lab.share().into_iter().any(|node| lab.is_running(node))
+    };
+    if let Some(lab) = Lab::open(dir).ok().filter(|lab| options.nodes.is_none() && is_up(lab)) {
+        let fixed = options.liars.is_some() || options.prefixes.is_some();
+        ensure!(
+            !fixed,
+            "a running cluster has its own liars and prefixes; add --nodes for a new one"
+        );
+        return Bench::new(lab, options, seed).await?.run().await;
+    }
+
+    let nodes = options.own_nodes();
+    let plan = Plan {
+        seed,
+        topology: Topology::scale_free(nodes, seed),
+        rate: 0,
+        prefixes: options.prefixes,
+        liars: draw_liars(nodes, options.own_liars(), seed),
+        site: Site::All,
+    };
+    let hosts = Hosts::local(options.machines(), nodes)?;
+    let blueprint = Blueprint { plan, program: STANDARD.into(), timing: Timing::default(), hosts };
+    let options = Options { rate: Some(options.own_rate()), ..options };
+    eprintln!("starting {nodes} nodes, seed {seed}");
+    // Under `dir`, because the system's folder for scratch files may be in memory.
+    cluster::with_scratch(dir.path(), &blueprint, async |lab| {
+        Bench::new(lab, options, seed).await?.run().await
+    })
+    .await
+}
+
+struct Bench {
+    lab: Lab,
+    options: Options,
+    seed: u64,
+    rng: ChaCha8Rng,
+    truth: Truth,
+    /// The rate of the load, and when its prefixes were all in.
+    rate: u32,
+    filled: Option<Instant>,
+    figures: Figures,
+}
+
+impl Bench {
+    async fn new(lab: Lab, options: Options, seed: u64) -> Result<Self> {
+        let standard =
+            ["route", "deny", "done"].map(|name| lab.program.table_named(name).is_some());
+        ensure!(standard == [true; 3], "benchmarks need a cluster with the standard program");
+        let usage = meter::usage(&lab).await;
+        let rate = usage.iter().flatten().map(|usage| usage.rate).max().unwrap_or(0);
+        let truth = Truth::new(&lab, &usage);
+        ensure!(truth.correct().len() >= 4, "benchmarks need four correct nodes that are up");
+        let (rng, figures) = (crate::seeded(seed, "bench", 0), Figures::default());
+        Ok(Self { lab, options, seed, rng, truth, rate, filled: None, figures })
+    }
+
+    async fn run(mut self) -> Result<Figures> {
+        let rate = self.options.rate.unwrap_or(self.rate);
+        let figures = &mut self.figures;
+        figures.put("workload", self.options.workload.to_string());
+        figures.put("seed", self.seed);
+        figures.put("nodes", self.lab.nodes().len());
+        figures.put("liars", self.truth.liar_count());
+        figures.put("asked_events_per_node_s", rate);
+        figures.put("prefixes", if rate > 0 { prefix_count(&self.lab.plan, rate) } else { 0 });
+        figures.put("added_round_trip_ms", self.options.round_trip_ms());
+        match self.options.workload {
+            Workload::Everyday => self.everyday().await?,
+            Workload::Wide | Workload::Deep => self.large().await?,
+            Workload::Absent => self.absent().await?,
+            Workload::Record => self.record().await?,
+            Workload::Recover => self.recover().await?,
+        }
+        Ok(self.figures)
+    }
+
+    /// Sets the asked rate, and waits until all prefixes are in.
+    async fn start_load(&mut self) -> Result<()> {
+        if self.filled.is_some() {
+            return Ok(());
+        }
+        if let Some(rate) = self.options.rate.filter(|&rate| rate != self.rate) {
+            eprintln!("starting the load at {rate} events a node a second");
+            self.lab.set_rate(rate).await;
+            self.rate = rate;
+        }
+        let started = Instant::now();
+        while meter::usage(&self.lab).await.iter().flatten().any(|usage| usage.filling) {
+            ensure!(started.elapsed() < FILL_WAIT, "the prefixes never fill; lower --prefixes");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        self.filled = Some(Instant::now());
+        Ok(())
+    }
+
+    async fn steady_load(&mut self) -> Result<()> {
+        self.start_load().await?;
+        if let Some(filled) = self.filled.filter(|_| self.rate > 0) {
+            tokio::time::sleep(SETTLE.saturating_sub(filled.elapsed())).await;
+        }
+        Ok(())
+    }
+
+    /// Correct notaries that are up, whose word on the horizon is as good as any.
+    fn notaries(&self) -> Vec<NodeId> {
+        let mut nodes = self.truth.correct();
+        nodes.sort_by_key(|&node| !self.lab.rosters.duties().is_notary(node));
+        nodes.truncate(3);
+        nodes
+    }
+}

@@ -1,0 +1,120 @@
+//! The flags of `inquest lab bench`. Figures are compared across versions, so a default never
+//! changes and never depends on the machine.
+
+use std::fmt;
+
+use clap::{ValueEnum, value_parser};
+
+use crate::topology::MAX_NODES;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    pub workload: Workload,
+    /// Start a cluster of this size, even if one is running in --dir [default: 64]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(5..=MAX_NODES as i64))]
+    pub nodes: Option<u16>,
+    /// The standard load [default: 20000 for record, else 2000; a running cluster keeps its own]
+    #[arg(long, value_name = "EVENTS_PER_NODE_PER_S")]
+    pub rate: Option<u32>,
+    /// How many prefixes the load churns [default: half the rate, and at most 10,000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=4_000_000))]
+    pub prefixes: Option<u32>,
+    /// The share of nodes that lie, in mixed ways [default: 5]
+    #[arg(long, value_name = "PERCENT", value_parser = crate::percent)]
+    pub liars: Option<f64>,
+    /// [default: a new one]
+    #[arg(long, value_name = "S")]
+    pub seed: Option<u64>,
+    /// everyday, record: how long to measure. The load bursts once in 10 s
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// everyday: questions a second
+    #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub qps: u32,
+    /// everyday: run the command line for each question, with nothing warm
+    #[arg(long, conflicts_with = "round_trip_ms")]
+    pub cold: bool,
+    /// everyday: kill every node of one machine during a burst
+    #[arg(long)]
+    pub kill_machine: bool,
+    /// wide, deep: about how large an answer is
+    #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub vertices: u32,
+    /// deep: how many times the chain goes from node to node
+    #[arg(long, default_value_t = 2_000, value_parser = value_parser!(u32).range(1..=20_000))]
+    pub hops: u32,
+    /// [default: shuffle for wide, straight for deep]
+    #[arg(long)]
+    pub shape: Option<Shape>,
+    /// wide, deep, absent: ask this many times at once, while everyday questions go on
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub at_once: u32,
+    /// wide, deep, absent, recover: how many times to measure
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
+    pub repeats: u32,
+    /// Added to each of the asker's round trips [default: 20 for deep, else 0]
+    #[arg(long, value_name = "MS")]
+    pub round_trip_ms: Option<u64>,
+    /// recover: delete the node's data before it restarts
+    #[arg(long)]
+    pub wipe: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Workload {
+    /// Flips, disappearances and why-nots, on a schedule
+    Everyday,
+    /// One answer that spans the fleet
+    Wide,
+    /// One answer that is a long chain
+    Deep,
+    /// A why-not that has to cover the fleet
+    Absent,
+    /// What recording costs
+    Record,
+    /// From a restart until the node records again
+    Recover,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Shape {
+    /// wide: why a job of maps and reduces is done
+    Shuffle,
+    /// wide: the effects of withdrawing a prefix; the topology sets the size
+    Storm,
+    /// deep: each task on the next node
+    Straight,
+    /// deep: the chain splits and joins at every other hop
+    Braided,
+    /// deep: between two nodes
+    PingPong,
+}
+
+impl Options {
+    pub(super) fn own_nodes(&self) -> usize {
+        self.nodes.unwrap_or(64).into()
+    }
+
+    pub(super) fn own_liars(&self) -> f64 {
+        self.liars.unwrap_or(5.0)
+    }
+
+    pub(super) fn own_rate(&self) -> u32 {
+        self.rate.unwrap_or(if self.workload == Workload::Record { 20_000 } else { 2_000 })
+    }
+
+    /// A machine to be killed has a sixteenth of the nodes.
+    pub(super) fn machines(&self) -> u8 {
+        if self.kill_machine { 16 } else { 1 }
+    }
+
+    pub(super) fn round_trip_ms(&self) -> u64 {
+        self.round_trip_ms.unwrap_or(if self.workload == Workload::Deep { 20 } else { 0 })
+    }
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}
