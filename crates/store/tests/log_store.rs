@@ -1,11 +1,11 @@
 //! A log's store under power loss, failed syncs, a full disk and flipped bits.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inquest_log::{Entry, Log, Packer, Pages, Record, Unread};
 use inquest_roster::{Hash, Incarnation, NodeId, SecretKey, Signer, Time};
 use inquest_store::{
-    DiskFault, Folder, Label, LogStore, MemoryDisk, SEGMENT_BLOCKS, Shelf, SignedBlock,
+    DiskFault, Folder, Journal, Label, LogStore, MemoryDisk, SEGMENT_BLOCKS, Shelf, SignedBlock,
 };
 
 const OWNER: NodeId = NodeId(3);
@@ -185,26 +185,48 @@ fn a_copy_fills_backwards_across_files_and_expires_by_the_file() {
     assert_eq!((disk.bytes(), store.tail()), (0, None));
 }
 
-/// Prints the figures in docs/storage.md.
+/// Prints the figures in docs/storage.md. Run it with `--release`.
 #[test]
 #[ignore = "a measurement on the real disk"]
 fn measure() {
     for count in [1_000, 10_000, 100_000] {
         let (directory, blocks) = (tempfile::tempdir().unwrap(), blocks(count, 0, u64::MAX));
         let folder = Folder::open(directory.path()).unwrap();
-        let (earlier, appended) = blocks.split_at(blocks.len() - 500);
-        let start = Instant::now();
-        let store = filled(&folder, appended);
-        let append = start.elapsed() / 500;
-        store.fill(&newest_first(earlier)).unwrap();
-
-        let start = Instant::now();
-        let store = Shelf::open(&folder).unwrap().log(OWNER).unwrap();
-        let (opening, start) = (start.elapsed(), Instant::now());
-        for block in blocks.iter().step_by(blocks.len() / 1_000) {
-            store.page(&block.head().root_page().unwrap()).unwrap();
-        }
-        let read = start.elapsed() / 1_000;
-        println!("{count} blocks: append {append:?}, open {opening:?}, page {read:?}");
+        let (store, first) = (open(&folder), blocks.len() - 500);
+        let append = median(500, |turn| store.append(&blocks[first + turn]).unwrap());
+        store.fill(&newest_first(&blocks[..first])).unwrap();
+        let opening = median(21, |_| drop(Shelf::open(&folder).unwrap()));
+        let root = |turn: usize| blocks[turn * blocks.len() / 1_000].head().root_page().unwrap();
+        let page = median(1_000, |turn| drop(store.page(&root(turn)).unwrap()));
+        println!("{count} blocks: append {append:?}, open {opening:?}, page {page:?}");
     }
+
+    let block = blocks(1, 20_000, 1).remove(0);
+    let outline = median(21, |_| drop(block.outline().unwrap()));
+    let whole = median(21, |_| drop(block.open().unwrap()));
+    println!("20,000 records: outline {outline:?}, open {whole:?}");
+
+    for (name, ticks_a_block) in [("a growing file", usize::MAX), ("space used before", 20)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut journal = Journal::open(&Folder::open(directory.path()).unwrap(), "j").unwrap();
+        let tick = median(2_000, |turn| {
+            if turn % ticks_a_block == 0 {
+                journal.reset(Hash::of_value("base", &turn));
+            }
+            journal.append(&[7; 16 << 10]);
+            journal.sync().unwrap();
+        });
+        println!("journal, 16 KiB a tick into {name}: {tick:?}");
+    }
+}
+
+fn median(turns: usize, mut work: impl FnMut(usize)) -> Duration {
+    let timed = |turn| {
+        let start = Instant::now();
+        work(turn);
+        start.elapsed()
+    };
+    let mut times: Vec<_> = (0..turns).map(timed).collect();
+    times.sort_unstable();
+    times[turns / 2]
 }

@@ -4,7 +4,7 @@ mod seat;
 
 use std::io;
 
-use inquest_log::{Head, Log, Packed, Page, PageId, Pages};
+use inquest_log::{Head, Log, Packed, Page, Pages};
 use inquest_roster::{COPIES, Hash, NodeId, Rosters, Signed, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
@@ -15,6 +15,8 @@ use seat::Seat;
 const REVIEW_MS: u64 = 250;
 /// How often one of the witnesses is asked to show a page.
 const CHALLENGE_EVERY_MS: u64 = 2_000;
+/// A witness's time to acknowledge starts once a block would be with it at this rate.
+const SLOWEST_BYTES_PER_MS: u64 = 5_000;
 /// How many blocks are sealed between looks for a later snapshot.
 const REBASE_BLOCKS: u64 = 8;
 
@@ -80,9 +82,10 @@ impl Replicator {
             self.seats.iter_mut().for_each(|seat| seat.answered(now));
         }
         self.staff(now, out);
+        let arrival = now.plus_ms(block.packed_bytes() as u64 / SLOWEST_BYTES_PER_MS);
         let offer = self.offer(Some(block));
         for seat in self.seats.iter_mut().filter(|seat| seat.is_enlisted()) {
-            seat.offered(now, self.head.blocks);
+            seat.offered(arrival, self.head.blocks);
             out.push((seat.node, offer.clone()));
         }
         self.next_review.get_or_insert(now.plus_ms(REVIEW_MS));
@@ -272,8 +275,12 @@ impl Replicator {
         let draw = Hash::of_value("challenge", &(self.head.root, now)).0;
         let draw = u64::from_le_bytes(std::array::from_fn(|index| draw[index]));
         let from = seat.claimed_from().max(self.store.whole_from()).max(self.store.floor());
-        if let Some(span) = seat.held().checked_sub(from).filter(|&span| span > 0) {
-            let page = PageId { block: from + draw % span, index: 0 };
+        let Some(span) = seat.held().checked_sub(from).filter(|&span| span > 0) else { return };
+        let block = self.store.block(from + draw % span);
+        let page = block.and_then(|block| {
+            Some(block.pages.get((draw >> 32) as usize % block.pages.len().max(1))?.id)
+        });
+        if let Some(page) = page {
             seat.challenged(now, page);
             out.push((seat.node, CopyMessage::Challenge(page)));
         }

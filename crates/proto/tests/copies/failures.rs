@@ -101,6 +101,16 @@ fn a_dead_owner_keeps_three_copies_as_its_witnesses_die_one_by_one() {
 }
 
 #[test]
+fn copies_are_remade_for_an_owner_that_died_while_nothing_was_sealed() {
+    let mut fleet = running(8, 10);
+    fleet.sealing = false;
+    [0, 1].into_iter().for_each(|node| fleet.kill(node));
+    fleet.run(40_000);
+    fleet.sealing = true;
+    fleet.run_until(30_000, |fleet| fleet.whole_copies(0) == [2, 3, 4]);
+}
+
+#[test]
 fn flipped_bits_are_found_and_repaired_without_a_question() {
     for seed in 0..6 {
         let (mut fleet, node) = (running(5, seed), seed as u16 % 2);

@@ -16,6 +16,7 @@ use inquest_store::{LogStore, MemoryDisk, Shelf};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+const START: Time = Time(1_800_000_000_000);
 const STEP_MS: u64 = 20;
 
 /// Sees each message, with its sender and receiver. None drops it.
@@ -34,6 +35,7 @@ pub struct Fleet {
     flying: BTreeMap<(Time, u64), (NodeId, NodeId, CopyMessage)>,
     sent: u64,
     seal: Option<Certified>,
+    sealed_at: Time,
 }
 
 pub struct Node {
@@ -86,7 +88,7 @@ impl Fleet {
             Node { disk, promised: Head::EMPTY, resumed: None, block_ms: 500, process: None }
         };
         let mut fleet = Self {
-            now: Time(1_800_000_000_000),
+            now: START,
             cluster: Arc::new(Cluster::new(Rosters::found(&key(255), roster).unwrap()).unwrap()),
             nodes: (0..nodes).map(&mut node).collect(),
             rows: BTreeMap::new(),
@@ -98,6 +100,7 @@ impl Fleet {
             flying: BTreeMap::new(),
             sent: 0,
             seal: None,
+            sealed_at: START,
         };
         (0..nodes).for_each(|node| fleet.start(node.into()));
         fleet
@@ -188,10 +191,16 @@ impl Fleet {
         let nodes = 0..self.nodes.len() as u16;
         let mut text = String::new();
         for owner in nodes.clone() {
-            let (row, resumed) = (self.rows.get(&NodeId(owner)), self.nodes[usize::from(owner)].resumed);
+            let (row, resumed) =
+                (self.rows.get(&NodeId(owner)), self.nodes[usize::from(owner)].resumed);
             let row = row.map(|row| (row.head.body.blocks, &row.holders));
-            text += &format!("log {owner}: sealed {row:?}, resumed {:?}\n", resumed.map(|r| (r.head.blocks, r.lost)));
-            for (node, store) in nodes.clone().filter_map(|node| Some((node, self.store(node, owner)?))) {
+            text += &format!(
+                "log {owner}: sealed {row:?}, resumed {:?}\n",
+                resumed.map(|r| (r.head.blocks, r.lost))
+            );
+            for (node, store) in
+                nodes.clone().filter_map(|node| Some((node, self.store(node, owner)?)))
+            {
                 let blocks = store.head().map_or(0, |head| head.body.blocks);
                 let missing: Vec<_> = (0..blocks).filter(|&n| store.block(n).is_none()).collect();
                 text += &format!("  node {node} has {blocks} blocks but for {missing:?}\n");
@@ -248,14 +257,14 @@ impl Fleet {
                 );
             }
         }
-        self.seal = None;
+        (self.seal, self.sealed_at) = (None, self.now);
     }
 
     fn certified(&mut self) -> Certified {
         if self.seal.is_none() {
             let signers: Vec<_> =
                 (0..self.nodes.len() as u16).map(|node| self.signer(node)).collect();
-            let (rosters, height) = (self.cluster.rosters(), self.now.0 / 1_000);
+            let (rosters, height) = (self.cluster.rosters(), self.sealed_at.0 / 1_000);
             let horizon = Time(height * 1_000 - 2_000);
             let seal =
                 Seal::signed_by(&signers, rosters, height, horizon, self.rows.values().cloned());
@@ -320,11 +329,10 @@ impl Fleet {
             match output {
                 WitnessOutput::Send(to, message) => sends.push((to, message)),
                 WitnessOutput::Evidence(evidence) => self.evidence.push(*evidence),
-                WitnessOutput::FetchSeal if self.sealing => {
+                WitnessOutput::FetchSeal => {
                     let seal = self.certified();
                     self.give_seal(node, seal);
                 }
-                WitnessOutput::FetchSeal => {}
             }
         }
         sends.into_iter().for_each(|(to, message)| self.send(node, to, message));

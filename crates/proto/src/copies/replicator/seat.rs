@@ -115,7 +115,7 @@ impl Seat {
     pub fn offered(&mut self, now: Time, blocks: u64) {
         if let Some(post) = &mut self.post {
             post.owed.get_or_insert((blocks, now));
-            post.last_offer = now;
+            post.last_offer = post.last_offer.max(now);
         }
     }
 
@@ -139,7 +139,7 @@ impl Seat {
     /// The last `excused_ms` do not count against it.
     pub fn review(&mut self, now: Time, excused_ms: u64) {
         let Some(Post { owed: Some((_, since)), stalled, .. }) = &mut self.post else { return };
-        *since = since.plus_ms(excused_ms).min(now);
+        *since = since.plus_ms(excused_ms).min(now).max(*since);
         *stalled |= now.ms_since(*since) >= STALL_MS;
         if now.ms_since(*since) >= GIVE_UP_MS {
             self.dismiss(now);

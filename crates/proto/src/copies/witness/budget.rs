@@ -11,7 +11,7 @@ pub(super) struct Budget {
 }
 
 /// The least that an operation counts for, since small ones cost a seek or a sync all the same.
-const MIN_COST_BYTES: usize = 32 << 10;
+const MIN_COST_BYTES: usize = 256 << 10;
 
 impl Budget {
     /// 32 MB a second: four times the log of a node at a million events a second.

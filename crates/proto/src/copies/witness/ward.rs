@@ -42,7 +42,7 @@ pub(super) struct Ward {
 }
 
 enum Duty {
-    /// Found on the disk at the start: the owner or a seal will tell.
+    /// The owner has not been heard from lately: it or a seal will tell.
     Unknown,
     Witnessing,
     Orphan(Orphan),
@@ -75,7 +75,7 @@ impl Ward {
             self.duty = Duty::Witnessing;
             self.appointed = self.is_appointed(scene);
         }
-        if self.probation_bytes > PROBATION_BYTES && !self.appointed {
+        if !self.is_welcome() {
             return scene.send(owner, CopyMessage::Decline);
         }
         offer.keepers.truncate(4 * COPIES);
@@ -137,15 +137,20 @@ impl Ward {
         if self.is_appointed(scene) {
             (self.appointed, self.probation_bytes) = (true, 0);
         }
-        let row = seal.row(owner);
-        let named = row.is_some_and(|row| row.holders.contains(&scene.me));
         let quiet = scene.now.ms_since(self.heard) >= QUIET_MS;
         if owner != scene.me && (quiet || matches!(self.duty, Duty::Orphan(_))) {
-            let keeper = named || row.is_some_and(|row| self.store.has(&row.head.body));
-            if keeper && orphan::is_gone(seal, owner) {
+            let row = seal.row(owner);
+            let named =
+                row.is_some_and(|row| row.holders.iter().take(COPIES).any(|&n| n == scene.me));
+            let keeps = named
+                || matches!(self.duty, Duty::Orphan(_))
+                || row.is_some_and(|row| self.store.has(&row.head.body));
+            if keeps && orphan::is_gone(seal, owner) {
                 self.become_orphan(scene);
-            } else if !keeper && !matches!(self.duty, Duty::Orphan(_)) || !seal.is_overdue(owner) {
-                (self.duty, self.target, self.audit) = (Duty::Released, None, None);
+            } else {
+                // The seal may be old, so a named holder goes on looking.
+                let duty = if named { Duty::Unknown } else { Duty::Released };
+                (self.duty, self.target, self.audit) = (duty, None, None);
             }
         }
         self.expire(seal.time(), scene);
@@ -182,8 +187,7 @@ impl Ward {
                 true => self.budget.has_credit(scene.now),
                 false => self.budget.has_spare(scene.now) && (self.appointed || own),
             };
-            let on_probation = self.probation_bytes <= PROBATION_BYTES;
-            if affordable && (own || kept && has_room && (self.appointed || on_probation)) {
+            if affordable && (own || kept && has_room && self.is_welcome()) {
                 self.mender.step(&self.store, self.target, &self.sources(scene), scene);
             } else {
                 self.mender.pause();
@@ -254,6 +258,10 @@ impl Ward {
     fn is_urgent(&self) -> bool {
         let witnessing = matches!(self.duty, Duty::Witnessing);
         witnessing && (self.target.is_some() || self.store.whole_from() > self.base)
+    }
+
+    fn is_welcome(&self) -> bool {
+        self.appointed || self.probation_bytes <= PROBATION_BYTES
     }
 
     fn is_appointed(&self, scene: &Scene) -> bool {
