@@ -47,6 +47,8 @@ pub(crate) enum Hindrance {
     /// The rules gave a send, and the tick had not ended yet.
     Pending,
     Missing(Pattern),
+    /// An input that a rule would have ranged over, had it not been taken back.
+    Retracted(Pattern),
     Condition {
         text: String,
         on: Support,
@@ -223,7 +225,7 @@ impl Sweep<'_> {
             let last: BTreeMap<_, _> = latest.into_iter().map(|v| (v.key, v.live)).collect();
             let gone = last.iter().filter(|(_, live)| !**live);
             let gone = gone.filter_map(|(key, _)| program.pattern_of_key(key));
-            self.hindrances.extend(gone.map(Hindrance::Missing));
+            self.hindrances.extend(gone.map(Hindrance::Retracted));
         }
         Ok(())
     }

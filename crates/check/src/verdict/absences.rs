@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 use inquest_log::Record;
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Kind, Pattern};
+use inquest_rules::{Kind, Pattern, Value};
 
 use super::confront::covers;
 use super::graph::{Body, Graph, Id};
@@ -49,6 +49,7 @@ impl<'w> Graph<'w> {
         for hindrance in &absence.hindrances {
             match hindrance {
                 Hindrance::Missing(missing) => self.absent_cause(at, node, missing),
+                Hindrance::Retracted(input) => self.retracted.push((at, input)),
                 Hindrance::Blocked { by } => self.blocked(at, node, *by, Outcome::Filtered),
                 Hindrance::Outranked { by, decided_by } => {
                     notes.push(format!("it lost on {decided_by}"));
@@ -76,6 +77,22 @@ impl<'w> Graph<'w> {
             self.obstacles.push((Outcome::NeverOriginated, at));
         }
         self.vertices[at].note = (!notes.is_empty()).then(|| notes.join("; "));
+    }
+
+    /// A retracted input that names other nodes, as a link does, cannot be the reason if the
+    /// explanation shows the same absence there. So these wait until all else has been followed.
+    pub fn follow_retracted(&mut self) {
+        for (at, input) in std::mem::take(&mut self.retracted) {
+            let Id::Absent(node, absent) = self.vertices[at].id.clone() else { continue };
+            let values = self.cluster.latest_program().pattern_values(input);
+            let mut named = values.iter().flatten().filter_map(|value| match value {
+                Value::Node(other) => Some(Id::Absent(*other, absent.clone())),
+                _ => None,
+            });
+            if !named.any(|same_absence| self.has(&same_absence)) {
+                self.absent_cause(at, node, input);
+            }
+        }
     }
 
     pub fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {

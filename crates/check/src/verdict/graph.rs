@@ -90,6 +90,8 @@ pub(super) struct Graph<'w> {
     pub genuine: HashMap<(NodeId, Position), bool>,
     /// What stood in the way in a why-not, the most direct first.
     pub obstacles: Vec<(Outcome, usize)>,
+    /// Retracted inputs that may explain an absence, for [`Graph::follow_retracted`].
+    pub retracted: Vec<(usize, &'w Pattern)>,
     pub changes: Option<(NodeId, &'w Changes)>,
     pub nearest: Vec<(NodeId, &'w Changed)>,
     pub held: Vec<(NodeId, &'w Tuple)>,
@@ -142,6 +144,7 @@ impl<'w> Graph<'w> {
             faults: Vec::new(),
             genuine: HashMap::default(),
             obstacles: Vec::new(),
+            retracted: Vec::new(),
             changes: None,
             nearest: Vec::new(),
             held: Vec::new(),
@@ -231,6 +234,10 @@ impl<'w> Graph<'w> {
         let added = self.add(id, Body::Step(step), under);
         self.vertices[added].before = step.before.as_ref();
         Some(added)
+    }
+
+    pub fn has(&self, id: &Id) -> bool {
+        self.index.contains_key(id)
     }
 
     pub fn add(&mut self, id: Id, body: Body<'w>, under: Option<usize>) -> usize {

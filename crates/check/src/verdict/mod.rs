@@ -49,6 +49,9 @@ pub(crate) fn reach(
             Id::Unlogged(..) | Id::InFlight(..) => {}
         }
         next += 1;
+        if next == graph.vertices.len() && graph.wanted.is_empty() {
+            graph.follow_retracted();
+        }
     }
     if !graph.wanted.is_empty() {
         return Err(graph.wanted);
