@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use inquest_lab::cluster::{Blueprint, Hosts, Lab, Plan, Site, draw_liars};
+use inquest_lab::cluster::{Blueprint, Hosts, Lab, Plan, Site};
+use inquest_lab::lies::Placement;
 use inquest_lab::load::prefix_count;
 use inquest_lab::topology::{MAX_NODES, Topology};
 use inquest_net::Dir;
@@ -37,6 +38,9 @@ pub struct Up {
     /// The share of nodes that lie, in mixed ways
     #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = inquest_lab::percent)]
     liars: f64,
+    /// Where the liars sit: random, hubs, ring, pairs, witnesses or notaries
+    #[arg(long, default_value = "random")]
+    placement: Placement,
     /// Spread the nodes over these machines, one HOST or HOST:FIRST_PORT a line. Run the same
     /// command on each. The seed then gives every key, so keep it secret
     #[arg(long, value_name = "FILE", requires = "seed")]
@@ -90,14 +94,18 @@ impl Up {
             }
             None => STANDARD.to_owned(),
         };
-        let nodes = topology.names.len();
-        let (hosts, site) = match &self.hosts {
-            Some(path) => (Hosts::read(path)?, self.host.map_or(Site::Driver, Site::Host)),
-            None => (Hosts::local(self.machines, nodes)?, Site::All),
-        };
-        let liars = draw_liars(nodes, self.liars, seed);
-        let plan = Plan { seed, topology, rate: self.rate, prefixes: self.prefixes, liars, site };
-        let timing = Timing { tick_ms: self.tick_ms, ..Timing::default() };
-        Ok(Blueprint { plan, program, timing, hosts })
+        let hosts = self.hosts.as_deref().map(Hosts::read).transpose()?;
+        let site =
+            if hosts.is_some() { self.host.map_or(Site::Driver, Site::Host) } else { Site::All };
+        let standard = Blueprint::standard(topology, seed);
+        Ok(Blueprint {
+            plan: Plan { rate: self.rate, prefixes: self.prefixes, site, ..standard.plan },
+            program,
+            timing: Timing { tick_ms: self.tick_ms, ..standard.timing },
+            hosts,
+            machines: self.machines,
+            liar_percent: self.liars,
+            placement: self.placement,
+        })
     }
 }

@@ -7,19 +7,14 @@ use inquest_check::{FaultKind, Question};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
 
 use crate::cluster::Lab;
+use crate::lies;
 use crate::orders::Usage;
 
 /// Lies that leave the liar's messages as a correct node's, and its log with its witnesses.
-const LIES_TO_ASKERS: [&str; 8] = [
-    "rewrite-log",
-    "erase-log",
-    "false-accusation",
-    "bad-witness",
-    "bad-notary",
-    "stonewall",
-    "drip",
-    "flood",
-];
+const LIES_TO_ASKERS: [lies::Kind; 8] = {
+    use lies::Kind::*;
+    [RewriteLog, EraseLog, FalseAccusation, BadWitness, BadNotary, Stonewall, Drip, Flood]
+};
 
 /// A question, and what must be in its answer.
 #[derive(Clone, Debug)]
@@ -87,7 +82,7 @@ impl Truth {
                 (None, Some(_)) => return Condition::LiesToPeers,
                 (None, None) => return Condition::DownSince(Time::default()),
             };
-            match lies.iter().map(|kind| LIES_TO_ASKERS.contains(&&kind.to_string()[..])).min() {
+            match lies.iter().map(|kind| LIES_TO_ASKERS.contains(kind)).min() {
                 None => Condition::Correct,
                 Some(true) => Condition::LiesToAskers,
                 Some(false) => Condition::LiesToPeers,

@@ -15,13 +15,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 pub use figures::Figures;
 use inquest_net::Dir;
-use inquest_roster::{NodeId, Timing};
-use inquest_rules::STANDARD;
+use inquest_roster::NodeId;
 use judge::Truth;
 pub use options::{Options, Workload};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{self, Blueprint, Hosts, Lab, Plan, Site, draw_liars};
+use crate::cluster::{self, Blueprint, Lab, Site};
 use crate::load::prefix_count;
 use crate::topology::Topology;
 
@@ -45,16 +44,13 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     }
 
     let nodes = options.own_nodes();
-    let plan = Plan {
-        seed,
-        topology: Topology::scale_free(nodes, seed),
-        rate: 0,
-        prefixes: options.prefixes,
-        liars: draw_liars(nodes, options.own_liars(), seed),
-        site: Site::All,
+    let mut blueprint = Blueprint {
+        machines: options.machines(),
+        liar_percent: options.own_liars(),
+        placement: options.placement,
+        ..Blueprint::standard(Topology::scale_free(nodes, seed), seed)
     };
-    let hosts = Hosts::local(options.machines(), nodes)?;
-    let blueprint = Blueprint { plan, program: STANDARD.into(), timing: Timing::default(), hosts };
+    blueprint.plan.prefixes = options.prefixes;
     let options = Options { rate: Some(options.own_rate()), ..options };
     eprintln!("starting {nodes} nodes, seed {seed}");
     // Under `dir`, because the system's folder for scratch files may be in memory.

@@ -5,6 +5,7 @@ use std::fmt;
 
 use clap::{ValueEnum, value_parser};
 
+use crate::lies::Placement;
 use crate::topology::MAX_NODES;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -22,6 +23,9 @@ pub struct Options {
     /// The share of nodes that lie, in mixed ways [default: 5]
     #[arg(long, value_name = "PERCENT", value_parser = crate::percent)]
     pub liars: Option<f64>,
+    /// Where the liars sit: random, hubs, ring, pairs, witnesses or notaries
+    #[arg(long, default_value = "random")]
+    pub placement: Placement,
     /// [default: a new one]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,

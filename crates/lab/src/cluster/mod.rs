@@ -17,7 +17,7 @@ use inquest_net::{CallError, Change, Client, Dir, Refusal, Request, Response, St
 use inquest_roster::{NodeId, Roster, Rosters, Time, decode, encode};
 use inquest_rules::Program;
 pub use launch::{Interrupted, down, with_scratch};
-pub use plan::{Blueprint, Plan, Site, draw_liars};
+pub use plan::{Blueprint, Plan, Site};
 
 use crate::orders::{Order, Report};
 

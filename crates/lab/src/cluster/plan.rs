@@ -6,13 +6,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, write_key, write_rosters};
-use inquest_roster::{Member, Operator, Roster, Rosters, SecretKey, Standing, Timing};
+use inquest_roster::{Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{Hosts, process};
-use crate::lies::Kind;
+use super::{Hosts, node_id, process};
+use crate::lies::{Kind, Placement};
 use crate::topology::Topology;
 
 /// Everything that the lab writes in a folder.
@@ -28,6 +28,8 @@ const FILES: [&str; 10] = [
     "orders",
     "lab.json",
 ];
+
+const STALLING: [Kind; 2] = [Kind::Stonewall, Kind::Drip];
 
 /// `DIR/lab.json`: the ground truth that the roster does not hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +60,12 @@ pub struct Blueprint {
     pub plan: Plan,
     pub program: String,
     pub timing: Timing,
-    pub hosts: Hosts,
+    /// `None` for `machines` loopback addresses on this one.
+    pub hosts: Option<Hosts>,
+    pub machines: u8,
+    /// Liars to draw, besides those that the plan names. Any share above 0 gives at least one.
+    pub liar_percent: f64,
+    pub placement: Placement,
 }
 
 impl Plan {
@@ -82,24 +89,30 @@ impl Plan {
     }
 }
 
-/// Draws `percent` of the nodes, at least one, and a kind of lie for each.
-pub fn draw_liars(nodes: usize, percent: f64, seed: u64) -> BTreeMap<usize, Kind> {
-    let mut rng = crate::seeded(seed, "liars", 0);
-    let count = ((nodes as f64 * percent / 100.0) as usize).max(usize::from(percent > 0.0));
-    let mut kinds = Kind::ALL.to_vec();
-    kinds.shuffle(&mut rng);
-    let liars = rand::seq::index::sample(&mut rng, nodes, count.min(nodes));
-    liars.into_iter().zip(kinds.into_iter().cycle()).collect()
-}
-
 impl Blueprint {
+    /// The standard program on this machine, with no load and no liars.
+    pub fn standard(topology: Topology, seed: u64) -> Self {
+        let liars = BTreeMap::new();
+        Self {
+            plan: Plan { seed, topology, rate: 0, prefixes: None, liars, site: Site::All },
+            program: inquest_rules::STANDARD.into(),
+            timing: Timing::default(),
+            hosts: None,
+            machines: 1,
+            liar_percent: 0.0,
+            placement: Placement::Random,
+        }
+    }
+
     /// Fills `dir`. A stopped lab cluster that is there moves to `DIR/previous`.
     ///
     /// The machines of one cluster share no files, so there the seed gives every key.
     pub fn write(&self, dir: &Dir) -> Result<()> {
         let Plan { seed, topology, site, .. } = &self.plan;
+        let local = || Hosts::local(self.machines, topology.names.len());
+        let hosts = self.hosts.clone().map_or_else(local, Ok)?;
         if let Site::Host(host) = site {
-            ensure!(self.hosts.contains(host), "the hosts file has no `{host}`; check --host");
+            ensure!(hosts.contains(host), "the hosts file has no `{host}`; check --host");
         }
         let key = |purpose, index| match site {
             Site::All => SecretKey::generate(),
@@ -107,7 +120,7 @@ impl Blueprint {
         };
         let (root, operator) = (key("root key", 0), key("operator key", 0));
         let keys: Vec<_> = (0..topology.names.len()).map(|node| key("node key", node)).collect();
-        let addresses = self.hosts.addresses(keys.len())?;
+        let addresses = hosts.addresses(keys.len())?;
         let members =
             topology.names.iter().zip(&keys).zip(addresses).map(|((name, key), address)| Member {
                 name: name.clone(),
@@ -125,14 +138,34 @@ impl Blueprint {
         };
         let rosters = Rosters::found(&root, roster)?;
 
+        let mut plan = self.plan.clone();
+        plan.liars.extend(self.draw_liars(&rosters));
+
         make_room(dir)?;
-        fs::write(Plan::path(dir), serde_json::to_vec(&self.plan)?)?;
+        fs::write(Plan::path(dir), serde_json::to_vec(&plan)?)?;
         write_key(&dir.root_key_path(), &root)?;
         write_key(&dir.operator_key_path(), &operator)?;
         for (name, key) in topology.names.iter().zip(&keys) {
             write_key(&dir.key_path(name), key)?;
         }
         Ok(write_rosters(&dir.roster_path(), &rosters)?)
+    }
+
+    /// The first liar stalls, and the rest go through every kind in random order.
+    fn draw_liars(&self, rosters: &Rosters) -> Vec<(usize, Kind)> {
+        let mut rng = crate::seeded(self.plan.seed, "liars", 0);
+        let neighbours = self.plan.topology.neighbours();
+        let share = neighbours.len() as f64 * self.liar_percent / 100.0;
+        let count = (share as usize).max(usize::from(share > 0.0));
+        let peers = |node: NodeId| {
+            neighbours[node.index()].iter().map(|&(peer, _)| node_id(peer)).collect()
+        };
+        let liars = self.placement.draw(rosters, peers, count, &mut rng);
+        let mut kinds = Kind::ALL.to_vec();
+        kinds.shuffle(&mut rng);
+        let stalling = kinds.iter().position(|kind| STALLING.contains(kind)).unwrap_or(0);
+        kinds.swap(0, stalling);
+        liars.into_iter().map(NodeId::index).zip(kinds.into_iter().cycle()).collect()
     }
 }
 
@@ -162,10 +195,9 @@ mod tests {
     use super::*;
 
     fn written(site: Site, dir: &Dir) -> Result<Rosters> {
-        let (topology, liars) = (Topology::scale_free(5, 3), BTreeMap::new());
-        let plan = Plan { seed: 3, topology, rate: 0, prefixes: None, liars, site };
-        let hosts = Hosts::parse("alpha\nbeta")?;
-        Blueprint { plan, program: String::new(), timing: Timing::default(), hosts }.write(dir)?;
+        let mut blueprint = Blueprint::standard(Topology::scale_free(5, 3), 3);
+        (blueprint.plan.site, blueprint.hosts) = (site, Some(Hosts::parse("alpha\nbeta")?));
+        blueprint.write(dir)?;
         Ok(dir.rosters()?)
     }
 
@@ -190,9 +222,15 @@ mod tests {
     }
 
     #[test]
-    fn five_percent_never_exceeds_what_the_cluster_tolerates() {
-        let counts =
-            [0.0, 5.0].map(|percent| [8, 39, 2_400].map(|n| draw_liars(n, percent, 1).len()));
-        assert_eq!(counts, [[0, 0, 0], [1, 1, 120]]);
+    fn five_percent_stay_within_what_the_cluster_tolerates_and_one_stalls() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = Dir::new(folder.path());
+        for (nodes, count) in [(8, 1), (39, 1), (100, 5)] {
+            let blueprint = Blueprint::standard(Topology::scale_free(nodes, 1), 1);
+            Blueprint { liar_percent: 5.0, ..blueprint }.write(&dir).unwrap();
+            let liars = Plan::read(&dir).unwrap().liars;
+            assert_eq!(liars.len(), count);
+            assert!(liars.values().any(|kind| STALLING.contains(kind)));
+        }
     }
 }

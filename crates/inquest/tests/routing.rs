@@ -1,0 +1,149 @@
+//! Questions about routes, on real processes.
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::{Cluster, all_verified, eventually, inquest, root_causes, shared_data, vertex};
+use inquest_check::answer::{Kind, Outcome, Status};
+use inquest_lab::oracle::Oracle;
+use inquest_lab::topology::Topology;
+
+const ROUTE: &str = "route(10.4.0.0/16)";
+const ORIGINATE: &str = "originate(10.4.0.0/16)";
+
+#[test]
+fn real_updates_on_a_real_network_match_the_oracle_and_a_dropped_link_is_found() {
+    let Some(graph) = shared_data("topologies/Geant2012.graphml") else { return };
+    let Some(updates) = shared_data("mrt/ris.rrc06.updates.1427846400.gz") else { return };
+    let topology = Topology::read(graph.as_ref()).unwrap();
+    let mut oracle = Oracle::new(&topology);
+    for change in inquest_lab::mrt::read(updates.as_ref(), 40).unwrap() {
+        oracle.originate(change.node, change.prefix, change.present);
+    }
+    let cluster = Cluster::up(&["--topology", &graph]);
+    cluster.run(&["lab", "replay", &updates]).ok();
+    await_oracle(&cluster, &oracle);
+
+    // Cut the last link of the longest path, so that the news has the farthest to go.
+    let routes = oracle.prefixes().flat_map(|prefix| {
+        oracle.routes(prefix).into_iter().flatten().map(move |route| (prefix, route.path))
+    });
+    let (prefix, path) = routes.max_by_key(|(_, path)| path.len()).unwrap();
+    let &[asked, .., near, origin] = &path[..] else { panic!("{path:?} is too short") };
+    assert!(path.len() >= 6);
+    let [asked, near_name, link] =
+        [format!("r-{asked}"), format!("r-{near}"), format!("link(r-{origin})")];
+    cluster.write("drop", &near_name, &link);
+    oracle.link(near, origin, None);
+    await_oracle(&cluster, &oracle);
+
+    let answer = cluster.ask(&["why", &asked, &format!("route({prefix})")]).ok().answer();
+    assert!(answer.complete && all_verified(&answer));
+    assert_eq!(root_causes(&answer)[0], (&*near_name, Kind::Retract, &*link));
+    assert!(vertex(&answer, &answer.root_causes[0]).self_reported);
+}
+
+#[test]
+fn why_not_finds_a_deny_two_hops_upstream() {
+    let cluster = Cluster::line(5);
+    cluster.write("put", "r-1", "deny(r-2, 10.4.0.0/16)");
+    let from = cluster.write("put", "r-0", ORIGINATE);
+    let to = cluster.await_tuples("r-1", ROUTE, &["route(10.4.0.0/16, r-0, 1, [r-1, r-0])"]);
+
+    let answer =
+        cluster.ask(&["why-not", "r-3", ROUTE, "--from", &from, "--to", &to]).ok().answer();
+    assert!(answer.complete && all_verified(&answer));
+    assert_eq!(answer.outcome, Some(Outcome::Filtered));
+    assert_eq!(root_causes(&answer)[0], ("r-1", Kind::Input, "deny(r-2, 10.4.0.0/16)"));
+}
+
+#[test]
+fn a_rewritten_log_is_named_and_the_saved_answer_checks_offline() {
+    let (cluster, at) = announced_along_a_line(6);
+    let question = ["why", "r-5", ROUTE, "--at", &at];
+    let honest = cluster.ask(&question).ok().answer();
+
+    cluster.run(&["lab", "lie", "r-2", "rewrite-log"]).ok();
+    let saved = cluster.path("answer.json");
+    // On a slow machine a witness may answer first, and then nobody has heard the lie.
+    let answer = eventually(|| {
+        let ran = cluster.ask(&[&question[..], &["--save", &saved]].concat());
+        if ran.code == 0 { Err(ran.to_string()) } else { Ok(ran.exits(4).answer()) }
+    });
+    assert!(answer.complete && answer.names_a_liar());
+    assert!(answer.faults.iter().all(|fault| fault.node == "r-2"));
+    assert_eq!(answer.digest, honest.digest);
+    assert_eq!(root_causes(&answer)[0], ("r-0", Kind::Input, ORIGINATE));
+    assert_eq!(vertex(&answer, &answer.root_causes[0]).status, Status::Verified);
+
+    cluster.run(&["lab", "down"]).ok();
+    let elsewhere = tempfile::tempdir().unwrap();
+    let check =
+        |file: &str, roster: &str| inquest(elsewhere.path(), &["check", file, "--roster", roster]);
+    let roster =
+        cluster.file("kept-roster.json", std::fs::read(cluster.path("roster.json")).unwrap());
+    check(&saved, &roster).ok();
+    let bytes = std::fs::read(&saved).unwrap();
+    for place in (0..bytes.len()).step_by(bytes.len() / 40) {
+        let mut changed = bytes.clone();
+        changed[place] ^= 1;
+        check(&cluster.file("changed.json", changed), &roster).exits(1);
+    }
+    cluster.run(&["lab", "up", "--topology", &cluster.path("links.txt")]).ok();
+    check(&saved, &cluster.path("roster.json")).exits(1);
+}
+
+#[test]
+fn witnesses_answer_for_a_dead_node_and_without_them_the_gap_is_listed() {
+    let (cluster, at) = announced_along_a_line(12);
+    let question = ["why", "r-11", ROUTE, "--at", &at];
+    let before = cluster.ask(&question).ok().answer();
+
+    cluster.kill("r-2");
+    assert_eq!(cluster.ask(&question).ok().answer().digest, before.digest);
+
+    let witnesses = cluster.witnesses("r-2");
+    witnesses.iter().for_each(|witness| cluster.kill(witness));
+    let partial = cluster.ask(&question).exits(3).answer();
+    assert!(!partial.complete && partial.faults.is_empty());
+    assert!(partial.vertices.len() < before.vertices.len());
+    let gap = partial.missing.iter().find(|gap| gap.node == "r-2" && gap.on_trigger_path).unwrap();
+    assert_eq!(vertex(&partial, gap.under.as_ref().unwrap()).node, "r-3");
+
+    cluster.run(&["lab", "start", &witnesses[0]]).ok();
+    assert_eq!(cluster.ask(&question).ok().answer().digest, before.digest);
+}
+
+/// A line whose first node's prefix has reached its last, and a sealed time after that.
+fn announced_along_a_line(nodes: usize) -> (Cluster, String) {
+    let cluster = Cluster::line(nodes);
+    cluster.write("put", "r-0", ORIGINATE);
+    let path: Vec<_> = (0..nodes).rev().map(|node| format!("r-{node}")).collect();
+    let route = format!("route(10.4.0.0/16, {}, {}, [{}])", path[1], nodes - 1, path.join(", "));
+    let at = cluster.await_tuples(&path[0], ROUTE, &[&route]);
+    (cluster, at)
+}
+
+/// Waits until, at one instant, every node holds exactly the oracle's routes.
+fn await_oracle(cluster: &Cluster, oracle: &Oracle) {
+    let mut expected = vec![BTreeSet::new(); 40];
+    for prefix in oracle.prefixes() {
+        for (held, route) in expected.iter_mut().zip(oracle.routes(prefix)) {
+            held.extend(route.map(|route| oracle.show(prefix, &route)));
+        }
+    }
+    assert!(expected.iter().map(BTreeSet::len).sum::<usize>() > 15_000);
+    eventually(|| {
+        let at = inquest_roster::Time::now().to_string();
+        expected.iter().enumerate().try_for_each(|(node, expected)| {
+            let ran = cluster.ask(&["get", &format!("r-{node}"), "route(_)", "--at", &at]);
+            if ran.code != 0 {
+                return Err(ran.to_string());
+            }
+            let held: BTreeSet<_> = ran.answer().tuples.into_iter().collect();
+            let odd = held.symmetric_difference(expected).next();
+            odd.map_or(Ok(()), |odd| Err(format!("r-{node} and the oracle differ on {odd}")))
+        })
+    });
+}
