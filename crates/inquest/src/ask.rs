@@ -73,7 +73,7 @@ pub struct About {
 }
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct Window {
     /// An instant, or a minute if given without seconds [default: now]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     at: Option<String>,
@@ -86,6 +86,12 @@ pub struct Options {
     /// The end of the window [default: now]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     to: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    window: Window,
     /// How far behind the window to follow causes [default: 7d]
     #[arg(long, value_name = "SPAN")]
     lookback: Option<String>,
@@ -155,8 +161,14 @@ impl Command {
             Self::Get(about) => of(Verb::Get, about),
             Self::Find { tuple, options } => (Verb::Find, None, Some(tuple), options),
         };
-        let Options { at, around, from, to, lookback, save } = options;
+        let Options { window: Window { at, around, from, to }, lookback, save } = options;
         (verb, Query { node, tuple, at, around, from, to, lookback, ..query }, save)
+    }
+}
+
+impl From<Window> for Query {
+    fn from(Window { at, around, from, to }: Window) -> Self {
+        Self { at, around, from, to, ..Self::default() }
     }
 }
 

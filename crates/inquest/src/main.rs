@@ -2,6 +2,7 @@
 
 mod admin;
 mod ask;
+mod audit;
 mod exit;
 mod lab;
 mod saved;
@@ -43,6 +44,8 @@ enum Command {
     Check(saved::Check),
     /// Read a saved answer, and unfold parts of it
     Show(saved::Show),
+    /// Replay a span of a node's log here, by default the last 15 minutes
+    Audit(audit::Args),
     /// Show the horizon, overdue nodes and proven faults
     Status,
     /// List the proven faults, and save their evidence
@@ -70,6 +73,7 @@ fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
         Command::Drop(args) => block_on(write::run(args, false, dir, json)),
         Command::Check(args) => saved::check(args, dir, json),
         Command::Show(args) => saved::show(args, json),
+        Command::Audit(args) => block_on(audit::run(args, dir, json)),
         Command::Status => block_on(status::status(dir, json)),
         Command::Faults(args) => block_on(status::faults(args, dir, json)),
         Command::Admin(command) => admin::run(command, dir, json).map(done),

@@ -4,6 +4,7 @@
 //! decides what is true.
 
 mod asker;
+mod audit;
 mod fetch;
 mod fleet;
 mod hedge;
@@ -13,6 +14,7 @@ mod seals;
 mod when;
 
 pub use asker::{AskError, Asker, Inquiry};
+pub use audit::Audit;
 pub use fleet::{Fleet, NodeStatus};
 pub use query::{BadQuery, Query, Verb};
 pub use when::{BadTime, When, parse_span_ms};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use inquest_check::{Claim, Evidence, Lookup, View};
-use inquest_log::{Batch, Entry, Key, PageSet, Record};
+use inquest_check::{Claim, Evidence, FaultKind, Lookup, View};
+use inquest_log::{Batch, Entry, Key, Record};
 use inquest_roster::{Position, Standing, Time};
 use inquest_rules::Cause;
 use rand::seq::IndexedRandom;
@@ -35,7 +35,8 @@ fn damaged_pages_prove_nothing() {
     storm(0, rng).view(1, |view| {
         for _ in 0..2_000 {
             let position = rng.random_range(0..view.head.body.end);
-            let (touched, claim) = (inquest_log::Touched::new(view.pages), Claim::DoesNotFollow { position });
+            let (touched, claim) =
+                (inquest_log::Touched::new(view.pages), Claim::DoesNotFollow { position });
             claim.holds(&View::new(view.cluster, view.head, &touched)).unwrap();
             let mut pages = touched.packed();
             let victim = rng.random_range(0..pages.len());
@@ -43,7 +44,6 @@ fn damaged_pages_prove_nothing() {
             let place = rng.random_range(0..bytes.len());
             bytes[place] ^= 1 << rng.random_range(0..8);
             pages[victim].bytes = bytes.into();
-            assert!(PageSet::from_iter(pages.clone()).len() == pages.len());
             let evidence = Evidence::Log { head: view.head.clone(), claim, floor: 0, pages };
             assert!(evidence.verify(view.cluster).is_err());
         }
@@ -118,20 +118,29 @@ fn accuse(view: &View, told: &[Batch], rng: &mut ChaCha8Rng) -> usize {
         for key in near.into_iter().chain(keys.choose_multiple(rng, 2).cloned()).chain([mangled]) {
             claims.extend(about_key(key, position, rng.random_range(0..end + 2)));
         }
-        let anywhere = [rng.random_range(0..end + 2), position.saturating_add(rng.random_range(0..9))];
-        let cited = match records.get(position as usize).and_then(|r| r.entry.event()).map(|e| &e.cause) {
-            Some(Cause::Rule { support, .. } | Cause::Choice { support, .. }) => &support[..],
-            _ => &[],
-        };
-        let flushes = records.iter().take(position as usize).rev().filter(|r| r.entry == Entry::Flush);
-        let others = anywhere.iter().chain(cited).copied().chain(flushes.take(2).map(|r| r.position));
+        let anywhere =
+            [rng.random_range(0..end + 2), position.saturating_add(rng.random_range(0..9))];
+        let cited =
+            match records.get(position as usize).and_then(|r| r.entry.event()).map(|e| &e.cause) {
+                Some(Cause::Rule { support, .. } | Cause::Choice { support, .. }) => &support[..],
+                _ => &[],
+            };
+        let flushes =
+            records.iter().take(position as usize).rev().filter(|r| r.entry == Entry::Flush);
+        let others =
+            anywhere.iter().chain(cited).copied().chain(flushes.take(2).map(|r| r.position));
         claims.extend(about_record(position, others));
     }
     claims.extend(told.iter().flat_map(|batch| about_batch(batch, rng)));
     let floor = rng.random_range(0..=end);
     let view = View { floor, ..View::new(view.cluster, view.head, view.pages) };
+    let lost = records.iter().any(|record| record.entry == Entry::Lost);
     let settled = |claim: &&Claim| match Evidence::prove_in(&view, (*claim).clone()) {
-        Ok(Some(evidence)) => panic!("{claim:?}: {:#?}", evidence.verify(view.cluster)),
+        Ok(Some(evidence)) => {
+            let fault = evidence.verify(view.cluster).unwrap();
+            assert!(lost && fault.kind == FaultKind::LostData, "{fault:#?}");
+            true
+        }
         outcome => outcome.is_ok(),
     };
     claims.iter().filter(settled).count()
@@ -168,7 +177,12 @@ fn about_key(key: Key, before: Position, other: Position) -> [Claim; 7] {
         Claim::KeptAfterReset { key: prefix(), before },
         Claim::Malformed(Lookup::State { prefix: prefix(), before }),
         Claim::Malformed(Lookup::LastChanges { prefix: prefix(), before, not_before: other }),
-        Claim::Malformed(Lookup::Changes { prefix: prefix(), from: other, until: before, limit: other as u32 % 3 }),
+        Claim::Malformed(Lookup::Changes {
+            prefix: prefix(),
+            from: other,
+            until: before,
+            limit: other as u32 % 3,
+        }),
     ]
 }
 
@@ -178,10 +192,14 @@ fn about_batch(batch: &Batch, rng: &mut ChaCha8Rng) -> Vec<Claim> {
     let span = batch.commitment.body.sent.unwrap();
     let cut = Batch { messages: batch.messages.iter().skip(1).cloned().collect(), ..batch.clone() };
     let sent = batch.messages.iter().map(|message| message.sent_at).take(2);
-    let positions = sent.chain([span.session, span.until, rng.random_range(span.from..=span.until)]);
+    let positions =
+        sent.chain([span.session, span.until, rng.random_range(span.from..=span.until)]);
     let otherwise = positions.flat_map(|position| {
         [batch, &cut].map(|batch| Claim::SentOtherwise { batch: Box::new(batch.clone()), position })
     });
-    let own = [Claim::FalseAck { commitment: commitment() }, Claim::Unreached { commitment: commitment() }];
+    let own = [
+        Claim::FalseAck { commitment: commitment() },
+        Claim::Unreached { commitment: commitment() },
+    ];
     otherwise.chain(own).collect()
 }

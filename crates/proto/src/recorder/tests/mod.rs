@@ -1,5 +1,6 @@
 //! Recorders joined by a faulty wire under a virtual clock. Witnesses and notaries play no part.
 
+mod accuser;
 mod links;
 mod restarts;
 mod wire;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use inquest_check::Cluster;
+use inquest_check::{Cluster, View};
 use inquest_log::{Block, Entry, Head, Log, PageSet, Record, ResetReason};
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
@@ -17,6 +17,8 @@ use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::{Auditor, Counters, Honest, LinkMessage, Message, Output, Write};
 
 const START: Time = Time(1_800_000_000_000);
+/// Few enough that short runs have snapshots.
+const SNAPSHOT_FLOOR: u64 = 128;
 
 pub struct Wire {
     pub now: Time,
@@ -44,6 +46,7 @@ pub struct End {
 
 pub struct Disk {
     pub broken: bool,
+    lost: bool,
     head: Head,
     pages: PageSet,
     journal: Vec<Record>,
@@ -111,6 +114,7 @@ impl Wire {
         for index in 0..nodes {
             let disk = Disk {
                 broken: false,
+                lost: false,
                 head: Head::EMPTY,
                 pages: PageSet::new(),
                 journal: Vec::new(),
@@ -127,6 +131,13 @@ impl Wire {
 
     pub fn restart(&mut self, index: usize) {
         let disk = Disk { broken: false, ..self.ends.remove(index).disk };
+        let end = self.start(index, disk);
+        self.ends.insert(index, end);
+    }
+
+    /// Restarts a node as if no copy of its log were left. An accuser has kept the old pages.
+    pub fn lose_log(&mut self, index: usize) {
+        let disk = Disk { journal: Vec::new(), lost: true, ..self.ends.remove(index).disk };
         let end = self.start(index, disk);
         self.ends.insert(index, end);
     }
@@ -205,20 +216,28 @@ impl Wire {
         result
     }
 
-    /// Fails if a witness's replay of any log finds a fault.
+    /// Reads a node's blocks under its signed head.
+    pub fn view<T>(&self, index: usize, read: impl FnOnce(&View) -> T) -> T {
+        let End { disk, signer, .. } = &self.ends[index];
+        let signer = Signer { roster_version: self.cluster.roster().version, ..signer.clone() };
+        read(&View::new(&self.cluster, &signer.sign(disk.head), &disk.pages))
+    }
+
+    /// Fails if a witness's replay of any log finds a fault, or departs from the log.
     pub fn audit(&self) {
-        for End { disk, signer, .. } in &self.ends {
-            let signer = Signer { roster_version: self.cluster.roster().version, ..signer.clone() };
-            let (log, head) = (Log::new(&disk.head, &disk.pages), signer.sign(disk.head));
-            let mut auditor = Auditor::new(signer.node);
-            for number in 0..disk.head.blocks {
-                let block = log.open(number).unwrap();
-                let found = auditor.block(&self.cluster, &head, &disk.pages, &block).unwrap();
-                let faults: Vec<_> =
-                    found.iter().map(|evidence| evidence.verify(&self.cluster)).collect();
+        let audit = |view: &View| {
+            let mut auditor = Auditor::new(view.node());
+            // The gap makes it start from a snapshot, as a new witness does.
+            let blocks = view.head.body.blocks;
+            for number in (0..blocks).chain(blocks / 2..blocks) {
+                let found =
+                    auditor.read_block(view.cluster, view.head, view.pages, number).unwrap();
+                let faults: Vec<_> = found.iter().map(|it| it.verify(view.cluster)).collect();
                 assert!(faults.is_empty(), "{faults:?}");
+                assert_eq!(auditor.unexplained(), 0, "block {number} of {:?}", view.node());
             }
-        }
+        };
+        (0..self.ends.len()).for_each(|index| self.view(index, audit));
     }
 
     fn start(&mut self, index: usize, mut disk: Disk) -> End {
@@ -232,13 +251,13 @@ impl Wire {
         };
         let (now, log) =
             (Moment { steady: self.now, clock: self.now }, Log::new(&disk.head, &disk.pages));
-        let mut recorder = Recorder::restore(
-            identity,
-            Past::Kept { log: &log, journal: disk.journal.clone() },
-            now,
-        )
-        .unwrap();
+        let past = match std::mem::take(&mut disk.lost) {
+            true => Past::Lost(disk.head),
+            false => Past::Kept { log: &log, journal: disk.journal.clone() },
+        };
+        let mut recorder = Recorder::restore(identity, past, now).unwrap();
         drop(log);
+        recorder.scribe.packer = recorder.scribe.packer.clone().with_snapshot_floor(SNAPSHOT_FLOOR);
         recorder.close(now, &mut disk).unwrap();
         End { recorder, disk, paused_until: Time(0), clock_lead_ms: 0, cost_us: 0, signer }
     }

@@ -1,0 +1,77 @@
+//! `audit`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use inquest_check::answer::Accusation;
+use inquest_check::{FaultKind, save_evidence};
+use inquest_net::Dir;
+use inquest_query::screen::fault_in_full;
+use inquest_query::{Asker, Audit, BadQuery, Query};
+use jiff::Zoned;
+use serde_json::json;
+
+use crate::ask::Window;
+use crate::exit;
+
+/// How long the window is when its start is not given.
+const DEFAULT_SPAN_MS: u64 = 15 * 60_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    node: String,
+    #[command(flatten)]
+    window: Window,
+    /// Write the evidence of the first fault, for `check`
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+}
+
+pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let asker = Asker::open(dir)?;
+    let query = Query::from(args.window);
+    let mut scope = query.scope(&asker.cluster(), &Zoned::now())?;
+    if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
+        scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
+    }
+    // The seal brings the roster up to date, and the name may be a new one.
+    asker.seal().await?;
+    let node = asker.cluster().roster().find(&args.node).map_err(BadQuery::from)?;
+    let Audit { from, to, blocks, records, faults, missing } = asker.audit(node, scope).await?;
+
+    let (cluster, name) = (asker.cluster(), &args.node);
+    let (faults, evidence): (Vec<_>, Vec<_>) = faults.into_iter().unzip();
+    let faults: Vec<_> = faults.iter().map(|f| Accusation::of(f, cluster.roster())).collect();
+    if json {
+        let gaps: Vec<_> = missing.iter().map(|why| json!({"node": name, "reason": why})).collect();
+        exit::print_json(&json!({
+            "node": name, "from": from.to_string(), "to": to.to_string(), "blocks": blocks,
+            "records": records, "complete": missing.is_empty(), "missing": gaps, "faults": faults,
+        }))?;
+    } else {
+        let verdict = match (faults.is_empty(), missing.is_empty()) {
+            (false, _) => "FAULTY ",
+            (true, false) => "PARTIAL",
+            (true, true) => "CLEAN  ",
+        };
+        exit::print(&format!("{verdict} {name}: replayed {records} records in {blocks} blocks\n"));
+        exit::print(&format!("WINDOW  {from} to {to}\n"));
+        missing.iter().for_each(|why| exit::print(&format!("MISSING {why}\n")));
+        faults.iter().for_each(|fault| exit::print(&fault_in_full(fault)));
+    }
+    match (args.save, evidence.first()) {
+        (Some(path), Some(first)) => std::fs::write(&path, save_evidence(first, &cluster)?)
+            .with_context(|| format!("cannot write {}", path.display()))?,
+        (Some(path), None) => eprintln!("no fault, so nothing was written to {}", path.display()),
+        (None, _) => {}
+    }
+    asker.publish(&evidence).await;
+    Ok(if faults.iter().any(|fault| fault.kind == FaultKind::Lied) {
+        exit::LIAR.into()
+    } else if faults.is_empty() && missing.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        exit::INCOMPLETE.into()
+    })
+}

@@ -1,0 +1,106 @@
+//! Replays a span of one log on the operator's own machine, trusting no witness.
+
+mod remote;
+
+use std::ops::Range;
+
+use inquest_check::{Cluster, Evidence, Fault, Row, Scope};
+use inquest_log::{Log, Read, Unread};
+use inquest_proto::Auditor;
+use inquest_roster::{NodeId, Time};
+
+use crate::{AskError, Asker};
+use remote::Remote;
+
+/// An audit gives up after this many blocks in a row that nobody serves.
+const MAX_UNREAD_BLOCKS: u64 = 8;
+
+/// What the replay of a span found.
+#[derive(Debug, Default)]
+pub struct Audit {
+    /// The sealed time that the replayed blocks cover.
+    pub from: Time,
+    pub to: Time,
+    pub blocks: u64,
+    pub records: u64,
+    pub faults: Vec<(Fault, Evidence)>,
+    /// What could not be replayed, and why.
+    pub missing: Vec<String>,
+}
+
+impl Asker {
+    /// Replays the blocks of `node`'s sealed log that overlap the window.
+    pub async fn audit(&self, node: NodeId, scope: Scope) -> Result<Audit, AskError> {
+        let seal = self.seal_for(scope.to).await?;
+        let Some(row) = seal.row(node).cloned() else {
+            let missing = vec!["no head of its log has been sealed".to_owned()];
+            return Ok(Audit { missing, ..Audit::default() });
+        };
+        let (cluster, remote) = (self.cluster(), Remote::new(self.client().clone(), &row));
+        let replay = tokio::task::spawn_blocking(move || replay(&cluster, &row, &remote, scope));
+        Ok(replay.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
+    }
+}
+
+fn replay(cluster: &Cluster, row: &Row, remote: &Remote, scope: Scope) -> Audit {
+    let (head, mut audit) = (&row.head, Audit::default());
+    (audit.from, audit.to) = (scope.from, scope.to.min(head.body.closed));
+    if head.body.closed < scope.to {
+        audit.missing.push(format!("its log is sealed only up to {}", head.body.closed));
+    }
+    let log = Log::new(&head.body, remote);
+    let blocks = blocks_in(&log, scope).unwrap_or_else(|unread| {
+        audit.missing.push(format!("the whole window: {}", reason(unread)));
+        0..0
+    });
+    let (mut auditor, mut found, mut unread_run) = (Auditor::new(head.signer), Vec::new(), 0);
+    for number in blocks.clone() {
+        remote.read_ahead(number..blocks.end);
+        match auditor.read_block(cluster, head, remote, number) {
+            Ok(evidence) => {
+                found.extend(evidence);
+                audit.blocks += 1;
+                audit.records +=
+                    log.block(number).map_or(0, |block| block.positions.count() as u64);
+                unread_run = 0;
+            }
+            Err(unread) if unread_run == MAX_UNREAD_BLOCKS => {
+                audit.missing.push(format!(
+                    "blocks {number} to {}: {}",
+                    blocks.end - 1,
+                    reason(unread)
+                ));
+                break;
+            }
+            Err(unread) => {
+                audit.missing.push(format!("block {number}: {}", reason(unread)));
+                unread_run += 1;
+            }
+        }
+    }
+    found.extend(remote.false_reply(head, scope));
+    let verified = |evidence: Evidence| Some((evidence.verify(cluster).ok()?, evidence));
+    audit.faults = found.into_iter().filter_map(verified).collect();
+    audit
+}
+
+fn blocks_in(log: &Log, scope: Scope) -> Read<Range<u64>> {
+    let head = log.head();
+    let first = log.position_after(scope.from.minus_ms(1).min(head.closed))?;
+    let end = log.position_after(scope.to.min(head.closed))?;
+    let number = |position| log.block_at(position).map(|block| block.number);
+    let start = if first < head.end { number(first)? } else { head.blocks };
+    // A misdated record could hide from the search, so the block after the window counts too.
+    let stop = if end < head.end { number(end)? + 1 } else { head.blocks };
+    Ok(start.min(stop)..stop)
+}
+
+fn reason(unread: Unread) -> String {
+    match unread {
+        Unread::Missing(page) | Unread::Wrong(page) => {
+            format!("neither it nor a witness served a true copy of block {}", page.id.block)
+        }
+        Unread::Unsealed => "it was written under a roster version that this roster lacks".into(),
+        other => other.to_string(),
+    }
+}
