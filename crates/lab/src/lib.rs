@@ -11,6 +11,7 @@ pub mod mrt;
 pub mod oracle;
 pub mod orders;
 pub mod scheduler;
+pub mod sim;
 pub mod topology;
 pub mod workflow;
 

@@ -1,5 +1,6 @@
 //! `inquest lab`: test clusters, and what can be done to them.
 
+mod simulate;
 mod up;
 
 use std::path::PathBuf;
@@ -65,6 +66,8 @@ pub enum Command {
     },
     /// Plant causes, ask about them, check every answer and print the figures
     Bench(bench::Options),
+    /// Run seeded clusters with faults and liars under a virtual clock, and check every promise
+    Simulate(simulate::Simulate),
     /// Stop this machine's nodes, and keep their data
     Down,
     /// The process of one lab node
@@ -79,6 +82,9 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
     // A node has threads of its own, and needs no others.
     if let Command::Node { name } = &command {
         return agent::run(dir, name);
+    }
+    if let Command::Simulate(simulate) = command {
+        return simulate.run(json);
     }
     let (text, value) = tokio::runtime::Runtime::new()?.block_on(obey(command, dir))?;
     println!("{}", if json { value.to_string() } else { text });
@@ -140,7 +146,9 @@ async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
             let stopped = cluster::down(dir).await?;
             Ok((format!("stopped {stopped} nodes"), json!({"stopped": stopped})))
         }
-        Command::Node { .. } => unreachable!("a node runs outside the runtime"),
+        Command::Node { .. } | Command::Simulate(_) => {
+            unreachable!("these run outside the runtime")
+        }
     }
 }
 

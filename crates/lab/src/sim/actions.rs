@@ -1,0 +1,108 @@
+//! Carries out the plan.
+
+use std::sync::Arc;
+
+use inquest_check::Cluster;
+use inquest_net::Change;
+use inquest_roster::NodeId;
+use inquest_store::MemoryDisk;
+use rand::Rng;
+
+use super::network::Weather;
+use super::plan::{Action, Stop};
+use super::setup::root_key;
+use super::world::World;
+
+/// The longest that a new roster takes to reach a node.
+const ROSTER_SPREAD_MS: u64 = 1_500;
+
+impl World {
+    pub fn act(&mut self, action: Action) {
+        let now = self.now;
+        match action {
+            Action::Write { node, tuple, present } => self.write(node, &tuple, present),
+            Action::Submit(node, job) => {
+                self.host(node).application.scheduler.submit(now, job).expect("the job is valid");
+                self.wake_application(node);
+            }
+            Action::StartLying => {
+                for liar in self.hosts.iter_mut().filter_map(|host| host.liar.as_mut()) {
+                    liar.has_begun = true;
+                    liar.lives.iter().for_each(|life| life.tell(liar.kind.into()));
+                }
+            }
+            Action::Ask => {}
+            Action::Stop(node, stop) => self.stop(node, stop),
+            Action::Start(node) => self.start(node),
+            Action::Pause(node, ms) => self.host(node).paused_until = now.plus_ms(ms),
+            Action::Backup(node) => self.host(node).backup = Some(self.host(node).disk.backup()),
+            Action::FailDisk(node, operations, fault) => {
+                self.host(node).disk.fail_after(operations, fault)
+            }
+            Action::FillDisk(node, full) => self.host(node).disk.set_full(full),
+            Action::FlipBit(node) => {
+                self.host(node).disk.flip_bit("logs");
+                self.history.damaged.insert(node);
+            }
+            Action::StepClock(node, skew_ms) => self.host(node).skew_ms = skew_ms,
+            Action::Cut { side, one_way } => self.network.cut(&side, self.nodes(), one_way),
+            Action::Mend => self.network.mend(),
+            Action::Weather(weather) => self.network.weather = weather,
+            Action::Upgrade => self.upgrade(),
+        }
+    }
+
+    /// Ends every fault that is still going on.
+    pub fn heal(&mut self) {
+        self.network.mend();
+        self.network.weather = Weather::FAIR;
+        for node in self.nodes() {
+            self.host(node).disk.set_full(false);
+            self.start(node);
+        }
+    }
+
+    fn write(&mut self, node: NodeId, text: &str, present: bool) {
+        let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+        let tuple = if present {
+            program.parse_tuple(text, roster)
+        } else {
+            program.parse_key(text, roster)
+        };
+        let (tuple, urgent) = (tuple.expect("the plan's tuples parse"), self.rng.random_bool(0.3));
+        self.host(node).application.write(vec![Change { tuple, present }], urgent);
+        self.wake_application(node);
+    }
+
+    fn stop(&mut self, node: NodeId, stop: Stop) {
+        let fresh = MemoryDisk::new(self.rng.random());
+        let host = self.host(node);
+        host.process = None;
+        match stop {
+            Stop::Kill => {}
+            Stop::PowerLoss => host.disk.lose_power(),
+            Stop::Wipe | Stop::Restore => {
+                host.disk = host.backup.take().unwrap_or(fresh);
+                host.disk.lose_power();
+                host.disk.set_full(false);
+                self.history.damaged.insert(node);
+            }
+        }
+    }
+
+    fn upgrade(&mut self) {
+        let mut next = self.cluster.roster().clone();
+        next.version += 1;
+        let name = format!("known_{}", next.version);
+        next.program += &format!(
+            "derived {name}(prefix: prefix).\nrule see_{name}: {name}(P) :- route(P, _, _, _).\n"
+        );
+        let rosters =
+            self.cluster.rosters().extended(&root_key(), next).expect("the roster is valid");
+        self.cluster = Arc::new(Cluster::new(rosters).expect("the new rule parses"));
+        for node in self.nodes() {
+            let delay_ms = self.rng.random_range(0..ROSTER_SPREAD_MS);
+            self.hand_roster(node, delay_ms);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Questions, asked through the production walk.
+
+use inquest_check::{Certified, Question, Reply, Request, Scope, Subject, Verdict, Walk, serve};
+use inquest_net::Response;
+use inquest_roster::{NodeId, Signer, Time, decode};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::plan::{JOB, PREFIXES};
+use super::truth::sealed_records;
+use super::world::World;
+
+pub(super) struct Asked {
+    /// The question's place among those of the run.
+    pub number: usize,
+    pub question: Question,
+    pub verdict: Verdict,
+    /// Whether every fault was over, and every node could be reached.
+    pub calm: bool,
+    /// Whether checking the answer's proof offline gave the same answer, if that was tried.
+    pub checks_offline: Option<bool>,
+}
+
+/// A question about sealed time. Half are about liars and their peers, if there are any.
+pub(super) fn draw(
+    world: &World,
+    seal: &Certified,
+    suspects: &[NodeId],
+    since: Time,
+    rng: &mut ChaCha8Rng,
+) -> Option<Question> {
+    let anyone = crate::cluster::node_id(rng.random_range(0..world.hosts.len()));
+    let node = suspects.choose(rng).copied().filter(|_| rng.random_bool(0.7)).unwrap_or(anyone);
+    let to =
+        since.plus_ms(rng.random_range(0..=seal.horizon().ms_since(since))).min(seal.horizon());
+    let from = if rng.random() { to } else { to.minus_ms(rng.random_range(0..4_000)) };
+    let text = match rng.random_range(0..6) {
+        0 => format!("partition({JOB}, t{})", rng.random_range(0..4)),
+        1 => format!("done({JOB})"),
+        _ => format!("route({})", PREFIXES.choose(rng)?),
+    };
+    let pattern =
+        world.cluster.latest_program().parse_pattern(&text, world.cluster.roster()).ok()?;
+    let subject = match rng.random_range(0..20) {
+        0..7 => {
+            let records = sealed_records(world, seal, node);
+            let events: Vec<_> = records
+                .iter()
+                .filter(|r| r.entry.event().is_some() && r.time <= seal.horizon())
+                .collect();
+            Subject::Event { node, position: events.choose(rng)?.position }
+        }
+        7..11 => Subject::Why { node, pattern, change: None },
+        11..14 => Subject::Get { node, pattern },
+        14..16 => Subject::WhyNot { node, pattern },
+        16 => Subject::WhyStill { node, pattern },
+        17 => Subject::History { node, pattern },
+        18 => Subject::Effects { node, pattern: Some(pattern) },
+        _ => Subject::Find { pattern },
+    };
+    let from =
+        if matches!(subject, Subject::Get { .. } | Subject::Find { .. }) { to } else { from };
+    // A short lookback turns the first inputs into standing leaves.
+    let lookback_ms =
+        if rng.random_bool(0.2) { 1_500 } else { world.cluster.roster().timing.lookback_ms };
+    Some(Question { subject, scope: Scope { from, to, lookback_ms } })
+}
+
+/// Asks while the world stands still. `None` if the question is refused.
+pub(super) fn ask(
+    world: &World,
+    seal: &Certified,
+    number: usize,
+    question: &Question,
+    unreachable: &[NodeId],
+    calm: bool,
+) -> Option<Asked> {
+    let mut walk = Walk::new(world.cluster.clone(), seal.clone(), question.clone()).ok()?;
+    let verdict = walk.run(|source, request| {
+        reply(world, source, request).filter(|_| !unreachable.contains(&source))
+    });
+    let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
+    let checks_offline = is_worth_checking.then(|| {
+        walk.proof().check(&world.cluster).is_ok_and(|mut offline| {
+            offline.answer.stats = verdict.answer.stats;
+            offline.answer == verdict.answer
+        })
+    });
+    Some(Asked { number, question: question.clone(), verdict, calm, checks_offline })
+}
+
+fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
+    let host = world.hosts.get(source.index()).filter(|host| host.paused_until <= world.now)?;
+    let process = host.process.as_ref()?;
+    let signer =
+        Signer::new(host.key.clone(), host.cluster.rosters(), source, process.status.incarnation);
+    let honest =
+        serve(&host.cluster, &signer, &process.node.shelf.pages(request.head.signer)?, request);
+    let Some(liar) = host.liar.as_ref().and_then(|liar| liar.lives.last()) else {
+        return Some(honest);
+    };
+    let response = match liar
+        .answer(&inquest_net::Request::Read(request.clone().into()), Response::Read(honest.into()))
+    {
+        inquest_node::Reply::Now(response) | inquest_node::Reply::After(_, response) => response,
+        inquest_node::Reply::Raw(bytes) => decode(&bytes).ok()?,
+        inquest_node::Reply::Never => return None,
+    };
+    let Response::Read(reply) = response else { return None };
+    Some(*reply)
+}

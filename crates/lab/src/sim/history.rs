@@ -1,0 +1,48 @@
+//! What the outside world saw during a run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use inquest_check::{Certified, Evidence};
+use inquest_log::Batch;
+use inquest_net::Change;
+use inquest_proto::{LinkMessage, Message};
+use inquest_roster::{NodeId, Time};
+
+#[derive(Default)]
+pub(super) struct History {
+    /// The writes that applications were told are saved, with their log time.
+    pub confirmed: Vec<(NodeId, Time, Vec<Change>)>,
+    /// Every batch of messages that a correct node signed.
+    pub batches: Vec<Batch>,
+    /// Evidence that nodes published unasked: when, and who.
+    pub published: Vec<(Time, NodeId, Evidence)>,
+    /// Each seal by height, and when it first appeared.
+    pub seals: BTreeMap<u64, (Time, Certified)>,
+    /// The heights at which two different seals appeared.
+    pub forks: BTreeSet<u64>,
+    /// Nodes whose disk was wiped, rolled back or damaged.
+    pub damaged: BTreeSet<NodeId>,
+    /// Progress that should have been made, and was not.
+    pub stalls: Vec<String>,
+}
+
+impl History {
+    pub fn saw_message(&mut self, message: &Message) {
+        if let Message::Link(LinkMessage::Batch(envelope)) = message
+            && !envelope.batch.messages.is_empty()
+        {
+            self.batches.push(envelope.batch.clone());
+        }
+    }
+
+    pub fn saw_seal(&mut self, now: Time, seal: Certified) {
+        let (_, known) = self.seals.entry(seal.height()).or_insert_with(|| (now, seal.clone()));
+        if known.seal().header != seal.seal().header {
+            self.forks.insert(seal.height());
+        }
+    }
+
+    pub fn latest_seal(&self) -> Option<&Certified> {
+        self.seals.values().next_back().map(|(_, seal)| seal)
+    }
+}

@@ -1,0 +1,98 @@
+//! One simulated machine: a disk, two clocks, and a node's process if it is running.
+
+use std::io;
+use std::sync::Arc;
+
+use inquest_check::Cluster;
+use inquest_proto::{Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status};
+use inquest_roster::{NodeId, SecretKey, Time};
+use inquest_store::MemoryDisk;
+
+use super::application::Application;
+use crate::lies::{Kind, Liar};
+
+pub(super) struct Host {
+    pub me: NodeId,
+    pub key: SecretKey,
+    /// The roster chain as far as this node has it.
+    pub cluster: Arc<Cluster>,
+    pub disk: MemoryDisk,
+    pub backup: Option<MemoryDisk>,
+    /// The wall clock's error.
+    pub skew_ms: i64,
+    pub paused_until: Time,
+    pub process: Option<Process>,
+    pub application: Application,
+    pub liar: Option<Compromise>,
+}
+
+pub(super) struct Compromise {
+    pub kind: Kind,
+    pub has_begun: bool,
+    /// One for each run of the node's process.
+    pub lives: Vec<Liar>,
+}
+
+pub(super) struct Process {
+    pub node: Node,
+    pub status: Status,
+    /// The steady clock's error, which is the wall clock's when the process started.
+    steady_skew_ms: i64,
+    /// When each machine's timer is set for, in true time.
+    pub timers: [Time; 3],
+    /// For each machine, how many timers in a row have left its deadline in the past.
+    pub spins: [u32; 3],
+}
+
+impl Host {
+    pub fn clocks(&self, truth: Time) -> Now {
+        let steady_skew_ms =
+            self.process.as_ref().map_or(self.skew_ms, |process| process.steady_skew_ms);
+        Now { steady: shifted(truth, steady_skew_ms), wall: shifted(truth, self.skew_ms) }
+    }
+
+    pub fn start(&mut self, truth: Time, seed: [u8; 32]) -> io::Result<()> {
+        let (me, key, cluster) = (self.me, self.key.clone(), self.cluster.clone());
+        let mut conduct: Arc<dyn Conduct> = Arc::new(Honest);
+        if let Some(Compromise { kind, has_begun, lives }) = &mut self.liar {
+            let liar = Liar::new(
+                cluster.clone(),
+                me,
+                key.clone(),
+                u64::from_le_bytes(std::array::from_fn(|i| seed[i])),
+            );
+            if *has_begun {
+                liar.tell((*kind).into());
+            }
+            conduct = Arc::new(liar.clone());
+            lives.push(liar);
+        }
+        let folder = self.disk.folder();
+        let node =
+            Node::start(Config { me, key, cluster, seed, conduct }, &folder, self.clocks(truth))?;
+        let (status, steady_skew_ms) = (Status::default(), self.skew_ms);
+        self.process =
+            Some(Process { node, status, steady_skew_ms, timers: [NEVER; 3], spins: [0; 3] });
+        Ok(())
+    }
+}
+
+impl Process {
+    pub fn machine(&mut self, role: Role) -> &mut dyn Machine {
+        match role {
+            Role::Owner => &mut *self.node.owner,
+            Role::Witness => &mut *self.node.witness,
+            Role::Notary => &mut *self.node.notary,
+        }
+    }
+
+    /// In true time.
+    pub fn deadline(&mut self, role: Role) -> Time {
+        let deadline = self.machine(role).next_deadline();
+        if deadline == NEVER { NEVER } else { shifted(deadline, -self.steady_skew_ms) }
+    }
+}
+
+fn shifted(time: Time, by_ms: i64) -> Time {
+    Time(time.0.saturating_add_signed(by_ms))
+}

@@ -1,0 +1,86 @@
+//! The seeded simulator: the production machines on memory disks, under a virtual clock.
+//!
+//! One seed gives a cluster, a load, faults, liars and questions, and reproduces the run exactly.
+//! The run is then judged against the ground truth, by one checker for each promise.
+
+mod actions;
+mod application;
+mod asking;
+mod convergence;
+mod history;
+mod host;
+mod network;
+mod plan;
+mod promises;
+mod run;
+mod setup;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod truth;
+mod world;
+
+use std::panic::catch_unwind;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use inquest_roster::Hash;
+use parking_lot::Mutex;
+use serde::Serialize;
+pub use summary::{Summary, Tally};
+
+use crate::lies::Kind;
+
+/// What one run came to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    pub seed: u64,
+    pub nodes: usize,
+    /// The lie that its liars tell, if it has any.
+    pub kind: Option<Kind>,
+    pub violations: Vec<Violation>,
+    pub tally: Tally,
+    /// Covers the last seal, and so every log, and every answer.
+    #[serde(skip)]
+    pub trace: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    pub promise: &'static str,
+    pub detail: String,
+}
+
+/// One run. With `only`, its liars tell that lie, whichever the seed would draw.
+pub fn run(seed: u64, only: Option<Kind>) -> Report {
+    catch_unwind(|| run::run(seed, only)).unwrap_or_else(|_| {
+        let violations =
+            vec![Violation { promise: "progress", detail: "a node or the asker panicked".into() }];
+        Report { seed, violations, ..Report::default() }
+    })
+}
+
+/// Runs the seeds from `first` on, on every core. `progress` hears of each run as it ends.
+pub fn simulate(
+    first: u64,
+    runs: u64,
+    only: Option<Kind>,
+    progress: impl Fn(&Report) + Sync,
+) -> Summary {
+    let (started, summary) = (AtomicU64::new(0), Mutex::new(Summary::default()));
+    let work = || {
+        while let index = started.fetch_add(1, Ordering::Relaxed)
+            && index < runs
+        {
+            let report = run(first.wrapping_add(index), only);
+            progress(&report);
+            summary.lock().add(report);
+        }
+    };
+    // Not on rayon: the walk uses its pool, and would start whole runs inside its own calls.
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(work);
+        }
+    });
+    summary.into_inner()
+}

@@ -1,0 +1,53 @@
+//! A verified vertex is a real record, with real causes, that the question really leads to.
+
+use std::collections::BTreeSet;
+
+use inquest_check::answer::{Status, Vertex};
+use inquest_check::{Answer, Subject};
+
+use super::{Case, Falsehood, each_answer};
+
+pub(super) fn check(case: &Case) -> Vec<String> {
+    each_answer(case, |asked, answer, broken| {
+        let looks_back = !matches!(asked.question.subject, Subject::Effects { .. });
+        let connected = if looks_back { connected(answer) } else { BTreeSet::new() };
+        for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
+            if !is_authentic(case, vertex) {
+                broken.push(format!("{} is verified, but is not in the sealed log", vertex.id));
+            } else if case.falsehood(vertex) == Falsehood::Fabricated {
+                broken.push(format!("{} is verified, but is fabricated", vertex.id));
+            } else if looks_back && !connected.contains(vertex.id.as_str()) {
+                broken
+                    .push(format!("{} is verified, but only a false step leads to it", vertex.id));
+            }
+        }
+    })
+}
+
+fn is_authentic(case: &Case, vertex: &Vertex) -> bool {
+    let Some((node, position)) = case.record_of(vertex) else { return true };
+    let Some(record) = case.truth.record(node, position) else { return false };
+    let (program, roster) = (case.world.cluster.latest_program(), case.world.cluster.roster());
+    let present = record.entry.event().filter(|event| event.present);
+    record.time.to_string() == vertex.time
+        && present.is_none_or(|event| program.show(&event.tuple, roster) == vertex.tuple)
+}
+
+/// The vertices that nothing cites, and all that verified ones among them lead to.
+fn connected(answer: &Answer) -> BTreeSet<&str> {
+    let cited: BTreeSet<_> = answer.vertices.iter().flat_map(|vertex| &vertex.causes).collect();
+    let roots = answer.vertices.iter().filter(|vertex| !cited.contains(&vertex.id));
+    let mut reached: BTreeSet<_> =
+        roots.map(|vertex| vertex.id.as_str()).chain(answer.root.as_deref()).collect();
+    loop {
+        let before = reached.len();
+        for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
+            if reached.contains(vertex.id.as_str()) {
+                reached.extend(vertex.causes.iter().map(String::as_str));
+            }
+        }
+        if reached.len() == before {
+            return reached;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! One run: start, turmoil, healing, questions, judgement.
+
+use inquest_check::{Certified, Question};
+use inquest_roster::{Hash, NodeId, Time};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::asking::{self, Asked};
+use super::plan::{Action, Plan};
+use super::promises::{self, Case};
+use super::truth::Truth;
+use super::world::World;
+use super::{Report, convergence, setup};
+use crate::cluster::node_id;
+use crate::lies::Kind;
+use crate::seeded;
+
+const START_LIMIT_MS: u64 = 15_000;
+const HORIZON_LIMIT_MS: u64 = 10_000;
+/// For nodes to record again, and for routes to settle, once every fault is over.
+const RECOVERY_LIMIT_MS: u64 = 30_000;
+const QUESTIONS_IN_TURMOIL: usize = 2;
+const QUESTIONS_IN_CALM: usize = 10;
+
+struct Run {
+    world: World,
+    rng: ChaCha8Rng,
+    began: Time,
+    /// The liars and their peers.
+    suspects: Vec<NodeId>,
+    questions: Vec<Question>,
+    asked: Vec<Asked>,
+}
+
+pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
+    let plan = Plan::draw(&mut seeded(seed, "plan", 0));
+    let mut world = setup::world(seed, &plan);
+    let kind = setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0));
+    let neighbours = plan.topology.neighbours();
+    let liars = world.nodes().filter(|&node| world.is_liar(node));
+    let around = |liar: NodeId| {
+        neighbours[liar.index()].iter().flat_map(move |&(peer, _)| [liar, node_id(peer)])
+    };
+    let suspects = liars.flat_map(around).collect();
+    let (rng, began) = (seeded(seed, "questions", 0), world.now);
+    let mut run = Run { world, rng, began, suspects, questions: Vec::new(), asked: Vec::new() };
+
+    tracing::debug!(
+        "liars: {:?}",
+        run.world.nodes().filter(|&node| run.world.is_liar(node)).collect::<Vec<_>>()
+    );
+    run.world.heal();
+    run.expect(START_LIMIT_MS, "every node to start recording", |world| {
+        world.nodes().all(|node| world.is_recording(node))
+    });
+    run.began = run.world.now;
+    for (time, action) in &plan.timeline {
+        run.world.run_until(run.began.plus_ms(*time));
+        tracing::debug!("{}: {action:?}", run.world.now);
+        match action {
+            Action::Ask => run.ask_anew(QUESTIONS_IN_TURMOIL, false),
+            action => run.world.act(action.clone()),
+        }
+    }
+    let healed = run.world.now;
+    run.settle(&plan, kind);
+    run.ask_in_calm();
+    run.judge(seed, kind, healed)
+}
+
+impl Run {
+    fn expect(&mut self, limit_ms: u64, what: &str, done: impl Fn(&World) -> bool) {
+        if !self.world.run_while_waiting(limit_ms, done) {
+            let hosts = self.world.hosts.iter().filter(|host| !self.world.is_recording(host.me));
+            let waits = hosts.map(|host| match &host.process {
+                Some(process) => {
+                    format!("; r-{} waits for {:?}", host.me.0, process.status.waiting_for)
+                }
+                None => format!("; r-{} cannot start", host.me.0),
+            });
+            let stall = format!("waited {limit_ms} ms for {what}{}", waits.collect::<String>());
+            self.world.history.stalls.push(stall);
+        }
+    }
+
+    /// Heals, and demands progress.
+    fn settle(&mut self, plan: &Plan, kind: Option<Kind>) {
+        self.world.heal();
+        let healed = self.world.now;
+        self.expect(HORIZON_LIMIT_MS, "the horizon to come back", |world| {
+            world
+                .history
+                .latest_seal()
+                .is_some_and(|seal| seal.horizon().plus_ms(HORIZON_LIMIT_MS / 2) >= healed)
+        });
+        self.world.heal();
+        self.expect(RECOVERY_LIMIT_MS, "every correct node to record again", |world| {
+            world.correct_nodes().all(|node| world.is_recording(node))
+        });
+        if kind.is_none_or(convergence::leaves_routing_alone) {
+            self.expect(RECOVERY_LIMIT_MS, "routes to equal the oracle's", |world| {
+                convergence::holds(world, plan)
+            });
+        }
+        let settled = self.world.now;
+        self.expect(HORIZON_LIMIT_MS, "every correct node's log to be sealed", |world| {
+            let Some(seal) = world.history.latest_seal().filter(|seal| seal.horizon() >= settled)
+            else {
+                return false;
+            };
+            world
+                .correct_nodes()
+                .all(|node| seal.row(node).is_some_and(|row| row.head.body.closed >= settled))
+        });
+    }
+
+    fn seal(&self) -> Option<Certified> {
+        self.world.history.latest_seal().cloned()
+    }
+
+    fn ask_anew(&mut self, count: usize, calm: bool) {
+        let Some(seal) = self.seal() else { return };
+        for _ in 0..count {
+            if let Some(question) =
+                asking::draw(&self.world, &seal, &self.suspects, self.began, &mut self.rng)
+            {
+                self.asked.extend(asking::ask(
+                    &self.world,
+                    &seal,
+                    self.questions.len(),
+                    &question,
+                    &[],
+                    calm,
+                ));
+                self.questions.push(question);
+            }
+        }
+    }
+
+    /// Repeats the earlier questions, asks new ones, and asks those again with nodes out of reach.
+    fn ask_in_calm(&mut self) {
+        let Some(seal) = self.seal() else { return };
+        let earlier = self.questions.len();
+        self.ask_anew(QUESTIONS_IN_CALM, true);
+        for (number, question) in self.questions.iter().enumerate() {
+            let share = if number < earlier { 0.0 } else { self.rng.random_range(0.1..0.8) };
+            let unreachable: Vec<_> =
+                self.world.nodes().filter(|_| self.rng.random_bool(share)).collect();
+            self.asked.extend(asking::ask(
+                &self.world,
+                &seal,
+                number,
+                question,
+                &unreachable,
+                unreachable.is_empty(),
+            ));
+        }
+    }
+
+    fn judge(self, seed: u64, kind: Option<Kind>, healed: Time) -> Report {
+        let mut report = Report { seed, kind, nodes: self.world.hosts.len(), ..Report::default() };
+        let Some(seal) = self.seal() else {
+            report.violations.push(promises::no_seal());
+            return report;
+        };
+        let truth = Truth::of(&self.world, &seal);
+        if tracing::enabled!(tracing::Level::DEBUG) {
+            truth.trace();
+        }
+        let case = Case::new(&self.world, &seal, &truth, &self.asked, healed);
+        report.violations = case.violations();
+        report.tally = case.tally();
+        let digests: Vec<_> = self.asked.iter().map(|asked| &asked.verdict.answer.digest).collect();
+        report.trace = Hash::of_value("run", &(seal.seal().header.hash(), self.world.now, digests));
+        report
+    }
+}

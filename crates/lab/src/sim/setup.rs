@@ -1,0 +1,102 @@
+//! Makes the cluster of a run, and compromises some of its nodes.
+
+use std::sync::Arc;
+
+use inquest_check::Cluster;
+use inquest_roster::{COPIES, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
+use inquest_rules::STANDARD;
+use inquest_store::MemoryDisk;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::application::Application;
+use super::host::{Compromise, Host};
+use super::network::Network;
+use super::plan::Plan;
+use super::world::World;
+use crate::cluster::node_id;
+use crate::lies::{Kind, Placement};
+use crate::seeded;
+
+/// 2027-01-01, at midnight UTC.
+const START: Time = Time(1_798_761_600_000);
+/// The share of runs in which nobody lies.
+const HONEST_SHARE: f64 = 0.15;
+
+pub(super) fn root_key() -> SecretKey {
+    SecretKey::from_seed([0; 32])
+}
+
+pub(super) fn world(seed: u64, plan: &Plan) -> World {
+    let mut rng = seeded(seed, "world", 0);
+    let keys: Vec<_> =
+        plan.topology.names.iter().map(|_| SecretKey::from_seed(rng.random())).collect();
+    let member = |(name, key): (&String, &SecretKey)| Member {
+        name: name.clone(),
+        key: key.public(),
+        address: format!("{name}:1"),
+        standing: Standing::Active,
+    };
+    let nodes = plan.topology.names.iter().zip(&keys).map(member).collect();
+    let roster = Roster {
+        version: 0,
+        nodes,
+        operators: Vec::new(),
+        program: STANDARD.into(),
+        timing: Timing::default(),
+    };
+    let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
+    let cluster = Arc::new(Cluster::new(rosters).expect("the standard program parses"));
+    let host = |(index, key)| Host {
+        me: node_id(index),
+        key,
+        cluster: cluster.clone(),
+        disk: MemoryDisk::new(rng.random()),
+        backup: None,
+        skew_ms: rng.random_range(-3..=3),
+        paused_until: Time(0),
+        process: None,
+        application: Application::new(cluster.latest_program()),
+        liar: None,
+    };
+    let mut hosts: Vec<_> = keys.into_iter().enumerate().map(host).collect();
+    for &(node, skew_ms) in &plan.skews {
+        hosts[node.index()].skew_ms = skew_ms;
+    }
+    World::new(START, cluster, hosts, Network::new(seeded(seed, "network", 0)), rng)
+}
+
+/// Draws one kind of lie, and who tells it.
+///
+/// A cluster this small has f = 1, which leaves no room for collusion. So lies that do not touch
+/// copies or seals get as many liars as their placement needs: no verdict may depend on their number.
+pub(super) fn compromise(
+    world: &mut World,
+    plan: &Plan,
+    only: Option<Kind>,
+    rng: &mut ChaCha8Rng,
+) -> Option<Kind> {
+    let drawn = (!rng.random_bool(HONEST_SHARE)).then(|| Kind::ALL.choose(rng).copied()).flatten();
+    let kind = only.or(drawn)?;
+    let rosters = world.cluster.rosters();
+    let (most, mut placement) = (rosters.duties().max_liars(), *Placement::ALL.choose(rng)?);
+    let count = match (kind, placement) {
+        (Kind::BadNotary, _) => {
+            placement = Placement::Notaries;
+            most
+        }
+        (Kind::BadWitness | Kind::Flood | Kind::Random, _) => most,
+        (_, Placement::Pairs) => 2,
+        (_, Placement::Ring) => 3,
+        (_, Placement::Witnesses) => 1 + COPIES,
+        _ => most,
+    };
+    let peers = plan.topology.neighbours();
+    let neighbours =
+        |node: NodeId| peers[node.index()].iter().map(|&(peer, _)| node_id(peer)).collect();
+    for node in placement.draw(rosters, neighbours, count, rng) {
+        world.host(node).liar = Some(Compromise { kind, has_begun: false, lives: Vec::new() });
+    }
+    Some(kind)
+}

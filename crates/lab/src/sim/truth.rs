@@ -1,0 +1,259 @@
+//! The ground truth: every sealed log, read whole, and what each node should have logged.
+//!
+//! The checker under test reads a few pages by lookups. This reads every record in order, takes
+//! each belief from its sender's log, and works a node's state out afresh from those.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster};
+use inquest_log::{Commitment, Entry, Log, Page, PageRef, Pages, Read, Record, Unread};
+use inquest_roster::{NodeId, Position, Signed, Time, encode};
+use inquest_rules::{Cause, Engine, Event, Program};
+use inquest_store::LogStore;
+
+use super::world::World;
+
+pub(super) struct Truth {
+    cluster: Arc<Cluster>,
+    pub logs: Vec<Vec<Record>>,
+    /// Whether each node is correct and has lost nothing, so that its log says what it sent.
+    reliable: Vec<bool>,
+    /// The signatures that have been checked.
+    genuine: RefCell<BTreeMap<Vec<u8>, bool>>,
+}
+
+/// Inputs, choices and beliefs by key.
+type Base = BTreeMap<Vec<u8>, Event>;
+
+impl Truth {
+    pub fn of(world: &World, seal: &Certified) -> Self {
+        let logs = world.nodes().map(|node| sealed_records(world, seal, node)).collect();
+        let reliable = world
+            .nodes()
+            .map(|node| !world.is_liar(node) && !world.history.damaged.contains(&node));
+        Self {
+            cluster: world.cluster.clone(),
+            logs,
+            reliable: reliable.collect(),
+            genuine: RefCell::default(),
+        }
+    }
+
+    pub fn record(&self, node: NodeId, position: Position) -> Option<&Record> {
+        self.logs.get(node.index())?.get(usize::try_from(position).ok()?)
+    }
+
+    pub fn event(&self, node: NodeId, position: Position) -> Option<&Event> {
+        self.record(node, position)?.entry.event()
+    }
+
+    /// Whether the record is a receive that a correct peer never sent, does not follow from what it
+    /// cites, or rests on something that did not stand.
+    pub fn is_fabricated(&self, node: NodeId, position: Position) -> bool {
+        let Some(event) = self.event(node, position) else { return false };
+        match &event.cause {
+            Cause::Receive { sent_at } => {
+                let peer = event.tuple.peer();
+                let sent = self
+                    .event(peer, *sent_at)
+                    .map(|send| (send.tuple.mirrored(peer), send.present));
+                self.is_reliable(peer, *sent_at)
+                    && sent != Some((event.tuple.clone(), event.present))
+            }
+            Cause::Rule { .. } => {
+                let follows =
+                    self.program(node, position).follows(node, event, |at| self.event(node, at));
+                follows.is_err()
+                    || !self.rests_on(
+                        node,
+                        position,
+                        &self.base(node, self.step_end(node, position)),
+                    )
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether a correct node, told the same, would have ended the step with something else there.
+    pub fn departs(&self, node: NodeId, position: Position) -> bool {
+        let Some(event @ Event { cause: Cause::Rule { .. }, .. }) = self.event(node, position)
+        else {
+            return false;
+        };
+        let engine = self.state(node, self.step_end(node, position));
+        engine.get(event.tuple.key()).map(|(_, tuple)| tuple)
+            != event.present.then_some(&event.tuple)
+    }
+
+    /// What a correct node would have held at that time.
+    pub fn state_at(&self, node: NodeId, time: Time) -> Engine {
+        self.state(node, self.logs[node.index()].partition_point(|record| record.time <= time))
+    }
+
+    /// Prints every log.
+    pub fn trace(&self) {
+        let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+        for (node, log) in self.logs.iter().enumerate() {
+            for Record { position, time, entry, .. } in log {
+                let what = match entry {
+                    Entry::Event { event: Event { tuple, present, cause }, .. } => {
+                        format!(
+                            "{}{} {cause:?}",
+                            if *present { '+' } else { '-' },
+                            program.show(tuple, roster)
+                        )
+                    }
+                    Entry::Batch(said) | Entry::Ack(said) => {
+                        format!("r-{} says {:?}", said.signer.0, said.body)
+                    }
+                    other => format!("{other:?}"),
+                };
+                tracing::debug!("r-{node}@{position} {time} {what}");
+            }
+        }
+    }
+
+    fn is_reliable(&self, peer: NodeId, position: Position) -> bool {
+        self.reliable.get(peer.index()) == Some(&true)
+            && position <= self.logs[peer.index()].len() as u64
+    }
+
+    fn is_genuine(&self, commitment: &Signed<Commitment>) -> bool {
+        let mut known = self.genuine.borrow_mut();
+        *known
+            .entry(encode(commitment))
+            .or_insert_with(|| commitment.verify(self.cluster.rosters()).is_ok())
+    }
+
+    fn program(&self, node: NodeId, position: Position) -> &Arc<Program> {
+        let before = self.logs[node.index()].iter().take(position as usize + 1);
+        let upgrade = |record: &Record| match record.entry {
+            Entry::Upgrade { roster_version } => self.cluster.program(roster_version),
+            _ => None,
+        };
+        before
+            .rev()
+            .find_map(upgrade)
+            .or(self.cluster.program(0))
+            .expect("there is a first program")
+    }
+
+    fn step_end(&self, node: NodeId, position: Position) -> usize {
+        let rest = &self.logs[node.index()][position as usize + 1..];
+        position as usize + 1 + rest.iter().take_while(|record| !record.entry.opens_step()).count()
+    }
+
+    fn state(&self, node: NodeId, end: usize) -> Engine {
+        let program = self.program(node, end.saturating_sub(1) as u64);
+        let (mut engine, mut events) = (Engine::new(program.clone(), node), Vec::new());
+        // A belief that the node hid has no position, so all are numbered anew.
+        let base = self.base(node, end);
+        for (position, event) in (0..).zip(base.values()) {
+            engine.restore(position, event);
+        }
+        let at = base.len() as u64 + 1;
+        engine.upgrade(at, program.clone(), at - 1, &mut events);
+        engine.flush(at + events.len() as u64 + 1, &mut events);
+        engine
+    }
+
+    /// Whether every input, choice and belief under a derived record is in `base`.
+    fn rests_on(&self, node: NodeId, position: Position, base: &Base) -> bool {
+        let mut open = vec![position];
+        while let Some(at) = open.pop() {
+            let Some(event) = self.event(node, at) else { return false };
+            match &event.cause {
+                Cause::Rule { support, .. } => {
+                    open.extend(support.iter().filter(|&&cause| cause < at))
+                }
+                _ if base
+                    .get(event.tuple.key())
+                    .is_some_and(|stands| stands.tuple == event.tuple) => {}
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    /// The node's own inputs and choices, and what its peers had told it, before `end`.
+    fn base(&self, node: NodeId, end: usize) -> Base {
+        let (mut base, mut sessions) = (Base::new(), BTreeMap::new());
+        let log = &self.logs[node.index()];
+        let is_receive = |record: &Record| {
+            record.entry.event().is_some_and(|e| matches!(e.cause, Cause::Receive { .. }))
+        };
+        for record in &log[..end] {
+            match &record.entry {
+                Entry::Event { event, .. } if !matches!(event.cause, Cause::Rule { .. }) => {
+                    hold(&mut base, event.clone())
+                }
+                Entry::Batch(commitment) if self.is_genuine(commitment) => {
+                    sessions.extend(
+                        commitment
+                            .body
+                            .sent
+                            .map(|span| (commitment.signer, (span.session, span.until))),
+                    );
+                }
+                Entry::Reset { peer, .. } => sessions.extend([(*peer, (0, 0))]),
+                _ => {}
+            }
+        }
+        // In the middle of a batch, the node has been told only the messages up to this step's.
+        let opener = log[..end].last().and_then(|last| self.event(node, last.step));
+        if let (true, Some(Event { tuple, cause: Cause::Receive { sent_at }, .. })) =
+            (log.get(end).is_some_and(is_receive), opener)
+        {
+            sessions
+                .entry(tuple.peer())
+                .and_modify(|(_, until)| *until = sent_at.saturating_add(1).min(*until));
+        }
+        for (peer, (session, until)) in
+            sessions.into_iter().filter(|&(peer, (_, until))| self.is_reliable(peer, until))
+        {
+            base.retain(|_, event| {
+                !matches!(event.cause, Cause::Receive { .. }) || event.tuple.peer() != peer
+            });
+            for record in &self.logs[peer.index()][session.min(until) as usize..until as usize] {
+                let is_send =
+                    |event: &&Event| event.tuple.is_outgoing() && event.tuple.peer() == node;
+                if let Some(Event { tuple, present, .. }) = record.entry.event().filter(is_send) {
+                    let cause = Cause::Receive { sent_at: record.position };
+                    hold(
+                        &mut base,
+                        Event { tuple: tuple.mirrored(peer), present: *present, cause },
+                    );
+                }
+            }
+        }
+        base
+    }
+}
+
+fn hold(base: &mut Base, event: Event) {
+    match event.present {
+        true => base.insert(event.tuple.key().to_vec(), event),
+        false => base.remove(event.tuple.key()),
+    };
+}
+
+/// A node's sealed log, as far as any disk has it.
+pub(super) fn sealed_records(world: &World, seal: &Certified, node: NodeId) -> Vec<Record> {
+    let Some(row) = seal.row(node) else { return Vec::new() };
+    let processes = world.hosts.iter().filter_map(|host| host.process.as_ref());
+    let copies = Copies(processes.filter_map(|process| process.node.shelf.pages(node)).collect());
+    Log::new(&row.head.body, &copies).records(0..row.head.body.end).map_while(Result::ok).collect()
+}
+
+struct Copies(Vec<LogStore>);
+
+impl Pages for Copies {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.0
+            .iter()
+            .find_map(|store| store.page(reference).ok())
+            .ok_or(Unread::Missing(*reference))
+    }
+}

@@ -1,0 +1,243 @@
+//! Every node of a cluster under one virtual clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_check::Cluster;
+use inquest_proto::{Input, Message, NEVER, Output, Phase, Role};
+use inquest_roster::{NodeId, Time};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::history::History;
+use super::host::Host;
+use super::network::Network;
+
+/// A machine whose deadline stays in the past for this many timers would keep a core busy.
+const MAX_SPINS: u32 = 1_000;
+
+pub(super) struct World {
+    /// The true time, which no node can read.
+    pub now: Time,
+    pub cluster: Arc<Cluster>,
+    pub hosts: Vec<Host>,
+    pub network: Network,
+    pub history: History,
+    pub rng: ChaCha8Rng,
+    queue: BTreeMap<(Time, u64), (NodeId, Happening)>,
+    scheduled: u64,
+}
+
+enum Happening {
+    Input(Input),
+    Timer(Role),
+    /// A longer roster chain reaches the node's folder.
+    Roster(Arc<Cluster>),
+    Application,
+}
+
+impl World {
+    pub fn new(
+        now: Time,
+        cluster: Arc<Cluster>,
+        hosts: Vec<Host>,
+        network: Network,
+        rng: ChaCha8Rng,
+    ) -> Self {
+        Self {
+            now,
+            cluster,
+            hosts,
+            network,
+            history: History::default(),
+            rng,
+            queue: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.hosts.len()).map(crate::cluster::node_id)
+    }
+
+    pub fn host(&mut self, node: NodeId) -> &mut Host {
+        &mut self.hosts[node.index()]
+    }
+
+    pub fn is_liar(&self, node: NodeId) -> bool {
+        self.hosts[node.index()].liar.is_some()
+    }
+
+    pub fn correct_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|&node| !self.is_liar(node))
+    }
+
+    pub fn is_recording(&self, node: NodeId) -> bool {
+        self.hosts[node.index()]
+            .process
+            .as_ref()
+            .is_some_and(|process| process.status.phase == Phase::Recording)
+    }
+
+    pub fn run_until(&mut self, end: Time) {
+        while let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((time, _), (node, happening)) = entry.remove_entry();
+            self.now = time;
+            self.happen(node, happening);
+        }
+        self.now = self.now.max(end);
+    }
+
+    /// Runs until `done`, and says whether that came within the limit.
+    pub fn run_while_waiting(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) -> bool {
+        let end = self.now.plus_ms(limit_ms);
+        while !done(self) && self.now < end {
+            self.run_until(self.now.plus_ms(10));
+        }
+        done(self)
+    }
+
+    /// Starts the node's process unless it is running, or its disk does not let it.
+    pub fn start(&mut self, me: NodeId) {
+        let (seed, truth) = (self.rng.random(), self.now);
+        let host = self.host(me);
+        if host.process.is_some() || host.start(truth, seed).is_err() {
+            return;
+        }
+        let greeting = host.application.greeting();
+        self.tell(me, greeting);
+        Role::ALL.into_iter().for_each(|role| self.set_timer(me, role));
+    }
+
+    pub fn tell(&mut self, node: NodeId, input: Input) {
+        self.schedule(self.now, node, Happening::Input(input));
+    }
+
+    pub fn wake_application(&mut self, node: NodeId) {
+        self.schedule(self.now, node, Happening::Application);
+    }
+
+    pub fn hand_roster(&mut self, node: NodeId, delay_ms: u64) {
+        self.schedule(self.now.plus_ms(delay_ms), node, Happening::Roster(self.cluster.clone()));
+    }
+
+    fn schedule(&mut self, time: Time, node: NodeId, happening: Happening) {
+        self.scheduled += 1;
+        self.queue.insert((time, self.scheduled), (node, happening));
+    }
+
+    fn happen(&mut self, node: NodeId, happening: Happening) {
+        let (now, host) = (self.now, &mut self.hosts[node.index()]);
+        if host.paused_until > now {
+            let resumes = host.paused_until;
+            return self.schedule(resumes, node, happening);
+        }
+        match happening {
+            Happening::Roster(cluster)
+                if cluster.roster().version > host.cluster.roster().version =>
+            {
+                host.cluster = cluster.clone();
+                Role::ALL
+                    .into_iter()
+                    .for_each(|role| self.drive(node, role, Input::Cluster(cluster.clone())));
+            }
+            Happening::Roster(_) => {}
+            Happening::Input(input) => self.drive(node, input.roles()[0], input),
+            Happening::Timer(role) => {
+                let Some(process) =
+                    host.process.as_mut().filter(|p| p.timers[role as usize] <= now)
+                else {
+                    return;
+                };
+                process.timers[role as usize] = NEVER;
+                if process.deadline(role) <= now {
+                    self.drive(node, role, Input::Timer);
+                }
+                self.set_timer(node, role);
+            }
+            Happening::Application => self.feed(node),
+        }
+    }
+
+    fn drive(&mut self, node: NodeId, role: Role, input: Input) {
+        let (now, host) = (self.now, &mut self.hosts[node.index()]);
+        let (clocks, is_timer, mut outputs) =
+            (host.clocks(now), matches!(input, Input::Timer), Vec::new());
+        let Some(process) = &mut host.process else { return };
+        process.machine(role).handle(clocks, input, &mut outputs);
+        if is_timer {
+            let overdue = process.deadline(role) <= now;
+            let spins = &mut process.spins[role as usize];
+            *spins = if overdue { *spins + 1 } else { 0 };
+            if *spins == MAX_SPINS {
+                self.history.stalls.push(format!("the {role:?} of r-{} keeps a core busy", node.0));
+            }
+        }
+        outputs.into_iter().for_each(|output| self.act_on(node, output));
+        self.set_timer(node, role);
+        if role == Role::Owner && is_timer {
+            self.feed(node);
+        }
+    }
+
+    fn set_timer(&mut self, node: NodeId, role: Role) {
+        let Some(process) = &mut self.hosts[node.index()].process else { return };
+        let soonest = self.now.plus_ms(u64::from(process.spins[role as usize] > 1));
+        let due = process.deadline(role).max(soonest);
+        if due < process.timers[role as usize] {
+            process.timers[role as usize] = due;
+            self.schedule(due, node, Happening::Timer(role));
+        }
+    }
+
+    /// Gives the node as many of the application's writes as it has room for.
+    fn feed(&mut self, node: NodeId) {
+        let now = self.now;
+        while self.host(node).process.as_ref().is_some_and(|process| process.node.owner.has_room())
+            && let Some(write) = self.host(node).application.next_write(now)
+        {
+            self.drive(node, Role::Owner, Input::Write(write));
+        }
+    }
+
+    fn act_on(&mut self, node: NodeId, output: Output) {
+        let (now, host) = (self.now, &mut self.hosts[node.index()]);
+        match output {
+            Output::Send { to, message } => self.send(node, to, message),
+            Output::Written { id, outcome } => {
+                let confirmed = host.application.written(now, id, outcome);
+                self.history
+                    .confirmed
+                    .extend(confirmed.map(|(time, changes)| (node, time, changes)));
+            }
+            Output::Standing { tuples, .. } => host.application.restore(now, tuples),
+            Output::Changed(changes) => host.application.observe(now, changes),
+            Output::Interrupted => {
+                let greeting = host.application.greeting();
+                self.tell(node, greeting);
+            }
+            Output::Status(status) => {
+                host.process.iter_mut().for_each(|process| process.status = (*status).clone())
+            }
+            Output::Seal(seal) => self.history.saw_seal(now, seal),
+            Output::Evidence(evidence) => self.history.published.push((now, node, *evidence)),
+            Output::Local(input) => self.tell(node, input),
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        if !self.is_liar(from) {
+            self.history.saw_message(&message);
+        }
+        for delay_ms in self
+            .network
+            .carry(from, to)
+            .into_iter()
+            .filter(|_| to.index() < self.hosts.len())
+            .collect::<Vec<_>>()
+        {
+            let input = Input::Message { from, message: message.clone() };
+            self.schedule(self.now.plus_ms(delay_ms), to, Happening::Input(input));
+        }
+    }
+}
