@@ -1,0 +1,101 @@
+//! What a log costs to write, store and read, on the records of real engines.
+//!
+//! `cargo run --release -p inquest-log --example pack -- [SECONDS] [FILE]`
+//!
+//! `FILE` keeps the records between runs, since making them takes most of the time.
+
+mod fleet;
+mod questions;
+
+use std::time::{Duration, Instant};
+
+use fleet::{Fleet, TICK_MS};
+use inquest_log::{
+    Block, IndexAudit, Log, Packer, Page, PageSet, Record, decode_records, encode_records,
+};
+use inquest_roster::{Incarnation, Time};
+
+fn main() {
+    let mut arguments = std::env::args().skip(1);
+    let seconds = arguments.next().map_or(200, |text| text.parse().expect("a number of seconds"));
+    let records = records(seconds, arguments.next());
+    let events = records.iter().filter(|record| record.entry.event().is_some()).count() as f64;
+    let per_event = |spent: Duration| spent.as_nanos() as f64 / events;
+    println!("{events} events in {} records", records.len());
+
+    let (mut packer, mut blocks) = (Packer::new(), Vec::new());
+    let (started, mut longest) = (Instant::now(), Duration::ZERO);
+    for second in records.chunk_by(|a, b| a.time.0 / 1_000 == b.time.0 / 1_000) {
+        second.iter().for_each(|record| packer.push(record));
+        let (closed, closing) = (Time(second[0].time.0 / 1_000 * 1_000 + 999), Instant::now());
+        blocks.push(packer.close(closed, Incarnation([1; 8]), 0));
+        longest = longest.max(closing.elapsed());
+    }
+    println!("pack: {:.0} ns an event; longest close {longest:.0?}", per_event(started.elapsed()));
+
+    let (mut audit, [mut opening, mut auditing]) = (IndexAudit::new(), [Duration::ZERO; 2]);
+    for block in &blocks {
+        let opened = timed(&mut opening, || block.open().expect("the block is honest"));
+        assert_eq!(timed(&mut auditing, || audit.check(&opened)), None);
+    }
+    let (opening, auditing) = (per_event(opening), per_event(auditing));
+    println!("witness: open {opening:.0} ns, audit the index {auditing:.0} ns an event");
+    print_sizes(&blocks, events);
+
+    let pages: PageSet = blocks.iter().flat_map(|block| block.pages.clone()).collect();
+    let (head, started) = (packer.head(), Instant::now());
+    Packer::resume(&Log::new(&head, &pages)).expect("the log is whole");
+    println!("resume: {:.0?}", started.elapsed());
+    questions::measure(&head, &pages, &records);
+
+    let idle =
+        (1..=100_000).map(|n| packer.close(head.closed.plus_ms(n * 1_000), Incarnation([1; 8]), 0));
+    let started = Instant::now();
+    let bytes = idle.map(|block| block.packed_bytes()).sum::<usize>() / 100_000;
+    println!("idle block: {bytes} bytes, {:.1?}", started.elapsed() / 100_000);
+}
+
+pub fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let started = Instant::now();
+    let result = work();
+    *total += started.elapsed();
+    result
+}
+
+/// The records of a node with the mean number of peers.
+fn records(seconds: u64, file: Option<String>) -> Vec<Record> {
+    if let Some(bytes) = file.as_ref().and_then(|file| std::fs::read(file).ok()) {
+        return decode_records(&bytes).expect("the file holds records");
+    }
+    let mut fleet = Fleet::new(1);
+    let node = fleet.degrees.iter().position(|&degree| degree == 8).expect("a node has 8 peers");
+    let ticks = (0..seconds * 1_000 / TICK_MS).flat_map(|_| fleet.tick().swap_remove(node));
+    let records: Vec<_> = ticks.collect();
+    if let Some(file) = file {
+        std::fs::write(file, encode_records(&records)).expect("the file can be written");
+    }
+    records
+}
+
+/// Sorts pages by their first byte, and runs by their place in the block.
+fn print_sizes(blocks: &[Block], events: f64) {
+    const NAMES: [&str; 6] =
+        ["history, branches", "records", "own runs", "merged runs", "snapshot runs", "copies"];
+    let mut sizes = [(0, 0); NAMES.len()];
+    for block in blocks {
+        let digest = if block.outline().unwrap().info.has_snapshot { 4 } else { 3 };
+        let (mut run, mut previous) = (2, 0);
+        for packed in &block.pages {
+            let kind = Page::unpack(packed).unwrap().content()[0];
+            run = if previous == 6 && kind != 6 { digest } else { run };
+            let (bytes, pages) = &mut sizes[[0, 0, 0, 0, 1, 5, run][usize::from(kind)]];
+            (*bytes, *pages, previous) = (*bytes + packed.bytes.len(), *pages + 1, kind);
+        }
+    }
+    for (name, (bytes, pages)) in NAMES.iter().zip(sizes) {
+        let (share, mean) = (bytes as f64 / events, bytes / pages.max(1));
+        println!("  {name:18} {share:5.2} bytes an event, in pages of {mean}");
+    }
+    let total = sizes.iter().map(|(bytes, _)| bytes).sum::<usize>() as f64 / events;
+    println!("disk: {total:.2} bytes an event");
+}
