@@ -11,10 +11,11 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 pub const TICK_MS: u64 = 50;
 const EVENTS_PER_TICK: u64 = 1_000;
-const NODES: usize = 64;
+const NODES: usize = 24;
 const PREFIXES: usize = 10_000;
 /// A job is a small shuffle. Jobs make about a fifth of the events.
 const TASKS: [(&str, &[&str]); 5] = [
@@ -83,8 +84,10 @@ impl Fleet {
         self.churn();
         (0..NODES).for_each(|me| self.run_jobs(me));
         let mut all = Vec::new();
-        for me in 0..NODES {
-            for (peer, messages) in self.nodes[me].tick(id(me)) {
+        let nodes = self.nodes.par_iter_mut().enumerate();
+        let sent: Vec<_> = nodes.map(|(me, node)| node.tick(id(me))).collect();
+        for (me, batches) in sent.into_iter().enumerate() {
+            for (peer, messages) in batches {
                 let commitment = self.commitment(me, peer, &messages);
                 self.nodes[peer.index()].inbox.push((commitment, messages));
             }

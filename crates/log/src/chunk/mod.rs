@@ -1,0 +1,173 @@
+//! Chunks: the leaves that hold records, in columns.
+//!
+//! Most of a record repeats an earlier one: a route has the prefix of its advert, and a send the
+//! bytes of its route. So each record names an earlier one of the chunk as its *model*, and has a
+//! [`Shape`] that says which of its fields are predicted, and how. Only the rest is spelled out.
+//! A chunk has few distinct shapes, so a shape costs one byte before compression.
+
+mod read;
+mod write;
+
+use std::ops::Range;
+
+use inquest_roster::{Position, Time};
+
+pub(crate) use read::decode;
+pub(crate) use write::ChunkWriter;
+
+const MAX_RECORDS: usize = 512;
+const MAX_SHAPES: usize = 255;
+/// A chunk takes no more records once its tuples add up to this.
+const FULL_TUPLE_BYTES: usize = 64 << 10;
+
+/// A record's pointers have slots: trigger, replaces, and the first three of its support.
+const SLOTS: usize = 5;
+const TRIGGER: usize = 0;
+const REPLACES: usize = 1;
+const SUPPORT: usize = 2;
+const SHORT_SUPPORT: usize = SLOTS - SUPPORT;
+
+/// A chunk's columns, in order.
+#[derive(Clone, Debug, Default)]
+struct Columns<C> {
+    shapes: C,
+    models: C,
+    /// Lengths, and the rarer numbers.
+    lengths: C,
+    pointers: C,
+    new_shapes: C,
+    stems: C,
+    values: C,
+    /// Notes, and the entries that are not events.
+    others: C,
+}
+
+/// Bits 0 to 5 are the record's tag. Then come the flags below, and three fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Shape(u64);
+
+impl Shape {
+    const NEW_TIME: u64 = 1 << 6;
+    /// The step is not the one that the records before it give. Only in a snapshot's copies.
+    const OWN_STEP: u64 = 1 << 7;
+    /// The stem is spelled out, and the model is the record before.
+    const NEW_STEM: u64 = 1 << 16;
+    /// The model is not as far back as the last one was.
+    const NEW_DISTANCE: u64 = 1 << 17;
+    const HAS_VALUE: u64 = 1 << 18;
+    const HAS_PEER: u64 = 1 << 19;
+    const NEW_PEER: u64 = 1 << 20;
+    const NEW_VALUE: u64 = 1 << 21;
+    /// The support goes on after its slots.
+    const LONG_SUPPORT: u64 = 1 << 39;
+    /// A receive has no pointers, so this shares a bit with their modes.
+    const NEW_SENT_AT: u64 = 1 << 24;
+    const EMPTY_KEY: u64 = 1 << 56;
+
+    const SPACE_SHIFT: u32 = 8;
+    /// How many slots the support fills.
+    const COUNT_SHIFT: u32 = 22;
+    const MODES_SHIFT: u32 = 24;
+    const RULE_SHIFT: u32 = 40;
+
+    fn has(self, flag: u64) -> bool {
+        self.0 & flag != 0
+    }
+
+    fn space(self) -> u8 {
+        (self.0 >> Self::SPACE_SHIFT) as u8
+    }
+
+    fn mode_shift(slot: usize) -> u32 {
+        Self::MODES_SHIFT + 3 * slot as u32
+    }
+}
+
+/// How a pointer is coded. Modes below `CACHED` are the guesses of [`Context::guesses`].
+mod mode {
+    /// One byte names a place in the cache.
+    pub const CACHED: u64 = 5;
+    pub const FROM_POSITION: u64 = 6;
+    pub const FROM_MODEL: u64 = 7;
+}
+
+/// What later records can be predicted from.
+#[derive(Clone, Debug, Default)]
+struct Seen {
+    position: Position,
+    space: u8,
+    /// The key without its space and peer, and the value, in [`Context::bytes`].
+    stem: Range<usize>,
+    value: Range<usize>,
+    pointers: [Position; SLOTS],
+}
+
+/// The state that the writer and the reader of a chunk keep in step.
+#[derive(Clone, Debug)]
+struct Context {
+    /// A blank, and then the events so far.
+    seen: Vec<Seen>,
+    bytes: Vec<u8>,
+    tuple_bytes: usize,
+    shapes: Vec<Shape>,
+    /// The last event in each space.
+    siblings: [u16; 256],
+    /// Pointers of the support that were spelled out, by their lowest bits.
+    cache: [Position; 64],
+    position: Position,
+    time: Time,
+    step: Position,
+    distance: usize,
+    peer: [u8; 2],
+    sent_at: Position,
+}
+
+impl Context {
+    fn new(position: Position, time: Time, step: Position) -> Self {
+        let mut seen = Vec::with_capacity(MAX_RECORDS + 1);
+        seen.push(Seen::default());
+        Self {
+            seen,
+            bytes: Vec::with_capacity(8 << 10),
+            tuple_bytes: 0,
+            shapes: Vec::with_capacity(64),
+            siblings: [0; 256],
+            cache: [0; 64],
+            position,
+            time,
+            step,
+            distance: 1,
+            peer: [0; 2],
+            sent_at: 0,
+        }
+    }
+
+    #[inline]
+    fn guesses(
+        &self,
+        model: &Seen,
+        event: &Seen,
+        slot: usize,
+    ) -> [Position; mode::CACHED as usize] {
+        let sibling = &self.seen[usize::from(self.siblings[usize::from(event.space)])];
+        let (previous, trigger) = (event.position.wrapping_sub(1), event.pointers[TRIGGER]);
+        [trigger, previous, model.position, model.pointers[slot], sibling.pointers[slot]]
+    }
+
+    fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.len() - bytes.len()..self.bytes.len()
+    }
+
+    fn remember_pointer(&mut self, slot: usize, pointer: Position) {
+        if slot >= SUPPORT {
+            self.cache[pointer as usize % 64] = pointer;
+        }
+    }
+
+    fn remember(&mut self, event: Seen) {
+        self.tuple_bytes += event.stem.len() + event.value.len();
+        self.siblings[usize::from(event.space)] = self.seen.len() as u16;
+        self.seen.push(event);
+    }
+}
