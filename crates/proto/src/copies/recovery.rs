@@ -220,6 +220,7 @@ impl Recovery {
         let patience_ms = if all_answered { CERTAIN_LOSS_MS } else { PRESUMED_LOSS_MS };
         if self.failed_rounds >= 2 && now.ms_since(sealed.since) >= patience_ms {
             let head = sealed.head;
+            tracing::error!("no copy of this node's log can be found; its state starts empty");
             self.resume = Some(Resume { head, lost: true, sealed: head, base: head.blocks });
         }
         self.failed_rounds = self.failed_rounds.saturating_add(1);

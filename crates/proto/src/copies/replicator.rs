@@ -216,7 +216,14 @@ impl Replicator {
             settled += usize::from(seat.is_settled());
         }
         let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted());
-        self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
+        let (keepers, before): (Vec<_>, _) =
+            (enlisted.map(|seat| seat.node).collect(), self.store.keepers());
+        if keepers != before && !before.is_empty() {
+            let names: Vec<_> =
+                keepers.iter().map(|&node| self.rosters.latest().name(node)).collect();
+            tracing::info!("this node's witnesses are now [{}]", names.join(", "));
+        }
+        self.store.set_keepers(keepers);
     }
 
     fn offer(&self, block: Option<SignedBlock>) -> CopyMessage {

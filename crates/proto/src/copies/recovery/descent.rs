@@ -168,6 +168,12 @@ impl Descent {
             store.append(last)?;
         }
         rest.chunk_by(|a, b| a.number() == b.number() + 1).try_for_each(|run| store.fill(run))?;
+        if !self.fetched.is_empty() {
+            tracing::warn!(
+                "this disk lacked {} recent blocks; witnesses had them",
+                self.fetched.len()
+            );
+        }
         Ok(Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks })
     }
 }

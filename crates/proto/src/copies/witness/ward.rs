@@ -277,6 +277,8 @@ impl Ward {
             return;
         };
         if !matches!(self.duty, Duty::Orphan(_)) {
+            let owner = scene.cluster.roster().name(self.store.owner());
+            tracing::info!("{owner} is gone; keeping three copies of its log");
             (self.duty, self.audit, self.appointed) = (Duty::Orphan(Orphan::default()), None, true);
         }
         self.target = Some(row.head.body).filter(|head| !self.holds(head));
