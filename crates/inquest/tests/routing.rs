@@ -33,7 +33,7 @@ fn real_updates_on_a_real_network_match_the_oracle_and_a_dropped_link_is_found()
     let &[asked, .., near, origin] = &path[..] else { panic!("{path:?} is too short") };
     assert!(path.len() >= 6);
     let [asked, near_name, link] =
-        [format!("r-{asked}"), format!("r-{near}"), format!("link(r-{origin})")];
+        [format!("r-{asked}"), format!("r-{near}"), format!("link(r-{origin}, 1)")];
     cluster.write("drop", &near_name, &link);
     oracle.link(near, origin, None);
     await_oracle(&cluster, &oracle);

@@ -38,7 +38,7 @@ pub struct Expected {
     pub given: HashSet<Mark>,
 }
 
-/// A vertex, by its node, kind and tuple.
+/// A vertex, by its node, kind and tuple. Of a tuple that disappears, only the first column.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Mark {
     pub node: String,
@@ -227,6 +227,11 @@ impl Expected {
 
 impl Mark {
     fn of(vertex: &Vertex) -> Self {
-        Self { node: vertex.node.clone(), kind: vertex.kind, tuple: vertex.tuple.clone() }
+        // Which route a node held last, before it had none, depends on timing.
+        let tuple = match vertex.tuple.split_once(',') {
+            Some((first, _)) if vertex.kind == Kind::Disappear => format!("{first})"),
+            _ => vertex.tuple.clone(),
+        };
+        Self { node: vertex.node.clone(), kind: vertex.kind, tuple }
     }
 }
