@@ -26,6 +26,10 @@ impl Message {
 
     /// Whether it can be large, and should not hold up links and votes.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Copy(message) if message.is_bulk())
+        match self {
+            Self::Link(_) => false,
+            Self::Copy(message) => message.is_bulk(),
+            Self::Seal(message) => message.is_bulk(),
+        }
     }
 }

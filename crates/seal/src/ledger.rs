@@ -104,16 +104,27 @@ impl Tip {
     /// The least that proves an admitted head to a notary with this tip.
     pub fn abridge(&self, head: &Signed<Head>, extension: &Extension) -> Abridged {
         let old = self.table().row(head.signer).map(|row| &row.head.body);
-        extension.narrowed(old).abridged(self.peaks_of(head.signer))
+        // One head that failed its proof would void the whole proposal, and a liar chose this one.
+        let narrow = Some(extension.narrowed(old)).filter(|narrow| narrow.proves(old, &head.body));
+        narrow.unwrap_or_else(|| extension.clone()).abridged(self.peaks_of(head.signer))
     }
 
-    /// Whether the next seal could still take anything from this report.
+    /// Whether the report is well formed, and the next seal could take something from it.
     pub fn lacks(&self, report: &Report) -> bool {
-        self.admits(&report.head, &report.extension) || lacks_holding(self.table(), report)
+        let Report { head, extension, holding } = report;
+        let holding_fits = holding.iter().all(|holding| {
+            (holding.signer, holding.roster_version, holding.body.blocks)
+                == (head.signer, head.roster_version, head.body.blocks)
+                && self.admits_holding(holding)
+        });
+        // A report that only names holders is kept whole too, so its extension must be a real one.
+        let only_holders =
+            || lacks_holding(self.table(), report) && extension.ending_at(&head.body).is_some();
+        holding_fits && (self.admits(head, extension) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
-    pub fn admits_holding(&self, holding: &Signed<Holding>) -> bool {
+    fn admits_holding(&self, holding: &Signed<Holding>) -> bool {
         self.versions_for(holding.signer).contains(&holding.roster_version)
             && holding.body.holders.len() <= MAX_HOLDERS
     }

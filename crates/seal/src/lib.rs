@@ -14,10 +14,12 @@ mod ledger;
 mod lots;
 mod message;
 mod notary;
+mod offers;
 mod pace;
 mod reporter;
 mod reports;
 mod saved;
+mod tally;
 mod tendermint;
 mod waking;
 

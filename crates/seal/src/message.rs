@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inquest_check::seal::{Certificate, Excerpt, Header, Phase, Seal, Vote};
 use inquest_log::{Extension, Head};
-use inquest_roster::{Hash, NodeId, Signed, Statement, Time};
+use inquest_roster::{Hash, NodeId, Rosters, Signed, Statement, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -124,6 +124,18 @@ impl Message {
     /// Whether this is for the [`Reporter`](crate::Reporter), not the [`Notary`](crate::Notary).
     pub fn is_for_reporter(&self) -> bool {
         matches!(self, Self::Row(_) | Self::Seal(_))
+    }
+
+    /// Whether it can be large, and should not hold up votes.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Seal(_) | Self::Latest(_))
+    }
+}
+
+impl Report {
+    pub(crate) fn is_signed(&self, rosters: &Rosters) -> bool {
+        self.head.verify(rosters).is_ok()
+            && self.holding.iter().all(|one| one.verify(rosters).is_ok())
     }
 }
 

@@ -20,6 +20,7 @@ use self::height::Height;
 use crate::clock::Clocks;
 use crate::ledger::Tip;
 use crate::lots::Lots;
+use crate::offers::Offers;
 use crate::reports::Reports;
 use crate::saved::{Entry, Journal};
 use crate::waking::Waking;
@@ -33,6 +34,7 @@ pub struct Notary {
     clocks: Clocks,
     journal: Journal,
     reports: Reports,
+    offers: Offers,
     /// None once this notary is past every round that an earlier run could have voted in.
     waking: Option<Waking>,
     greeting: greeting::Greeting,
@@ -102,6 +104,7 @@ impl Notary {
             clocks: Clocks::default(),
             journal: Journal::default(),
             reports: Reports::default(),
+            offers: Offers::default(),
             tip,
             tip_changes: None,
             current: false,

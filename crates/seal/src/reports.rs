@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::seal::Table;
-use inquest_roster::{NodeId, Rosters, Signed, Time};
+use inquest_roster::{NodeId, Rosters, Time};
 
-use crate::ledger::{Changes, Tip, lacks_holding, sealed_blocks};
+use crate::Report;
+use crate::ledger::{Tip, lacks_holding, sealed_blocks};
 use crate::pace::Pace;
-use crate::{Holding, Report};
 
 /// Every map has one entry for a node at most.
 #[derive(Default)]
@@ -23,9 +23,6 @@ pub(crate) struct Reports {
     watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
     /// When each notary last complained about the present leader.
     complained: BTreeMap<NodeId, Time>,
-    /// What this notary would propose as leader.
-    heads: BTreeMap<NodeId, Arc<Report>>,
-    holdings: BTreeMap<NodeId, Signed<Holding>>,
 }
 
 struct Direct {
@@ -109,44 +106,9 @@ impl Reports {
         })
     }
 
-    /// Takes a forwarded report as leader.
-    pub fn offer(
-        &mut self,
-        report: Arc<Report>,
-        tip: &Tip,
-        rosters: &Rosters,
-    ) -> Result<(), Forged> {
-        let (node, blocks) = (report.head.signer, report.head.body.blocks);
-        let new_head = self.heads.get(&node).is_none_or(|known| known.head.body.blocks < blocks);
-        let new_holding = report
-            .holding
-            .as_ref()
-            .filter(|_| self.holdings.get(&node).is_none_or(|known| known.body.blocks < blocks));
-        if (new_head || new_holding.is_some()) && check(&report, tip, rosters)? {
-            self.holdings.extend(new_holding.map(|holding| (node, holding.clone())));
-            if new_head && tip.admits(&report.head, &report.extension) {
-                self.heads.insert(node, report);
-            }
-        }
-        Ok(())
-    }
-
-    pub fn changes(&self, tip: &Tip) -> Changes {
-        let abridge = |report: &Arc<Report>| {
-            (report.head.clone(), tip.abridge(&report.head, &report.extension))
-        };
-        let heads = self.heads.values().map(abridge).collect();
-        Changes { heads, holdings: self.holdings.values().cloned().collect() }
-    }
-
     /// Forgets what `tip` has settled. Returns a report to complain about, if any is overlooked.
     pub fn sealed(&mut self, tip: &Tip, pace: Pace, now: Time) -> Option<Arc<Report>> {
         self.watched.retain(|_, (report, _)| tip.lacks(report));
-        self.heads.retain(|_, report| tip.admits(&report.head, &report.extension));
-        self.holdings.retain(|node, holding| {
-            let report = self.heads.get(node);
-            report.is_some_and(|report| report.holding.as_ref() == Some(holding))
-        });
         self.direct.retain(|_, direct| tip.lacks(&direct.newest));
         for direct in self.direct.values_mut() {
             if tip.lacks(&direct.awaited) {
@@ -180,15 +142,8 @@ impl Direct {
 
 /// Whether the report is genuine and has something for the next seal.
 fn check(report: &Report, tip: &Tip, rosters: &Rosters) -> Result<bool, Forged> {
-    if !tip.lacks(report) || report.head.roster_version > tip.header().next_roster_version {
-        return Ok(false);
+    match tip.lacks(report) {
+        true if !report.is_signed(rosters) => Err(Forged),
+        lacks => Ok(lacks),
     }
-    let Report { head, holding, .. } = report;
-    let holding_fits = holding.as_ref().is_none_or(|holding| {
-        (holding.signer, holding.roster_version, holding.body.blocks)
-            == (head.signer, head.roster_version, head.body.blocks)
-            && tip.admits_holding(holding)
-            && holding.verify(rosters).is_ok()
-    });
-    (holding_fits && head.verify(rosters).is_ok()).then_some(true).ok_or(Forged)
 }

@@ -91,3 +91,46 @@ impl Tendermint {
         casts.collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use inquest_check::seal::Header;
+    use inquest_roster::{Member, Roster, Rosters, SecretKey, Standing, Timing};
+
+    use super::*;
+    use crate::ledger::Tip;
+
+    /// The prevote in round 5 under a lock on header 1 from round 2.
+    fn prevote(proposed: u64, prevoted_in: Option<u32>, objects: bool) -> bool {
+        let key = SecretKey::from_seed([1; 32]);
+        let (name, address) = ("r-0".into(), "host:1".into());
+        let nodes = vec![Member { name, key: key.public(), address, standing: Standing::Active }];
+        let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
+        let rosters =
+            Rosters::found(&key, Roster { version: 0, nodes, operators, program, timing }).unwrap();
+        let tip = Tip::genesis(&rosters);
+        let header = |height| Header { height, ..tip.header().clone() };
+        let votes = |round| Certificate {
+            round,
+            signatures: vec![(NodeId(0), Default::default(), Default::default())],
+        };
+        let lock = Quorum { header: header(1), votes: votes(2) };
+        let committee = Committee::after(tip.header(), rosters.duties());
+        let proposal =
+            Proposal { round: 5, header: header(proposed), prevotes: prevoted_in.map(votes) };
+        let casts =
+            Tendermint::enter(&committee, NodeId(0), 5, Some(&lock)).proposal(&proposal, objects);
+        assert_eq!(casts.len(), 1);
+        casts[0] == Cast::For(Phase::Prevote, proposal.header.hash())
+    }
+
+    #[test]
+    fn a_lock_yields_only_to_prevotes_of_a_later_round() {
+        assert!(
+            prevote(1, Some(2), false) && prevote(1, Some(1), false) && prevote(1, None, false)
+        );
+        assert!(!prevote(2, None, false) && !prevote(2, Some(1), false));
+        assert!(prevote(2, Some(3), false));
+        assert!(!prevote(1, None, true));
+    }
+}

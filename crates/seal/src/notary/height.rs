@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::{Phase, Vote};
-use inquest_roster::{Hash, NodeId, Rosters, Signed, Time};
+use inquest_check::seal::Phase;
+use inquest_roster::{Hash, NodeId, Rosters, Time};
 
 use crate::committee::Committee;
 use crate::ledger::{Draft, Tip, hash_changes};
 use crate::pace::Pace;
 use crate::saved::Entry;
+use crate::tally::Tally;
 use crate::tendermint::Tendermint;
 use crate::{Item, Proposal, Quorum};
 
@@ -52,9 +53,8 @@ pub(super) struct Round {
     /// From when the proposal's changes are here until it is judged.
     pub judge_at: Option<Time>,
     pub verdict: Verdict,
-    /// At the leader: each notary's first vote, and the checked ones for the proposal.
-    pub votes: BTreeMap<(Phase, NodeId), Signed<Vote>>,
-    pub counted: BTreeMap<Phase, Vec<Signed<Vote>>>,
+    /// At the leader.
+    pub tallies: BTreeMap<Phase, Tally>,
 }
 
 pub(super) enum Verdict {
@@ -163,8 +163,7 @@ impl Round {
             changes: None,
             judge_at: None,
             verdict: Verdict::Open,
-            votes: BTreeMap::new(),
-            counted: BTreeMap::new(),
+            tallies: BTreeMap::new(),
         }
     }
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::{Certificate, Header, Vote};
+use inquest_check::seal::{Header, Vote};
 use inquest_roster::{Hash, NodeId, Signed, Time, encode};
 
 use super::Notary;
 use crate::ledger::{Draft, hash_changes};
+use crate::tally::{Tallied, Tally};
 use crate::{Message, Proposal, Quorum, Report};
 
 /// The move to the notaries of a newer roster, which the present ones must seal first.
@@ -35,9 +36,10 @@ impl Notary {
     pub(super) fn on_forward(&mut self, from: NodeId, reports: Vec<Arc<Report>>) {
         for report in reports {
             let sealed = self.tip.table().row(report.head.signer).map(|row| row.head.incarnation);
-            let starting = sealed != Some(report.head.incarnation) && self.tip.lacks(&report);
-            if self.reports.offer(report, &self.tip, &self.rosters).is_err() {
-                return self.shun(from);
+            let other_run = sealed != Some(report.head.incarnation);
+            let starting = self.offers.add(from, report, &self.tip) && other_run;
+            if self.offers.is_full() && self.check_offers().contains(&from) {
+                return;
             }
             let (pace, round) = (self.height.pace, &mut self.height.round);
             if starting && pace.hurries() {
@@ -95,26 +97,19 @@ impl Notary {
         {
             return;
         }
-        if let Some(first) = round.votes.get(&(phase, from)) {
-            let pair = [first.clone(), vote];
-            if pair[0].body.conflicts_with(&pair[1].body) {
-                if pair.iter().all(|vote| vote.verify(&self.rosters).is_ok()) {
-                    self.out.double_votes.push(pair);
+        let tally =
+            round.tallies.entry(phase).or_insert_with(|| Tally::new(proposal.header.hash()));
+        match tally.add(vote, height.committee.quorum, &self.rosters) {
+            Tallied::Nothing => {}
+            Tallied::Quorum(votes) => {
+                self.announce(phase, Arc::new(Quorum { header: proposal.header.clone(), votes }));
+            }
+            Tallied::Twice(votes) => {
+                if Signed::<Vote>::verify_all(votes.iter(), &self.rosters).is_ok() {
+                    self.out.double_votes.push(*votes);
                 }
                 self.shun(from);
             }
-            return;
-        }
-        round.votes.insert((phase, from), vote.clone());
-        let counted = round.counted.entry(phase).or_default();
-        let useful = counted.len() < height.committee.quorum && header == proposal.header.hash();
-        if !useful || vote.verify(&self.rosters).is_err() {
-            return;
-        }
-        counted.push(vote);
-        if counted.len() == height.committee.quorum {
-            let votes = Certificate::of(round.number, counted.iter().cloned());
-            self.announce(phase, Arc::new(Quorum { header: proposal.header.clone(), votes }));
         }
     }
 
@@ -149,6 +144,13 @@ impl Notary {
             && self.now.steady.ms_since(self.handover.since) > HANDOVER_PATIENCE_MS
     }
 
+    /// Returns who forwarded forgeries.
+    fn check_offers(&mut self) -> Vec<NodeId> {
+        let forgers = self.offers.check(&self.tip, &self.rosters);
+        forgers.iter().for_each(|&forger| self.shun(forger));
+        forgers
+    }
+
     fn notice_roster(&mut self) {
         let version = self.rosters.latest().version;
         if version > self.handover.version {
@@ -166,8 +168,9 @@ impl Notary {
             version = self.handover.version;
             self.handover.retry_at = now.plus_ms(HANDOVER_RETRY_MS);
         }
+        self.check_offers();
         let time = self.cluster_time().max(self.tip.header().time.plus_ms(1));
-        let changes = self.reports.changes(&self.tip);
+        let changes = self.offers.changes(&self.tip);
         let encoded = Bytes::from(encode(&changes));
         let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
         let header = self.header_for(&draft, hash, time, version, round)?;

@@ -105,6 +105,7 @@ impl Notary {
         let last = std::mem::replace(&mut self.height, next);
         (self.tip, self.tip_changes, self.current) = (tip, changes, true);
         self.ahead.clear();
+        self.offers.sealed(&self.tip);
         if !self.is_seated() {
             return;
         }

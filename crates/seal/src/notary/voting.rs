@@ -124,6 +124,7 @@ impl Notary {
         };
         let header = &proposal.header;
         let Some(changes) = self.height.changes(header.changes).cloned() else {
+            self.height.round.judge_at = None;
             return self.need(Item::Changes(header.changes));
         };
         if !self.is_time_to_judge() {

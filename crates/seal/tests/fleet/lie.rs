@@ -1,8 +1,13 @@
 //! Bad notaries, made by filtering what a correct one hears and says.
 
+use std::sync::Arc;
+
 use inquest_check::seal::{Phase, Vote};
 use inquest_roster::{Hash, NodeId, Signer, Time};
 use inquest_seal::Message;
+
+/// A number that no correct machine ever states.
+pub const FORGED: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -17,6 +22,8 @@ pub enum Lie {
     HoldsBack,
     /// As leader, never tells of the precommits that it has collected.
     NeverFinishes,
+    /// Changes the votes, heads, certificates and seals that it sends, and keeps their signatures.
+    Forges,
     /// Takes every other clock to say what its own does.
     ReadsOnlyOwnClock,
     /// See [`Fleet::add_twin`](super::Fleet::add_twin). It also ignores the locks of others.
@@ -24,13 +31,14 @@ pub enum Lie {
 }
 
 impl Lie {
-    pub const FILTERS: [Self; 7] = [
+    pub const FILTERS: [Self; 8] = [
         Self::Silent,
         Self::NeverProposes,
         Self::VotesTwice,
         Self::LeavesOutHeads,
         Self::Dawdles,
         Self::HoldsBack,
+        Self::Forges,
         Self::NeverFinishes,
     ];
 
@@ -54,7 +62,10 @@ impl Lie {
 
     pub fn tells(self, sends: Vec<(NodeId, Message)>, signer: &Signer) -> Vec<(NodeId, Message)> {
         let mut told = Vec::new();
-        for (to, message) in sends {
+        for (to, mut message) in sends {
+            if self == Self::Forges {
+                forge(&mut message);
+            }
             match (self, &message) {
                 (Self::Silent, _) | (Self::NeverProposes, Message::Propose(_)) => continue,
                 (Self::HoldsBack, Message::Vote(_) | Message::Propose(_) | Message::Row(_)) => {}
@@ -68,5 +79,21 @@ impl Lie {
             told.push((to, message));
         }
         told
+    }
+}
+
+fn forge(message: &mut Message) {
+    match message {
+        Message::Vote(vote) => vote.incarnation.0[0] ^= 1,
+        Message::Forward(reports) => {
+            reports.iter_mut().for_each(|report| Arc::make_mut(report).head.body.events = FORGED);
+        }
+        Message::Overlooked(report) => Arc::make_mut(report).head.body.events = FORGED,
+        Message::Quorum(_, quorum) => Arc::make_mut(quorum).header.horizon = Time(FORGED),
+        Message::Row(excerpt) => Arc::make_mut(excerpt).header.height = FORGED,
+        Message::Latest(ledger) => Arc::make_mut(ledger).peaks.clear(),
+        Message::Wish { round, .. } => *round = u32::MAX,
+        Message::Standing(standing) => (standing.clock, standing.round) = (Time(FORGED), u32::MAX),
+        _ => {}
     }
 }

@@ -78,6 +78,7 @@ fn nothing_goes_back(earlier: &Seal, later: &Seal) {
     assert!(earlier.header.time < later.header.time);
     assert!(earlier.header.horizon <= later.header.horizon);
     assert!(later.header.horizon <= later.header.time);
+    assert!(later.table.rows().all(|row| row.head.body.events != super::lie::FORGED));
     for old in earlier.table.rows() {
         let new = later.table.row(old.head.signer).expect("a row stays");
         assert!(new.head == old.head || new.head.body.blocks > old.head.body.blocks);

@@ -1,0 +1,92 @@
+//! What a notary would propose as leader: the newest genuine report of each node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Rosters, Signed};
+
+use crate::ledger::{Changes, Tip, sealed_blocks};
+use crate::{Holding, Report};
+
+#[derive(Default)]
+pub(crate) struct Offers {
+    /// With the notary that forwarded each. Their signatures wait for a batch.
+    unchecked: BTreeMap<NodeId, Vec<(NodeId, Arc<Report>)>>,
+    waiting: usize,
+    heads: BTreeMap<NodeId, Arc<Report>>,
+    holdings: BTreeMap<NodeId, Signed<Holding>>,
+}
+
+const BATCH: usize = 256;
+
+impl Offers {
+    /// Returns whether the report has anything new. Call [`Self::check`] once [`Self::is_full`].
+    pub fn add(&mut self, notary: NodeId, report: Arc<Report>, tip: &Tip) -> bool {
+        let node = report.head.signer;
+        let mut queued = self.unchecked.get(&node).into_iter().flatten();
+        let new = (self.has_new_head(&report) || self.new_holding(&report).is_some())
+            && !queued.any(|(_, other)| *other == report)
+            && tip.lacks(&report);
+        if new {
+            self.unchecked.entry(node).or_default().push((notary, report));
+            self.waiting += 1;
+        }
+        new
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting >= BATCH
+    }
+
+    /// Takes in the reports that are genuine. Returns the notaries that forwarded others.
+    pub fn check(&mut self, tip: &Tip, rosters: &Rosters) -> Vec<NodeId> {
+        self.waiting = 0;
+        let batch: Vec<_> = std::mem::take(&mut self.unchecked).into_values().flatten().collect();
+        let heads = batch.iter().map(|(_, report)| &report.head);
+        let holdings = batch.iter().filter_map(|(_, report)| report.holding.as_ref());
+        let all_signed = Signed::verify_all(heads, rosters).is_ok()
+            && Signed::verify_all(holdings, rosters).is_ok();
+        let mut forgers = Vec::new();
+        for (notary, report) in batch {
+            if !all_signed && !report.is_signed(rosters) {
+                forgers.push(notary);
+                continue;
+            }
+            let node = report.head.signer;
+            self.holdings.extend(self.new_holding(&report).map(|holding| (node, holding.clone())));
+            // The tip lacks only the holders of a head that is no longer than the sealed one.
+            let longer = report.head.body.blocks > sealed_blocks(tip.table(), node);
+            if longer && self.has_new_head(&report) {
+                self.heads.insert(node, report);
+            }
+        }
+        forgers
+    }
+
+    pub fn changes(&self, tip: &Tip) -> Changes {
+        let heads = self.heads.values().map(|report| &**report);
+        let heads = heads
+            .map(|Report { head, extension, .. }| (head.clone(), tip.abridge(head, extension)));
+        Changes { heads: heads.collect(), holdings: self.holdings.values().cloned().collect() }
+    }
+
+    /// Forgets what the new `tip` has settled or ruled out.
+    pub fn sealed(&mut self, tip: &Tip) {
+        self.unchecked.values_mut().for_each(|all| all.retain(|(_, report)| tip.lacks(report)));
+        self.heads.retain(|_, report| tip.admits(&report.head, &report.extension));
+        self.holdings.retain(|node, holding| {
+            self.heads.get(node).is_some_and(|report| report.holding.as_ref() == Some(holding))
+        });
+    }
+
+    fn has_new_head(&self, report: &Report) -> bool {
+        let known = self.heads.get(&report.head.signer);
+        known.is_none_or(|known| known.head.body.blocks < report.head.body.blocks)
+    }
+
+    fn new_holding<'a>(&self, report: &'a Report) -> Option<&'a Signed<Holding>> {
+        let known = self.holdings.get(&report.head.signer);
+        let holding = report.holding.as_ref();
+        holding.filter(|new| known.is_none_or(|known| known.body.blocks < new.body.blocks))
+    }
+}
