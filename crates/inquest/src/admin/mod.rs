@@ -74,10 +74,16 @@ fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> 
             Config::in_dir(dir, &name)
         }
     };
+    log_to_stderr()?;
+    inquest_node::run(config)
+}
+
+/// Starts a node's own log of messages, at the level in `INQUEST_LOG`.
+pub fn log_to_stderr() -> Result<()> {
     let level = std::env::var("INQUEST_LOG").unwrap_or_else(|_| "info".into());
     let level: tracing_subscriber::filter::LevelFilter = level.parse().context("INQUEST_LOG")?;
     tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr).init();
-    inquest_node::run(config)
+    Ok(())
 }
 
 fn keygen(file: PathBuf, show: bool) -> Result<Outcome> {

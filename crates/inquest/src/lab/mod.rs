@@ -81,6 +81,7 @@ type Outcome = (String, Value);
 pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
     // A node has threads of its own, and needs no others.
     if let Command::Node { name } = &command {
+        crate::admin::log_to_stderr()?;
         return agent::run(dir, name);
     }
     if let Command::Simulate(simulate) = command {
