@@ -9,6 +9,7 @@ use inquest_roster::{NodeId, Position};
 
 use crate::expr::Env;
 use crate::plan::{Goal, Probe, Start};
+use crate::row::Row;
 use crate::rule::Rule;
 use crate::solve::{Rows, Scratch, Solver, Source};
 use crate::{Derivation, Kind, Pattern, Program, Tuple};
@@ -46,7 +47,7 @@ impl Program {
     /// What made `winner` better than `runner_up`, such as "cost" or "path length".
     pub fn decided_by(&self, winner: &Derivation, runner_up: &Derivation) -> String {
         let preferred = self.table(winner.tuple.table()).and_then(|table| {
-            let (preference, _) = table.deciding(&winner.tuple, &runner_up.tuple)?;
+            let (preference, _) = table.deciding(winner.tuple.value(), runner_up.tuple.value())?;
             let name = table.columns[preference.column].name.replace('_', " ");
             Some(if preference.by_length { name + " length" } else { name })
         });
@@ -168,7 +169,7 @@ impl<F: Facts> Source for Reader<'_, F> {
 }
 
 impl Rows for Listed {
-    fn next_row(&mut self) -> Option<(Position, &Tuple)> {
-        self.unread.next().map(|at| (self.listing[at].0, &self.listing[at].1))
+    fn next_row(&mut self) -> Option<Row<'_>> {
+        self.unread.next().map(|at| Row::of(self.listing[at].0, &self.listing[at].1))
     }
 }

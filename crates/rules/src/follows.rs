@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use crate::expr::Env;
 use crate::plan::Probe;
+use crate::row::Row;
 use crate::rule::Role;
 use crate::solve::{Rows, Scratch, Solver, Source};
 use crate::{Cause, Event, Invalid, Kind, MAX_SUPPORT, Pattern, Program, RuleId, Tuple};
@@ -278,7 +279,7 @@ impl Source for Cited<'_> {
 }
 
 impl Rows for std::slice::Iter<'_, Record<'_>> {
-    fn next_row(&mut self) -> Option<(Position, &Tuple)> {
-        self.next().copied()
+    fn next_row(&mut self) -> Option<Row<'_>> {
+        self.next().map(|&(at, tuple)| Row::of(at, tuple))
     }
 }

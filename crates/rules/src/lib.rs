@@ -15,6 +15,7 @@ mod obstacles;
 mod pattern;
 mod plan;
 mod program;
+mod row;
 mod rule;
 mod solve;
 mod syntax;

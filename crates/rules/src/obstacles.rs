@@ -83,18 +83,18 @@ impl Program {
         };
         let (before, mut on) = (into.len(), solver.partial_support());
         match &filter.check {
-            Check::Not(rows) => solver.each(rows, |_, by, _| {
-                into.push(Obstacle::Blocked { rule, by });
+            Check::Not(rows) => solver.each(rows, |_, row| {
+                into.push(Obstacle::Blocked { rule, by: row.position });
                 true
             }),
-            Check::Every { rows, has } => solver.each(rows, |solver, _, _| {
+            Check::Every { rows, has } => solver.each(rows, |solver, _| {
                 if solver.first(has).is_none() {
                     into.push(missing(has, solver));
                 }
                 true
             }),
-            Check::Count { rows, .. } => solver.each(rows, |_, counted, _| {
-                on.push(counted);
+            Check::Count { rows, .. } => solver.each(rows, |_, counted| {
+                on.push(counted.position);
                 true
             }),
             Check::Let { .. } | Check::Test { .. } => {}

@@ -4,9 +4,10 @@
 
 use std::cmp::Reverse;
 
+use crate::Type;
 use crate::expr::{Env, Slot, Slots};
+use crate::row::Row;
 use crate::rule::{Atom, Body, Check};
-use crate::{Tuple, Type};
 
 pub(crate) type Plan = Vec<Step>;
 
@@ -29,7 +30,7 @@ pub(crate) struct Probe {
     /// The columns that are known beforehand, one bit each.
     pub given: u32,
     /// The columns by which the engine finds the rows: the given part of the key or, if there is
-    /// none, the given values.
+    /// none, the given values of a table that is not a message.
     pub index: u32,
     ops: Vec<(Type, Op)>,
 }
@@ -75,7 +76,11 @@ impl Probe {
     pub fn new(atom: &Atom, place: Option<usize>, mut bound: Slots) -> Self {
         let given = atom.given(bound);
         let given_key = given & atom.key_mask();
-        let index = if given_key != 0 || atom.key_columns == 0 { given_key } else { given };
+        let index = if given_key != 0 || atom.key_columns == 0 || atom.is_message {
+            given_key
+        } else {
+            given
+        };
         let mut op = |slot: Option<Slot>| match slot {
             None => Op::Skip,
             Some(slot) if bound >> slot & 1 == 1 => Op::Compare(slot),
@@ -100,12 +105,12 @@ impl Probe {
         compared == self.index.count_ones() as usize
     }
 
-    /// Whether `tuple` matches. If so, the atom's other variables are bound.
+    /// Whether `row` matches. If so, the atom's other variables are bound.
     #[inline]
-    pub fn unify(&self, tuple: &Tuple, env: &mut Env) -> bool {
-        let mut rest = tuple.columns();
+    pub fn unify(&self, row: Row, env: &mut Env) -> bool {
+        let mut columns = row.columns();
         for &(ty, op) in &self.ops {
-            let Some(bytes) = ty.take(&mut rest) else { return false };
+            let Some(bytes) = columns.take(ty) else { return false };
             match op {
                 Op::Skip => {}
                 Op::Bind(slot) => env.bind(slot, bytes),

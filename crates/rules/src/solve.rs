@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::expr::Env;
 use crate::plan::{Probe, Step};
+use crate::row::Row;
 use crate::rule::{Check, Rule};
 use crate::{Derivation, MAX_SUPPORT, Support, Tuple};
 
@@ -25,12 +26,12 @@ pub(crate) trait Source {
     fn rows(&self, probe: &Probe, env: &Env) -> Self::Rows<'_>;
 
     /// How many rows have the probe's index columns, if that is known without reading them.
-    fn group_size(&self, _probe: &Probe, _env: &Env) -> Option<usize> {
+    fn size(&self, _probe: &Probe, _env: &Env) -> Option<Size> {
         None
     }
 
-    /// The tuple under a key. Only a source that knows group sizes is asked.
-    fn get(&self, _key: &[u8]) -> Option<&Tuple> {
+    /// The row under a key. Only a source that knows sizes is asked.
+    fn get(&self, _key: &[u8]) -> Option<Row<'_>> {
         None
     }
 
@@ -39,7 +40,12 @@ pub(crate) trait Source {
 }
 
 pub(crate) trait Rows {
-    fn next_row(&mut self) -> Option<(Position, &Tuple)>;
+    fn next_row(&mut self) -> Option<Row<'_>>;
+}
+
+pub(crate) struct Size {
+    pub rows: usize,
+    pub is_exact: bool,
 }
 
 /// Memory that outlasts one solution. It never affects a result.
@@ -120,9 +126,9 @@ impl<'a, S: Source> Solver<'a, S> {
                 _ => continue,
             };
             let mut gathered = Vec::new();
-            self.each(rows, |solver, position, tuple| {
+            self.each(rows, |solver, row| {
                 let partner = has.and_then(|has| solver.first(has));
-                gathered.push((tuple.key_only(), position, partner));
+                gathered.push((row.key(), row.position, partner));
                 true
             });
             gathered.sort_unstable_by(|a, b| a.0.key().cmp(b.0.key()));
@@ -136,16 +142,12 @@ impl<'a, S: Source> Solver<'a, S> {
 
     /// Calls `visit` for each row that matches, with its variables bound, while it returns true.
     #[inline]
-    pub fn each(
-        &mut self,
-        probe: &Probe,
-        mut visit: impl FnMut(&mut Self, Position, &Tuple) -> bool,
-    ) {
+    pub fn each(&mut self, probe: &Probe, mut visit: impl FnMut(&mut Self, Row) -> bool) {
         let height = self.scratch.env.height();
         let source = self.source;
         let mut rows = source.rows(probe, &self.scratch.env);
-        while let Some((position, tuple)) = rows.next_row() {
-            let go_on = !probe.unify(tuple, &mut self.scratch.env) || visit(self, position, tuple);
+        while let Some(row) = rows.next_row() {
+            let go_on = !probe.unify(row, &mut self.scratch.env) || visit(self, row);
             self.scratch.env.cut(height);
             if !go_on {
                 break;
@@ -156,8 +158,8 @@ impl<'a, S: Source> Solver<'a, S> {
     /// Some record that matches.
     pub fn first(&mut self, probe: &Probe) -> Option<Position> {
         let mut first = None;
-        self.each(probe, |_, position, _| {
-            first = Some(position);
+        self.each(probe, |_, row| {
+            first = Some(row.position);
             false
         });
         first
@@ -183,9 +185,9 @@ impl<'a, S: Source> Solver<'a, S> {
                 }
             };
             let (place, mut any) = (probe.place.unwrap_or_default(), false);
-            self.each(probe, |solver, position, _| {
+            self.each(probe, |solver, row| {
                 any = true;
-                solver.set_matched(place, position);
+                solver.set_matched(place, row.position);
                 solver.descend(&plan[done + 1..], room, ended);
                 true
             });
@@ -222,12 +224,12 @@ impl<'a, S: Source> Solver<'a, S> {
 
     fn count(&mut self, rows: &Probe) -> usize {
         if rows.takes_whole_group()
-            && let Some(size) = self.source.group_size(rows, &self.scratch.env)
+            && let Some(Size { rows, is_exact: true }) = self.source.size(rows, &self.scratch.env)
         {
-            return size;
+            return rows;
         }
         let mut count = 0;
-        self.each(rows, |_, _, _| {
+        self.each(rows, |_, _| {
             count += 1;
             true
         });
@@ -236,8 +238,8 @@ impl<'a, S: Source> Solver<'a, S> {
 
     /// The number of rows, if each has its partner.
     fn every(&mut self, rows: &Probe, has: &Probe) -> Option<usize> {
-        let size = self.source.group_size(rows, &self.scratch.env);
-        let group = size.filter(|&size| size > SMALL_GROUP).map(|_| self.group_id(rows));
+        let size = self.source.size(rows, &self.scratch.env);
+        let group = size.filter(|size| size.rows > SMALL_GROUP).map(|_| self.group_id(rows));
         let remembered = group.and_then(|group| self.scratch.suspects.remove(&group));
         let mut suspects = remembered.unwrap_or_default();
         while suspects.pop_if(|key| !self.still_fails(key, rows, has)).is_some() {}
@@ -245,11 +247,11 @@ impl<'a, S: Source> Solver<'a, S> {
         let (mut count, mut holds) = (0, suspects.is_empty());
         if holds {
             self.source.expect(rows, has, self.rule, &self.scratch.env);
-            self.each(rows, |solver, _, tuple| {
+            self.each(rows, |solver, row| {
                 count += 1;
                 if solver.first(has).is_none() {
                     holds = false;
-                    suspects.extend(group.map(|_| tuple.key_only()));
+                    suspects.extend(group.map(|_| row.key()));
                 }
                 holds || group.is_some()
             });
@@ -272,7 +274,7 @@ impl<'a, S: Source> Solver<'a, S> {
 
     fn still_fails(&mut self, key: &Tuple, rows: &Probe, has: &Probe) -> bool {
         let (source, height) = (self.source, self.scratch.env.height());
-        let row = source.get(key.key()).filter(|row| row.space() == rows.atom.space);
+        let row = source.get(key.key()).filter(|row| row.stem[0] == rows.atom.space);
         let is_member = row.is_some_and(|row| rows.unify(row, &mut self.scratch.env));
         let fails = is_member && self.first(has).is_none();
         self.scratch.env.cut(height);

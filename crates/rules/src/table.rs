@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use crate::{Derivation, TableId, Tuple, Type};
+use crate::{Derivation, TableId, Type};
 
 pub(crate) const MAX_COLUMNS: usize = 16;
 
@@ -90,15 +90,15 @@ impl Table {
     /// second reason for a tuple does not displace the first.
     pub(crate) fn rank(&self, a: &Derivation, b: &Derivation) -> Ordering {
         let by_origin = || (a.rule, &a.support).cmp(&(b.rule, &b.support));
-        self.rank_values(&a.tuple, &b.tuple).then_with(by_origin)
+        self.rank_values(a.tuple.value(), b.tuple.value()).then_with(by_origin)
     }
 
-    pub(crate) fn rank_values(&self, a: &Tuple, b: &Tuple) -> Ordering {
-        self.deciding(a, b).map_or_else(|| a.value().cmp(b.value()), |(_, order)| order)
+    pub(crate) fn rank_values(&self, a: &[u8], b: &[u8]) -> Ordering {
+        self.deciding(a, b).map_or_else(|| a.cmp(b), |(_, order)| order)
     }
 
-    /// The first preference that tells two candidates apart.
-    pub(crate) fn deciding(&self, a: &Tuple, b: &Tuple) -> Option<(&Preference, Ordering)> {
+    /// The first preference that tells two candidates' values apart.
+    pub(crate) fn deciding(&self, a: &[u8], b: &[u8]) -> Option<(&Preference, Ordering)> {
         self.preferences.iter().find_map(|preference| {
             let order = self.measure(preference, a).cmp(&self.measure(preference, b));
             let order = if preference.highest { order.reverse() } else { order };
@@ -106,8 +106,7 @@ impl Table {
         })
     }
 
-    fn measure<'a>(&self, preference: &Preference, tuple: &'a Tuple) -> Option<&'a [u8]> {
-        let mut rest = tuple.value();
+    fn measure<'a>(&self, preference: &Preference, mut rest: &'a [u8]) -> Option<&'a [u8]> {
         let types = &self.types[self.key_columns..=preference.column];
         let bytes = types.iter().try_fold(rest, |_, ty| ty.take(&mut rest))?;
         if preference.by_length { bytes.get(..1) } else { Some(bytes) }

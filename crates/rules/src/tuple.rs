@@ -79,6 +79,10 @@ impl Tuple {
         Self { bytes, key_len: u16::try_from(key_len).unwrap_or(u16::MAX) }
     }
 
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Every column, in stored order.
     pub(crate) fn columns(&self) -> &[u8] {
         self.bytes.get(1..).unwrap_or_default()

@@ -25,7 +25,7 @@ impl Story for FalseInput {
         let write = |tuple: Tuple| {
             plot.told_at(plot.position, &tuple);
             // An input that already stands can only be taken back.
-            let present = engine.get(tuple.key()).is_none_or(|(_, held)| *held != tuple);
+            let present = engine.get(tuple.key()).is_none_or(|(_, held)| held != tuple);
             Invention::Write {
                 tuple: if present { tuple } else { Tuple::new(tuple.key(), &[]) },
                 present,

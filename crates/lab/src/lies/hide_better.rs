@@ -58,7 +58,7 @@ pub(super) fn displaced(
 ) -> Vec<Held> {
     let (program, me) = (plot.program(), plot.me());
     let before = engine.get(event.tuple.key()).map(|(_, tuple)| Event {
-        tuple: tuple.clone(),
+        tuple,
         present: true,
         ..event.clone()
     });

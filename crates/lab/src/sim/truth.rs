@@ -84,7 +84,7 @@ impl Truth {
         };
         let engine = self.state(node, self.step_end(node, position));
         engine.get(event.tuple.key()).map(|(_, tuple)| tuple)
-            != event.present.then_some(&event.tuple)
+            != event.present.then(|| event.tuple.clone())
     }
 
     /// What a correct node would have held at that time.

@@ -1,5 +1,7 @@
 //! Runs a program at one node, bottom-up.
 
+mod bucket;
+mod index;
 mod marks;
 mod step;
 mod store;
@@ -11,8 +13,10 @@ use inquest_roster::{NodeId, Position};
 
 use self::marks::Change;
 use self::step::{Output, Phase, State};
-use self::store::Row;
+use self::store::{Place, Space};
+use crate::row::Row;
 use crate::rule::Role;
+use crate::solve::Source;
 use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Table, Tuple};
 
 /// One node's live tuples, kept equal to what the rules give.
@@ -53,13 +57,13 @@ impl Engine {
         let tuple = &event.tuple;
         let is_derived = |table: &Table| table.kind == Kind::Derived || tuple.is_outgoing();
         let Some(is_derived) = self.program.table(tuple.table()).map(is_derived) else { return };
-        let held = self.held(tuple);
+        let place = self.place(tuple);
         let is_sound = self.program.validate(tuple, event.present).is_ok()
             && is_derived == matches!(event.cause, Cause::Rule { .. });
         if is_sound {
-            self.state.store(at, event, held);
-        } else if let Some(id) = held {
-            self.state.store.space_mut(tuple.space()).remove(id);
+            self.state.store(at, event, place);
+        } else {
+            self.state.store.space_mut(tuple.space()).remove(place);
         }
     }
 
@@ -72,7 +76,7 @@ impl Engine {
     pub fn restore_program(&mut self, program: Arc<Program>) {
         let mut state = State::new(&program, self.state.me);
         let mut keeps_all = true;
-        for (space, rows) in (0..=u8::MAX).zip(self.state.store.spaces()).skip(2) {
+        for (space, rows) in (0..=u8::MAX).zip(&self.state.store.spaces).skip(2) {
             let old = self.program.table_at(space);
             if program
                 .table(old.id)
@@ -82,8 +86,10 @@ impl Engine {
                 continue;
             }
             for (row, origin) in rows.live() {
-                let row = Row { tuple: row.tuple.clone(), position: row.position };
-                state.store.space_mut(space).put(None, row, origin.cloned());
+                let (tuple, space) = (row.tuple(), state.store.space_mut(space));
+                let support: Support = origin.iter().flat_map(|origin| origin.support()).collect();
+                let origin = origin.map(|origin| (origin.rule, &support[..]));
+                space.put(space.find(tuple.key()), &tuple, row.position, origin);
             }
         }
         let old = std::mem::replace(&mut self.state, state);
@@ -148,14 +154,14 @@ impl Engine {
 
     /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
     pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
-        let beliefs = self.messages(peer, Table::space);
-        let mut keys: Vec<_> = beliefs.map(|row| row.tuple.key_only()).collect();
+        let beliefs = self.messages(Table::space).flat_map(|space| space.with_peer(peer));
+        let mut keys: Vec<_> = beliefs.map(|row| row.key()).collect();
         keys.sort_unstable_by(|a, b| a.key().cmp(b.key()));
         let out = &mut Output { events: out, next: at };
         for tuple in keys {
-            let held = self.held(&tuple);
+            let place = self.place(&tuple);
             let event = Event { tuple, present: false, cause: Cause::Reset { reset } };
-            self.state.apply(&self.program, event, held, out);
+            self.state.apply(&self.program, event, place, out);
         }
         self.state.settle(&self.program, out);
     }
@@ -175,16 +181,17 @@ impl Engine {
         for (space, readers) in (0..=u8::MAX).zip(&program.readers) {
             let mut rows = Vec::new();
             for (row, origin) in state.store.space(space).live() {
+                let tuple = row.tuple();
                 match origin {
-                    Some(_) if row.tuple.is_outgoing() => state.sends.push(row.tuple.key(), change),
-                    Some(_) => state.dirty[usize::from(space / 2)].push(row.tuple.key(), change),
+                    Some(_) if tuple.is_outgoing() => state.sends.push(tuple.key(), change),
+                    Some(_) => state.dirty[usize::from(space / 2)].push(tuple.key(), change),
                     None => {}
                 }
-                rows.push((row.position, row.tuple.clone()));
+                rows.push((row.position, tuple));
             }
             for reader in readers.iter().filter(|reader| reader.role == Role::Plain(0)) {
                 for (position, tuple) in &rows {
-                    state.mark(program, reader, Phase::After, *position, tuple);
+                    state.mark(program, reader, Phase::After, Row::of(*position, tuple));
                 }
             }
         }
@@ -207,7 +214,8 @@ impl Engine {
     pub fn reopen(&mut self, peer: NodeId, open: Position) {
         let mut sends = std::mem::take(&mut self.state.sends);
         let change = self.state.changes.len() as u32;
-        self.messages(peer, Table::head_space).for_each(|row| sends.push(row.tuple.key(), change));
+        let standing = self.messages(Table::head_space).flat_map(|space| space.with_peer(peer));
+        standing.for_each(|row| sends.push(row.key().key(), change));
         let state = &mut self.state;
         state.sends = sends;
         state.changes.push(Change { position: open, key: None, present: true });
@@ -224,17 +232,17 @@ impl Engine {
     }
 
     pub fn has_beliefs(&self, peer: NodeId) -> bool {
-        self.messages(peer, Table::space).next().is_some()
+        self.messages(Table::space).any(|space| space.has_peer(peer))
     }
 
     /// Whether anything that was sent to `peer` stands.
     pub fn has_sends(&self, peer: NodeId) -> bool {
-        self.messages(peer, Table::head_space).next().is_some()
+        self.messages(Table::head_space).any(|space| space.has_peer(peer))
     }
 
     /// The live tuple under a key.
-    pub fn get(&self, key: &[u8]) -> Option<(Position, &Tuple)> {
-        self.state.store.row(key).map(|row| (row.position, &row.tuple))
+    pub fn get(&self, key: &[u8]) -> Option<(Position, Tuple)> {
+        self.state.store.get(key).map(|row| (row.position, row.tuple()))
     }
 
     /// The live tuples that match, in key order.
@@ -242,22 +250,15 @@ impl Engine {
         if self.program.table_of(pattern).is_none() {
             return Vec::new();
         }
-        let space = self.state.store.space(pattern.space);
-        let rows: Box<dyn Iterator<Item = &Row>> = if let Some(key) = pattern.exact_key() {
-            Box::new(self.state.store.row(&key).into_iter())
-        } else if let Some(rows) = space.narrowed(pattern.space, &Vec::from_iter(pattern.given())) {
-            Box::new(rows)
-        } else {
-            Box::new(space.live().map(|(row, _)| row))
-        };
-        let matching = rows.filter(|row| pattern.matches(&row.tuple));
-        let mut found: Vec<_> = matching.map(|row| (row.position, row.tuple.clone())).collect();
+        let rows = self.state.store.space(pattern.space).narrowed(pattern);
+        let rows = rows.map(|row| (row.position, row.tuple()));
+        let mut found: Vec<_> = rows.filter(|(_, tuple)| pattern.matches(tuple)).collect();
         found.sort_unstable_by(|(_, a), (_, b)| a.key().cmp(b.key()));
         found
     }
 
     pub fn live_keys(&self) -> usize {
-        self.state.store.spaces().iter().map(store::Space::len).sum()
+        self.state.store.spaces.iter().map(Space::len).sum()
     }
 
     /// The tuple as it would be logged, unless it changes nothing.
@@ -268,24 +269,24 @@ impl Engine {
         if table.kind != wanted {
             return Err(Refused::WrongKind { table: table.name.clone(), is: table.kind, wanted });
         }
-        let held = self.get(tuple.key()).map(|(_, held)| held);
-        Ok((held != present.then_some(&tuple)).then_some(tuple))
+        let held = self.state.store.get(tuple.key()).map(|row| row.value());
+        Ok((held != present.then(|| tuple.value())).then_some(tuple))
     }
 
     fn step(&mut self, at: Position, event: Event, out: &mut Vec<Event>) {
-        let (held, out) = (self.held(&event.tuple), &mut Output { events: out, next: at });
-        self.state.apply(&self.program, event, held, out);
+        let (place, out) = (self.place(&event.tuple), &mut Output { events: out, next: at });
+        self.state.apply(&self.program, event, place, out);
         self.state.settle(&self.program, out);
     }
 
-    fn held(&self, tuple: &Tuple) -> Option<u32> {
+    fn place(&self, tuple: &Tuple) -> Place {
         self.state.store.space(tuple.space()).find(tuple.key())
     }
 
-    /// The messages of every table to or from `peer`, depending on the `space` taken of each.
-    fn messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> impl Iterator<Item = &Row> {
+    /// One `space` of each message table.
+    fn messages(&self, space: fn(&Table) -> u8) -> impl Iterator<Item = &Space> {
         let tables = self.program.tables.iter().filter(|table| table.kind == Kind::Message);
-        tables.flat_map(move |table| self.state.store.with_peer(table, space(table), peer))
+        tables.map(move |table| self.state.store.space(space(table)))
     }
 }
 

@@ -11,10 +11,11 @@ use inquest_roster::{NodeId, Position};
 use smallvec::SmallVec;
 
 use super::marks::{Change, Mark, Marks, release};
-use super::store::{Origin, Row, Store};
+use super::store::{Place, Store};
+use crate::row::Row;
 use crate::rule::{Occurrence, Role};
 use crate::solve::{Scratch, Solver};
-use crate::{Cause, Derivation, Event, Kind, Program, Support, Table, Tuple};
+use crate::{Cause, Derivation, Event, Kind, Program, RuleId, Support, Table, Tuple};
 
 /// Everything of an engine but its program.
 pub(super) struct State {
@@ -56,18 +57,21 @@ impl State {
     }
 
     /// Logs and stores a valid event, and marks the keys that it may change.
-    pub fn apply(&mut self, program: &Program, event: Event, held: Option<u32>, out: &mut Output) {
+    pub fn apply(&mut self, program: &Program, event: Event, place: Place, out: &mut Output) {
         let space = event.tuple.space();
         let readers = &program.readers[usize::from(space)];
-        let old = held.filter(|_| !readers.is_empty()).map(|id| self.store.space(space).row(id));
-        let old = old.map(|row| (row.position, row.tuple.clone()));
-        let old = old.as_ref().map(|(position, tuple)| (*position, tuple));
-        let new = event.present.then_some((out.next, &event.tuple));
+        if readers.is_empty() {
+            self.store(out.next, &event, place);
+            return out.push(event);
+        }
+        let old = self.store.space(space).at(place).map(|(row, _)| (row.position, row.tuple()));
+        let old = old.as_ref().map(|(position, tuple)| Row::of(*position, tuple));
+        let new = event.present.then(|| Row::of(out.next, &event.tuple));
 
         let mut marked = false;
         for (phase, standing, other) in [(Phase::Before, old, new), (Phase::After, new, old)] {
             if phase == Phase::After {
-                self.store(out.next, &event, held);
+                self.store(out.next, &event, place);
             }
             for reader in readers {
                 let seeds = match reader.role {
@@ -75,8 +79,8 @@ impl State {
                     Role::Negated => [other, None],
                     Role::Gathered => [standing, other],
                 };
-                for (position, tuple) in seeds.into_iter().flatten() {
-                    marked |= self.mark(program, reader, phase, position, tuple);
+                for row in seeds.into_iter().flatten() {
+                    marked |= self.mark(program, reader, phase, row);
                 }
             }
         }
@@ -88,38 +92,27 @@ impl State {
     }
 
     /// Stores a valid event, and nothing follows from it.
-    pub fn store(&mut self, position: Position, event: &Event, held: Option<u32>) {
+    pub fn store(&mut self, position: Position, event: &Event, place: Place) {
         let space = self.store.space_mut(event.tuple.space());
-        if event.present {
-            let origin = match &event.cause {
-                Cause::Rule { rule, support, .. } => {
-                    Some(Origin { rule: *rule, support: support.clone() })
-                }
-                _ => None,
-            };
-            space.put(held, Row { tuple: event.tuple.clone(), position }, origin);
-        } else if let Some(id) = held {
-            space.remove(id);
+        match &event.cause {
+            _ if !event.present => space.remove(place),
+            Cause::Rule { rule, support, .. } => {
+                space.put(place, &event.tuple, position, Some((*rule, support)))
+            }
+            _ => space.put(place, &event.tuple, position, None),
         }
     }
 
     /// Marks the keys of the derivations that a tuple bears on, for the change that comes next in
     /// `changes`. Returns whether there were any.
-    pub fn mark(
-        &mut self,
-        program: &Program,
-        reader: &Occurrence,
-        phase: Phase,
-        position: Position,
-        tuple: &Tuple,
-    ) -> bool {
+    pub fn mark(&mut self, program: &Program, reader: &Occurrence, phase: Phase, row: Row) -> bool {
         let rule = &program.rules[usize::from(reader.rule.0)];
         let mut solver = Solver::new(rule, self.me, &self.store, &mut self.scratch);
-        if !reader.seed.unify(tuple, &mut solver.scratch.env) {
+        if !reader.seed.unify(row, &mut solver.scratch.env) {
             return false;
         }
         if let Role::Plain(place) = reader.role {
-            solver.set_matched(place, position);
+            solver.set_matched(place, row.position);
         }
         let (table, change) = (program.table_at(rule.head.space), self.changes.len() as u32);
         let is_send = table.kind == Kind::Message;
@@ -179,8 +172,12 @@ impl State {
                 solver.solve(&rule.by_key, |solver| {
                     let tuple = solver.head();
                     let beats = |best: &Derivation| {
-                        let order = table.rank_values(&tuple, &best.tuple);
-                        order.then_with(|| rank_origin(solver, best.rule, &best.support)).is_lt()
+                        let order = table.rank_values(tuple.value(), best.tuple.value());
+                        order
+                            .then_with(|| {
+                                rank_origin(solver, best.rule, best.support.iter().copied())
+                            })
+                            .is_lt()
                     };
                     if best.as_ref().is_none_or(beats) {
                         best = Some(Derivation { tuple, rule: rule.id, support: solver.support() });
@@ -203,38 +200,39 @@ impl State {
     ) {
         let best = self.best(program, key[0], &key[1..]);
         let space = self.store.space(key[0]);
-        let held = space.find(key);
-        let old = held.and_then(|id| Some((space.row(id), space.origin(id)?)));
+        let place = space.find(key);
+        let old = space.at(place).and_then(|(row, origin)| Some((row, origin?)));
         let replaces = old.map(|(row, _)| row.position);
         let (rule, stands) = match (&best, old) {
             (None, None) => return,
             (None, Some((_, origin))) => (origin.rule, false),
             (Some(best), None) => (best.rule, false),
             (Some(best), Some((row, origin))) => {
-                let same_origin = origin.rule == best.rule && origin.support == best.support;
-                (best.rule, same_origin && row.tuple == best.tuple)
+                let same = origin.rule == best.rule && row.value() == best.tuple.value();
+                (best.rule, same && origin.support().eq(best.support.iter().copied()))
             }
         };
         let trigger = match opened {
             Some(open) if stands => open,
             None if stands => return,
-            _ => self.trigger(program, marks, best.as_ref(), held.map(|id| (key[0], id))),
+            _ => self.trigger(program, marks, best.as_ref(), key[0], place),
         };
         let present = best.is_some();
         let (tuple, support) = best
             .map_or_else(|| (Tuple::new(key, &[]), Support::new()), |it| (it.tuple, it.support));
         let cause = Cause::Rule { rule, trigger, support, replaces };
-        self.apply(program, Event { tuple, present, cause }, held, out);
+        self.apply(program, Event { tuple, present, cause }, place, out);
     }
 
     /// Of the changes that marked a key: the last that could have given the `new` derivation, or
-    /// else the last that could have ended the one in the `held` space and row, or else an upgrade.
+    /// else the last that could have ended the one at `place` in `space`, or else an upgrade.
     fn trigger(
         &mut self,
         program: &Program,
         marks: &[Mark],
         new: Option<&Derivation>,
-        held: Option<(u8, u32)>,
+        space: u8,
+        place: Place,
     ) -> Position {
         let changes = || marks.iter().rev().map(|mark| &self.changes[mark.change as usize]);
         let last = marks[marks.len() - 1].change;
@@ -247,8 +245,8 @@ impl State {
             triggers.find(|&trigger| program.may_give(me, trigger, tuple, *rule, support, env))
         });
         let ended = || {
-            let (space, id) = held.map(|(space, id)| (self.store.space(space), id))?;
-            let (tuple, rule) = (&space.row(id).tuple, space.origin(id)?.rule);
+            let (row, origin) = self.store.space(space).at(place)?;
+            let (tuple, rule) = (&row.tuple(), origin?.rule);
             let mut triggers = changes().filter_map(Change::trigger);
             triggers.find(|&trigger| program.may_end(me, trigger, tuple, rule, env))
         };
@@ -263,20 +261,24 @@ impl State {
 /// may be ending, or it has begun and is at least as good.
 fn matters(table: &Table, solver: &Solver<Store>, key: &[u8], phase: Phase) -> bool {
     let space = solver.source.space(table.space());
-    let Some((row, origin)) =
-        space.find(key).and_then(|id| Some((space.row(id), space.origin(id)?)))
-    else {
+    let Some((row, Some(origin))) = space.at(space.find(key)) else {
         return phase == Phase::After;
     };
-    let by_origin = || rank_origin(solver, origin.rule, &origin.support);
+    let by_origin = || rank_origin(solver, origin.rule, origin.support());
     match phase {
         Phase::Before => by_origin().is_eq(),
-        Phase::After => table.rank_values(&solver.head(), &row.tuple).then_with(by_origin).is_le(),
+        Phase::After => {
+            table.rank_values(solver.head().value(), row.value()).then_with(by_origin).is_le()
+        }
     }
 }
 
 /// The tie-break of [`Table::rank`], without gathering the whole support.
-fn rank_origin(solver: &Solver<Store>, rule: crate::RuleId, support: &[Position]) -> Ordering {
+fn rank_origin(
+    solver: &Solver<Store>,
+    rule: RuleId,
+    support: impl Iterator<Item = Position>,
+) -> Ordering {
     let plain = solver.plain_support();
-    (solver.rule.id, plain).cmp(&(rule, support.get(..plain.len()).unwrap_or(support)))
+    solver.rule.id.cmp(&rule).then_with(|| plain.iter().copied().cmp(support.take(plain.len())))
 }

@@ -1,105 +1,92 @@
-//! The live tuples, with a hash index on each set of columns that a plan looks up.
+//! The live tuples, with an index on each set of columns that a plan looks up.
 //!
 //! Rows come back in no particular order. Whatever the engine emits is sorted first.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use inquest_roster::{NodeId, Position};
-use smallvec::SmallVec;
 
+use super::bucket::{self, Bucket, Origin};
+use super::index::{Index, Link, NONE, Projection};
+use super::marks::release;
 use crate::expr::Env;
 use crate::plan::{Probe, Step};
-use crate::solve::{Rows, Source};
-use crate::{Kind, Program, RuleId, Support, Table, Tuple, Type};
-
-const NONE: u32 = u32::MAX;
-
-/// A space's byte, and then some columns of a tuple.
-type Projection = SmallVec<[u8; 64]>;
+use crate::row::Row;
+use crate::solve::{Rows, Size, Source};
+use crate::{Kind, Pattern, Program, RuleId, Table, Tuple};
 
 pub(super) struct Store {
-    spaces: Vec<Space>,
+    pub spaces: Vec<Space>,
 }
 
 /// The tuples of one table in one direction.
 #[derive(Default)]
 pub(super) struct Space {
-    /// A free row has an empty key.
-    rows: Vec<Row>,
-    /// Beside `rows`, where rules give the tuples.
-    origins: Vec<Origin>,
+    /// A free bucket has no rows.
+    buckets: Vec<Bucket>,
     free: Vec<u32>,
-    by_key: HashTable<u32>,
+    by_stem: HashTable<u32>,
+    hasher: RandomState,
     indexes: Vec<Index>,
-    hasher: RandomState,
+    /// The stem's columns, one bit each.
+    stem_mask: u32,
+    peer_len: usize,
+    /// By peer. A table of the node's own counts as peer 0.
+    rows_of_peer: Vec<u32>,
+    rows: usize,
+    entry: Vec<u8>,
 }
 
-pub(super) struct Row {
-    pub tuple: Tuple,
-    pub position: Position,
+/// Where a key's row is or would go, until its space next changes.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    bucket: Option<u32>,
+    row: Result<usize, usize>,
+    peer: u16,
 }
 
-#[derive(Clone)]
-pub(super) struct Origin {
-    pub rule: RuleId,
-    pub support: Support,
-}
-
-/// Threads the rows that agree in some columns on a doubly linked list.
-struct Index {
-    mask: u32,
-    /// The types up to the last column in `mask`.
-    types: Vec<Type>,
-    covers_values: bool,
-    groups: HashTable<Group>,
-    /// Beside the space's rows.
-    links: Vec<Link>,
-    hasher: RandomState,
-}
-
-struct Group {
-    hash: u32,
-    first: u32,
-    size: u32,
+/// The rows of one bucket, of an index's group, or of the whole space.
+pub(super) struct Cursor<'a> {
+    buckets: &'a [Bucket],
+    onward: Onward<'a>,
+    peer: Option<u16>,
+    current: usize,
+    next: u32,
+    unread: Range<usize>,
 }
 
 #[derive(Clone, Copy)]
-struct Link {
-    previous: u32,
-    next: u32,
-}
-
-/// One row, or the rest of a group.
-pub(super) struct Cursor<'a> {
-    rows: &'a [Row],
-    links: &'a [Link],
-    next: u32,
+enum Onward<'a> {
+    Stop,
+    Linked(&'a [Link]),
+    All,
 }
 
 impl Store {
     pub fn new(program: &Program) -> Self {
-        let mut spaces: Vec<Space> = Vec::new();
-        spaces.resize_with(program.writers.len(), Space::default);
+        let tables = program.tables.iter().flat_map(|table| [table, table]);
+        let links = [Space::default(), Space::default()];
+        let mut spaces: Vec<_> = links.into_iter().chain(tables.map(Space::new)).collect();
         let by_key = program.rules.iter().map(|rule| &rule.by_key);
         let plans = by_key.chain(program.readers.iter().flatten().map(|reader| &reader.plan));
         let joins = plans.flatten().filter_map(Step::probe);
         let filters = program.rules.iter().flat_map(|rule| &rule.body.filters);
         for probe in joins.chain(filters.flat_map(|filter| filter.check.probes())) {
-            let space = probe.atom.space;
-            spaces[usize::from(space)].add_index(program.table_at(space), probe.index);
-        }
-        for table in program.tables.iter().filter(|table| table.kind == Kind::Message) {
-            for space in [table.space(), table.head_space()] {
-                spaces[usize::from(space)].add_index(table, peer_mask(table));
+            let space = &mut spaces[usize::from(probe.atom.space)];
+            let mask = space.without_peer(probe.index);
+            let is_served = mask == 0 || mask == space.stem_mask;
+            if !is_served && space.indexes.iter().all(|index| index.columns.mask != mask) {
+                space.indexes.push(Index::new(program.table_at(probe.atom.space), mask));
             }
         }
         Self { spaces }
     }
 
     /// For a space of the program's.
+    #[inline]
     pub fn space(&self, space: u8) -> &Space {
         &self.spaces[usize::from(space)]
     }
@@ -108,245 +95,244 @@ impl Store {
         &mut self.spaces[usize::from(space)]
     }
 
-    pub fn spaces(&self) -> &[Space] {
-        &self.spaces
-    }
-
-    pub fn row(&self, key: &[u8]) -> Option<&Row> {
-        let space = self.spaces.get(usize::from(*key.first()?))?;
-        space.find(key).map(|id| space.row(id))
-    }
-
-    /// The messages in `space` whose other end is `peer`.
-    pub fn with_peer(&self, table: &Table, space: u8, peer: NodeId) -> Cursor<'_> {
-        let [high, low] = peer.0.to_be_bytes();
-        self.space(space).lookup(table.key_columns, peer_mask(table), &[space, high, low]).0
-    }
-
     #[inline]
     fn probe(&self, probe: &Probe, env: &Env) -> (Cursor<'_>, usize) {
         let space = self.space(probe.atom.space);
-        if space.by_key.is_empty() {
-            return (Cursor { rows: &[], links: &[], next: NONE }, 0);
+        if space.rows == 0 {
+            return (space.cursor(NONE, Onward::Stop, None), 0);
         }
         let mut columns = Projection::new();
         probe.atom.project(probe.index, env, &mut columns);
-        space.lookup(probe.atom.key_columns, probe.index, &columns)
+        space.lookup(probe.index, &columns)
     }
 }
 
 impl Source for Store {
     type Rows<'a> = Cursor<'a>;
 
+    #[inline]
     fn rows(&self, probe: &Probe, env: &Env) -> Cursor<'_> {
         self.probe(probe, env).0
     }
 
-    fn group_size(&self, probe: &Probe, env: &Env) -> Option<usize> {
-        Some(self.probe(probe, env).1)
+    fn size(&self, probe: &Probe, env: &Env) -> Option<Size> {
+        let (cursor, rows) = self.probe(probe, env);
+        let counts_buckets = probe.atom.is_message && matches!(cursor.onward, Onward::Linked(_));
+        Some(Size { rows, is_exact: !counts_buckets })
     }
 
-    fn get(&self, key: &[u8]) -> Option<&Tuple> {
-        self.row(key).map(|row| &row.tuple)
+    fn get(&self, key: &[u8]) -> Option<Row<'_>> {
+        let space = self.spaces.get(usize::from(*key.first()?))?;
+        space.at(space.find(key)).map(|(row, _)| row)
     }
 }
 
 impl Space {
+    fn new(table: &Table) -> Self {
+        let peers = usize::from(table.kind == Kind::Message);
+        Self {
+            stem_mask: (1 << (table.key_columns - peers)) - 1,
+            peer_len: 2 * peers,
+            ..Self::default()
+        }
+    }
+
     pub fn len(&self) -> usize {
-        self.by_key.len()
+        self.rows
     }
 
     #[inline]
-    pub fn find(&self, key: &[u8]) -> Option<u32> {
-        let is_it = |&id: &u32| self.row(id).tuple.key() == key;
-        self.by_key.find(self.hasher.hash_one(key), is_it).copied()
+    pub fn find(&self, key: &[u8]) -> Place {
+        let (stem, peer) = split_peer(key, self.peer_len != 0);
+        let (bucket, peer) = (self.bucket_of(stem), peer.unwrap_or(0));
+        Place {
+            bucket,
+            row: bucket.map_or(Err(0), |id| self.buckets[id as usize].find(peer)),
+            peer,
+        }
     }
 
-    pub fn row(&self, id: u32) -> &Row {
-        &self.rows[id as usize]
+    #[inline]
+    pub fn at(&self, place: Place) -> Option<(Row<'_>, Option<Origin<'_>>)> {
+        Some(self.buckets[place.bucket? as usize].row_with_origin(place.row.ok()?))
     }
 
-    pub fn origin(&self, id: u32) -> Option<&Origin> {
-        self.origins.get(id as usize)
+    pub fn live(&self) -> impl Iterator<Item = (Row<'_>, Option<Origin<'_>>)> {
+        self.buckets
+            .iter()
+            .flat_map(|bucket| (0..bucket.len()).map(|row| bucket.row_with_origin(row)))
     }
 
-    pub fn live(&self) -> impl Iterator<Item = (&Row, Option<&Origin>)> {
-        let rows = self.rows.iter().enumerate().filter(|(_, row)| !row.tuple.key().is_empty());
-        rows.map(|(id, row)| (row, self.origins.get(id)))
+    pub fn has_peer(&self, peer: NodeId) -> bool {
+        self.rows_of(peer.0) > 0
     }
 
-    /// The rows under the narrowest index that needs only the `given` columns, if there is one.
-    pub fn narrowed(&self, space: u8, given: &[Option<&[u8]>]) -> Option<Cursor<'_>> {
-        let groups = self.indexes.iter().filter_map(|index| {
-            let mut columns = Projection::from_slice(&[space]);
-            for column in (0..index.types.len()).filter(|column| index.mask >> column & 1 == 1) {
-                columns.extend_from_slice((*given.get(column)?)?);
+    pub fn with_peer(&self, peer: NodeId) -> Cursor<'_> {
+        self.cursor(if self.has_peer(peer) { 0 } else { NONE }, Onward::All, Some(peer.0))
+    }
+
+    /// Rows that include all that match, by the narrowest index that there is.
+    pub fn narrowed(&self, pattern: &Pattern) -> Cursor<'_> {
+        let peer_mask = if pattern.peer().is_some() { self.stem_mask + 1 } else { 0 };
+        let masks = self.indexes.iter().map(|index| index.columns.mask).chain([0, self.stem_mask]);
+        let lookups = masks.filter_map(|mask| {
+            let mut columns = Projection::from_slice(&[pattern.space]);
+            for (column, given) in pattern.given().enumerate() {
+                if (mask | peer_mask) >> column & 1 == 1 {
+                    columns.extend_from_slice(given?);
+                }
             }
-            Some(index.group(&self.rows, &columns))
+            Some(self.lookup(mask | peer_mask, &columns))
         });
-        groups.min_by_key(|&(_, size)| size).map(|(cursor, _)| cursor)
+        let narrowest =
+            lookups.min_by_key(|(cursor, size)| (matches!(cursor.onward, Onward::All), *size));
+        narrowest.map_or_else(|| self.cursor(0, Onward::All, None), |(cursor, _)| cursor)
     }
 
-    /// Stores `row`. `held` is what [`Self::find`] gives for its key. A space's rows either all
-    /// have an origin, or none has.
-    pub fn put(&mut self, held: Option<u32>, row: Row, origin: Option<Origin>) {
-        let moves = |index: &&mut Index| held.is_none() || index.covers_values;
-        let id = held.or_else(|| self.free.pop()).unwrap_or(self.rows.len() as u32);
-        if held.is_some() {
-            self.indexes.iter_mut().filter(moves).for_each(|index| index.remove(&self.rows, id));
+    /// Stores a tuple at the `place` of its key.
+    pub fn put(
+        &mut self,
+        place: Place,
+        tuple: &Tuple,
+        position: Position,
+        origin: Option<(RuleId, &[Position])>,
+    ) {
+        let (stem, tail) = tuple.bytes().split_at(tuple.key().len() - self.peer_len);
+        bucket::encode(&mut self.entry, tail, position, origin);
+        let id = place.bucket.unwrap_or_else(|| self.new_bucket(stem));
+        let moves = |index: &&mut Index| place.bucket.is_none() || index.covers_values;
+        if place.bucket.is_some() {
+            self.indexes.iter_mut().filter(moves).for_each(|index| index.remove(&self.buckets, id));
         }
-        set(&mut self.rows, id, row);
-        if let Some(origin) = origin {
-            set(&mut self.origins, id, origin);
-        }
-        if held.is_none() {
-            let hash = |&id: &u32| self.hasher.hash_one(self.rows[id as usize].tuple.key());
-            self.by_key.insert_unique(hash(&id), id, hash);
-        }
-        self.indexes.iter_mut().filter(moves).for_each(|index| index.insert(&self.rows, id));
-    }
-
-    pub fn remove(&mut self, id: u32) {
-        self.indexes.iter_mut().for_each(|index| index.remove(&self.rows, id));
-        let tuple = std::mem::replace(&mut self.rows[id as usize].tuple, Tuple::new(&[], &[]));
-        if let Ok(entry) = self.by_key.find_entry(self.hasher.hash_one(tuple.key()), |&it| it == id)
-        {
-            entry.remove();
-        }
-        if let Some(origin) = self.origins.get_mut(id as usize) {
-            origin.support = Support::new();
-        }
-        self.free.push(id);
-    }
-
-    fn add_index(&mut self, table: &Table, mask: u32) {
-        let key_mask = (1 << table.key_columns) - 1;
-        if mask != key_mask && self.indexes.iter().all(|index| index.mask != mask) {
-            let types = table.types[..(u32::BITS - mask.leading_zeros()) as usize].to_vec();
-            let (groups, links, hasher) = Default::default();
-            self.indexes.push(Index {
-                mask,
-                types,
-                covers_values: mask > key_mask,
-                groups,
-                links,
-                hasher,
-            });
+        self.buckets[id as usize].put(place.row, place.peer, &self.entry);
+        self.indexes.iter_mut().filter(moves).for_each(|index| index.insert(&self.buckets, id));
+        if place.row.is_err() {
+            let peer = usize::from(place.peer);
+            self.rows_of_peer.resize(self.rows_of_peer.len().max(peer + 1), 0);
+            self.rows_of_peer[peer] += 1;
+            self.rows += 1;
         }
     }
 
-    /// The rows that have these `columns`, and their number. `mask` is the key's or an index's.
-    #[inline]
-    fn lookup(&self, key_columns: usize, mask: u32, columns: &[u8]) -> (Cursor<'_>, usize) {
-        if mask == (1 << key_columns) - 1 {
-            let id = self.find(columns);
-            let cursor = Cursor { rows: &self.rows, links: &[], next: id.unwrap_or(NONE) };
-            return (cursor, usize::from(id.is_some()));
-        }
-        let index = self.indexes.iter().find(|index| index.mask == mask);
-        index.expect("every probe of the engine's plans has an index").group(&self.rows, columns)
-    }
-}
-
-impl Index {
-    fn group<'a>(&'a self, rows: &'a [Row], columns: &[u8]) -> (Cursor<'a>, usize) {
-        let hash = self.hasher.hash_one(columns) as u32;
-        let is_it = |group: &Group| group.has(hash, columns, rows, &self.types, self.mask);
-        let group = self.groups.find(spread(hash), is_it);
-        let (next, size) = group.map_or((NONE, 0), |group| (group.first, group.size));
-        (Cursor { rows, links: &self.links, next }, size as usize)
-    }
-
-    fn insert(&mut self, rows: &[Row], id: u32) {
-        let (hash, entry) = self.entry(rows, id);
-        let group = entry.or_insert(Group { hash, first: NONE, size: 0 }).into_mut();
-        let next = std::mem::replace(&mut group.first, id);
-        group.size += 1;
-        set(&mut self.links, id, Link { previous: NONE, next });
-        if let Some(link) = self.links.get_mut(next as usize) {
-            link.previous = id;
-        }
-    }
-
-    fn remove(&mut self, rows: &[Row], id: u32) {
-        let Link { previous, next } = self.links[id as usize];
-        if let (_, Entry::Occupied(mut entry)) = self.entry(rows, id) {
-            let group = entry.get_mut();
-            group.size -= 1;
-            if group.size == 0 {
+    /// Removes the row at `place`, if there is one.
+    pub fn remove(&mut self, place: Place) {
+        let Place { bucket: Some(id), row: Ok(row), peer } = place else { return };
+        let is_last = self.buckets[id as usize].len() == 1;
+        if is_last {
+            self.indexes.iter_mut().for_each(|index| index.remove(&self.buckets, id));
+            let hash = self.hasher.hash_one(self.buckets[id as usize].stem());
+            if let Ok(entry) = self.by_stem.find_entry(hash, |&other| other == id) {
                 entry.remove();
-            } else if group.first == id {
-                group.first = next;
             }
+            self.free.push(id);
         }
-        if let Some(link) = self.links.get_mut(previous as usize) {
-            link.next = next;
+        self.buckets[id as usize].remove(row);
+        self.rows_of_peer[usize::from(peer)] -= 1;
+        self.rows -= 1;
+        if is_last {
+            self.buckets[id as usize].release();
         }
-        if let Some(link) = self.links.get_mut(next as usize) {
-            link.previous = previous;
+        if self.rows == 0 {
+            release(&mut self.buckets);
+            release(&mut self.free);
         }
     }
 
-    /// The group that row `id` belongs in.
-    fn entry(&mut self, rows: &[Row], id: u32) -> (u32, Entry<'_, Group>) {
-        let columns = project(&rows[id as usize].tuple, &self.types, self.mask);
-        let hash = self.hasher.hash_one(&columns[..]) as u32;
-        let is_it = |group: &Group| {
-            group.first == id || group.has(hash, &columns, rows, &self.types, self.mask)
+    fn new_bucket(&mut self, stem: &[u8]) -> u32 {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.buckets.push(Bucket::default());
+            self.buckets.len() as u32 - 1
+        });
+        self.buckets[id as usize].start(stem, self.peer_len);
+        let hash = |&id: &u32| self.hasher.hash_one(self.buckets[id as usize].stem());
+        self.by_stem.insert_unique(hash(&id), id, hash);
+        id
+    }
+
+    #[inline]
+    fn bucket_of(&self, stem: &[u8]) -> Option<u32> {
+        let is_it = |&id: &u32| self.buckets[id as usize].stem() == stem;
+        self.by_stem.find(self.hasher.hash_one(stem), is_it).copied()
+    }
+
+    /// The rows that have `columns` under `mask`, and their number. Through an index, that counts
+    /// buckets instead.
+    #[inline]
+    fn lookup(&self, mask: u32, columns: &[u8]) -> (Cursor<'_>, usize) {
+        let stem_part = self.without_peer(mask);
+        let (columns, peer) = split_peer(columns, stem_part != mask);
+        if stem_part == self.stem_mask {
+            let mut cursor = self.cursor(NONE, Onward::Stop, peer);
+            self.bucket_of(columns).into_iter().for_each(|id| cursor.enter(id as usize));
+            let size = cursor.unread.len();
+            return (cursor, size);
+        }
+        let Some(index) = self.indexes.iter().find(|index| index.columns.mask == stem_part) else {
+            let size = peer.map_or(self.rows, |peer| self.rows_of(peer));
+            return (self.cursor(if size == 0 { NONE } else { 0 }, Onward::All, peer), size);
         };
-        (hash, self.groups.entry(spread(hash), is_it, |group| spread(group.hash)))
+        let (first, size) = index.group(&self.buckets, columns);
+        (self.cursor(first, Onward::Linked(&index.links), peer), size)
+    }
+
+    #[inline]
+    fn cursor<'a>(&'a self, next: u32, onward: Onward<'a>, peer: Option<u16>) -> Cursor<'a> {
+        Cursor { buckets: &self.buckets, onward, peer, current: 0, next, unread: 0..0 }
+    }
+
+    #[inline]
+    fn without_peer(&self, mask: u32) -> u32 {
+        if self.peer_len == 0 { mask } else { mask & self.stem_mask }
+    }
+
+    fn rows_of(&self, peer: u16) -> usize {
+        self.rows_of_peer.get(usize::from(peer)).map_or(0, |&rows| rows as usize)
     }
 }
 
-impl Group {
-    fn has(&self, hash: u32, columns: &[u8], rows: &[Row], types: &[Type], mask: u32) -> bool {
-        self.hash == hash && *project(&rows[self.first as usize].tuple, types, mask) == *columns
+impl Cursor<'_> {
+    #[inline]
+    fn enter(&mut self, id: usize) {
+        let bucket = &self.buckets[id];
+        self.current = id;
+        self.unread = match self.peer {
+            None => 0..bucket.len(),
+            Some(peer) => bucket.find(peer).map_or(0..0, |row| row..row + 1),
+        };
     }
 }
 
 impl<'a> Iterator for Cursor<'a> {
-    type Item = &'a Row;
+    type Item = Row<'a>;
 
     #[inline]
-    fn next(&mut self) -> Option<&'a Row> {
-        let row = self.rows.get(self.next as usize)?;
-        self.next = self.links.get(self.next as usize).map_or(NONE, |link| link.next);
-        Some(row)
+    fn next(&mut self) -> Option<Row<'a>> {
+        loop {
+            if let Some(row) = self.unread.next() {
+                return Some(self.buckets[self.current].row(row));
+            }
+            let id = Some(self.next as usize).filter(|&id| id < self.buckets.len())?;
+            self.enter(id);
+            self.next = match self.onward {
+                Onward::Stop => NONE,
+                Onward::Linked(links) => links[id].next,
+                Onward::All => self.next + 1,
+            };
+        }
     }
 }
 
 impl Rows for Cursor<'_> {
     #[inline]
-    fn next_row(&mut self) -> Option<(Position, &Tuple)> {
-        self.next().map(|row| (row.position, &row.tuple))
+    fn next_row(&mut self) -> Option<Row<'_>> {
+        self.next()
     }
 }
 
-fn peer_mask(table: &Table) -> u32 {
-    1 << (table.key_columns - 1)
-}
-
-fn project(tuple: &Tuple, types: &[Type], mask: u32) -> Projection {
-    let mut columns = Projection::new();
-    columns.push(tuple.space());
-    let mut rest = tuple.columns();
-    for (column, ty) in types.iter().enumerate() {
-        let bytes = ty.take(&mut rest).unwrap_or_default();
-        if mask >> column & 1 == 1 {
-            columns.extend_from_slice(bytes);
-        }
-    }
-    columns
-}
-
-/// The table takes its bucket from a hash's low bits, and a tag from the high ones.
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
-fn set<T>(items: &mut Vec<T>, id: u32, item: T) {
-    match items.get_mut(id as usize) {
-        Some(place) => *place = item,
-        None => items.push(item),
+#[inline]
+fn split_peer(columns: &[u8], has_peer: bool) -> (&[u8], Option<u16>) {
+    match columns.split_last_chunk() {
+        Some((stem, &peer)) if has_peer => (stem, Some(u16::from_be_bytes(peer))),
+        _ => (columns, None),
     }
 }

@@ -139,7 +139,7 @@ impl Trial {
         let tuple = if present { tuple } else { tuple.key_only() };
         let is_allowed = !present
             || self.model.candidates(table, &self.state()).contains(&row)
-            || self.node.engine.get(tuple.key()).is_some_and(|(_, held)| *held == tuple);
+            || self.node.engine.get(tuple.key()).is_some_and(|(_, held)| held == tuple);
         let (kind, seed) = (self.model.tables[table].kind, self.seed);
         self.step(here, |engine, at, out| match kind {
             "input" => engine.input(at, tuple.clone(), present, out).unwrap(),
