@@ -6,9 +6,10 @@ use std::sync::LazyLock;
 use foldhash::quality::RandomState;
 use inquest_roster::Position;
 
+use crate::codec::put_body;
 use crate::header::{Digest, Part, Run};
 use crate::index::Index;
-use crate::row::{Row, Rows, put_body};
+use crate::rows::{Row, Rows};
 use crate::{Key, Log, Opened, Read, Record};
 
 /// Follows a log block by block, with the last version of every key in memory.
@@ -49,13 +50,17 @@ impl IndexAudit {
     pub fn check(&mut self, block: &Opened) -> Option<Discrepancy> {
         let (positions, header) = (&block.info.positions, &block.located);
         self.index.begin(block.records.first()?);
-        block.records.iter().for_each(|record| self.index.push(record));
-        let own = self.index.close(positions.start, block.info.closed);
-        let in_own = first_difference(&own, &block.own, true).map(|mut wrong| {
-            wrong.before = wrong.expected.max(wrong.found).map_or(0, |position| position + 1);
-            wrong
-        });
-        let masked = masked(block, &own);
+        let in_own = if own_run_is_right(block) {
+            self.index.adopt(&block.own, &block.records, positions.start, block.info.closed);
+            None
+        } else {
+            block.records.iter().for_each(|record| self.index.push(record));
+            let own = self.index.close(positions.start, block.info.closed);
+            first_difference(&own, &block.own, true).map(|wrong| {
+                let before = wrong.expected.max(wrong.found).map_or(0, |position| position + 1);
+                Discrepancy { before, ..wrong }
+            })
+        };
         let in_digest = match (header.digest, self.index.merged()) {
             (Digest::Snapshot { .. }, _) => {
                 let run = self.index.snapshot(positions.end);
@@ -65,14 +70,14 @@ impl IndexAudit {
                 first_difference(rows, &block.digest, false)
             }
             (Digest::Merged { from, .. }, _) => {
-                let (all, mut rows) = (self.index.flattened(), Rows::default());
-                all.iter().filter(|row| row.position >= from).for_each(|row| rows.push_row(row));
+                let rows =
+                    self.index.flattened().iter().filter(|row| row.position >= from).collect();
                 first_difference(&rows, &block.digest, false)
             }
             (Digest::None, _) => None,
         };
         let at_end = |wrong| Discrepancy { before: positions.end, ..wrong };
-        in_own.or(masked).or(in_digest.or_else(|| self.cut_off(block)).map(at_end))
+        in_own.or_else(|| masked(block)).or(in_digest.or_else(|| self.cut_off(block)).map(at_end))
     }
 
     /// A live key that lookups no longer reach, because the header claims a loss that never was.
@@ -83,13 +88,28 @@ impl IndexAudit {
     }
 }
 
+/// Needs no sorting: the run is in order, so it is right if it has each record with a key once.
+fn own_run_is_right(block: &Opened) -> bool {
+    let has_key = |record: &&Record| record.entry.event().is_some() || record.entry.key().is_some();
+    let is_right = |row: Row| {
+        let index = (row.position - block.info.positions.start) as usize;
+        let Some(Record { entry, .. }) = block.records.get(index) else { return false };
+        match entry.event() {
+            Some(event) => (event.tuple.key(), event.present) == (row.key, row.live),
+            None => entry.key().is_some_and(|(key, live)| (&*key, live) == (row.key, row.live)),
+        }
+    };
+    block.records.iter().filter(has_key).count() == block.own.len()
+        && block.own.iter().all(is_right)
+}
+
 /// A key that is in its run, but that the header's mask of tables hides.
-fn masked(block: &Opened, own: &Rows) -> Option<Discrepancy> {
+fn masked(block: &Opened) -> Option<Discrepancy> {
     let hides = |part, row: &Row| {
         let spaces = block.located.header.run(part).map_or(0, |run| run.spaces);
         spaces & Run::spaces_of(row.key) == 0
     };
-    let in_own = own.iter().find(|row| hides(Part::Own, row));
+    let in_own = block.own.iter().find(|row| hides(Part::Own, row));
     let in_digest = || block.digest.iter().find(|row| hides(Part::Digest, row));
     (in_own.map(|row| hidden(row, row.position + 1)))
         .or_else(|| in_digest().map(|row| hidden(row, block.info.positions.end)))

@@ -9,7 +9,7 @@ use crate::history::Summary;
 use crate::page::Kind;
 use crate::pages::fetch;
 use crate::reader::SKIPS;
-use crate::row::Rows;
+use crate::rows::Rows;
 use crate::tree::{Leaf, Tree};
 use crate::{BlockInfo, Head, Key, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
 
@@ -37,6 +37,7 @@ pub struct Outline {
 #[derive(Clone, Debug)]
 pub struct Opened {
     pub info: BlockInfo,
+    /// Leave these in place until [`IndexAudit`](crate::IndexAudit) has seen the block.
     pub records: Vec<Record>,
     previous: Summary,
     pub(crate) located: Located,

@@ -5,7 +5,7 @@
 
 use inquest_roster::{Position, Time};
 
-use crate::row::Rows;
+use crate::rows::Rows;
 use crate::{Entry, Log, Read, Record};
 
 /// A snapshot comes after at most this many blocks with records.
@@ -54,7 +54,7 @@ impl Index {
             index.push(&record?);
         }
         index.open.sort_by_key();
-        index.base = std::mem::take(&mut index.open).last_of_each_key();
+        index.base = std::mem::take(&mut index.open).lasts().collect();
         let mut next = snapshot.end;
         while next < end {
             let block = log.block_at(next)?;
@@ -95,14 +95,21 @@ impl Index {
         let next = Rows::with_capacity(self.open.len(), self.open.byte_len());
         let mut own = std::mem::replace(&mut self.open, next);
         own.sort_by_key();
-        if self.age == 0 {
-            self.since = closed;
-        }
-        self.age += 1;
-        self.carry(u64::MAX);
-        self.layers.push(Layer { from: start, blocks: 1, rows: own.last_of_each_key() });
-        self.carry(1 << (self.age.trailing_zeros() / 3 * 3));
+        self.add_layer(start, closed, own.lasts().collect());
         own
+    }
+
+    /// In place of `push` and `close`, for a block whose own run has been checked already.
+    pub fn adopt(&mut self, own: &Rows, records: &[Record], start: Position, closed: Time) {
+        let mut last = Rows::default();
+        for row in own.lasts() {
+            last.push(row.key, row.position, row.live, |out| {
+                if row.live {
+                    (self.payload)(&records[(row.position - start) as usize], out);
+                }
+            });
+        }
+        self.add_layer(start, closed, last);
     }
 
     /// The merged run of the block just closed, with the position that it starts from.
@@ -124,10 +131,19 @@ impl Index {
     pub fn snapshot(&mut self, end: Position) -> Rows {
         let run = self.flattened();
         (self.epoch, self.age, self.layers) = (end, 0, Vec::new());
-        self.base = Rows::with_capacity(run.len(), run.byte_len());
-        run.iter().filter(|row| row.live).for_each(|row| self.base.push_row(row));
-        self.base.shrink_to_fit();
+        self.base = run.iter().filter(|row| row.live).collect();
         run
+    }
+
+    fn add_layer(&mut self, from: Position, closed: Time, mut rows: Rows) {
+        rows.shrink_to_fit();
+        if self.age == 0 {
+            self.since = closed;
+        }
+        self.age += 1;
+        self.carry(u64::MAX);
+        self.layers.push(Layer { from, blocks: 1, rows });
+        self.carry(1 << (self.age.trailing_zeros() / 3 * 3));
     }
 
     /// Merges layers of equal length, until the newest covers `most` blocks.

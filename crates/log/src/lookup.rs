@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::header::{Digest, Located, Part, Run};
 use crate::index::MAX_RUNS;
 use crate::pages::require;
-use crate::row::Row;
+use crate::rows::Row;
 use crate::tree::Tree;
 use crate::{Key, Log, Read, Unread};
 

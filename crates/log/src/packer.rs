@@ -2,11 +2,12 @@
 
 use inquest_roster::{Incarnation, Position, Time};
 
+use crate::codec::put_body;
 use crate::header::{Contents, Digest, Header};
 use crate::history::{Peaks, Summary, peaks_of};
 use crate::index::{Index, MAX_AGE};
 use crate::page::{Kind, content_of, hash_of};
-use crate::row::{Rows, put_body};
+use crate::rows::Rows;
 use crate::writer::{ChunkTree, PageWriter};
 use crate::{Block, Extension, Head, Log, Packed, PageId, Read, Record};
 

@@ -9,9 +9,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
+use crate::codec::put_body;
 use crate::header::Header;
 use crate::history::{Fork, Peaks};
-use crate::row::{Rows, put_body};
+use crate::rows::Rows;
 use crate::tree::{Branch, Extent};
 use crate::wire::{Input, Put};
 use crate::{Read, Record, Unread, chunk, run};

@@ -2,7 +2,7 @@
 
 use crate::Key;
 use crate::page::Kind;
-use crate::row::{Row, Rows};
+use crate::rows::{Row, Rows};
 use crate::tree::{Extent, Separator};
 use crate::wire::{Input, Put};
 

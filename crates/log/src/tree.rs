@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::{Body, Kind, WRONG_KIND};
 use crate::pages::{fetch, require};
-use crate::row::Rows;
+use crate::rows::Rows;
 use crate::{Key, Page, PageId, PageRef, Pages, Read, Record};
 
 pub(crate) const FANOUT: usize = 16;

@@ -5,7 +5,7 @@ use inquest_roster::Position;
 use crate::chunk::ChunkWriter;
 use crate::header::Run;
 use crate::page::{Kind, content_of, hash_of};
-use crate::row::Rows;
+use crate::rows::Rows;
 use crate::tree::{Child, FANOUT, Link, Separator, Top};
 use crate::{Packed, PageId, Record, run};
 

@@ -7,8 +7,8 @@ use super::{
     Columns, Context, FULL_TUPLE_BYTES, MAX_RECORDS, REPLACES, SHORT_SUPPORT, SUPPORT, Seen, Shape,
     TRIGGER, mode,
 };
+use crate::codec::{decode_other, tag};
 use crate::page::Kind;
-use crate::row::{decode_other, tag};
 use crate::tree::{Extent, Separator};
 use crate::wire::{Input, unzigzag};
 use crate::{Entry, Record};

@@ -7,8 +7,8 @@ use super::{
     Columns, Context, FULL_TUPLE_BYTES, MAX_RECORDS, MAX_SHAPES, REPLACES, SHORT_SUPPORT, SUPPORT,
     Seen, Shape, TRIGGER, mode,
 };
+use crate::codec::tag_of;
 use crate::page::Kind;
-use crate::row::tag_of;
 use crate::tree::Separator;
 use crate::wire::{Put, zigzag};
 use crate::{Entry, Record};

@@ -1,0 +1,183 @@
+//! Lists of keys, positions and payloads: runs and chunks as they are in memory.
+
+use std::cmp::Ordering;
+
+use inquest_roster::{Position, Time};
+
+use crate::Record;
+use crate::codec::read_body;
+use crate::wire::Input;
+
+/// A list of keys with positions, each perhaps with a payload, in two allocations.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Rows {
+    bytes: Vec<u8>,
+    slots: Vec<Slot>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Slot {
+    position: Position,
+    start: usize,
+    length: u32,
+    key_length: u16,
+    live: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Row<'a> {
+    pub key: &'a [u8],
+    pub position: Position,
+    pub live: bool,
+    /// The key, then the payload.
+    bytes: &'a [u8],
+}
+
+impl<'a> Row<'a> {
+    pub fn payload(&self) -> &'a [u8] {
+        &self.bytes[self.key.len()..]
+    }
+
+    /// The record's time, if the payload came from `put_body`.
+    pub fn time(&self) -> Time {
+        Time(Input(&self.payload()[1..]).varint().expect("we wrote this row"))
+    }
+
+    /// The record, if the payload came from `put_body`.
+    pub fn record(&self) -> Record {
+        read_body(self.position, self.key, &mut Input(self.payload())).expect("we wrote this row")
+    }
+}
+
+impl Rows {
+    pub fn with_capacity(rows: usize, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), slots: Vec::with_capacity(rows) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.bytes.capacity() + self.slots.capacity() * size_of::<Slot>()
+    }
+
+    pub fn byte_len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    #[inline]
+    pub fn at(&self, index: usize) -> Row<'_> {
+        self.row(&self.slots[index])
+    }
+
+    pub fn get(&self, index: usize) -> Option<Row<'_>> {
+        self.slots.get(index).map(|slot| self.row(slot))
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Row<'_>> + Clone {
+        self.slots.iter().map(|slot| self.row(slot))
+    }
+
+    pub fn live_by_position(&self) -> impl Iterator<Item = Row<'_>> {
+        let mut live: Vec<Slot> = self.slots.iter().filter(|slot| slot.live).copied().collect();
+        live.sort_unstable_by_key(|slot| slot.position);
+        live.into_iter().map(|slot| self.row(&slot))
+    }
+
+    /// How many rows at the front satisfy `test`, which the later ones all fail.
+    pub fn partition_point(&self, test: impl Fn(Row) -> bool) -> usize {
+        self.slots.partition_point(|slot| test(self.row(slot)))
+    }
+
+    /// Keys are at most 65,535 bytes long, as in a tuple.
+    #[inline]
+    pub fn push(
+        &mut self,
+        key: &[u8],
+        position: Position,
+        live: bool,
+        payload: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        payload(&mut self.bytes);
+        let (length, key_length) = ((self.bytes.len() - start) as u32, key.len() as u16);
+        self.slots.push(Slot { position, start, length, key_length, live });
+    }
+
+    #[inline]
+    pub fn push_row(&mut self, row: Row) {
+        let Row { key, position, live, bytes } = row;
+        let (length, key_length) = (bytes.len() as u32, key.len() as u16);
+        self.slots.push(Slot { position, start: self.bytes.len(), length, key_length, live });
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
+        self.slots.shrink_to_fit();
+    }
+
+    /// Sorts by key, keeping the order of the rows of one key.
+    pub fn sort_by_key(&mut self) {
+        // Integers sort several times faster than slices: 12 bytes of key, then the row's index.
+        let mut order: Vec<u128> = (self.iter().zip(0u32..))
+            .map(|(row, index)| leading_bytes(row.key) >> 32 << 32 | u128::from(index))
+            .collect();
+        order.sort_unstable();
+        let slot = |entry: &u128| self.slots[*entry as u32 as usize];
+        for tied in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|tied| tied.len() > 1) {
+            tied.sort_by_key(|entry| self.row(&slot(entry)).key);
+        }
+        self.slots = order.iter().map(slot).collect();
+    }
+
+    /// The last row of each key, from rows sorted by key.
+    pub fn lasts(&self) -> impl Iterator<Item = Row<'_>> {
+        let keys = self.slots.chunk_by(|a, b| self.row(a).key == self.row(b).key);
+        keys.map(|same| self.row(&same[same.len() - 1]))
+    }
+
+    /// Merges two lists that are sorted by key. Where both have a key, `newer` wins.
+    pub fn overlaid(&self, newer: &Self) -> Self {
+        let bytes = self.bytes.len() + newer.bytes.len();
+        let mut merged = Self::with_capacity(self.len() + newer.len(), bytes);
+        let (mut old_index, mut new_index) = (0, 0);
+        while let (Some(old), Some(new)) = (self.get(old_index), newer.get(new_index)) {
+            let order = old.key.cmp(new.key);
+            merged.push_row(if order == Ordering::Less { old } else { new });
+            old_index += usize::from(order.is_le());
+            new_index += usize::from(order.is_ge());
+        }
+        let rest = self.iter().skip(old_index).chain(newer.iter().skip(new_index));
+        rest.for_each(|row| merged.push_row(row));
+        merged.shrink_to_fit();
+        merged
+    }
+
+    #[inline]
+    fn row(&self, slot: &Slot) -> Row<'_> {
+        let bytes = &self.bytes[slot.start..][..slot.length as usize];
+        let key = &bytes[..usize::from(slot.key_length)];
+        Row { key, position: slot.position, live: slot.live, bytes }
+    }
+}
+
+impl<'a> FromIterator<Row<'a>> for Rows {
+    fn from_iter<I: IntoIterator<Item = Row<'a>>>(rows: I) -> Self {
+        let mut list = Self::default();
+        rows.into_iter().for_each(|row| list.push_row(row));
+        list.shrink_to_fit();
+        list
+    }
+}
+
+/// The first 16 bytes as a big-endian number, padded with zeros.
+#[inline]
+fn leading_bytes(key: &[u8]) -> u128 {
+    let mut padded = [0; 16];
+    let length = key.len().min(16);
+    padded[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(padded)
+}
