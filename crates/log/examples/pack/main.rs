@@ -4,10 +4,11 @@
 //!
 //! `FILE` keeps the records between runs, since making them takes most of the time.
 
+mod alternatives;
 mod fleet;
 mod questions;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fleet::{Fleet, TICK_MS};
 use inquest_log::{
@@ -17,21 +18,21 @@ use inquest_roster::{Incarnation, Time};
 
 fn main() {
     let mut arguments = std::env::args().skip(1);
-    let seconds = arguments.next().map_or(200, |text| text.parse().expect("a number of seconds"));
+    let seconds = arguments.next().map_or(180, |text| text.parse().expect("a number of seconds"));
     let records = records(seconds, arguments.next());
     let events = records.iter().filter(|record| record.entry.event().is_some()).count() as f64;
     let per_event = |spent: Duration| spent.as_nanos() as f64 / events;
     println!("{events} events in {} records", records.len());
 
     let (mut packer, mut blocks) = (Packer::new(), Vec::new());
-    let (started, mut longest) = (Instant::now(), Duration::ZERO);
+    let (started, mut longest) = (cpu(), Duration::ZERO);
     for second in records.chunk_by(|a, b| a.time.0 / 1_000 == b.time.0 / 1_000) {
         second.iter().for_each(|record| packer.push(record));
-        let (closed, closing) = (Time(second[0].time.0 / 1_000 * 1_000 + 999), Instant::now());
+        let (closed, closing) = (Time(second[0].time.0 / 1_000 * 1_000 + 999), cpu());
         blocks.push(packer.close(closed, Incarnation([1; 8]), 0));
-        longest = longest.max(closing.elapsed());
+        longest = longest.max(cpu() - closing);
     }
-    println!("pack: {:.0} ns an event; longest close {longest:.0?}", per_event(started.elapsed()));
+    println!("pack: {:.0} ns an event; longest close {longest:.0?}", per_event(cpu() - started));
 
     let (mut audit, [mut opening, mut auditing]) = (IndexAudit::new(), [Duration::ZERO; 2]);
     for block in &blocks {
@@ -43,22 +44,33 @@ fn main() {
     print_sizes(&blocks, events);
 
     let pages: PageSet = blocks.iter().flat_map(|block| block.pages.clone()).collect();
-    let (head, started) = (packer.head(), Instant::now());
+    let (head, started) = (packer.head(), cpu());
     Packer::resume(&Log::new(&head, &pages)).expect("the log is whole");
-    println!("resume: {:.0?}", started.elapsed());
+    println!("resume: {:.0?}", cpu() - started);
     questions::measure(&head, &pages, &records);
+    if std::env::var_os("ALTERNATIVES").is_some() {
+        let me = Fleet::new(1).degrees.iter().position(|&degree| degree == 8).unwrap();
+        alternatives::inputs_only(&head, &pages, &records, inquest_roster::NodeId(me as u16));
+        [32, 256].into_iter().for_each(|leaf| alternatives::merkle_map(&records, leaf));
+    }
 
     let idle =
         (1..=100_000).map(|n| packer.close(head.closed.plus_ms(n * 1_000), Incarnation([1; 8]), 0));
-    let started = Instant::now();
+    let started = cpu();
     let bytes = idle.map(|block| block.packed_bytes()).sum::<usize>() / 100_000;
-    println!("idle block: {bytes} bytes, {:.1?}", started.elapsed() / 100_000);
+    println!("idle block: {bytes} bytes, {:.1?}", (cpu() - started) / 100_000);
+}
+
+/// This thread's CPU time, which a busy machine distorts less than it does the clock.
+fn cpu() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("CPU time is not negative")
 }
 
 pub fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let started = Instant::now();
+    let started = cpu();
     let result = work();
-    *total += started.elapsed();
+    *total += cpu() - started;
     result
 }
 

@@ -30,7 +30,7 @@ pub fn measure(head: &Head, pages: &PageSet, records: &[Record]) {
             bytes += touched.packed_bytes();
         }
         let (log, mut spent) = (Log::new(head, pages), Duration::ZERO);
-        samples.iter().for_each(|&(at, key)| timed(&mut spent, || read(&log, at, key)));
+        timed(&mut spent, || samples.iter().for_each(|&(at, key)| read(&log, at, key)));
         let (spent, bytes) = (spent / SAMPLES, bytes / SAMPLES as usize);
         println!("  {name:32} {spent:8.1?} on cached pages, a proof of {bytes} bytes");
     };
