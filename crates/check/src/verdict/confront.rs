@@ -138,7 +138,9 @@ impl<'w> Graph<'w> {
         if let Some(link) = heard.link.as_ref().filter(|link| !self.is_genuine(node, link)) {
             return self.convict(node, &Claim::BadBatch { position: link.position }, under);
         }
-        let held = heard.link.as_ref().map(|link| link.cursor);
+        // An acknowledgement covers a whole batch, while the link's cursor ends at its last message.
+        let span = heard.link.as_ref().and_then(|link| link.commitment.body.sent);
+        let held = span.map(|span| Cursor { session: span.session, until: span.until });
         for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
             let Some(acked) = ack.body.received else { continue };
             let further =
