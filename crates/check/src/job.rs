@@ -94,7 +94,7 @@ impl Job {
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
-        if self.page_count() > 0 {
+        if self.page_count() > 0 || self.unheard.is_some() {
             self.run_pending();
         }
         if self.unheard.is_some() {

@@ -64,8 +64,10 @@ impl Receipt {
             return Ok(Self::Offence(claim));
         }
         let claimed = last.and_then(|last| Some((last.position, message_in(&last)?.sent_at)));
-        match (claimed, sent_at) {
-            (Some((position, claimed)), _) if Some(claimed) >= sent_at => Self::of(view, position),
+        let receipt = claimed.map(|(position, _)| Self::of(view, position)).transpose()?;
+        match (receipt, sent_at) {
+            (Some(forged @ Self::Offence(_)), _) => Ok(forged),
+            (Some(receipt), _) if claimed.map(|(_, claimed)| claimed) >= sent_at => Ok(receipt),
             (_, Some(sent_at)) => {
                 let peer = Tuple::new(key, &[]).peer();
                 Self::missed(view, peer, before, cursor.session, sent_at)
