@@ -8,8 +8,8 @@ use crate::lies::Kind;
 use crate::oracle::Oracle;
 use crate::topology::Topology;
 
-/// Whether a node that tells this lie still routes as a correct one does.
-pub(super) fn leaves_routing_alone(kind: Kind) -> bool {
+/// Whether a node that tells this lie still logs and routes as a correct one does.
+pub(super) fn leaves_log_alone(kind: Kind) -> bool {
     use Kind::{BadNotary, BadWitness, Drip, EraseLog, FalseAccusation, RewriteLog, Stonewall};
     matches!(
         kind,

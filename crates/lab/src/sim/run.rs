@@ -97,7 +97,7 @@ impl Run {
         self.expect(RECOVERY_LIMIT_MS, "every correct node to record again", |world| {
             world.correct_nodes().all(|node| world.is_recording(node))
         });
-        if kind.is_none_or(convergence::leaves_routing_alone) {
+        if kind.is_none_or(convergence::leaves_log_alone) {
             self.expect(RECOVERY_LIMIT_MS, "routes to equal the oracle's", |world| {
                 convergence::holds(world, plan)
             });

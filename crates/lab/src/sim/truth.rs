@@ -55,12 +55,7 @@ impl Truth {
         let Some(event) = self.event(node, position) else { return false };
         match &event.cause {
             Cause::Receive { sent_at } => {
-                let peer = event.tuple.peer();
-                let sent = self
-                    .event(peer, *sent_at)
-                    .map(|send| (send.tuple.mirrored(peer), send.present));
-                self.is_reliable(peer, *sent_at)
-                    && sent != Some((event.tuple.clone(), event.present))
+                self.is_reliable(event.tuple.peer(), *sent_at) && !self.was_sent(node, event)
             }
             Cause::Rule { .. } => {
                 let follows =
@@ -179,44 +174,19 @@ impl Truth {
 
     /// The node's own inputs and choices, and what its peers had told it, before `end`.
     fn base(&self, node: NodeId, end: usize) -> Base {
-        let (mut base, mut sessions) = (Base::new(), BTreeMap::new());
-        let log = &self.logs[node.index()];
-        let is_receive = |record: &Record| {
-            record.entry.event().is_some_and(|e| matches!(e.cause, Cause::Receive { .. }))
-        };
-        for record in &log[..end] {
-            match &record.entry {
-                Entry::Event { event, .. } if !matches!(event.cause, Cause::Rule { .. }) => {
-                    hold(&mut base, event.clone())
-                }
-                Entry::Batch(commitment) if self.is_genuine(commitment) => {
-                    sessions.extend(
-                        commitment
-                            .body
-                            .sent
-                            .map(|span| (commitment.signer, (span.session, span.until))),
-                    );
-                }
-                Entry::Reset { peer, .. } => sessions.extend([(*peer, (0, 0))]),
-                _ => {}
-            }
+        let mut base = Base::new();
+        let events =
+            self.logs[node.index()][..end].iter().filter_map(|record| record.entry.event());
+        for event in events.filter(|event| !matches!(event.cause, Cause::Rule { .. })) {
+            hold(&mut base, event.clone());
         }
-        // In the middle of a batch, the node has been told only the messages up to this step's.
-        let opener = log[..end].last().and_then(|last| self.event(node, last.step));
-        if let (true, Some(Event { tuple, cause: Cause::Receive { sent_at }, .. })) =
-            (log.get(end).is_some_and(is_receive), opener)
+        for (peer, until) in self
+            .cursors(node, end)
+            .into_iter()
+            .filter(|&(peer, until)| self.is_reliable(peer, until))
         {
-            sessions
-                .entry(tuple.peer())
-                .and_modify(|(_, until)| *until = sent_at.saturating_add(1).min(*until));
-        }
-        for (peer, (session, until)) in
-            sessions.into_iter().filter(|&(peer, (_, until))| self.is_reliable(peer, until))
-        {
-            base.retain(|_, event| {
-                !matches!(event.cause, Cause::Receive { .. }) || event.tuple.peer() != peer
-            });
-            for record in &self.logs[peer.index()][session.min(until) as usize..until as usize] {
+            base.retain(|_, event| sent_at(event).is_none() || event.tuple.peer() != peer);
+            for record in &self.logs[peer.index()][..until as usize] {
                 let is_send =
                     |event: &&Event| event.tuple.is_outgoing() && event.tuple.peer() == node;
                 if let Some(Event { tuple, present, .. }) = record.entry.event().filter(is_send) {
@@ -229,6 +199,51 @@ impl Truth {
             }
         }
         base
+    }
+
+    /// How far into each peer's log the node shows that it had been told, before `end`.
+    fn cursors(&self, node: NodeId, end: usize) -> BTreeMap<NodeId, Position> {
+        let (log, mut cursors) = (&self.logs[node.index()], BTreeMap::new());
+        for record in &log[..end] {
+            match &record.entry {
+                Entry::Batch(commitment) if self.is_genuine(commitment) => {
+                    cursors
+                        .extend(commitment.body.sent.map(|span| (commitment.signer, span.until)));
+                }
+                Entry::Reset { peer, .. } => cursors.extend([(*peer, 0)]),
+                Entry::Event { event, .. } if self.was_sent(node, event) => {
+                    let until = cursors.entry(event.tuple.peer()).or_default();
+                    *until = sent_at(event).map_or(*until, |at| (at + 1).max(*until));
+                }
+                _ => {}
+            }
+        }
+        // In the middle of a batch, the node has been told only the messages up to this step's.
+        let batch_goes_on = self.event(node, end as u64).and_then(sent_at).is_some();
+        let opener = log[..end].last().and_then(|last| self.event(node, last.step));
+        if let Some((event, at)) =
+            opener.and_then(|event| Some((event, sent_at(event)?))).filter(|_| batch_goes_on)
+        {
+            cursors
+                .entry(event.tuple.peer())
+                .and_modify(|until| *until = at.saturating_add(1).min(*until));
+        }
+        cursors
+    }
+
+    /// Whether the event is a receive whose send is in the peer's log.
+    fn was_sent(&self, node: NodeId, receive: &Event) -> bool {
+        let send = sent_at(receive).and_then(|at| self.event(receive.tuple.peer(), at));
+        send.is_some_and(|send| {
+            send.tuple == receive.tuple.mirrored(node) && send.present == receive.present
+        })
+    }
+}
+
+fn sent_at(event: &Event) -> Option<Position> {
+    match event.cause {
+        Cause::Receive { sent_at } => Some(sent_at),
+        _ => None,
     }
 }
 

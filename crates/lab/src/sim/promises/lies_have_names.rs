@@ -43,7 +43,10 @@ fn in_answers(case: &Case) -> Vec<String> {
         broken.extend(
             false_vertices.map(|vertex| format!("{} is false, and nobody is named", vertex.id)),
         );
-        if let Subject::Get { node, pattern } = &asked.question.subject {
+        if let Subject::Get { node, pattern } = &asked.question.subject
+            // How a node dates its own records is its own word, until a record is shown.
+            && case.truth.logs[node.index()].is_sorted_by_key(|record| record.time)
+        {
             let (program, roster) =
                 (case.world.cluster.latest_program(), case.world.cluster.roster());
             let held = case.truth.state_at(*node, asked.question.scope.to).select(pattern);

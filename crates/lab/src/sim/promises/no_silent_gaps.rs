@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use inquest_check::answer::Status;
-use inquest_roster::{COPIES, NodeId};
+use inquest_roster::COPIES;
 
 use super::{Case, each_answer};
-use crate::lies::Kind;
+use crate::sim::convergence::leaves_log_alone;
 
 pub(super) fn check(case: &Case) -> Vec<String> {
     each_answer(case, |asked, answer, broken| {
@@ -20,17 +20,24 @@ pub(super) fn check(case: &Case) -> Vec<String> {
         if let Some(vertex) = answer.vertices.iter().find(is_cut).filter(|_| answer.complete) {
             broken.push(format!("a cause of {} is left out, and no gap is listed", vertex.id));
         }
-        if !asked.calm {
+        if !asked.calm || !answer.faults.iter().all(|fault| has_whole_log(case, &fault.node)) {
             return;
         }
+        let is_about_a_loss = |reason: &str| {
+            case.world.history.damaged.iter().any(|node| reason.contains(&format!("r-{} ", node.0)))
+        };
         for gap in answer
             .missing
             .iter()
-            .filter(|gap| !case.node(&gap.node).is_some_and(|node| may_be_missing(case, node)))
+            .filter(|gap| has_whole_log(case, &gap.node) && !is_about_a_loss(&gap.reason))
         {
             broken.push(format!("nothing justifies the gap at {}: {}", gap.node, gap.reason));
         }
-        let doubted = answer.vertices.iter().find(|vertex| vertex.status != Status::Verified);
+        let doubted = answer
+            .vertices
+            .iter()
+            .find(|vertex| vertex.status != Status::Verified)
+            .filter(|vertex| !vertex.reason.as_deref().is_some_and(is_about_a_loss));
         if let Some(vertex) = doubted.filter(|_| answer.complete && answer.faults.is_empty()) {
             broken.push(format!(
                 "nothing justifies the doubt about {}: {:?}",
@@ -40,11 +47,14 @@ pub(super) fn check(case: &Case) -> Vec<String> {
     })
 }
 
-/// A liar that only refuses to serve its log is answered for by any correct witness.
-fn may_be_missing(case: &Case, node: NodeId) -> bool {
-    let Some(liar) = &case.world.hosts[node.index()].liar else { return false };
+/// Whether the node's log is true and can be had. Any correct witness answers for a liar that only
+/// refuses to serve it.
+fn has_whole_log(case: &Case, name: &str) -> bool {
+    let Some(node) = case.node(name).filter(|node| !case.world.history.damaged.contains(node))
+    else {
+        return false;
+    };
+    let Some(liar) = &case.world.hosts[node.index()].liar else { return true };
     let mut witnesses = case.world.cluster.rosters().duties().witness_line(node).take(COPIES);
-    let only_refuses =
-        matches!(liar.kind, Kind::Stonewall | Kind::EraseLog | Kind::RewriteLog | Kind::Drip);
-    !only_refuses || witnesses.all(|witness| case.world.is_liar(witness))
+    leaves_log_alone(liar.kind) && witnesses.any(|witness| !case.world.is_liar(witness))
 }
