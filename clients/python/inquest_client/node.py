@@ -80,12 +80,15 @@ class Watch:
 
     def _read(self) -> None:
         reason = "the connection to the node has ended"
+        changes: list[Change] = []
         for line in self._connection.lines():
             if line["type"] == "error":
                 reason = line["message"]
                 break
-            changes = [Change(**change) for change in line["changes"]]
-            self._updates.put(Update(changes, is_state=line["type"] == "state"))
+            changes.extend(Change(**change) for change in line["changes"])
+            if not line.get("more"):
+                self._updates.put(Update(changes, is_state=line["type"] == "state"))
+                changes = []
         self._connection.close()
         self._updates.put(InquestError(reason))
 

@@ -4,6 +4,7 @@
 //! closed when idle. If both ends dial at once, each writes on the one that it got first.
 //! Delivery is at most once: a full queue or a failed connection loses messages.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,7 +16,7 @@ use inquest_roster::{NodeId, Operator, PublicKey, Rosters, SecretKey};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{Call, Responder, split_number};
@@ -25,7 +26,7 @@ use crate::tls::{Acceptor, Dialer, Stream, explain};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
 const MAX_DIALS: usize = 256;
-/// Connections that have not yet proved a key.
+/// Connections that have not yet proved a key. The oldest gives way, so silent ones block nobody.
 const MAX_STRANGERS: usize = 2_048;
 const MAX_OPERATOR_CONNECTIONS: usize = 4_096;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -98,8 +99,8 @@ impl Mesh {
 
     /// Takes connections for as long as it is polled.
     pub async fn listen(self, listener: TcpListener) {
-        let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
-        while let Ok(permit) = strangers.clone().acquire_owned().await {
+        let mut strangers = VecDeque::<oneshot::Sender<()>>::new();
+        loop {
             let socket = match listener.accept().await {
                 Ok((socket, _)) => socket,
                 Err(error) => {
@@ -108,10 +109,19 @@ impl Mesh {
                     continue;
                 }
             };
-            let mesh = self.clone();
+            if strangers.len() == MAX_STRANGERS {
+                strangers.retain(|place| !place.is_closed());
+            }
+            if strangers.len() == MAX_STRANGERS {
+                strangers.pop_front();
+            }
+            let (mesh, (place, displaced)) = (self.clone(), oneshot::channel());
+            strangers.push_back(place);
             tokio::spawn(async move {
-                let accepted = Box::pin(mesh.0.acceptor.accept(socket)).await;
-                drop(permit);
+                let accepted = tokio::select! {
+                    accepted = Box::pin(mesh.0.acceptor.accept(socket)) => accepted,
+                    _ = displaced => return,
+                };
                 match accepted {
                     Ok((key, stream)) => mesh.welcome(key, stream).await,
                     Err(error) => tracing::debug!("turned a connection away: {error}"),

@@ -3,7 +3,7 @@
 use std::io;
 
 use inquest_check::{Cluster, Evidence, Fault, FaultKind};
-use inquest_roster::{Hash, NodeId, PublicKey, decode, encode};
+use inquest_roster::{Hash, NodeId, Roster, decode, encode};
 use inquest_store::Folder;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,27 +17,30 @@ const MAX_PIECES: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FaultId {
     node: NodeId,
+    /// Tells a readmitted machine's faults from those of the one before it.
+    key_since: u32,
     kind: FaultKind,
     digest: [u8; 8],
 }
 
 pub(crate) struct Faults {
     folder: Folder,
-    /// In the order of keeping, each with the key that the accused had then.
-    index: Mutex<Vec<(FaultId, Option<PublicKey>)>>,
+    /// In the order of keeping.
+    index: Mutex<Vec<FaultId>>,
     /// Held while the files change, so that readers of the index never wait for the disk.
     saving: Mutex<()>,
 }
 
 impl FaultId {
-    pub fn of(fault: &Fault) -> Self {
+    pub fn of(fault: &Fault, evidence: &Evidence, cluster: &Cluster) -> Self {
         let hash = Hash::of_value("fault", &(fault.offence, &fault.disproves));
         let digest = *hash.0.first_chunk().expect("a hash has 32 bytes");
-        Self { node: fault.node, kind: fault.kind, digest }
+        let key_since = key_since(fault.node, evidence.roster_version(), cluster);
+        Self { node: fault.node, key_since, kind: fault.kind, digest }
     }
 
     fn file_name(&self) -> String {
-        format!("{}-{}-{:016x}", self.node.0, self.kind as u8, u64::from_be_bytes(self.digest))
+        hex::encode(encode(self))
     }
 }
 
@@ -52,39 +55,33 @@ impl Faults {
     }
 
     pub fn ids(&self) -> Vec<FaultId> {
-        self.index.lock().iter().map(|&(id, _)| id).collect()
+        self.index.lock().clone()
     }
 
-    /// How many nodes have a fault of this kind under the key that they have now.
+    /// How many active nodes have a fault of this kind under the key that they have now.
     pub fn nodes_with(&self, kind: FaultKind, cluster: &Cluster) -> usize {
-        let index = self.index.lock();
-        let current = index.iter().filter(|(id, key)| {
-            id.kind == kind
-                && *key == key_of(id.node, cluster)
-                && cluster.roster().is_active(id.node)
+        let current = self.ids().into_iter().filter(|id| {
+            let latest = key_since(id.node, cluster.roster().version, cluster);
+            (id.kind, id.key_since) == (kind, latest) && cluster.roster().is_active(id.node)
         });
-        current.map(|(id, _)| id.node).collect::<foldhash::HashSet<_>>().len()
+        current.map(|id| id.node).collect::<foldhash::HashSet<_>>().len()
     }
 
-    pub fn wants(&self, id: &FaultId, cluster: &Cluster) -> bool {
-        let (index, key) = (self.index.lock(), key_of(id.node, cluster));
-        let alike =
-            || index.iter().filter(|(kept, _)| (kept.node, kept.kind) == (id.node, id.kind));
-        alike().all(|(kept, _)| kept != id)
-            && alike().filter(|(_, then)| *then == key).count() < MAX_PIECES
+    pub fn wants(&self, id: &FaultId) -> bool {
+        let (index, group) = (self.index.lock(), |id: &FaultId| (id.node, id.key_since, id.kind));
+        !index.contains(id)
+            && index.iter().filter(|kept| group(kept) == group(id)).count() < MAX_PIECES
     }
 
     /// Saves evidence that proves the fault `id`, if that is wanted. Returns whether it was.
-    pub fn keep(&self, id: FaultId, evidence: &Evidence, cluster: &Cluster) -> io::Result<bool> {
+    pub fn keep(&self, id: FaultId, evidence: &Evidence) -> io::Result<bool> {
         let _saving = self.saving.lock();
-        if !self.wants(&id, cluster) {
+        if !self.wants(&id) {
             return Ok(false);
         }
         self.folder.save(&id.file_name(), &encode(evidence))?;
-        let mut index = self.index.lock().clone();
-        index.push((id, key_of(id.node, cluster)));
-        self.folder.save(INDEX, &encode(&index))?;
-        *self.index.lock() = index;
+        self.folder.save(INDEX, &encode(&[self.ids(), vec![id]].concat()))?;
+        self.index.lock().push(id);
         Ok(true)
     }
 
@@ -93,7 +90,7 @@ impl Faults {
         let bytes = self.folder.load(&id.file_name()).ok()?;
         let loaded = bytes.and_then(|bytes| Some((decode(&bytes).ok()?, bytes.len())));
         if loaded.is_none() {
-            self.index.lock().retain(|(kept, _)| kept != id);
+            self.index.lock().retain(|kept| kept != id);
         }
         loaded
     }
@@ -111,6 +108,59 @@ impl Faults {
     }
 }
 
-fn key_of(node: NodeId, cluster: &Cluster) -> Option<PublicKey> {
-    cluster.roster().member(node).map(|member| member.key)
+/// The first roster version that lists the key which `node` has in `version`.
+fn key_since(node: NodeId, version: u32, cluster: &Cluster) -> u32 {
+    let key_in = |roster: &Roster| roster.member(node).map(|member| member.key);
+    let key = cluster.rosters().version(version).and_then(key_in);
+    let first = cluster.rosters().versions().find(|roster| key_in(roster) == key);
+    first.map_or(version, |roster| roster.version)
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_check::Damaged;
+    use inquest_log::{PageId, PageRef};
+    use inquest_roster::{Incarnation, Signed};
+    use inquest_store::MemoryDisk;
+
+    use super::*;
+
+    fn id(key_since: u32, number: u8) -> FaultId {
+        FaultId { node: NodeId(1), key_since, kind: FaultKind::Lied, digest: [number; 8] }
+    }
+
+    fn evidence() -> Evidence {
+        let page = PageRef { id: PageId { block: 0, index: 0 }, hash: Hash::default() };
+        Evidence::Damage(Signed {
+            signer: NodeId(1),
+            roster_version: 0,
+            incarnation: Incarnation::default(),
+            body: Damaged { owner: NodeId(1), page },
+            signature: Default::default(),
+        })
+    }
+
+    #[test]
+    fn each_key_of_a_node_has_a_few_places_which_survive_power_loss() {
+        let disk = MemoryDisk::new(1);
+        let faults = Faults::open(disk.folder()).unwrap();
+        let kept = [id(0, 0), id(0, 0), id(0, 1), id(0, 2), id(0, 3), id(5, 0)]
+            .map(|id| faults.keep(id, &evidence()).unwrap());
+        assert_eq!(kept, [true, false, true, true, false, true]);
+        disk.lose_power();
+        let faults = Faults::open(disk.folder()).unwrap();
+        let lengths = [(0, usize::MAX), (1, usize::MAX), (0, 1)]
+            .map(|(skip, bytes)| faults.list(skip, bytes).0.len());
+        assert_eq!(lengths, [4, 3, 1]);
+    }
+
+    #[test]
+    fn a_damaged_piece_is_wanted_again() {
+        let disk = MemoryDisk::new(1);
+        let faults = Faults::open(disk.folder()).unwrap();
+        faults.keep(id(0, 7), &evidence()).unwrap();
+        assert!(disk.flip_bit(&id(0, 7).file_name()));
+        assert_eq!(faults.list(0, usize::MAX).1, 0);
+        assert!(faults.wants(&id(0, 7)));
+    }
 }

@@ -82,7 +82,8 @@ pub(crate) fn gossip(hub: &Hub) {
 pub(crate) fn keep(hub: &Hub, evidence: &Evidence) -> Result<(), String> {
     let cluster = hub.cluster();
     let fault = evidence.verify(&cluster).map_err(|why| format!("not evidence: {why}"))?;
-    if hub.faults.keep(FaultId::of(&fault), evidence, &cluster).map_err(|e| e.to_string())? {
+    let id = FaultId::of(&fault, evidence, &cluster);
+    if hub.faults.keep(id, evidence).map_err(|e| e.to_string())? {
         tracing::warn!("proven fault: {}", fault.summary);
         hub.inboxes.gossip.push_own(Chore::Spread);
     }
@@ -124,7 +125,7 @@ impl Gossiper<'_> {
         match gossip {
             Gossip::Offer(ids) => {
                 let ids = ids.into_iter().take(MAX_OFFERED);
-                let lacking = ids.filter(|id| hub.faults.wants(id, &cluster));
+                let lacking = ids.filter(|id| hub.faults.wants(id));
                 let lacking: Vec<_> = lacking.take(MAX_WANTED).collect();
                 if !lacking.is_empty() {
                     self.send(from, &Gossip::Want(lacking));
@@ -137,7 +138,7 @@ impl Gossiper<'_> {
                     }
                 }
             }
-            Gossip::Evidence(id, evidence) if hub.faults.wants(&id, &cluster) => {
+            Gossip::Evidence(id, evidence) if hub.faults.wants(&id) => {
                 keep(hub, &evidence)?;
             }
             Gossip::Version(version) if version > cluster.roster().version => {

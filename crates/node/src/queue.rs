@@ -134,7 +134,7 @@ mod tests {
     fn many_floods_hold_bounded_memory_and_leave_room_for_others() {
         let queue = FairQueue::default();
         for _ in 0..1000 {
-            (0..120).for_each(|liar| drop(queue.push(liar, 10_000, ())));
+            (0..120).for_each(|liar| _ = queue.push(liar, 10_000, ()));
         }
         assert!(queue.state.lock().bytes < 2 * TOTAL_BYTES);
         assert!(queue.push(0, 10_000, ()).is_err());

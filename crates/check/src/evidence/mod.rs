@@ -117,6 +117,17 @@ impl Evidence {
         }
     }
 
+    /// The roster version that lists the key under which the accused signed.
+    pub fn roster_version(&self) -> u32 {
+        match self {
+            Self::Log { head, .. } | Self::FalseReply { head, .. } => head.roster_version,
+            Self::TwoHeads(heads) => heads[0].roster_version,
+            Self::TwoCommitments(commitments) => commitments[0].roster_version,
+            Self::TwoVotes(votes) => votes[0].roster_version,
+            Self::Damage(damaged) => damaged.roster_version,
+        }
+    }
+
     /// Checks the evidence with nothing but the roster.
     pub fn verify(&self, cluster: &Cluster) -> Result<Fault, Unproven> {
         let (offence, finding) = match self {

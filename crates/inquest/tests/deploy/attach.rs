@@ -37,7 +37,7 @@ fn a_watcher_that_stops_reading_holds_nothing_up_and_gets_the_state_again() {
     let site = Site::running(1);
     let (mut watcher, mut writer) = (site.attach("r-0"), site.attach("r-0"));
     watcher.send(r#"{"watch": ["originate", "route"]}"#);
-    assert_eq!(watcher.receive(), json!({"type": "state", "changes": []}));
+    assert_eq!(watcher.receive(), json!({"type": "state", "changes": [], "more": false}));
 
     let flap = [json!({"put": "originate(10.0.0.0/8)"}), json!({"drop": "originate(10.0.0.0/8)"})];
     let changes: Vec<_> = flap.iter().cycle().take(10_001).collect();

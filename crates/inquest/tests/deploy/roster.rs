@@ -3,8 +3,8 @@
 use std::fs;
 
 use inquest_net::{CallError, Refusal, Request, read_key};
-use inquest_roster::{Roster, Rosters, SecretKey};
-use serde_json::json;
+use inquest_roster::{Roster, Rosters, SecretKey, Time};
+use serde_json::{Value, json};
 
 use crate::site::{Site, eventually};
 
@@ -18,6 +18,14 @@ fn routed(nodes: usize) -> Site {
     site.put("r-0", "originate(10.4.0.0/16)");
     site.await_holding("r-2", ROUTE, true);
     site
+}
+
+/// Asks why `r-2` has its route, and gives the digest. Only an answer that is complete, verified
+/// and free of faults exits with 0.
+fn explain(site: &Site, prefix: &str, at: Time) -> Value {
+    let (route, at) = (format!("route({prefix})"), at.to_string());
+    let answer = site.run(&["why", "r-2", &route, "--at", &at, "--save", "answer.json"]);
+    answer["digest"].clone()
 }
 
 #[test]
@@ -40,6 +48,9 @@ fn a_node_joins_and_another_retires() {
 #[test]
 fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
     let mut site = routed(5);
+    let (old_roster, before) = (fs::read(site.dir.roster_path()).unwrap(), site.sealed_now());
+    let digest = explain(&site, "10.4.0.0/16", before);
+    fs::rename(site.path("answer.json"), site.path("old.json")).unwrap();
     site.run(&["roster", "rotate", "r-1"]);
     assert!(site.await_exit("r-1").contains("gives this node another key"));
     site.start("r-1");
@@ -47,6 +58,12 @@ fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
     site.put("r-0", "originate(10.5.0.0/16)");
     site.await_holding("r-2", "route(10.5.0.0/16", true);
     site.assert_nobody_is_accused();
+    site.run(&["check", "old.json", "--roster", "roster.json"]);
+    assert_eq!(explain(&site, "10.4.0.0/16", before), digest);
+
+    let after = site.sealed_now();
+    fs::write(site.dir.roster_path(), old_roster).unwrap();
+    explain(&site, "10.5.0.0/16", after);
 }
 
 #[test]
@@ -64,6 +81,8 @@ fn new_rules_reach_a_node_that_was_down_and_an_old_roster_file() {
     site.await_holding("r-2", "far(10.4.0.0/16", true);
     site.assert_nobody_is_accused();
 
+    site.run(&["why", "r-2", "far(10.4.0.0/16)"]);
+
     fs::write(site.dir.roster_path(), old_roster).unwrap();
     assert_eq!(site.run(&["roster", "pull"]), json!({"version": 1}));
     assert_eq!(site.run(&["roster", "show"])["version"], 1);
@@ -74,6 +93,8 @@ fn quarantine_retracts_a_nodes_word_and_a_rebuilt_machine_returns() {
     let mut site = routed(5);
     site.run(&["roster", "quarantine", "r-1"]);
     site.await_holding("r-2", ROUTE, false);
+    let why = site.run(&["why", "r-2", "route(10.4.0.0/16)"]);
+    assert!(why["vertices"].as_array().unwrap().iter().any(|vertex| vertex["kind"] == "reset"));
     assert!(site.page("r-1", "/ready").contains("does not list it as active"));
 
     site.kill("r-1");

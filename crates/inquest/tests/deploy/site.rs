@@ -10,7 +10,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use inquest_net::{CallError, Change, Client, Dir, Request, Response, Status};
-use inquest_roster::{NodeId, SecretKey};
+use inquest_roster::{NodeId, SecretKey, Time};
 use inquest_rules::Program;
 use serde_json::{Value, json};
 
@@ -69,8 +69,7 @@ impl Site {
     /// Runs a command that must succeed, and gives its JSON.
     pub fn run(&self, arguments: &[&str]) -> Value {
         let output = self.command(arguments).arg("--json").output().unwrap();
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success(), "{arguments:?}: {complaint}");
+        assert!(output.status.success(), "{arguments:?}: {output:?}");
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
@@ -206,11 +205,19 @@ impl Site {
         for name in self.processes.keys() {
             self.put(name, "originate(192.0.2.0/24)");
         }
-        let now = inquest_roster::Time::now();
+        self.sealed_now();
         for name in self.processes.keys() {
-            eventually("the horizon", || self.status(name).is_some_and(|at| at.horizon > now));
             assert_eq!(self.status(name).unwrap().faults, 0, "at {name}");
         }
+    }
+
+    /// The present time, once every running node knows it to be behind the horizon.
+    pub fn sealed_now(&self) -> Time {
+        let now = Time::now();
+        for name in self.processes.keys() {
+            eventually("the horizon", || self.status(name).is_some_and(|at| at.horizon > now));
+        }
+        now
     }
 
     fn command(&self, arguments: &[&str]) -> Command {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{App, Applied, Author, Changed, Update};
 
 const PROTOCOL: u32 = 1;
+const CHANGES_PER_LINE: usize = 2_048;
 
 pub(super) enum Incoming {
     Blank,
@@ -48,7 +49,7 @@ pub(super) enum Outgoing {
     Confirmed { id: u64 },
     Unconfirmed { id: u64, message: String },
     Error { id: Option<u64>, message: String },
-    State { changes: Vec<Shown> },
+    State { changes: Vec<Shown>, more: bool },
     Changes { changes: Vec<Shown> },
 }
 
@@ -107,12 +108,19 @@ impl Outgoing {
         }
     }
 
-    pub fn update(update: Update, cluster: &Cluster) -> Self {
-        let show = |changes: Vec<Changed>| changes.iter().map(|one| shown(one, cluster)).collect();
-        match update {
-            Update::State(changes) => Self::State { changes: show(changes) },
-            Update::Changes(changes) => Self::Changes { changes: show(changes) },
-        }
+    /// One line or more, made as they are needed.
+    pub fn update(update: &Update, cluster: &Cluster) -> impl Iterator<Item = Self> {
+        let (Update::State(all) | Update::Changes(all)) = update;
+        (0..all.len().max(1)).step_by(CHANGES_PER_LINE).map(move |start| {
+            let part = all[start..].iter().take(CHANGES_PER_LINE);
+            let changes = part.map(|change| shown(change, cluster)).collect();
+            match update {
+                Update::State(_) => {
+                    Self::State { changes, more: start + CHANGES_PER_LINE < all.len() }
+                }
+                Update::Changes(_) => Self::Changes { changes },
+            }
+        })
     }
 }
 

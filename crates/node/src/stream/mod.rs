@@ -150,17 +150,25 @@ async fn write(
     loop {
         tokio::select! {
             biased;
-            count = replies.recv_many(&mut batch, MAX_QUEUED) => if count == 0 { return Ok(()) },
+            count = replies.recv_many(&mut batch, MAX_QUEUED) => match count {
+                0 => return Ok(()),
+                _ => writer.write_all(&text(batch.drain(..))?).await?,
+            },
             Some(subscription) = watches.recv() => watched = Some(subscription),
             Some(update) = async { watched.as_mut()?.next().await } => {
-                batch.push(Outgoing::update(update, &app.cluster()));
+                for line in Outgoing::update(&update, &app.cluster()) {
+                    writer.write_all(&text([line])?).await?;
+                }
             }
         }
-        let mut text = Vec::new();
-        for reply in batch.drain(..) {
-            serde_json::to_writer(&mut text, &reply)?;
-            text.push(b'\n');
-        }
-        writer.write_all(&text).await?;
     }
+}
+
+fn text(lines: impl IntoIterator<Item = Outgoing>) -> io::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    for line in lines {
+        serde_json::to_writer(&mut text, &line)?;
+        text.push(b'\n');
+    }
+    Ok(text)
 }
