@@ -5,6 +5,7 @@ mod ask;
 mod audit;
 mod exit;
 mod lab;
+mod rules;
 mod saved;
 mod status;
 mod write;
@@ -52,6 +53,9 @@ enum Command {
     Faults(status::Faults),
     #[command(flatten)]
     Admin(admin::Command),
+    /// Check rule files
+    #[command(subcommand)]
+    Rules(rules::Command),
     /// Test clusters, loads, lies and benchmarks
     #[command(subcommand)]
     Lab(lab::Command),
@@ -77,6 +81,7 @@ fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
         Command::Status => block_on(status::status(dir, json)),
         Command::Faults(args) => block_on(status::faults(args, dir, json)),
         Command::Admin(command) => admin::run(command, dir, json).map(done),
+        Command::Rules(command) => rules::run(command, json).map(done),
         Command::Lab(command) => lab::run(command, dir, json).map(done),
     }
 }

@@ -18,6 +18,7 @@ pub(crate) type Slots = u64;
 pub(crate) const ME: Slot = 0;
 
 /// The slots' values, on a stack of bytes that the solver cuts back as it backtracks.
+#[derive(Clone)]
 pub(crate) struct Env {
     bytes: Vec<u8>,
     spans: [Span; MAX_SLOTS],

@@ -23,6 +23,7 @@ mod table;
 mod text;
 mod tuple;
 mod value;
+mod warnings;
 
 pub use engine::{Engine, Refused};
 pub use evaluate::Facts;

@@ -4,10 +4,11 @@ use foldhash::HashSet;
 use inquest_roster::{NodeId, Position};
 
 use crate::evaluate::Reader;
-use crate::expr::Slots;
+use crate::expr::{Env, Slots};
 use crate::plan::{Goal, Plan, Probe, Start, Step};
 use crate::rule::{Check, Rule};
 use crate::solve::{Outcome, Scratch, Solver, Source};
+use crate::value::read_int;
 use crate::{Derivation, Facts, Kind, Pattern, Program, RuleId, Support};
 
 /// What stops one way of deriving a tuple.
@@ -29,6 +30,8 @@ pub enum Obstacle {
 impl Program {
     /// Why no matching tuple holds at one instant: an obstacle for each way of deriving one.
     ///
+    /// Where a count is too low, they include what keeps more tuples from being counted.
+    ///
     /// For a choice these are its unmet requirements, so none means that the application could
     /// have made it and did not. Inputs and received messages have none.
     pub fn obstacles<F: Facts>(
@@ -37,46 +40,73 @@ impl Program {
         pattern: &Pattern,
         facts: &mut F,
     ) -> Result<Vec<Obstacle>, F::Error> {
-        let Some(table) = self.table_of(pattern) else { return Ok(Vec::new()) };
-        let is_choice = table.kind == Kind::Choice;
         let reader = Reader::new(self, facts);
+        let (mut obstacles, mut short) = (Vec::new(), Vec::new());
+        self.search(me, pattern, &reader, &mut obstacles, &mut short);
+        let mut searched = HashSet::default();
+        while let Some(counted) = short.pop() {
+            if !searched.insert(counted.clone()) {
+                continue;
+            }
+            if self.table_at(counted.space).kind == Kind::Derived {
+                self.search(me, &counted, &reader, &mut obstacles, &mut short);
+            } else if reader.list(counted.clone()).is_empty() {
+                obstacles.push(Obstacle::Missing(counted));
+            }
+        }
+        let mut seen = HashSet::default();
+        obstacles.retain(|obstacle| seen.insert(obstacle.clone()));
+        reader.finish(obstacles)
+    }
+
+    /// Adds a pattern's obstacles to `into`, and to `short` what a count found too few of.
+    fn search<F: Facts>(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        reader: &Reader<F>,
+        into: &mut Vec<Obstacle>,
+        short: &mut Vec<Pattern>,
+    ) {
+        let Some(table) = self.table_of(pattern) else { return };
         let mut scratch = Scratch::default();
-        let (mut obstacles, mut solved) = (Vec::new(), Vec::new());
+        let (mut blamed, mut candidates, mut is_allowed) = (Vec::new(), Vec::new(), false);
         for rule in self.writers_of(pattern.space) {
-            let mut solver = Solver::new(rule, me, &reader, &mut scratch);
+            let mut solver = Solver::new(rule, me, reader, &mut scratch);
             let env = &mut solver.scratch.env;
             let Some(bound) = rule.head.assume(pattern.given(), rule.body.known, env) else {
                 continue;
             };
-            let height = env.height();
             for (index, plan) in plans(rule, bound).iter().enumerate() {
                 solver.search(plan, &mut |solver, outcome| match outcome {
-                    Outcome::Solved if is_choice => solved.push(None),
-                    Outcome::Solved if index == 0 => solved.push(Some(solver.derivation())),
+                    Outcome::Solved if table.kind == Kind::Choice => is_allowed = true,
+                    Outcome::Solved if index == 0 => candidates.push(solver.derivation()),
                     Outcome::Failed(step) if index == 0 || is_near_miss(solver, step) => {
-                        self.blame(solver, step, &mut obstacles);
+                        self.blame(solver, step, &mut blamed);
+                        let counts = short_counts(solver, plan, step);
+                        short.extend(
+                            counts.into_iter().map(|rows| self.wanted(rows, &solver.scratch.env)),
+                        );
                     }
                     _ => {}
                 });
-                solver.scratch.env.cut(height);
             }
         }
-        if is_choice && !solved.is_empty() {
-            obstacles.clear();
+        if is_allowed {
+            return short.clear();
         }
-        let unheld =
-            solved.into_iter().flatten().filter_map(|it| self.unheld(me, pattern, it, &reader));
-        let mut seen = HashSet::default();
-        let obstacles = unheld.chain(obstacles).filter(|it| seen.insert(it.clone())).collect();
-        reader.finish(obstacles)
+        into.extend(candidates.into_iter().filter_map(|it| self.unheld(me, pattern, it, reader)));
+        into.append(&mut blamed);
+    }
+
+    fn wanted(&self, probe: &Probe, env: &Env) -> Pattern {
+        probe.atom.pattern(self.table_at(probe.atom.space), probe.given, env)
     }
 
     fn blame<S: Source>(&self, solver: &mut Solver<S>, step: &Step, into: &mut Vec<Obstacle>) {
         let rule = solver.rule.id;
-        let missing = |probe: &Probe, solver: &Solver<S>| {
-            let table = self.table_at(probe.atom.space);
-            Obstacle::Missing(probe.atom.pattern(table, probe.given, &solver.scratch.env))
-        };
+        let missing =
+            |probe, solver: &Solver<S>| Obstacle::Missing(self.wanted(probe, &solver.scratch.env));
         let filter = match step {
             Step::Join(probe) => return into.push(missing(probe, solver)),
             Step::Filter { filter, .. } => &solver.rule.body.filters[*filter],
@@ -136,6 +166,42 @@ fn plans(rule: &Rule, bound: Slots) -> Vec<Plan> {
         }
     }
     plans
+}
+
+/// The counts on the way to the `failed` step that would pass it if they were higher. A condition can
+/// be any arithmetic, so this tries some higher numbers.
+fn short_counts<'a, S: Source>(
+    solver: &mut Solver<'a, S>,
+    plan: &[Step],
+    failed: &Step,
+) -> Vec<&'a Probe> {
+    let end = plan.iter().position(|step| std::ptr::eq(step, failed)).map_or(0, |at| at + 1);
+    let filters = &solver.rule.body.filters;
+    let check = |step: &Step| match *step {
+        Step::Filter { filter, binds } => Some((&filters[filter].check, binds)),
+        Step::Join(_) => None,
+    };
+    let Some((failed, _)) = check(failed) else { return Vec::new() };
+    let checks: Vec<_> = plan[..end].iter().filter_map(check).collect();
+    let mut short = Vec::new();
+    for (at, &(check, binds)) in checks.iter().enumerate() {
+        let Check::Count { slot, rows } = check else { continue };
+        let (count, later) = (solver.count(rows) as u64, &checks[at + 1..]);
+        let passes = |more: u64| {
+            let mut env = solver.scratch.env.clone();
+            let higher = env.push_int(count + more);
+            env.settle(*slot, higher, true)
+                && later.iter().all(|(check, binds)| check.computes(&mut env, *binds))
+        };
+        let is_short = match failed {
+            Check::Let { .. } | Check::Test { .. } => {
+                binds && (1..64).chain((6..20).map(|bit| 1 << bit)).any(passes)
+            }
+            _ => later.is_empty() && !binds && count < read_int(solver.scratch.env.get(*slot)),
+        };
+        short.extend(is_short.then_some(rows));
+    }
+    short
 }
 
 fn is_near_miss<S: Source>(solver: &Solver<S>, step: &Step) -> bool {

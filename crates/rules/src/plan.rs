@@ -171,7 +171,7 @@ impl Body {
 /// Higher for an atom that is better to look up next.
 fn merit(atom: &Atom, bound: Slots, goal: Goal) -> (bool, bool, u32) {
     let given = atom.given(bound) & atom.key_mask();
-    let names_its_peer = !atom.is_message || given >> (atom.key_columns - 1) == 1;
+    let names_its_peer = !atom.is_message || atom.names_its_peer(given);
     match goal {
         _ if given == atom.key_mask() => (true, true, 0),
         Goal::Engine => (false, true, given.count_ones()),

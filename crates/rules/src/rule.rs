@@ -101,6 +101,23 @@ impl Check {
         probes.into_iter().flatten()
     }
 
+    /// Runs a `Let` or a `Test`. The others, which read tables, pass.
+    #[inline]
+    pub fn computes(&self, env: &mut Env, binds: bool) -> bool {
+        match self {
+            Self::Let { slot, value } => {
+                value.eval(env).is_some_and(|value| env.settle(*slot, value, binds))
+            }
+            Self::Test { left, relation, right, expected } => {
+                let sides = left.eval(env).zip(right.eval(env));
+                sides.is_some_and(|(left, right)| {
+                    relation.holds(env.at(left), env.at(right)) == *expected
+                })
+            }
+            _ => true,
+        }
+    }
+
     /// The slot that this binds, or checks if it is bound already.
     pub fn gives(&self) -> Slots {
         match self {
@@ -123,6 +140,11 @@ impl Atom {
     pub fn given(&self, bound: Slots) -> u32 {
         let is_given = |(_, slot): &(Type, Option<Slot>)| slot.is_some_and(|s| bound >> s & 1 == 1);
         self.terms.iter().rev().fold(0, |given, term| given << 1 | u32::from(is_given(term)))
+    }
+
+    /// For a message.
+    pub fn names_its_peer(&self, given: u32) -> bool {
+        given >> (self.key_columns - 1) & 1 == 1
     }
 
     pub fn key_mask(&self) -> u32 {

@@ -202,15 +202,9 @@ impl<'a, S: Source> Solver<'a, S> {
 
     /// How many records the filter cites, if it passes.
     fn run(&mut self, check: &Check, binds: bool) -> Option<usize> {
-        let env = &mut self.scratch.env;
         match check {
-            Check::Let { slot, value } => {
-                let value = value.eval(env)?;
-                env.settle(*slot, value, binds).then_some(0)
-            }
-            Check::Test { left, relation, right, expected } => {
-                let (left, right) = (left.eval(env)?, right.eval(env)?);
-                (relation.holds(env.at(left), env.at(right)) == *expected).then_some(0)
+            Check::Let { .. } | Check::Test { .. } => {
+                check.computes(&mut self.scratch.env, binds).then_some(0)
             }
             Check::Not(rows) => self.first(rows).is_none().then_some(0),
             Check::Count { slot, rows } => {
@@ -222,7 +216,7 @@ impl<'a, S: Source> Solver<'a, S> {
         }
     }
 
-    fn count(&mut self, rows: &Probe) -> usize {
+    pub fn count(&mut self, rows: &Probe) -> usize {
         if rows.takes_whole_group()
             && let Some(Size { rows, is_exact: true }) = self.source.size(rows, &self.scratch.env)
         {

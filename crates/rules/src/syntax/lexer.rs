@@ -11,7 +11,7 @@ const SYMBOLS: [&str; 21] = [
 /// The last token is empty, and marks the end.
 pub(super) fn tokens(text: &str) -> Result<Vec<Word<'_>>, Mistake> {
     let mut tokens = Vec::new();
-    let mut rest = text.trim_start();
+    let mut rest = text.trim_start_matches('\u{feff}').trim_start();
     while let Some(first) = rest.chars().next() {
         let here = Word { text: rest, offset: text.len() - rest.len() };
         let len = match first {
@@ -44,7 +44,7 @@ fn symbol(here: Word<'_>, first: char) -> Result<&'static str, Mistake> {
             '&' | ';' => mistake.hint("`,` separates conditions, and `.` ends a rule"),
             '|' => mistake.hint("write one rule for each alternative"),
             '@' => mistake.hint("a message's first column names the other node; it needs no `@`"),
-            '\'' => mistake.hint("text goes in double quotes"),
+            '\'' | '“' | '”' => mistake.hint("text goes in plain double quotes"),
             _ => mistake,
         }
     })

@@ -1,6 +1,7 @@
 //! Tests of the rule language through its public interface.
 
 mod agreement;
+mod election;
 mod errors;
 mod hostile;
 mod jobs;
