@@ -6,7 +6,9 @@ use crate::{Kind, Program};
 impl Program {
     /// One sentence for each doubtful table or rule.
     pub fn warnings(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut warnings = Vec::from_iter(
+            self.tables.is_empty().then(|| "the file declares no tables".to_owned()),
+        );
         for table in &self.tables {
             let mut reads = self.rules.iter().flat_map(|rule| rule.body.reads());
             let is_read = reads.any(|(_, atom)| atom.space == table.space());

@@ -15,7 +15,7 @@ pub(super) fn tokens(text: &str) -> Result<Vec<Word<'_>>, Mistake> {
     while let Some(first) = rest.chars().next() {
         let here = Word { text: rest, offset: text.len() - rest.len() };
         let len = match first {
-            '#' => rest.find('\n').unwrap_or(rest.len()),
+            '#' => rest.find(['\n', '\r']).unwrap_or(rest.len()),
             '"' => unquote(rest).ok_or_else(|| here.mistake("this text has no closing quote"))?.1,
             _ if is_word_char(first) => rest.find(|c| !is_word_char(c)).unwrap_or(rest.len()),
             _ => symbol(here, first)?.len(),
