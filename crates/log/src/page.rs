@@ -24,7 +24,7 @@ const MAX_RATIO: usize = 64;
 const FREE_BYTES: usize = 32 << 10;
 /// Below this, compression saves nothing.
 const MIN_COMPRESSED_BYTES: usize = 128;
-const ZSTD_LEVEL: i32 = 1;
+const ZSTD_LEVEL: i32 = 3;
 
 /// Where a page is. A block's pages are numbered from 0 without gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

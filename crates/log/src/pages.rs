@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -54,7 +55,7 @@ pub struct PageSet(RwLock<Shelved>);
 
 #[derive(Clone, Debug, Default)]
 struct Shelved {
-    by_id: BTreeMap<PageId, SmallVec<[Arc<Lazy>; 1]>>,
+    by_id: HashMap<PageId, SmallVec<[Arc<Lazy>; 1]>>,
     count: usize,
     bytes: usize,
 }
@@ -85,7 +86,11 @@ impl PageSet {
 
     /// In order of id.
     pub fn packed(&self) -> Vec<Packed> {
-        self.0.read().by_id.values().flatten().map(|lazy| lazy.packed.clone()).collect()
+        let shelved = self.0.read();
+        let mut all: Vec<_> =
+            shelved.by_id.values().flatten().map(|lazy| lazy.packed.clone()).collect();
+        all.sort_by_key(|packed| packed.id);
+        all
     }
 
     pub fn len(&self) -> usize {

@@ -6,17 +6,19 @@ use crate::rows::{Row, Rows};
 use crate::tree::{Extent, Separator};
 use crate::wire::{Input, Put};
 
-const MAX_ENTRIES: usize = 512;
+/// How many entries we write in a leaf, and how many we read.
+const FULL_ENTRIES: usize = 256;
+const MAX_ENTRIES: usize = 1024;
 /// A leaf takes no more entries once its keys add up to this.
 const FULL_KEY_BYTES: usize = 32 << 10;
 
 /// Encodes as many of `rows` as make one leaf, or gives None if there are none.
 pub(crate) fn encode<'a>(rows: &mut impl Iterator<Item = Row<'a>>) -> Option<(Separator, Vec<u8>)> {
-    let mut columns: [Vec<u8>; 3] = std::array::from_fn(|_| Vec::with_capacity(4 * MAX_ENTRIES));
+    let mut columns: [Vec<u8>; 3] = std::array::from_fn(|_| Vec::with_capacity(4 * FULL_ENTRIES));
     let [shapes, suffixes, positions] = &mut columns;
     let (mut first, mut count, mut key_bytes) = (None, 0, 0);
     let (mut key, mut position): (&[u8], _) = (&[], 0);
-    for row in rows.take(MAX_ENTRIES) {
+    for row in rows.take(FULL_ENTRIES) {
         first.get_or_insert_with(|| Separator::of_key(row.key, row.position));
         let shared = key.iter().zip(row.key).take_while(|(a, b)| a == b).count();
         shapes.varint((key.len() - shared) as u64);

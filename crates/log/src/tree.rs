@@ -15,8 +15,8 @@ use crate::pages::{fetch, require};
 use crate::rows::Rows;
 use crate::{Key, Page, PageId, PageRef, Pages, Read, Record};
 
-pub(crate) const FANOUT: usize = 16;
-const MAX_HEIGHT: u8 = 8;
+const MAX_CHILDREN: usize = 16;
+const MAX_HEIGHT: u8 = 10;
 
 /// A page of the same block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub(crate) struct Child {
 pub(crate) type Branch = Vec<Child>;
 
 pub(crate) fn is_ordered(branch: &Branch) -> bool {
-    (1..=FANOUT).contains(&branch.len())
+    (1..=MAX_CHILDREN).contains(&branch.len())
         && branch.is_sorted_by(|a, b| a.first.order() < b.first.order())
 }
 

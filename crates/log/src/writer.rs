@@ -6,8 +6,10 @@ use crate::chunk::ChunkWriter;
 use crate::header::Run;
 use crate::page::{Kind, content_of, hash_of};
 use crate::rows::Rows;
-use crate::tree::{Child, FANOUT, Link, Separator, Top};
+use crate::tree::{Child, Link, Separator, Top};
 use crate::{Packed, PageId, Record, run};
+
+const FANOUT: usize = 8;
 
 /// The trees' pages of one block, which come after those of the history tree.
 #[derive(Clone, Debug)]

@@ -2,9 +2,8 @@
 //!
 //! `cargo run --release -p inquest-log --example pack -- [SECONDS] [FILE]`
 //!
-//! `FILE` keeps the records between runs, since making them takes most of the time.
+//! `FILE` keeps the records between runs, since making them takes about two minutes.
 
-mod alternatives;
 mod fleet;
 mod questions;
 
@@ -12,7 +11,7 @@ use std::time::Duration;
 
 use fleet::{Fleet, TICK_MS};
 use inquest_log::{
-    Block, IndexAudit, Log, Packer, Page, PageSet, Record, decode_records, encode_records,
+    Block, IndexAudit, Log, Packer, Page, PageSet, Record, Touched, decode_records, encode_records,
 };
 use inquest_roster::{Incarnation, Time};
 
@@ -48,17 +47,30 @@ fn main() {
     Packer::resume(&Log::new(&head, &pages)).expect("the log is whole");
     println!("resume: {:.0?}", cpu() - started);
     questions::measure(&head, &pages, &records);
-    if std::env::var_os("ALTERNATIVES").is_some() {
-        let me = Fleet::new(1).degrees.iter().position(|&degree| degree == 8).unwrap();
-        alternatives::inputs_only(&head, &pages, &records, inquest_roster::NodeId(me as u16));
-        [32, 256].into_iter().for_each(|leaf| alternatives::merkle_map(&records, leaf));
-    }
 
-    let idle =
-        (1..=100_000).map(|n| packer.close(head.closed.plus_ms(n * 1_000), Incarnation([1; 8]), 0));
-    let started = cpu();
-    let bytes = idle.map(|block| block.packed_bytes()).sum::<usize>() / 100_000;
-    println!("idle block: {bytes} bytes, {:.1?}", (cpu() - started) / 100_000);
+    age(packer, &pages);
+}
+
+/// Adds an idle block a second for 30 days, and reads one old record as history grows.
+fn age(mut packer: Packer, pages: &PageSet) {
+    let position = packer.head().end / 2;
+    for blocks in [25_920, 259_200, 2_592_000] {
+        let (count, started, mut bytes) = (blocks - packer.head().blocks, cpu(), 0);
+        for _ in 0..count {
+            let block = packer.close(packer.head().closed.plus_ms(1_000), Incarnation([1; 8]), 0);
+            bytes += block.packed_bytes() as u64;
+            // The way to the record passes through no other of these blocks.
+            if block.head.blocks.is_power_of_two() || block.head.blocks == blocks {
+                block.pages.into_iter().for_each(|page| _ = pages.insert(page));
+            }
+        }
+        let (bytes, spent) = (bytes / count, (cpu() - started) / count as u32);
+        let touched = Touched::new(pages);
+        Log::new(&packer.head(), &touched).record(position).expect("the record is there");
+        let (proof, pages) = (touched.packed_bytes(), touched.pages().len());
+        println!("{blocks} blocks: an old record's proof is {proof} bytes in {pages} pages");
+        println!("  an idle block is {bytes} bytes and takes {spent:.1?}");
+    }
 }
 
 /// This thread's CPU time, which a busy machine distorts less than it does the clock.

@@ -15,7 +15,9 @@ use inquest_roster::{Position, Time};
 pub(crate) use read::decode;
 pub(crate) use write::ChunkWriter;
 
-const MAX_RECORDS: usize = 512;
+/// How many records we write in a chunk, and how many we read.
+const FULL_RECORDS: usize = 512;
+const MAX_RECORDS: usize = 1024;
 const MAX_SHAPES: usize = 255;
 /// A chunk takes no more records once its tuples add up to this.
 const FULL_TUPLE_BYTES: usize = 64 << 10;
@@ -124,7 +126,7 @@ struct Context {
 
 impl Context {
     fn new(position: Position, time: Time, step: Position) -> Self {
-        let mut seen = Vec::with_capacity(MAX_RECORDS + 1);
+        let mut seen = Vec::with_capacity(FULL_RECORDS + 1);
         seen.push(Seen::default());
         Self {
             seen,

@@ -4,7 +4,7 @@ use inquest_roster::{Position, encode};
 use inquest_rules::{Cause, Event, RuleId};
 
 use super::{
-    Columns, Context, FULL_TUPLE_BYTES, MAX_RECORDS, MAX_SHAPES, REPLACES, SHORT_SUPPORT, SUPPORT,
+    Columns, Context, FULL_RECORDS, FULL_TUPLE_BYTES, MAX_SHAPES, REPLACES, SHORT_SUPPORT, SUPPORT,
     Seen, Shape, TRIGGER, mode,
 };
 use crate::codec::tag_of;
@@ -74,7 +74,7 @@ impl ChunkWriter {
 
     pub fn is_full(&self) -> bool {
         let Columns { shapes, pointers, stems, values, others, .. } = &self.columns;
-        shapes.len() >= MAX_RECORDS
+        shapes.len() >= FULL_RECORDS
             || self.context.shapes.len() >= MAX_SHAPES
             || self.context.tuple_bytes >= FULL_TUPLE_BYTES
             || pointers.len() + stems.len() + values.len() + others.len() >= FULL_BYTES

@@ -201,3 +201,13 @@ fn large_records_and_blocks_come_back() {
     (0..3).for_each(|_| compare(&mut model, &head, &pages, 0));
     assert_eq!(model.log().with_limit(1_000).state(&[], 100_000), Err(Unread::TooLarge));
 }
+
+/// Saved answers and evidence hold these pages. If this fails, old logs must still open.
+#[test]
+fn the_format_is_pinned() {
+    let root = Model::grown(10, 40, 1_500).head().root;
+    assert_eq!(
+        root.to_string(),
+        "2af877047ddbc37917433c8dbc9fd0bec8fe1b04a5147f692e3f6aa19bb0c57e"
+    );
+}
