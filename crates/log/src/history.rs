@@ -188,6 +188,21 @@ pub(crate) fn peaks_of(head: &Head, pages: &dyn Pages) -> Read<Peaks> {
     Ok(peaks)
 }
 
+/// Goes back over losses to the root under which the goal is first `reached`.
+pub(crate) fn root_reaching(
+    head: &Head,
+    pages: &dyn Pages,
+    reached: impl Fn(u64, &Summary) -> bool,
+) -> Read<Peaks> {
+    let mut root = peaks_of(head, pages)?;
+    let mut losses = 0..MAX_LOSSES;
+    while let Some(lost) = root.lost.filter(|(blocks, summary)| reached(*blocks, summary)) {
+        losses.next().ok_or(Unread::TooLarge)?;
+        root = peaks_of(&lost_head(lost), pages)?;
+    }
+    Ok(root)
+}
+
 /// Descends to the first subtree of `level` by whose end the goal is `reached`, and gives it with
 /// the peaks of everything before it.
 pub(crate) fn seek(
@@ -196,12 +211,7 @@ pub(crate) fn seek(
     level: u32,
     reached: impl Fn(u64, &Summary) -> bool,
 ) -> Read<(Peaks, Subtree)> {
-    let mut root = peaks_of(head, pages)?;
-    let mut losses = 0..MAX_LOSSES;
-    while let Some(lost) = root.lost.filter(|(blocks, summary)| reached(*blocks, summary)) {
-        losses.next().ok_or(Unread::TooLarge)?;
-        root = peaks_of(&lost_head(lost), pages)?;
-    }
+    let root = root_reaching(head, pages, &reached)?;
     let blocks = root.blocks - root.since_loss();
     let mut before = Peaks { lost: root.lost, blocks, peaks: Vec::with_capacity(16) };
     let mut pick = |subtrees: &mut dyn Iterator<Item = Subtree>| {

@@ -12,7 +12,7 @@ use inquest_roster::{Position, Time};
 use parking_lot::RwLock;
 
 use crate::header::{Located, Part};
-use crate::history::{Peaks, Summary, seek};
+use crate::history::{Peaks, Summary, root_reaching, seek};
 use crate::page::{Body, WRONG_KIND};
 use crate::pages::{fetch, require};
 use crate::tree::{Leaf, Tree};
@@ -101,6 +101,13 @@ impl<'a> Log<'a> {
         let later = tree.rows(&leaf)?.iter().find(|row| row.time() > time);
         let next = leaf.next.as_ref().map_or(tree.positions.end, |next| next.position);
         Ok(later.map_or(next, |row| row.position))
+    }
+
+    /// When the log was last cut off by a total loss, if that was before `time`. Reads no lost page
+    /// unless `time` is itself in a lost part.
+    pub fn loss_before(&self, time: Time) -> Read<Option<Time>> {
+        let root = root_reaching(&self.head, self.pages, |_, summary| summary.closed >= time)?;
+        Ok(root.lost.map(|(_, summary)| summary.closed))
     }
 
     /// The last snapshot that ends at or before `position`.

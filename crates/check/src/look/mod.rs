@@ -101,8 +101,14 @@ impl Frame {
     /// Sets where the view's standing causes end.
     pub(crate) fn focus(&self, view: &mut View) -> Read<()> {
         let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
-        view.floor =
-            if head.closed < cutoff { head.end } else { view.log.position_after(cutoff)? };
+        view.floor = if head.closed < cutoff {
+            head.end
+        } else if view.log.loss_before(self.scope.from)?.is_some_and(|loss| cutoff <= loss) {
+            // The cutoff is in a part that nobody has, which must not hide what came after.
+            0
+        } else {
+            view.log.position_after(cutoff)?
+        };
         Ok(())
     }
 
