@@ -1,5 +1,6 @@
 //! A compiled rule file, and the tuples that it admits.
 
+use crate::plan::{Probe, Step};
 use crate::rule::{Occurrence, Rule};
 use crate::{Kind, ParseError, Pattern, RuleId, Table, TableId, Tuple, Type, Value};
 
@@ -153,6 +154,12 @@ impl Program {
 
     pub(crate) fn rule(&self, id: RuleId) -> Option<&Rule> {
         self.rules.get(usize::from(id.0))
+    }
+
+    /// Whether a key of this rule's head can have at most one derivation.
+    pub(crate) fn is_functional(&self, rule: &Rule) -> bool {
+        self.writers[usize::from(rule.head.space)].len() == 1
+            && rule.by_key.iter().filter_map(Step::probe).all(Probe::is_exact)
     }
 
     pub(crate) fn writers_of(&self, space: u8) -> impl Iterator<Item = &Rule> {

@@ -75,10 +75,19 @@ pub(crate) struct Occurrence {
     pub rule: RuleId,
     pub role: Role,
     pub seed: Probe,
+    /// Whether the tuple alone determines the key of the head.
+    pub names_key: bool,
     pub plan: Plan,
 }
 
 impl Body {
+    /// Whether the support can hold more than the plain atoms' records.
+    pub fn gathers(&self) -> bool {
+        self.filters
+            .iter()
+            .any(|filter| matches!(filter.check, Check::Count { .. } | Check::Every { .. }))
+    }
+
     /// Every atom, plain or not.
     pub fn reads(&self) -> impl Iterator<Item = (Role, &Atom)> {
         let plain = self.atoms.iter().enumerate().map(|(index, atom)| (Role::Plain(index), atom));
@@ -194,6 +203,15 @@ impl Atom {
             }
             mask &= mask - 1;
         }
+    }
+
+    /// The key of a head whose key's slots are bound.
+    #[inline]
+    pub fn key(&self, env: &Env) -> Tuple {
+        let mut bytes = SmallVec::new();
+        self.project(self.key_mask(), env, &mut bytes);
+        let key_len = bytes.len();
+        Tuple::from_parts(bytes, key_len)
     }
 
     /// The tuple of a head whose slots are all bound.

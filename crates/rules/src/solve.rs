@@ -113,6 +113,10 @@ impl<'a, S: Source> Solver<'a, S> {
         self.rule.head.tuple(&self.scratch.env)
     }
 
+    pub fn head_key(&self) -> Tuple {
+        self.rule.head.key(&self.scratch.env)
+    }
+
     pub fn derivation(&mut self) -> Derivation {
         Derivation { tuple: self.head(), rule: self.rule.id, support: self.support() }
     }

@@ -58,8 +58,16 @@ fn occurrences(rule: &Rule) -> impl Iterator<Item = Occurrence> {
     body.reads().map(|(role, atom)| {
         let start =
             if let Role::Plain(place) = role { Start::After(place) } else { Start::Anywhere };
-        let plan = body.plan(body.known | atom.slots() & !body.locals, start, Goal::Engine);
-        Occurrence { rule: rule.id, role, seed: Probe::new(atom, None, body.known), plan }
+        let bound = body.known | atom.slots() & !body.locals;
+        let (plan, names_key) =
+            (body.plan(bound, start, Goal::Engine), rule.head.key_slots() & !bound == 0);
+        Occurrence {
+            rule: rule.id,
+            role,
+            seed: Probe::new(atom, None, body.known),
+            names_key,
+            plan,
+        }
     })
 }
 

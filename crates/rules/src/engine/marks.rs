@@ -2,14 +2,17 @@
 
 use inquest_roster::{NodeId, Position};
 
-use crate::Tuple;
 use crate::follows::Trigger;
+use crate::{Derivation, Tuple};
 
 /// Keys to evaluate again: those of one derived table in this step, or the sends of this tick.
 #[derive(Default)]
 pub(super) struct Marks {
     marks: Vec<Mark>,
     keys: Vec<u8>,
+    derivations: Vec<Option<Derivation>>,
+    /// Whether the state has changed behind the marks' back, so that what they saw may not hold.
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -20,6 +23,16 @@ pub(super) struct Mark {
     len: u32,
     /// An index into the engine's changes.
     pub change: u32,
+    pub seen: Seen<u32>,
+}
+
+/// What became of a derivation of the key. A [`Mark`] has the number of the derivation.
+#[derive(Clone, Copy)]
+pub(super) enum Seen<D> {
+    Ended,
+    Began(D),
+    /// Only evaluating the key can tell.
+    Something,
 }
 
 /// A record that left marks.
@@ -35,7 +48,15 @@ impl Marks {
         self.marks.is_empty()
     }
 
-    pub fn push(&mut self, key: &[u8], change: u32) {
+    pub fn push(&mut self, key: &[u8], change: u32, seen: Seen<Derivation>) {
+        let seen = match seen {
+            Seen::Ended => Seen::Ended,
+            Seen::Something => Seen::Something,
+            Seen::Began(derivation) => {
+                self.derivations.push(Some(derivation));
+                Seen::Began(self.derivations.len() as u32 - 1)
+            }
+        };
         let mut order = [0; 8];
         let leading = match key {
             [space, .., high, low] if space % 2 == 1 => {
@@ -46,7 +67,7 @@ impl Marks {
         };
         leading.iter_mut().zip(key).for_each(|(place, &byte)| *place = byte);
         let (start, len) = (self.keys.len(), key.len() as u32);
-        self.marks.push(Mark { order: u64::from_be_bytes(order), start, len, change });
+        self.marks.push(Mark { order: u64::from_be_bytes(order), start, len, change, seen });
         self.keys.extend_from_slice(key);
     }
 
@@ -58,15 +79,24 @@ impl Marks {
         peers
     }
 
-    /// Visits each key once, with its marks from the oldest on, and forgets them. Sends come by
-    /// peer and then by key; others by key.
-    pub fn drain(&mut self, mut visit: impl FnMut(&[u8], &[Mark])) {
+    /// Visits each key once, with its marks from the oldest on and what the last one saw, and forgets
+    /// them. Sends come by peer and then by key; others by key.
+    pub fn drain(&mut self, mut visit: impl FnMut(&[u8], &[Mark], Seen<Derivation>)) {
         let key = |mark: &Mark| &self.keys[mark.start..][..mark.len as usize];
         self.marks.sort_unstable_by(|a, b| {
-            a.order.cmp(&b.order).then_with(|| (key(a), a.change).cmp(&(key(b), b.change)))
+            a.order.cmp(&b.order).then_with(|| (key(a), a.start).cmp(&(key(b), b.start)))
         });
         for marks in self.marks.chunk_by(|a, b| a.order == b.order && key(a) == key(b)) {
-            visit(key(&marks[0]), marks);
+            let last = marks[marks.len() - 1];
+            let seen = match last.seen {
+                _ if self.is_stale => Seen::Something,
+                Seen::Ended => Seen::Ended,
+                Seen::Began(at) => {
+                    self.derivations[at as usize].take().map_or(Seen::Something, Seen::Began)
+                }
+                Seen::Something => Seen::Something,
+            };
+            visit(key(&last), marks, seen);
         }
         self.clear();
     }
@@ -74,6 +104,8 @@ impl Marks {
     pub fn clear(&mut self) {
         release(&mut self.marks);
         release(&mut self.keys);
+        release(&mut self.derivations);
+        self.is_stale = false;
     }
 }
 

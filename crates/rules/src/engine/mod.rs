@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use inquest_roster::{NodeId, Position};
 
-use self::marks::Change;
+use self::marks::{Change, Seen};
 use self::step::{Output, Phase, State};
 use self::store::{Place, Space};
 use crate::row::Row;
@@ -54,6 +54,7 @@ impl Engine {
     /// Takes a logged event as it is, and evaluates nothing. One whose tuple is invalid, or does not
     /// go with its kind of cause, leaves the key empty.
     pub fn restore(&mut self, at: Position, event: &Event) {
+        self.state.sends.is_stale |= self.has_pending();
         let tuple = &event.tuple;
         let is_derived = |table: &Table| table.kind == Kind::Derived || tuple.is_outgoing();
         let Some(is_derived) = self.program.table(tuple.table()).map(is_derived) else { return };
@@ -96,6 +97,7 @@ impl Engine {
         if keeps_all {
             (self.state.sends, self.state.changes) = (old.sends, old.changes);
             self.state.opened = old.opened;
+            self.state.sends.is_stale = true;
         }
         self.program = program;
     }
@@ -183,8 +185,14 @@ impl Engine {
             for (row, origin) in state.store.space(space).live() {
                 let tuple = row.tuple();
                 match origin {
-                    Some(_) if tuple.is_outgoing() => state.sends.push(tuple.key(), change),
-                    Some(_) => state.dirty[usize::from(space / 2)].push(tuple.key(), change),
+                    Some(_) if tuple.is_outgoing() => {
+                        state.sends.push(tuple.key(), change, Seen::Something)
+                    }
+                    Some(_) => state.dirty[usize::from(space / 2)].push(
+                        tuple.key(),
+                        change,
+                        Seen::Something,
+                    ),
                     None => {}
                 }
                 rows.push((row.position, tuple));
@@ -215,7 +223,7 @@ impl Engine {
         let mut sends = std::mem::take(&mut self.state.sends);
         let change = self.state.changes.len() as u32;
         let standing = self.messages(Table::head_space).flat_map(|space| space.with_peer(peer));
-        standing.for_each(|row| sends.push(row.key().key(), change));
+        standing.for_each(|row| sends.push(row.key().key(), change, Seen::Something));
         let state = &mut self.state;
         state.sends = sends;
         state.changes.push(Change { position: open, key: None, present: true });

@@ -3,14 +3,14 @@
 //! Changes apply one at a time. Just before one, the engine lists the derivations that it will end,
 //! and just after, those that it began, and marks their keys. Then it evaluates each marked key
 //! afresh, table by table in dependency order. So a key changes at most once in a step, and what it
-//! holds never depends on how the state came about.
+//! holds never depends on how the state came about. In two common cases the last mark already shows
+//! what an evaluation would give; see [`State::settle`] and [`State::flush`].
 
 use std::cmp::Ordering;
 
 use inquest_roster::{NodeId, Position};
-use smallvec::SmallVec;
 
-use super::marks::{Change, Mark, Marks, release};
+use super::marks::{Change, Mark, Marks, Seen, release};
 use super::store::{Place, Store};
 use crate::row::Row;
 use crate::rule::{Occurrence, Role};
@@ -116,41 +116,77 @@ impl State {
         }
         let (table, change) = (program.table_at(rule.head.space), self.changes.len() as u32);
         let is_send = table.kind == Kind::Message;
+        if phase == Phase::Before
+            && !is_send
+            && reader.names_key
+            && !may_be_held(&solver, reader.role, row)
+        {
+            return false;
+        }
+        let is_telling = !rule.body.gathers() && (!is_send || program.is_functional(rule));
         let marks =
             if is_send { &mut self.sends } else { &mut self.dirty[usize::from(table.id.0)] };
         let mut marked = false;
         solver.solve(&reader.plan, |solver| {
-            let mut key = SmallVec::<[u8; 64]>::new();
-            rule.head.project(rule.head.key_mask(), &solver.scratch.env, &mut key);
+            let head = if phase == Phase::After { solver.head() } else { solver.head_key() };
             // What a send holds is a tick old, so it says nothing about which change matters.
-            if is_send || matters(table, solver, &key, phase) {
-                marks.push(&key, change);
-                marked = true;
+            if !is_send && !matters(table, solver, &head, phase) {
+                return;
             }
+            let seen = match phase {
+                _ if !is_telling => Seen::Something,
+                Phase::Before => Seen::Ended,
+                Phase::After => {
+                    let support = Support::from_slice(solver.plain_support());
+                    Seen::Began(Derivation { tuple: head.clone(), rule: rule.id, support })
+                }
+            };
+            marks.push(head.key(), change, seen);
+            marked = true;
         });
         marked
     }
 
     /// Brings the derived tables up to date.
+    ///
+    /// A derivation leaves a mark only if it is at least as good as the one held. So if just one has
+    /// begun, and nothing has changed since, it is the best.
     pub fn settle(&mut self, program: &Program, out: &mut Output) {
         for &space in &program.strata {
             let table = usize::from(space / 2);
-            if !self.dirty[table].is_empty() {
-                let mut marks = std::mem::take(&mut self.dirty[table]);
-                marks.drain(|key, marks| self.revise(program, key, marks, None, out));
-                self.dirty[table] = marks;
+            if self.dirty[table].is_empty() {
+                continue;
             }
+            let (mut marks, newest) =
+                (std::mem::take(&mut self.dirty[table]), out.next.wrapping_sub(1));
+            marks.drain(|key, marks, seen| {
+                let (last, earlier) = marks.split_last().expect("a marked key has a mark");
+                let is_alone = earlier.iter().all(|mark| matches!(mark.seen, Seen::Ended));
+                let is_fresh = self.changes[last.change as usize].position == newest;
+                let best = match seen {
+                    Seen::Began(derivation) if is_alone && is_fresh => Some(derivation),
+                    _ => self.best(program, space, &key[1..]),
+                };
+                self.revise(program, key, marks, best, None, out);
+            });
+            self.dirty[table] = marks;
         }
         if self.sends.is_empty() {
             release(&mut self.changes);
         }
     }
 
+    /// Where a key can have only one derivation, the last mark tells whether it has one.
     pub fn flush(&mut self, program: &Program, out: &mut Output) {
         let mut sends = std::mem::take(&mut self.sends);
-        sends.drain(|key, marks| {
+        sends.drain(|key, marks, seen| {
+            let best = match seen {
+                Seen::Ended => None,
+                Seen::Began(derivation) => Some(derivation),
+                Seen::Something => self.best(program, key[0], &key[1..]),
+            };
             let session = self.opened.binary_search_by_key(&marks[0].peer(), |&(peer, _)| peer);
-            self.revise(program, key, marks, session.ok().map(|at| self.opened[at].1), out);
+            self.revise(program, key, marks, best, session.ok().map(|at| self.opened[at].1), out);
         });
         self.sends = sends;
         self.end_tick();
@@ -188,17 +224,17 @@ impl State {
         best
     }
 
-    /// Makes a marked key hold what the rules give. If its session was `opened` in this tick, a send
+    /// Makes a marked key hold its `best` derivation. If its session was `opened` in this tick, a send
     /// that stands is repeated.
     fn revise(
         &mut self,
         program: &Program,
         key: &[u8],
         marks: &[Mark],
+        best: Option<Derivation>,
         opened: Option<Position>,
         out: &mut Output,
     ) {
-        let best = self.best(program, key[0], &key[1..]);
         let space = self.store.space(key[0]);
         let place = space.find(key);
         let old = space.at(place).and_then(|(row, origin)| Some((row, origin?)));
@@ -259,18 +295,29 @@ impl State {
 
 /// Whether the derivation that `solver` has found can change a derived key: it is the one held and
 /// may be ending, or it has begun and is at least as good.
-fn matters(table: &Table, solver: &Solver<Store>, key: &[u8], phase: Phase) -> bool {
+fn matters(table: &Table, solver: &Solver<Store>, head: &Tuple, phase: Phase) -> bool {
     let space = solver.source.space(table.space());
-    let Some((row, Some(origin))) = space.at(space.find(key)) else {
+    let Some((row, Some(origin))) = space.at(space.find(head.key())) else {
         return phase == Phase::After;
     };
     let by_origin = || rank_origin(solver, origin.rule, origin.support());
     match phase {
         Phase::Before => by_origin().is_eq(),
-        Phase::After => {
-            table.rank_values(solver.head().value(), row.value()).then_with(by_origin).is_le()
-        }
+        Phase::After => table.rank_values(head.value(), row.value()).then_with(by_origin).is_le(),
     }
+}
+
+/// Whether the derived key that `solver` has bound may rest on `row` in that `role`.
+fn may_be_held(solver: &Solver<Store>, role: Role, row: Row) -> bool {
+    let space = solver.source.space(solver.rule.head.space);
+    let Some((_, Some(origin))) = space.at(space.find(solver.head_key().key())) else {
+        return false;
+    };
+    origin.rule == solver.rule.id
+        && match role {
+            Role::Plain(place) => origin.support().nth(place) == Some(row.position),
+            Role::Negated | Role::Gathered => true,
+        }
 }
 
 /// The tie-break of [`Table::rank`], without gathering the whole support.
