@@ -23,8 +23,6 @@ pub(crate) enum Job {
 pub(crate) fn drive(hub: &Hub, role: Role, mut machine: Box<dyn Machine>) {
     let inbox = hub.inboxes.machine(role);
     let mut outputs = Vec::new();
-    let doze_ms: u64 = std::env::var("DOZE").map_or(0, |v| v.parse().unwrap());
-    let mut owed_until = inquest_roster::Time(0);
     let takes_writes = |machine: &dyn Machine| role == Role::Owner && machine.has_room();
     while inbox.wait(hub.clock.instant(machine.next_deadline())) {
         let began = hub.clock.now().steady;
@@ -56,15 +54,6 @@ pub(crate) fn drive(hub: &Hub, role: Role, mut machine: Box<dyn Machine>) {
         }
         if takes_writes(&*machine) && hub.writes.any_queued() {
             inbox.rouse();
-        }
-        if role == Role::Owner && doze_ms > 0 {
-            owed_until = owed_until.max(began).plus_ms(doze_ms).min(began.plus_ms(20 * doze_ms));
-            if owed_until > began.plus_ms(10 * doze_ms)
-                && let Some(until) =
-                    hub.clock.instant(machine.next_deadline().min(began.plus_ms(doze_ms)))
-            {
-                inbox.doze(until);
-            }
         }
     }
 }

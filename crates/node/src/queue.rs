@@ -17,7 +17,6 @@ const OVERHEAD_BYTES: usize = 256;
 pub(crate) struct FairQueue<T> {
     state: Mutex<State<T>>,
     filled: Condvar,
-    disturbed: Condvar,
 }
 
 struct State<T> {
@@ -38,7 +37,7 @@ impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (backlogs, turns) = Default::default();
         let state = State { backlogs, turns, bytes: 0, roused: false, closed: false };
-        Self { state: Mutex::new(state), filled: Condvar::new(), disturbed: Condvar::new() }
+        Self { state: Mutex::new(state), filled: Condvar::new() }
     }
 }
 
@@ -88,22 +87,14 @@ impl<T> FairQueue<T> {
         !state.closed
     }
 
-    /// Sleeps until `deadline` and lets items gather, unless the queue is roused.
-    pub fn doze(&self, deadline: Instant) {
-        let undisturbed = |state: &mut State<T>| !state.roused && !state.closed;
-        self.disturbed.wait_while_until(&mut self.state.lock(), undisturbed, deadline);
-    }
-
     /// Ends a wait, because there is work elsewhere.
     pub fn rouse(&self) {
         self.state.lock().roused = true;
-        self.disturbed.notify_one();
         self.filled.notify_one();
     }
 
     pub fn close(&self) {
         self.state.lock().closed = true;
-        self.disturbed.notify_all();
         self.filled.notify_all();
     }
 
