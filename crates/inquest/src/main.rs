@@ -3,6 +3,7 @@
 mod admin;
 mod ask;
 mod audit;
+mod demo;
 mod exit;
 mod lab;
 mod rules;
@@ -35,6 +36,8 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Start a cluster with both programs and liars, ask it questions, and offer the web page
+    Demo(demo::Args),
     #[command(flatten)]
     Ask(ask::Command),
     /// Give inputs; returns once they are saved
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
 fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let done = |()| ExitCode::SUCCESS;
     match command {
+        Command::Demo(args) => block_on(async { demo::run(args, dir).await.map(done) }),
         Command::Ask(command) => block_on(ask::run(command, dir, json)),
         Command::Put(args) => block_on(write::run(args, true, dir, json)),
         Command::Drop(args) => block_on(write::run(args, false, dir, json)),

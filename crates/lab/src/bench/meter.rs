@@ -88,7 +88,7 @@ impl Meter {
         let lags = self.horizon_lags_ms.lock();
         figures.measure("horizon_p99_s", quantile(&lags, 0.99) / 1e3);
         figures.measure("horizon_worst_s", quantile(&lags, 1.0) / 1e3);
-        cpu_us / events
+        if events > 0.0 { cpu_us / events } else { f64::NAN }
     }
 }
 

@@ -6,7 +6,7 @@ use super::options::Shape;
 use crate::workflow::{Task, Workflow};
 
 /// The vertices that a task, and a read of another's output, add to an explanation.
-const PER_TASK: usize = 10;
+const PER_TASK: usize = 8;
 const PER_READ: usize = 9;
 
 /// Maps and reduces on every one of `workers`, and a last task that reads every reduce.

@@ -1,10 +1,11 @@
 //! The workloads that time questions.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use inquest_check::answer::Kind;
-use inquest_check::{Question, Subject};
+use inquest_check::{Question, Subject, check_file};
+use inquest_query::Asker;
 use inquest_roster::{NodeId, Time};
 use rand::seq::SliceRandom;
 
@@ -96,9 +97,14 @@ impl Bench {
             score
         };
         let small = self.score_until(&lab, &everyday, || done.initialized());
-        let (mut large, small) = tokio::try_join!(large, small)?;
+        // The fleet's figures mean little over less than one cycle of the load.
+        let cycle = Duration::from_secs(BURST_PERIOD_S.min(self.options.seconds.into()));
+        let (large, small, ()) = tokio::join!(large, small, tokio::time::sleep(cycle));
+        let (mut large, small) = (large?, small?);
         let cpu_us = meter.finish(&mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
+
+        self.check_offline(case).await?;
 
         large.breaches.iter_mut().zip(small.breaches).for_each(|(sum, count)| *sum += count);
         large.put_zeros(&mut self.figures);
@@ -121,6 +127,18 @@ impl Bench {
             }
         }
         Ok(score)
+    }
+
+    /// Saves one more answer, and times the check of that file.
+    async fn check_offline(&mut self, case: &Case) -> Result<()> {
+        let asker = Asker::open(&self.lab.dir)?;
+        let Ok(inquiry) = asker.ask(case.question.clone()).await else { return Ok(()) };
+        let (file, started) = (asker.save(&inquiry.answer, &inquiry.proof()), Instant::now());
+        let checked = check_file(file.as_bytes(), &asker.cluster());
+        let ms = checked.map_or(f64::INFINITY, |_| started.elapsed().as_secs_f64() * 1e3);
+        self.figures.measure("saved_answer_mb", file.len() as f64 / 1e6);
+        self.figures.measure("offline_check_ms", ms);
+        Ok(())
     }
 
     /// Keeps to the everyday schedule until `over` says to stop.

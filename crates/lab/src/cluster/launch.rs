@@ -28,7 +28,7 @@ pub async fn with_scratch<T>(
         .and_then(|()| tempfile::Builder::new().prefix("inquest-").tempdir_in(parent));
     let folder =
         made.with_context(|| format!("cannot write in {}; set --dir", parent.display()))?;
-    let dir = Dir::new(folder.path());
+    let dir = Dir::new(std::path::absolute(folder.path())?);
     let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
     let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
     let stop = futures::future::select_all(signals.iter_mut().map(|one| Box::pin(one.recv())));
