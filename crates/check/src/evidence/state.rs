@@ -62,12 +62,16 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
 
 pub(super) fn misreplaced(view: &View, position: Position) -> Found {
     let record = view.log.record(position)?;
-    let Some(Event { tuple, cause: Cause::Rule { replaces, .. }, .. }) = record.entry.event()
-    else {
+    let Some(Event { tuple, cause, .. }) = record.entry.event() else { return Ok(None) };
+    if record.entry.opens_step() {
         return Ok(None);
-    };
+    }
     let live = view.log.version(tuple.key(), position)?.map(|version| version.position);
-    let conflict = if live != *replaces {
+    let conflict = if matches!(cause, Cause::Reset { .. }) && live.is_none() {
+        "by the node's own index, it held no such belief".to_owned()
+    } else if let Cause::Rule { replaces, .. } = cause
+        && live != *replaces
+    {
         let (named, live) =
             (words::positions(replaces.as_slice()), words::positions(live.as_slice()));
         format!("it supersedes {named}, yet the node's own index has {live} for that key")

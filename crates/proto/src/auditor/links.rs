@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use inquest_check::{Claim, View};
-use inquest_log::{BlockInfo, Cursor, Entry, Key, Message, Record, Span};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_log::{Cursor, Entry, Key, Message, Opened, Record, Span};
+use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Engine, Facts, Kind};
 
 use super::Court;
@@ -13,6 +13,8 @@ use super::Court;
 pub(super) struct Links {
     /// For each open session, how far it is logged and the time of its last commitment.
     sessions: BTreeMap<NodeId, (Cursor, Time)>,
+    /// Whether the block's commitments passed as one batch, which is much cheaper than each alone.
+    all_signed: bool,
     hold_ms: u64,
     /// No peer whose beliefs stand runs out before this.
     first_expiry: Time,
@@ -37,8 +39,13 @@ impl Links {
         }
     }
 
-    pub fn start_block(&mut self, view: &View, block: &BlockInfo) {
-        self.hold_ms = view.cluster.longest_hold_ms(block.roster_version);
+    pub fn start_block(&mut self, view: &View, block: &Opened) {
+        let commitments = block.records.iter().filter_map(|record| match &record.entry {
+            Entry::Batch(commitment) => Some(&**commitment),
+            _ => None,
+        });
+        self.all_signed = Signed::verify_all(commitments, view.cluster.rosters()).is_ok();
+        self.hold_ms = view.cluster.longest_hold_ms(block.info.roster_version);
         self.first_expiry = Time(0);
     }
 
@@ -61,7 +68,7 @@ impl Links {
         if let Entry::Batch(commitment) = &opener.entry {
             let genuine = commitment.body.to == court.view.node()
                 && commitment.body.time <= opener.time
-                && commitment.verify(court.view.cluster.rosters()).is_ok();
+                && (self.all_signed || commitment.verify(court.view.cluster.rosters()).is_ok());
             let Some(span) = commitment.body.sent.filter(|_| genuine) else {
                 court.hear([Claim::BadBatch { position }]);
                 self.batch = commitment.body.sent.map(|span| (position, commitment.signer, span));

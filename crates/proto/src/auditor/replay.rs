@@ -58,7 +58,7 @@ impl Replay {
         if !upgrades && !Arc::ptr_eq(&program, self.engine.program()) {
             self.engine.restore_program(program.clone());
         }
-        self.links.start_block(court.view, info);
+        self.links.start_block(court.view, block);
         self.last_flush = None;
         let mut earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
         for step in records.chunk_by(|_, next| !next.entry.opens_step()) {

@@ -51,7 +51,7 @@ fn damaged_pages_prove_nothing() {
 }
 
 /// Both programs under loss, cuts, pauses, restarts, lost logs and changes of the roster.
-fn storm(seed: u64, rng: &mut ChaCha8Rng) -> Wire {
+pub fn storm(seed: u64, rng: &mut ChaCha8Rng) -> Wire {
     let mut wire = Wire::line(NODES, seed);
     wire.amend(|roster| roster.program = inquest_rules::STANDARD.to_owned());
     (wire.loss, wire.duplication, wire.max_delay_ms) = (0.05, 0.05, 30);

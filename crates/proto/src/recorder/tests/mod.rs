@@ -1,6 +1,7 @@
 //! Recorders joined by a faulty wire under a virtual clock. Witnesses and notaries play no part.
 
 mod accuser;
+mod forger;
 mod links;
 mod restarts;
 mod wire;

@@ -18,7 +18,7 @@ use crate::{Auditor, Counters, Honest, LinkMessage, Message, Output, Write};
 
 const START: Time = Time(1_800_000_000_000);
 /// Few enough that short runs have snapshots.
-const SNAPSHOT_FLOOR: u64 = 128;
+pub const SNAPSHOT_FLOOR: u64 = 128;
 
 pub struct Wire {
     pub now: Time,
@@ -74,7 +74,7 @@ impl Disk {
     }
 }
 
-fn key(index: usize) -> SecretKey {
+pub fn key(index: usize) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
 

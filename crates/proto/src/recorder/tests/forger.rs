@@ -1,0 +1,121 @@
+//! Whatever a liar changes in its log, a replay that notices it can prove it, short of three
+//! liberties that no claim covers.
+
+use std::collections::BTreeMap;
+
+use inquest_check::{FaultKind, View};
+use inquest_log::{Entry, Opened, Packer, PageSet, Record};
+use inquest_roster::{Incarnation, Signer, decode, encode};
+use inquest_rules::{Cause, Event};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::accuser::storm;
+use super::wire::{SNAPSHOT_FLOOR, key};
+use crate::Auditor;
+
+const FORGERIES_PER_SEED: usize = 400;
+
+#[test]
+fn every_departure_from_the_replay_is_proven() {
+    let seeds = std::env::var("INQUEST_SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
+    let mut outcomes = BTreeMap::<&str, usize>::new();
+    for seed in 0..seeds {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        storm(seed, rng).view(1 + seed as usize % 3, |view| {
+            let blocks = (0..view.head.body.blocks).map(|number| view.log.open(number).unwrap());
+            let unbroken: Vec<_> = blocks.take_while(|block| block.info.origin == 0).collect();
+            for _ in 0..FORGERIES_PER_SEED {
+                *outcomes.entry(audit_forgery(view, &unbroken, rng)).or_default() += 1;
+            }
+        });
+    }
+    println!("{outcomes:#?}");
+    assert!(!outcomes.contains_key("unexplained"), "{outcomes:#?}");
+    for offence in ["misdated", "does-not-follow", "inconsistent", "bad-batch", "unindexed"] {
+        assert!(outcomes.contains_key(offence), "{offence} never came up: {outcomes:#?}");
+    }
+}
+
+/// Packs and signs the log up to one block, which it alters. Gives the offence that is proven.
+fn audit_forgery(honest: &View, blocks: &[Opened], rng: &mut ChaCha8Rng) -> &'static str {
+    let places = blocks.iter().flat_map(|block| (0..block.records.len()).map(move |i| (block, i)));
+    let Some((last, index)) = places.choose(rng) else { return "allowed" };
+    let mut forged = last.records.clone();
+    let hidden = alter(&mut forged, index, rng).then_some(last.records[index].position);
+
+    let (mut packer, mut pages) =
+        (Packer::new().with_snapshot_floor(SNAPSHOT_FLOOR), PageSet::new());
+    for Opened { info, records, .. } in &blocks[..=last.info.number as usize] {
+        for record in if info.number == last.info.number { &forged } else { records } {
+            match Some(record.position) == hidden {
+                true => packer.push_unindexed(record),
+                false => packer.push(record),
+            }
+        }
+        pages.extend(packer.close(info.closed, info.incarnation, info.roster_version).pages);
+    }
+    let (cluster, node) = (honest.cluster, honest.node());
+    let signer = Signer::new(key(node.index()), cluster.rosters(), node, Incarnation::default());
+    let (head, mut auditor) = (signer.sign(packer.head()), Auditor::new(node));
+    let found = auditor.read_block(cluster, &head, &pages, last.info.number).unwrap();
+    match found.first().map(|evidence| evidence.verify(cluster).unwrap()) {
+        Some(fault) => {
+            assert_eq!((fault.node, fault.kind), (node, FaultKind::Lied));
+            assert!(encode(&found[0]).len() < 1 << 20);
+            fault.offence
+        }
+        None if auditor.unexplained() == 0 => "allowed",
+        None if takes_a_liberty(&last.records, &forged, index) => "liberty",
+        None => {
+            let differs = |(a, b): &(&Record, &Record)| a != b;
+            println!("unexplained: {:?}", last.records.iter().zip(&forged).find(differs));
+            "unexplained"
+        }
+    }
+}
+
+/// The same records in another order, an input or choice that changes nothing, or another trigger
+/// that also bears on the event.
+fn takes_a_liberty(honest: &[Record], forged: &[Record], index: usize) -> bool {
+    let cause = |record: &Record| record.entry.event().map(|event| event.cause.clone());
+    let without_trigger = |record: &Record| match record.entry.event() {
+        Some(Event { tuple, present, cause: Cause::Rule { rule, support, replaces, .. } }) => {
+            Some((tuple.clone(), *present, *rule, support.clone(), *replaces))
+        }
+        _ => None,
+    };
+    let (was, is) = (&honest[index], forged.get(index));
+    let reordered = honest.len() == forged.len() && honest.iter().all(|it| forged.contains(it));
+    reordered
+        || matches!(was.entry, Entry::Open { .. })
+        || matches!(cause(was), Some(Cause::Input | Cause::Choice { .. }))
+        || without_trigger(was).is_some()
+            && without_trigger(was) == is.and_then(without_trigger)
+            && honest.len() == forged.len()
+}
+
+/// Returns whether the record is to be kept out of the index instead.
+fn alter(records: &mut Vec<Record>, index: usize, rng: &mut ChaCha8Rng) -> bool {
+    let next = (index + 1).min(records.len() - 1);
+    match (rng.random_range(0..10), &mut records[index].entry) {
+        (0, _) => return true,
+        (1, _) => drop(records.remove(index)),
+        (2, _) => records.insert(index, records[index].clone()),
+        (3, _) => records.swap(index, next),
+        (4, _) => records.truncate(index),
+        (5 | 6, Entry::Event { event: Event { cause: Cause::Rule { trigger, .. }, .. }, .. }) => {
+            *trigger = trigger.saturating_sub(4) + rng.random_range(0..8);
+        }
+        _ => loop {
+            let mut bytes = encode(&records[index]);
+            let place = rng.random_range(0..bytes.len());
+            bytes[place] ^= 1 << rng.random_range(0..8);
+            if let Ok(record) = decode(&bytes) {
+                break records[index] = record;
+            }
+        },
+    }
+    false
+}
