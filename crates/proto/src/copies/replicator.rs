@@ -216,14 +216,7 @@ impl Replicator {
             settled += usize::from(seat.is_settled());
         }
         let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted());
-        let (keepers, before): (Vec<_>, _) =
-            (enlisted.map(|seat| seat.node).collect(), self.store.keepers());
-        if keepers != before && !before.is_empty() {
-            let names: Vec<_> =
-                keepers.iter().map(|&node| self.rosters.latest().name(node)).collect();
-            tracing::info!("this node's witnesses are now [{}]", names.join(", "));
-        }
-        self.store.set_keepers(keepers);
+        self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
     }
 
     fn offer(&self, block: Option<SignedBlock>) -> CopyMessage {
@@ -261,10 +254,18 @@ impl Replicator {
         };
         let mut holders: Vec<_> = self.seats.iter().filter(|seat| seat.held() >= blocks).collect();
         holders.sort_by_key(|seat| !seat.is_settled());
-        let holders = holders.iter().take(COPIES).map(|seat| seat.node).collect();
-        if let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) {
-            self.confirmed = Some(Confirmed { head, holders });
+        let holders: Vec<_> = holders.iter().take(COPIES).map(|seat| seat.node).collect();
+        let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) else { return };
+        if self
+            .confirmed
+            .as_ref()
+            .is_some_and(|last| holders.iter().any(|n| !last.holders.contains(n)))
+        {
+            let names: Vec<_> =
+                holders.iter().map(|&node| self.rosters.latest().name(node)).collect();
+            tracing::info!("this node's witnesses are now {}", names.join(", "));
         }
+        self.confirmed = Some(Confirmed { head, holders });
     }
 
     /// Spot checks find a witness that acknowledges and discards.
