@@ -44,14 +44,6 @@ pub struct Envelope {
     pub fan_in: u16,
 }
 
-/// An experiment, chosen by `INQUEST_TRY`: `each` signs every message, `unpaced` ticks at once
-/// whatever the load, and `fixed` never ticks twice within `tick_ms`.
-pub(crate) fn trying(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("INQUEST_TRY").unwrap_or_default());
-    *CHOSEN == name
-}
-
 /// How often a quiet link carries an empty span.
 pub(crate) fn heartbeat_ms(timing: &Timing) -> u64 {
     (timing.hold_ms / 6).max(1)

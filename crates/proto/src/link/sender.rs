@@ -210,8 +210,7 @@ impl Sender {
         match &self.state {
             State::Open(session) => {
                 let (unsent, room) = session.unsent_and_room();
-                let pace_ms =
-                    if self.has_full_batch() || super::trying("each") { 0 } else { pace_ms };
+                let pace_ms = if self.has_full_batch() { 0 } else { pace_ms };
                 (unsent.min(room) > 0 || session.owes_span)
                     .then(|| session.resume_at.max(self.last_sent.plus_ms(pace_ms)))
             }
@@ -244,11 +243,8 @@ impl Sender {
         let first = session.count_before(session.next);
         let (_, room) = session.unsent_and_room();
         let mut bytes = 0;
-        let fitting = session
-            .queue
-            .range(first..)
-            .take(room.min(if super::trying("each") { 1 } else { MAX_BATCH_MESSAGES }))
-            .take_while(|m| {
+        let fitting =
+            session.queue.range(first..).take(room.min(MAX_BATCH_MESSAGES)).take_while(|m| {
                 let fits = bytes < MAX_BATCH_BYTES;
                 bytes += m.tuple.key().len() + m.tuple.value().len();
                 fits

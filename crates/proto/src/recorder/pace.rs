@@ -19,11 +19,6 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn ready_at(&self, tick_ms: u64) -> Time {
-        if crate::link::trying("unpaced") {
-            return Time(0);
-        } else if crate::link::trying("fixed") {
-            return self.full_at;
-        }
         self.full_at.minus_ms((BURST_TICKS - 1).saturating_mul(tick_ms))
     }
 
@@ -35,7 +30,7 @@ impl Pace {
 
 /// The least time between two batches on a link whose busier end has this many peers.
 pub(super) fn link_pace_ms(peers: usize) -> u64 {
-    u64::from(!crate::link::trying("unpaced")) * peers as u64 * BATCH_SPACING_US / 1_000
+    peers as u64 * BATCH_SPACING_US / 1_000
 }
 
 #[cfg(test)]
