@@ -190,7 +190,10 @@ impl Draft<'_> {
                 self.at(time, Action::FillDisk(node, true));
                 self.at(end, Action::FillDisk(node, false));
             }
-            7 => self.at(time, Action::Pause(node, lasts)),
+            7 => {
+                self.at(time, Action::Pause(node, lasts));
+                self.at(end, Action::Start(node));
+            }
             8 => self.skew(node, time),
             9 | 10 => self.cut(time, end),
             11 => self.storm(time, end),

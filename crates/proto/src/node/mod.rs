@@ -8,7 +8,7 @@
 //!
 //! They share the shelf of logs and nothing else, so recording never waits for the other two.
 
-mod keeper;
+mod life;
 mod notary;
 mod owner;
 mod witness;

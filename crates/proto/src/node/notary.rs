@@ -21,6 +21,8 @@ pub(super) struct NotaryMachine {
     start_at: Time,
     /// The height of the last seal that was put out.
     announced: u64,
+    /// Whether a save has failed since the last seal.
+    failing: bool,
 }
 
 struct Running {
@@ -31,7 +33,7 @@ struct Running {
 
 impl NotaryMachine {
     pub fn new(credentials: Credentials, folder: Folder) -> Self {
-        Self { credentials, folder, running: None, start_at: Time(0), announced: 0 }
+        Self { credentials, folder, running: None, start_at: Time(0), announced: 0, failing: false }
     }
 
     fn try_handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) -> io::Result<()> {
@@ -73,7 +75,7 @@ impl NotaryMachine {
             if let Some(seal) =
                 running.notary.latest().filter(|seal| seal.header.height > self.announced)
             {
-                self.announced = seal.header.height;
+                (self.announced, self.failing) = (seal.header.height, false);
                 out.extend(
                     Seal::clone(seal).certify(self.credentials.cluster.rosters()).map(Output::Seal),
                 );
@@ -116,7 +118,9 @@ impl Running {
 impl Machine for NotaryMachine {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         if let Err(error) = self.try_handle(now, input, out) {
-            tracing::error!(%error, "the notary cannot save its votes, and stops voting until it can");
+            if !std::mem::replace(&mut self.failing, true) {
+                tracing::error!(%error, "the notary cannot save its votes, and stops voting until it can");
+            }
             (self.running, self.start_at) = (None, now.steady.plus_ms(RETRY_MS));
         }
     }

@@ -26,7 +26,11 @@ pub(super) fn check(case: &Case) -> Vec<String> {
 
 fn is_authentic(case: &Case, vertex: &Vertex) -> bool {
     let Some((node, position)) = case.record_of(vertex) else { return true };
-    let Some(record) = case.truth.record(node, position) else { return false };
+    let Some(record) = case.truth.record(node, position) else {
+        // A bit may have flipped in the only copy that a liar allowed.
+        let is_sealed = case.seal.row(node).is_some_and(|row| position < row.head.body.end);
+        return is_sealed && case.world.is_liar(node);
+    };
     let (program, roster) = (case.world.cluster.latest_program(), case.world.cluster.roster());
     let present = record.entry.event().filter(|event| event.present);
     record.time.to_string() == vertex.time

@@ -1,0 +1,138 @@
+//! One incarnation: its recorder, and where the records go.
+
+use std::io;
+
+use inquest_log::{Block, Extension, Head, Log, Record, decode_records, encode_records};
+use inquest_roster::{Signer, Time};
+use inquest_store::{Folder, Journal, LogStore};
+
+use crate::copies::{Confirmed, Outbox, Replicator, Resume};
+use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
+use crate::{NEVER, Output, Phase, Status};
+
+const JOURNAL_FILE: &str = "journal";
+
+pub(super) struct Life {
+    pub recorder: Recorder,
+    pub keeper: Keeper,
+    store: LogStore,
+    /// How many blocks must be sealed before the node may record. Zero once they are.
+    unannounced: u64,
+    /// The blocks of the last head that was reported, and of the sealed head at that time.
+    reported: (u64, u64),
+}
+
+/// The journal, the store and the witnesses.
+pub(super) struct Keeper {
+    pub replicator: Replicator,
+    pub signer: Signer,
+    pub outbox: Outbox,
+    journal: Journal,
+    /// On the steady clock.
+    now: Time,
+}
+
+impl Life {
+    /// Closes the first block of a new incarnation, with the journal's records and the resets.
+    pub fn begin(
+        identity: Identity,
+        data: &Folder,
+        store: LogStore,
+        resume: &Resume,
+        now: Moment,
+    ) -> io::Result<Self> {
+        let mut journal = Journal::open(data, JOURNAL_FILE)?;
+        let ticks = journal.replay(resume.head.root)?;
+        let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
+        let rosters = identity.cluster.rosters().clone();
+        let replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
+        let (signer, outbox) = (identity.signer.clone(), Outbox::new());
+        let mut keeper = Keeper { replicator, signer, outbox, journal, now: now.steady };
+
+        let log = Log::new(&resume.head, &store);
+        let past = if resume.lost {
+            Past::Lost(resume.head)
+        } else {
+            Past::Kept { log: &log, journal: records }
+        };
+        let mut recorder = Recorder::restore(identity, past, now).map_err(io::Error::other)?;
+        recorder.close(now, &mut keeper)?;
+        let unannounced = recorder.head().blocks;
+        Ok(Self { recorder, keeper, store: store.clone(), unannounced, reported: (0, 0) })
+    }
+
+    pub fn phase(&self) -> Phase {
+        if self.unannounced == 0 { Phase::Recording } else { Phase::Announcing }
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        let tick = if self.unannounced == 0 { self.recorder.next_deadline() } else { NEVER };
+        tick.min(self.keeper.replicator.next_deadline().unwrap_or(NEVER))
+    }
+
+    pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
+        self.keeper.now = now.steady;
+        if self.unannounced == 0 && self.recorder.next_deadline() <= now.steady {
+            self.recorder.tick(now, &mut self.keeper, out)?;
+        }
+        self.keeper.replicator.tick(now.steady, &mut self.keeper.outbox);
+        Ok(())
+    }
+
+    /// Takes the node's sealed head. False if this log does not extend it.
+    pub fn sealed(&mut self, head: &Head) -> bool {
+        let extends = self.keeper.replicator.sealed(head);
+        if extends && head.blocks >= self.unannounced {
+            self.unannounced = 0;
+        }
+        extends
+    }
+
+    /// Confirms the writes that the witnesses now hold. Gives the head to offer for sealing, with
+    /// its proof against the `sealed` blocks, if either has moved.
+    pub fn confirm(
+        &mut self,
+        sealed: u64,
+        out: &mut Vec<Output>,
+    ) -> io::Result<Option<(Confirmed, Extension)>> {
+        let Some(confirmed) = self.keeper.replicator.confirmed() else { return Ok(None) };
+        let head = &confirmed.head.body;
+        if std::mem::replace(&mut self.reported, (head.blocks, sealed)) == self.reported {
+            return Ok(None);
+        }
+        self.recorder.confirm(head, out);
+        if head.blocks <= sealed {
+            return Ok(None);
+        }
+        let extension = Log::new(head, &self.store).extension(sealed).map_err(io::Error::other)?;
+        Ok(Some((confirmed.clone(), extension)))
+    }
+
+    pub fn describe(&self, status: &mut Status) {
+        self.recorder.describe(status);
+        status.incarnation = self.keeper.signer.incarnation;
+        status.copies = self.keeper.replicator.copies();
+        let confirmed = self.keeper.replicator.confirmed();
+        if let Some(Confirmed { head, holders }) = confirmed {
+            (status.confirmed_blocks, status.holders) = (head.body.blocks, holders.clone());
+        }
+        if self.unannounced > 0 {
+            let awaited = if confirmed.is_some() { "a seal" } else { "its witnesses" };
+            status.waiting_for = Some(awaited.into());
+        }
+    }
+}
+
+impl Storage for Keeper {
+    fn journal(&mut self, records: &[Record]) -> io::Result<()> {
+        self.journal.append(&encode_records(records));
+        self.journal.sync()
+    }
+
+    fn block(&mut self, block: Block) -> io::Result<()> {
+        let head = self.signer.sign(block.head);
+        self.replicator.append(self.now, head, block.pages, &mut self.outbox)?;
+        self.journal.reset(block.head.root);
+        Ok(())
+    }
+}
