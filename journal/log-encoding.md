@@ -37,7 +37,7 @@ compress at all. We kept one frame a chunk. A frame with a block for each column
 | 1,024 | 12.35 | 7.7 KB | 9.4 KB |
 | 4,096 | 11.05 | 23 KB | 25 KB |
 
-Even chunks that are four times too large for questions miss 8 bytes. The wait for an answer matters most, so we kept
+Even chunks of 23 KB miss 8 bytes. The wait for an answer matters most, so we kept
 512.
 
 | entries in a run leaf, children in a branch | all | proof for a busy key | for a quiet key |

@@ -48,11 +48,12 @@ Rebuilding each own run and comparing took 190 ns an event, at each of three wit
 order, so it is right if it has as many entries as there are records with keys, and each matches its record. That takes
 about 105 ns (a98cfc9). The rebuild now runs only to name the key that differs.
 
+Comparing runs misses two lies: a header that names too early an epoch, which hides history, and a snapshot with a copy
+of a dead record. The audit answers each with a probe, a read of a few pages that shows the log to be malformed.
+
 ## What is not solved
 
 A snapshot is written in the call that closes its block. That took 90 to 140 ms on the standard load, 0.5 s for a
 million live keys and 4 s for 8 million, where memory peaked at 1.2 GB. Spreading it means storing a snapshot in a later
 block than the one that it describes, which changes retention, backfill and resume. Running the packer on a thread of its
 own would keep ticks going without a change of format.
-
-The audit does not notice a header that names too early an epoch, or a snapshot with a copy of a dead record.

@@ -9,6 +9,7 @@ use inquest_roster::Position;
 use crate::codec::put_body;
 use crate::header::{Digest, Part, Run};
 use crate::index::Index;
+use crate::probe::{Probe, Target};
 use crate::rows::{Row, Rows};
 use crate::{Key, Log, Opened, Read, Record};
 
@@ -44,6 +45,17 @@ impl IndexAudit {
     /// Ready for the block numbered `next_block`.
     pub fn resume(log: &Log, next_block: u64) -> Read<Self> {
         Ok(Self { index: Index::resume(put_fingerprint, log, log.head_at(next_block)?.end)? })
+    }
+
+    /// A probe that shows the next block to be malformed, in a way that opening it does not. Call
+    /// this before `check`.
+    pub fn flaw(&self, block: &Opened) -> Option<Probe> {
+        let (info, index) = (&block.info, &self.index);
+        let strays = !info.positions.is_empty()
+            && info.origin != info.positions.start
+            && (block.located.epoch, info.origin) != (index.epoch, index.origin);
+        let target = strays.then_some(Target::Succession).or_else(|| surplus_copy(block))?;
+        Some(Probe { block: info.number, target })
     }
 
     /// Takes the next block, whatever it finds.
@@ -138,6 +150,18 @@ fn miscopied(run: &Rows, block: &Opened) -> Option<Discrepancy> {
         copy.is_none_or(|(_, fingerprint)| fingerprint != row.payload())
     })?;
     Some(Discrepancy { found: Some(row.position), ..hidden(row, 0) })
+}
+
+/// A copy of a record that the snapshot's run does not have as live. Where the counts agree, any
+/// such copy stands in for a missing one, which `miscopied` finds.
+fn surplus_copy(block: &Opened) -> Option<Target> {
+    let live = block.digest.iter().filter(|row| row.live).map(|row| row.position);
+    if block.copies.is_empty() || block.copies.len() <= live.clone().count() {
+        return None;
+    }
+    let live: foldhash::HashSet<Position> = live.collect();
+    let (position, _) = block.copies.iter().find(|(position, _)| !live.contains(position))?;
+    Some(Target::Copy(*position))
 }
 
 fn hidden(row: Row, before: Position) -> Discrepancy {

@@ -8,10 +8,10 @@ use crate::header::{Located, Part};
 use crate::history::Summary;
 use crate::page::Kind;
 use crate::pages::fetch;
-use crate::reader::SKIPS;
+use crate::probe::{Place, Probe, Target};
 use crate::rows::Rows;
 use crate::tree::{Leaf, Tree};
-use crate::{BlockInfo, Head, Key, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
+use crate::{BlockInfo, Head, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
 
 /// The most memory that an opened block may take: about 25 million records.
 const MAX_OPENED_BYTES: u64 = 4 << 30;
@@ -45,15 +45,6 @@ pub struct Opened {
     pub(crate) digest: Rows,
     /// The position and fingerprint of each of a snapshot's copies.
     pub(crate) copies: Vec<(Position, [u8; 8])>,
-}
-
-/// The way from a head to one leaf of a block.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Probe {
-    pub block: u64,
-    part: Part,
-    key: Key,
-    position: Position,
 }
 
 impl Block {
@@ -105,30 +96,24 @@ impl Opened {
 impl Log<'_> {
     /// Reads and checks every page of a block.
     pub fn open(&self, number: u64) -> Read<Opened> {
-        self.open_from(&mut Probe::start(number, Part::Records))
+        self.open_from(number, &mut Place::start(Part::Records))
     }
 
     /// If `open` is `Malformed`, the short way there.
     pub fn find_flaw(&self, number: u64) -> Read<Option<Probe>> {
-        let mut at = Probe::start(number, Part::Records);
-        match self.open_from(&mut at) {
+        let mut at = Place::start(Part::Records);
+        match self.open_from(number, &mut at) {
             Ok(_) => Ok(None),
-            Err(Unread::Malformed(_)) => Ok(Some(at)),
+            Err(Unread::Malformed(_)) => {
+                Ok(Some(Probe { block: number, target: Target::Leaf(at) }))
+            }
             Err(unread) => Err(unread),
         }
     }
 
-    /// Reads and checks the pages on the way to one leaf.
-    pub fn probe(&self, probe: &Probe) -> Read<()> {
-        let (_, block) = self.numbered(probe.block)?;
-        let Some(tree) = block.tree(probe.part, self.pages) else { return Ok(()) };
-        let leaf = tree.floor(&probe.key, probe.position)?;
-        check_start(&tree, probe, tree.rows(&leaf)?.at(0).position)
-    }
-
     /// Keeps `at` on the leaf that is being read.
-    fn open_from(&self, at: &mut Probe) -> Read<Opened> {
-        let (peaks, located) = self.numbered(at.block)?;
+    fn open_from(&self, number: u64, at: &mut Place) -> Read<Opened> {
+        let (peaks, located) = self.numbered(number)?;
         let (records, own, digest, copies) = Default::default();
         let (info, previous) = (located.info.clone(), peaks.summary());
         let mut opened = Opened { info, records, previous, located, own, digest, copies };
@@ -137,7 +122,7 @@ impl Log<'_> {
         let mut weight = 0;
         for part in [Part::Records, Part::Own, Part::Digest, Part::Copies] {
             let Some(tree) = opened.located.tree(part, self.pages) else { continue };
-            *at = Probe::start(at.block, part);
+            *at = Place::start(part);
             loop {
                 let leaf = tree.floor(&at.key, at.position)?;
                 weight += opened.absorb(&tree, &leaf, at)? as u64;
@@ -154,7 +139,7 @@ impl Log<'_> {
 
 impl Opened {
     /// Takes in a leaf, and says roughly how much memory that took.
-    fn absorb(&mut self, tree: &Tree, leaf: &Leaf, at: &Probe) -> Read<usize> {
+    fn absorb(&mut self, tree: &Tree, leaf: &Leaf, at: &Place) -> Read<usize> {
         if tree.kind == Kind::Run {
             let run = if at.part == Part::Own { &mut self.own } else { &mut self.digest };
             let before = run.weight();
@@ -173,22 +158,10 @@ impl Opened {
             }
         })?;
         tree.check(leaf, &extent)?;
-        check_start(tree, at, extent.least)?;
+        at.check_start(tree, extent.least)?;
         Ok(match at.part {
             Part::Copies => 16 * extent.count,
             _ => size_of::<Record>() * extent.count + tuple_bytes + 8 * leaf.page.content().len(),
         })
     }
-}
-
-impl Probe {
-    fn start(block: u64, part: Part) -> Self {
-        Self { block, part, key: Key::new(), position: 0 }
-    }
-}
-
-/// The first chunk of a block is the only one whose start no separator fixes.
-fn check_start(tree: &Tree, probe: &Probe, least: Position) -> Read<()> {
-    let is_first = tree.kind == Kind::Records && probe.key.is_empty() && probe.position == 0;
-    if is_first && least != tree.positions.start { Err(SKIPS) } else { Ok(()) }
 }

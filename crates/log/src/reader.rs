@@ -187,7 +187,7 @@ impl<'a> Log<'a> {
 
     /// The end of the last snapshot at or before `position`, and the origin. They are equal if
     /// there is no snapshot.
-    fn epoch(&self, position: Position) -> Read<(Position, Position)> {
+    pub(crate) fn epoch(&self, position: Position) -> Read<(Position, Position)> {
         let Some(last) = position.checked_sub(1) else { return Ok((0, 0)) };
         let block = self.locate(last)?;
         let ends_here = block.info.has_snapshot && block.info.positions.end == position;
@@ -200,7 +200,12 @@ impl<'a> Log<'a> {
         require(there, "a header names a snapshot that is not there").map(|()| block)
     }
 
-    fn find(&self, block: &Located, part: Part, position: Position) -> Read<Option<Record>> {
+    pub(crate) fn find(
+        &self,
+        block: &Located,
+        part: Part,
+        position: Position,
+    ) -> Read<Option<Record>> {
         let Some(tree) = block.tree(part, self.pages) else { return Ok(None) };
         let leaf = tree.floor(&[], position)?;
         let rows = tree.rows(&leaf)?;

@@ -116,7 +116,7 @@ fn rewritten(model: &Model, id: PageId, content: Vec<u8>) -> (Head, PageSet) {
 
 #[test]
 fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
-    let (mut malformed, mut misindexed) = (0, 0);
+    let (mut malformed, mut misindexed, mut probed) = (0, 0, 0);
     for seed in 0..4 {
         let mut model = Model::new(seed, [150, 9_000][seed as usize % 2]);
         (0..15).for_each(|_| model.block_of(12));
@@ -138,6 +138,12 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
                     let probed = log.probe(&log.find_flaw(15).unwrap().unwrap());
                     assert!(matches!(probed, Err(Unread::Malformed(_))), "{flaw}");
                 }
+                Ok(opened) if audit.flaw(&opened).is_some() => {
+                    let probe = audit.flaw(&opened).unwrap();
+                    assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
+                    assert_eq!(model.log().probe(&probe), Ok(()));
+                    probed += 1;
+                }
                 Ok(opened) if audit.clone().check(&opened).is_some() => misindexed += 1,
                 Ok(_) => {
                     let state = log.state(&[], at.max(180));
@@ -147,7 +153,10 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
             }
         }
     }
-    assert!(malformed > 300 && misindexed > 50, "{malformed} and {misindexed}");
+    assert!(
+        malformed > 300 && misindexed > 50 && probed > 0,
+        "{malformed}, {misindexed}, {probed}"
+    );
 }
 
 #[test]
@@ -160,6 +169,22 @@ fn the_audit_names_a_record_that_the_index_hides() {
     let wrong = audit.check(&model.blocks[20].open().unwrap()).unwrap();
     assert_eq!((wrong.expected, wrong.found), (Some(hidden.position), None));
     assert_eq!(model.log().version(&wrong.key, wrong.before), Ok(None));
+}
+
+#[test]
+fn a_probe_shows_a_copy_that_the_snapshot_has_as_dead() {
+    let mut model = Model::new(5, 1);
+    model.push(Entry::Open { peer: inquest_roster::NodeId(9) });
+    model.close();
+    let run = Page::unpack(model.blocks[0].pages.last().unwrap()).unwrap();
+    let mut content = run.content().to_vec();
+    // After the kind, the count, the column's length and the bytes to drop comes the live flag.
+    content[4] ^= 1;
+    let (head, pages) = rewritten(&model, run.id(), content);
+    let log = Log::new(&head, &pages);
+    let probe = IndexAudit::new().flaw(&log.open(0).unwrap()).unwrap();
+    assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
+    assert_eq!(model.log().probe(&probe), Ok(()));
 }
 
 #[test]

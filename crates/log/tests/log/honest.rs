@@ -112,7 +112,8 @@ fn a_resumed_packer_and_audit_go_on_identically() {
         model.records[resumed.next_position() as usize..].iter().for_each(|r| resumed.push(r));
         let block = resumed.close(model.now, Incarnation([7; 8]), 3);
         assert_eq!(Some(&block), model.blocks.last());
-        assert_eq!(audit.check(&block.open().unwrap()), None);
+        let opened = block.open().unwrap();
+        assert_eq!((audit.flaw(&opened), audit.check(&opened)), (None, None));
     }
 }
 

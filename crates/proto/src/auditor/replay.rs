@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Claim, View};
+use inquest_check::{Claim, Lookup, View};
 use inquest_log::{BlockInfo, Entry, IndexAudit, Opened, Read, Record, Unread};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Engine, Event, Kind, Program};
@@ -78,6 +78,9 @@ impl Replay {
             self.step(step, &program, court)?;
         }
         self.links.end_batch(court);
+        if let Some(probe) = self.index.flaw(block) {
+            court.hear([Claim::Malformed(Lookup::Page(probe))]);
+        }
         if let Some(discrepancy) = self.index.check(block) {
             court.hear(diagnose::index(discrepancy));
         }

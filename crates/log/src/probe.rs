@@ -1,0 +1,77 @@
+//! Short reads that show a flaw in a block, so that evidence need not hold all of it.
+
+use inquest_roster::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::header::{Located, Part};
+use crate::page::Kind;
+use crate::pages::require;
+use crate::reader::SKIPS;
+use crate::tree::Tree;
+use crate::{Key, Log, Read};
+
+/// A check of one spot in a block. On an honest log, none is `Malformed`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    pub block: u64,
+    pub(crate) target: Target,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Target {
+    /// The pages on the way to one leaf are well formed.
+    Leaf(Place),
+    /// The header's epoch and origin go on from those of the last block with records.
+    Succession,
+    /// If the snapshot has a copy at this position, its run has that record as live.
+    Copy(Position),
+}
+
+/// A place in one of a block's trees.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub part: Part,
+    pub key: Key,
+    pub position: Position,
+}
+
+impl Log<'_> {
+    pub fn probe(&self, probe: &Probe) -> Read<()> {
+        let (_, block) = self.numbered(probe.block)?;
+        match &probe.target {
+            Target::Leaf(place) => {
+                let Some(tree) = block.tree(place.part, self.pages) else { return Ok(()) };
+                let leaf = tree.floor(&place.key, place.position)?;
+                place.check_start(&tree, tree.rows(&leaf)?.at(0).position)
+            }
+            Target::Succession => self.check_succession(&block),
+            Target::Copy(position) => {
+                let Some(copy) = self.find(&block, Part::Copies, *position)? else { return Ok(()) };
+                let key = copy.entry.key().map(|(key, _)| key).unwrap_or_default();
+                let live = self.version(&key, block.info.positions.end)?;
+                let stands = live.is_some_and(|live| live.position == *position);
+                require(stands, "a snapshot has a copy of a record that does not stand")
+            }
+        }
+    }
+
+    fn check_succession(&self, block: &Located) -> Read<()> {
+        let start = block.info.positions.start;
+        let goes_on = block.info.positions.is_empty()
+            || block.info.origin == start
+            || self.epoch(start)? == (block.epoch, block.info.origin);
+        require(goes_on, "a header misplaces the last snapshot or loss")
+    }
+}
+
+impl Place {
+    pub fn start(part: Part) -> Self {
+        Self { part, key: Key::new(), position: 0 }
+    }
+
+    /// The first chunk of a block is the only one whose start no separator fixes.
+    pub fn check_start(&self, tree: &Tree, least: Position) -> Read<()> {
+        let is_first = tree.kind == Kind::Records && self.key.is_empty() && self.position == 0;
+        if is_first && least != tree.positions.start { Err(SKIPS) } else { Ok(()) }
+    }
+}
