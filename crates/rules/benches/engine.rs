@@ -81,6 +81,14 @@ fn jobs() {
     }
     bench.measure("jobs", &Vec::from_iter(tuples.into_iter().map(|tuple| (tuple, true))));
     assert!(bench.engine.get(bench.tuple("done", &[job()]).key()).is_some());
+    bench.report("jobs: restart", |Bench { engine, position, out, .. }| {
+        for worker in (1..=300).map(NodeId) {
+            engine.reset(*position + out.len() as u64, worker, *position, out);
+            engine.reopen(worker, *position);
+        }
+        engine.flush(*position + out.len() as u64, out);
+        out.len() as u64
+    });
 }
 
 /// What a checker spends on the rules for each derived event of `churn`.

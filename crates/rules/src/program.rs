@@ -152,6 +152,10 @@ impl Program {
         &self.tables[usize::from(space / 2) - 1]
     }
 
+    pub(crate) fn messages(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter().filter(|table| table.kind == Kind::Message)
+    }
+
     pub(crate) fn rule(&self, id: RuleId) -> Option<&Rule> {
         self.rules.get(usize::from(id.0))
     }

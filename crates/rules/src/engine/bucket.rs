@@ -63,7 +63,11 @@ impl Bucket {
     /// The number of `peer`'s row, or the number that it would get.
     #[inline]
     pub fn find(&self, peer: u16) -> Result<usize, usize> {
-        self.lines().binary_search_by_key(&peer, |&[low, high, ..]| u16::from_le_bytes([low, high]))
+        self.lines().binary_search_by_key(&peer, peer_of)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = u16> {
+        self.lines().iter().map(peer_of)
     }
 
     #[inline]
@@ -193,4 +197,8 @@ pub(super) fn encode(
         entry.extend_from_slice(&rule.0.to_le_bytes());
         support.iter().for_each(|&cited| push_int(entry, position.wrapping_sub(cited)));
     }
+}
+
+fn peer_of(&[low, high, ..]: &[u8; LINE_BYTES]) -> u16 {
+    u16::from_le_bytes([low, high])
 }

@@ -156,8 +156,7 @@ impl Engine {
 
     /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
     pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
-        let beliefs = self.messages(Table::space).flat_map(|space| space.with_peer(peer));
-        let mut keys: Vec<_> = beliefs.map(|row| row.key()).collect();
+        let mut keys = self.message_keys(peer, Table::space);
         keys.sort_unstable_by(|a, b| a.key().cmp(b.key()));
         let out = &mut Output { events: out, next: at };
         for tuple in keys {
@@ -220,12 +219,10 @@ impl Engine {
     /// Has the next flush send everything that stands for `peer`. A send that has not changed takes
     /// the record at `open` as its trigger.
     pub fn reopen(&mut self, peer: NodeId, open: Position) {
-        let mut sends = std::mem::take(&mut self.state.sends);
-        let change = self.state.changes.len() as u32;
-        let standing = self.messages(Table::head_space).flat_map(|space| space.with_peer(peer));
-        standing.for_each(|row| sends.push(row.key().key(), change, Seen::Something));
+        let standing = self.message_keys(peer, Table::head_space);
         let state = &mut self.state;
-        state.sends = sends;
+        let change = state.changes.len() as u32;
+        standing.iter().for_each(|send| state.sends.push(send.key(), change, Seen::Something));
         state.changes.push(Change { position: open, key: None, present: true });
         match state.opened.binary_search_by_key(&peer, |&(peer, _)| peer) {
             Ok(at) => state.opened[at] = (peer, open),
@@ -240,12 +237,12 @@ impl Engine {
     }
 
     pub fn has_beliefs(&self, peer: NodeId) -> bool {
-        self.messages(Table::space).any(|space| space.has_peer(peer))
+        self.has_messages(peer, Table::space)
     }
 
     /// Whether anything that was sent to `peer` stands.
     pub fn has_sends(&self, peer: NodeId) -> bool {
-        self.messages(Table::head_space).any(|space| space.has_peer(peer))
+        self.has_messages(peer, Table::head_space)
     }
 
     /// The live tuple under a key.
@@ -291,10 +288,17 @@ impl Engine {
         self.state.store.space(tuple.space()).find(tuple.key())
     }
 
-    /// One `space` of each message table.
-    fn messages(&self, space: fn(&Table) -> u8) -> impl Iterator<Item = &Space> {
-        let tables = self.program.tables.iter().filter(|table| table.kind == Kind::Message);
-        tables.map(move |table| self.state.store.space(space(table)))
+    fn has_messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> bool {
+        self.program.messages().any(|table| self.state.store.space(space(table)).has_peer(peer))
+    }
+
+    /// The keys with `peer` in one `space` of each message table.
+    fn message_keys(&mut self, peer: NodeId, space: fn(&Table) -> u8) -> Vec<Tuple> {
+        let store = &mut self.state.store;
+        self.program
+            .messages()
+            .flat_map(|table| store.space_mut(space(table)).keys_of(peer))
+            .collect()
     }
 }
 

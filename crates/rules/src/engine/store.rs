@@ -38,6 +38,9 @@ pub(super) struct Space {
     rows_of_peer: Vec<u32>,
     rows: usize,
     entry: Vec<u8>,
+    /// For [`Self::keys_of`], until the next row is added: peers and their buckets, sorted.
+    by_peer: Vec<(u16, u32)>,
+    was_scanned: bool,
 }
 
 /// Where a key's row is or would go, until its space next changes.
@@ -167,8 +170,29 @@ impl Space {
         self.rows_of(peer.0) > 0
     }
 
-    pub fn with_peer(&self, peer: NodeId) -> Cursor<'_> {
-        self.cursor(if self.has_peer(peer) { 0 } else { NONE }, Onward::All, Some(peer.0))
+    /// The keys of the messages to or from `peer`.
+    ///
+    /// There is no index by peer, which every change would pay for. But a restart asks for each peer
+    /// in turn, so where peers share few stems, a second call in a row lists them all at once.
+    pub fn keys_of(&mut self, peer: NodeId) -> Vec<Tuple> {
+        if !self.has_peer(peer) {
+            return Vec::new();
+        }
+        let is_sparse = self.rows < 2 * self.by_stem.len();
+        if !is_sparse || !std::mem::replace(&mut self.was_scanned, true) {
+            return self.cursor(0, Onward::All, Some(peer.0)).map(|row| row.key()).collect();
+        }
+        if self.by_peer.is_empty() {
+            for (id, bucket) in (0..).zip(&self.buckets) {
+                self.by_peer.extend(bucket.peers().map(|peer| (peer, id)));
+            }
+            self.by_peer.sort_unstable();
+        }
+        let listed = &self.by_peer[self.by_peer.partition_point(|&(other, _)| other < peer.0)..];
+        let ids = listed.iter().take_while(|(other, _)| *other == peer.0);
+        ids.flat_map(|&(_, id)| self.cursor(id, Onward::Stop, Some(peer.0)))
+            .map(|row| row.key())
+            .collect()
     }
 
     /// Rows that include all that match, by the narrowest index that there is.
@@ -211,6 +235,9 @@ impl Space {
             self.rows_of_peer.resize(self.rows_of_peer.len().max(peer + 1), 0);
             self.rows_of_peer[peer] += 1;
             self.rows += 1;
+            if std::mem::take(&mut self.was_scanned) {
+                self.by_peer = Vec::new();
+            }
         }
     }
 
