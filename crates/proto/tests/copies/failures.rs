@@ -247,3 +247,20 @@ fn storm(seed: u64) {
     }
     assert!(fleet.evidence.is_empty(), "{:?}", fleet.evidence);
 }
+
+/// Prints figures for docs/failures.md, in virtual time with a round trip of 40 ms.
+#[test]
+#[ignore = "a measurement"]
+fn measure_takeover() {
+    for blocks in [500, 5_000, 50_000] {
+        let mut fleet = Fleet::new(7, 0);
+        fleet.nodes.iter_mut().for_each(|node| node.block_ms = 5_000);
+        fleet.nodes[0].block_ms = 20;
+        fleet.run(blocks * 20);
+        fleet.nodes[0].block_ms = 100;
+        (1..=3).for_each(|node| fleet.kill(node));
+        let since = fleet.now;
+        let ms = fleet.run_until(600_000, |fleet| fleet.nodes[0].promised.closed > since);
+        println!("{blocks} blocks: writes are confirmed again after {ms} ms");
+    }
+}
