@@ -226,8 +226,7 @@ impl Replicator {
 
     /// A block that this disk has damaged may be nowhere else, and must not stall the log for good.
     fn needed_from(&self) -> u64 {
-        let base = self.base.min(self.store.floor());
-        self.store.last_damaged().map_or(base, |damaged| base.max(damaged + 1))
+        self.store.last_damaged().map_or(self.base, |damaged| self.base.max(damaged + 1))
     }
 
     fn is_ours(&self, holding: &Holding) -> bool {
