@@ -158,10 +158,14 @@ impl Tip {
 
     /// The least time that an active node has closed, unless it is overdue.
     pub fn horizon(&self, table: &Table, time: Time, roster: &Roster) -> Time {
-        let overdue = time.minus_ms(Pace::of(roster).grace_ms());
+        let last = self.header();
+        // The first seal after an outage passes nobody by: most heads are still on their way.
+        let resumes = last.height > 0 && time.ms_since(last.time) > LATE_MS;
+        let overdue =
+            if resumes { last.horizon } else { time.minus_ms(Pace::of(roster).grace_ms()) };
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));
         let least = active.map(|row| row.head.body.closed).filter(|&at| at >= overdue).min();
-        least.unwrap_or(overdue).min(time).max(self.header().horizon)
+        least.unwrap_or(overdue).min(time).max(last.horizon)
     }
 
     fn peaks_of(&self, node: NodeId) -> Option<&Extension> {

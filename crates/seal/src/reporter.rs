@@ -12,12 +12,17 @@ use crate::lots::Lots;
 use crate::pace::Pace;
 use crate::{Holding, Message, Report};
 
-/// Reports to two notaries drawn by lot, and draws again whenever its row stops moving.
+/// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
+/// while, so that one of them is correct, and then settles on a new pair.
 pub struct Reporter {
     signer: Signer,
     rosters: Rosters,
     lots: Lots,
-    notaries: Vec<NodeId>,
+    /// The notaries that get the reports, and when to cut them down to a pair.
+    carriers: Vec<NodeId>,
+    settle_at: Time,
+    /// The notaries that are asked for excerpts.
+    informants: Vec<NodeId>,
     /// The height of the latest certified excerpt, and this node's row there.
     height: u64,
     row: Option<Row>,
@@ -39,18 +44,21 @@ pub enum ReporterOutput {
     /// May be to this node's own notary.
     Send(NodeId, Message),
     /// This node's row in a certified seal later than any before, or the proof that it has none.
-    /// Comes with every seal until the reported incarnation is sealed, then every 1 to 3 s.
+    /// Comes with every seal until the reported incarnation is sealed, then every 1 or 2 s.
     Sealed { header: Header, row: Option<Row> },
     /// Answers [`Reporter::fetch_seal`].
     Seal(Certified),
 }
 
-const NOTARIES: usize = 2;
+const PAIR: usize = 2;
+/// Liars are under a third of the notaries, so they are all of these once in 60,000 draws at most.
+const MANY: usize = 10;
+const SETTLE_MS: u64 = 20_000;
+/// How many are asked for an excerpt when the usual one is silent.
+const INFORMANTS: usize = 4;
 const MAX_UNSEALED: usize = 64;
-/// A large certificate is checked less often, so that a node verifies about this many signatures
-/// for each seal that goes by.
-const SIGNATURES_PER_SEAL: usize = 100;
-const MAX_SEALS_SKIPPED: usize = 2;
+/// A certificate of more signatures than this is checked only for every second seal.
+const MAX_SIGNATURES_EACH_SEAL: usize = 100;
 
 impl Reporter {
     /// The signer's incarnation must be fresh and random; it need not be the recorder's.
@@ -59,7 +67,9 @@ impl Reporter {
             lots: Lots::new("reporter", &signer),
             signer,
             rosters,
-            notaries: Vec::new(),
+            carriers: Vec::new(),
+            settle_at: Time(0),
+            informants: Vec::new(),
             height: 0,
             row: None,
             ask_by: Time(0),
@@ -114,8 +124,8 @@ impl Reporter {
         out: &mut Vec<ReporterOutput>,
     ) {
         match message {
-            Message::Row(excerpt) if self.notaries.contains(&from) => {
-                self.excerpt(now, &excerpt, out)
+            Message::Row(excerpt) if self.informants.contains(&from) => {
+                self.excerpt(now, from, &excerpt, out)
             }
             Message::Seal(seal) if self.rosters.duties().is_notary(from) => self.seal(seal, out),
             _ => {}
@@ -125,8 +135,10 @@ impl Reporter {
 
     pub fn tick(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
         if self.ask_by <= now {
-            self.draw_notaries(now);
+            // Most likely nothing is being sealed, which is no reason to change carriers.
+            self.informants = self.draw(INFORMANTS);
             self.ask(now, out);
+            self.ask_by = now.plus_ms(self.pace().repeat_ms());
         }
         if self.send_at.is_some_and(|at| at <= now) {
             self.send(now, out);
@@ -144,9 +156,7 @@ impl Reporter {
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
-        if !self.notaries.iter().all(|&notary| rosters.duties().is_notary(notary)) {
-            self.ask_by = Time(0);
-        }
+        self.carriers.retain(|&notary| rosters.duties().is_notary(notary));
         self.rosters = rosters;
     }
 
@@ -154,40 +164,34 @@ impl Reporter {
         Pace::of(self.rosters.latest())
     }
 
-    fn draw_notaries(&mut self, now: Time) {
+    fn draw(&mut self, count: usize) -> Vec<NodeId> {
         let all = self.rosters.duties().notaries();
-        self.notaries.clear();
-        while self.notaries.len() < NOTARIES.min(all.len()) {
-            let drawn = self.lots.pick(all).filter(|notary| !self.notaries.contains(notary));
-            self.notaries.extend(drawn);
+        let mut drawn = Vec::new();
+        while drawn.len() < count.min(all.len()) {
+            let notary = self.lots.pick(all).filter(|notary| !drawn.contains(notary));
+            drawn.extend(notary);
         }
-        self.anxious = true;
-        self.unsealed.clear();
-        self.send_at = self.newest.as_ref().map(|_| now);
+        drawn
     }
 
     fn ask(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        let skipped =
+            u64::from(!self.anxious && self.rosters.duties().quorum() > MAX_SIGNATURES_EACH_SEAL);
+        let ask = Message::AskRow { node: self.signer.node, after: self.height + skipped };
+        out.extend(self.informants.iter().map(|&notary| ReporterOutput::Send(notary, ask.clone())));
         let pace = self.pace();
-        let (skipped, asked) = match self.anxious {
-            true => (0, NOTARIES),
-            false => {
-                ((self.rosters.duties().quorum() / SIGNATURES_PER_SEAL).min(MAX_SEALS_SKIPPED), 1)
-            }
-        };
-        let ask = Message::AskRow { node: self.signer.node, after: self.height + skipped as u64 };
-        let notaries = self.notaries.iter().take(asked);
-        out.extend(notaries.map(|&notary| ReporterOutput::Send(notary, ask.clone())));
-        let wait_ms = match self.height {
-            0 => pace.repeat_ms(),
-            _ => (skipped as u64 + 1) * pace.seal_ms + pace.decide_ms(0),
-        };
-        self.ask_by = now.plus_ms(wait_ms);
+        self.ask_by = now.plus_ms((skipped + 1) * pace.seal_ms + pace.propose_ms(0));
     }
 
     fn send(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        if self.carriers.len() < PAIR {
+            self.carriers = self.draw(PAIR);
+        } else if self.settle_at <= now {
+            self.carriers.truncate(PAIR);
+        }
         let Some(report) = &self.newest else { return };
         let message = Message::Report(report.clone());
-        out.extend(self.notaries.iter().map(|&to| ReporterOutput::Send(to, message.clone())));
+        out.extend(self.carriers.iter().map(|&to| ReporterOutput::Send(to, message.clone())));
         if self.unsealed.len() < MAX_UNSEALED {
             self.unsealed.push_back((now, report.head.body.blocks));
         }
@@ -196,7 +200,13 @@ impl Reporter {
         self.send_at = Some(now.plus_ms(self.pace().seal_ms * 3 / 2));
     }
 
-    fn excerpt(&mut self, now: Time, excerpt: &Excerpt, out: &mut Vec<ReporterOutput>) {
+    fn excerpt(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        excerpt: &Excerpt,
+        out: &mut Vec<ReporterOutput>,
+    ) {
         if excerpt.node != self.signer.node || excerpt.header.height <= self.height {
             return;
         }
@@ -217,9 +227,13 @@ impl Reporter {
         self.anxious = incarnation(self.newest.as_ref().map(|report| &report.head))
             .is_none_or(|reported| Some(reported) != incarnation(sealed));
         let pace = self.pace();
-        let patience_ms = pace.seal_ms + pace.decide_ms(0);
+        let patience_ms = pace.seal_ms + 2 * pace.batch_ms() + pace.propose_ms(0);
+        self.informants = vec![from];
         if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {
-            self.draw_notaries(now);
+            (self.carriers, self.settle_at) = (self.draw(MANY), now.plus_ms(SETTLE_MS));
+            (self.informants, self.anxious) = (self.draw(INFORMANTS), true);
+            self.unsealed.clear();
+            self.send_at = Some(now);
         }
         self.ask(now, out);
     }

@@ -71,6 +71,16 @@ fn every_liar_a_notary_in_a_fleet_with_relays() {
 }
 
 #[test]
+fn a_node_whose_notaries_both_lie_is_soon_sealed_through_others() {
+    let mut fleet = healthy(60, 1);
+    let mut notaries = fleet.notaries();
+    notaries.retain(|&notary| notary != fleet.leader());
+    notaries[..4].iter().for_each(|&liar| fleet.machine(liar).lie = Some(Lie::HoldsBack));
+    let worst_ms = (0..150).map(|_| fleet.run(100).max(fleet.worst_row_lag_ms())).max().unwrap();
+    assert!((3_000..6_000).contains(&worst_ms), "{worst_ms}");
+}
+
+#[test]
 fn the_leader_shows_a_double_vote() {
     let mut fleet = healthy(20, 1);
     let (leader, liar) = (fleet.leader(), other_notary(&fleet));
