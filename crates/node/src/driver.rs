@@ -11,8 +11,8 @@ use inquest_roster::NodeId;
 use crate::gossip::Chore;
 use crate::hub::Hub;
 
-/// How long a machine goes on taking inputs after its deadline, when more keep coming.
-const MAX_OVERRUN_MS: u64 = 5;
+/// The longest that a stream of inputs keeps a machine from its outputs and its timer.
+const ROUND_MS: u64 = 5;
 
 pub(crate) enum Job {
     Message { from: NodeId, framed: Bytes },
@@ -20,41 +20,62 @@ pub(crate) enum Job {
 }
 
 /// Returns when the node stops.
-pub(crate) fn drive(hub: &Hub, role: Role, mut machine: Box<dyn Machine>) {
+pub(crate) fn drive(hub: &Hub, role: Role, machine: Box<dyn Machine>) {
+    let mut driver = Driver { hub, role, machine, outputs: Vec::new(), writes_first: false };
     let inbox = hub.inboxes.machine(role);
-    let mut outputs = Vec::new();
-    let takes_writes = |machine: &dyn Machine| role == Role::Owner && machine.has_room();
-    while inbox.wait(hub.clock.instant(machine.next_deadline())) {
-        let began = hub.clock.now().steady;
-        for turn in 0.. {
-            let write = || takes_writes(&*machine).then(|| hub.writes.next()).flatten();
-            let write = || write().map(|write| Job::Input(Input::Write(write)));
-            // Peers and the application alternate, so neither can starve the other.
-            let job = if turn % 2 == 0 {
-                inbox.pop().or_else(write)
-            } else {
-                write().or_else(|| inbox.pop())
-            };
-            let Some(job) = job else { break };
-            let now = hub.clock.now();
-            if let Some(input) = job.into_input(role) {
-                machine.handle(now, input, &mut outputs);
+    while inbox.wait(hub.clock.instant(driver.machine.next_deadline())) {
+        driver.take_inputs();
+        driver.take_timer();
+        if driver.takes_writes() && hub.writes.any_queued() {
+            inbox.rouse();
+        }
+    }
+}
+
+struct Driver<'a> {
+    hub: &'a Hub,
+    role: Role,
+    machine: Box<dyn Machine>,
+    outputs: Vec<Output>,
+    writes_first: bool,
+}
+
+impl Driver<'_> {
+    fn take_inputs(&mut self) {
+        let mut now = self.hub.clock.now();
+        let until = now.steady.plus_ms(ROUND_MS);
+        while let Some(job) = self.next_job() {
+            if let Some(input) = job.into_input(self.role) {
+                self.machine.handle(now, input, &mut self.outputs);
             }
-            if now.steady >= machine.next_deadline().max(began).plus_ms(MAX_OVERRUN_MS)
-                || now.steady >= began.plus_ms(MAX_OVERRUN_MS) && !outputs.is_empty()
-            {
+            now = self.hub.clock.now();
+            if now.steady >= until {
                 break;
             }
         }
-        dispatch(hub, &mut outputs);
-        let now = hub.clock.now();
-        if machine.next_deadline() <= now.steady {
-            machine.handle(now, Input::Timer, &mut outputs);
-            dispatch(hub, &mut outputs);
+        dispatch(self.hub, &mut self.outputs);
+    }
+
+    fn take_timer(&mut self) {
+        let now = self.hub.clock.now();
+        if self.machine.next_deadline() <= now.steady {
+            self.machine.handle(now, Input::Timer, &mut self.outputs);
+            dispatch(self.hub, &mut self.outputs);
         }
-        if takes_writes(&*machine) && hub.writes.any_queued() {
-            inbox.rouse();
-        }
+    }
+
+    /// Peers and the application alternate, so that neither can starve the other.
+    fn next_job(&mut self) -> Option<Job> {
+        self.writes_first = !self.writes_first;
+        let queued = || self.hub.inboxes.machine(self.role).pop();
+        let write = || {
+            Some(Job::Input(Input::Write(self.takes_writes().then(|| self.hub.writes.next())??)))
+        };
+        if self.writes_first { write().or_else(queued) } else { queued().or_else(write) }
+    }
+
+    fn takes_writes(&self) -> bool {
+        self.role == Role::Owner && self.machine.has_room()
     }
 }
 

@@ -29,8 +29,10 @@ const SLOW_PERIOD: Duration = Duration::from_secs(4);
 const MAX_OFFERED: usize = 4_096;
 /// The most pieces that go out for one offer.
 const MAX_WANTED: usize = 32;
-/// How long a peer goes unheard after it sent something false.
-const MUTED: Duration = Duration::from_secs(2);
+/// A peer that brings nothing new gets one part in this many of the thread's time.
+const SHARE: u32 = 20;
+/// How far ahead of its share a peer may get before it goes unheard.
+const CREDIT: Duration = Duration::from_secs(2);
 
 pub(crate) enum Chore {
     Heard(NodeId, Bytes),
@@ -59,14 +61,15 @@ struct Gossiper<'a> {
     next_round: Instant,
     /// Those who may ask for evidence, once each.
     offered: HashSet<NodeId>,
-    muted: HashMap<NodeId, Instant>,
+    /// When each peer will be back within its share.
+    owing: HashMap<NodeId, Instant>,
 }
 
 /// Returns when the node stops.
 pub(crate) fn gossip(hub: &Hub) {
-    let (offered, muted) = Default::default();
+    let (offered, owing) = Default::default();
     let mut gossiper =
-        Gossiper { hub, eager_rounds: 0, next_round: Instant::now(), offered, muted };
+        Gossiper { hub, eager_rounds: 0, next_round: Instant::now(), offered, owing };
     let inbox = &hub.inboxes.gossip;
     while inbox.wait((hub.faults.count() > 0).then_some(gossiper.next_round)) {
         if let Some(chore) = inbox.pop() {
@@ -93,14 +96,7 @@ pub(crate) fn keep(hub: &Hub, evidence: &Evidence) -> Result<(), String> {
 impl Gossiper<'_> {
     fn take(&mut self, chore: Chore) {
         match chore {
-            Chore::Heard(from, _) if self.muted.get(&from) > Some(&Instant::now()) => {}
-            Chore::Heard(from, bytes) => {
-                let heard = decode(&bytes).map_err(|error| error.to_string());
-                if let Err(reason) = heard.and_then(|gossip| self.hear(from, gossip)) {
-                    tracing::debug!("gossip from node {}: {reason}", from.0);
-                    self.muted.insert(from, Instant::now() + MUTED);
-                }
-            }
+            Chore::Heard(from, bytes) => self.hear_within_share(from, &bytes),
             Chore::Greet(peer) => self.tell_version(peer),
             Chore::Announce => {
                 self.hub.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
@@ -117,6 +113,21 @@ impl Gossiper<'_> {
                 }
                 self.eager_rounds = EAGER_ROUNDS;
             }
+        }
+    }
+
+    fn hear_within_share(&mut self, from: NodeId, bytes: &[u8]) {
+        let (started, known) = (Instant::now(), self.hub.faults.count());
+        let owing = self.owing.get(&from).map_or(started, |&until| until.max(started));
+        if owing > started + CREDIT {
+            return;
+        }
+        let heard = decode(bytes).map_err(|error| error.to_string());
+        if let Err(reason) = heard.and_then(|gossip| self.hear(from, gossip)) {
+            tracing::debug!("gossip from node {}: {reason}", from.0);
+        }
+        if self.hub.faults.count() == known {
+            self.owing.insert(from, owing + (started.elapsed() * SHARE).min(CREDIT * 2));
         }
     }
 
@@ -146,7 +157,6 @@ impl Gossiper<'_> {
             }
             Gossip::WantRosters => {
                 self.send(from, &Gossip::Rosters(cluster.rosters().to_json()));
-                self.muted.insert(from, Instant::now() + MUTED / 20);
             }
             Gossip::Rosters(text) => roster::adopt(hub, &text)?,
             Gossip::Want(_) | Gossip::Evidence(..) | Gossip::Version(_) => {}
