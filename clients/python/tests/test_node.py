@@ -14,10 +14,12 @@ from inquest_client import Change, InquestError, Node, Watch, drop, put
 INQUEST = os.environ.get("INQUEST", str(Path(__file__).parents[3] / "target/debug/inquest"))
 NAMES = ["r-0", "r-1", "r-2", "r-3"]
 PATIENCE = 60.0
+# A loopback address of its own, so that no other socket takes a port before its node does.
+HOST = f"127.{os.getpid() // 256 % 256}.{os.getpid() % 256}.3"
 
 
 def free_ports(count: int) -> list[int]:
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    listeners = [socket.create_server((HOST, 0)) for _ in range(count)]
     ports = [listener.getsockname()[1] for listener in listeners]
     for listener in listeners:
         listener.close()
@@ -41,7 +43,7 @@ class RealNodes(unittest.TestCase):
         cls.addClassCleanup(folder.cleanup)
         cls.folder = Path(folder.name)
         ports = free_ports(len(NAMES))
-        lines = (f"{name} 127.0.0.1:{port}\n" for name, port in zip(NAMES, ports, strict=True))
+        lines = (f"{name} {HOST}:{port}\n" for name, port in zip(NAMES, ports, strict=True))
         (cls.folder / "nodes.txt").write_text("".join(lines))
         inquest = [INQUEST, "--dir", folder.name]
         init = [*inquest, "roster", "init", str(cls.folder / "nodes.txt")]
