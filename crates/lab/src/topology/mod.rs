@@ -136,6 +136,8 @@ fn node_number(name: &str) -> Option<u32> {
 }
 
 fn parse_cost(text: &str, line: usize) -> Result<u32> {
+    let is_ambiguous = text.trim().len() <= 7 && text.trim().ends_with(".000");
+    ensure!(!is_ambiguous, "line {line}: `{text}` may have a thousands point; write digits only");
     match text.trim().parse::<f64>() {
         Ok(cost) if cost.fract() == 0.0 && (1.0..=MAX_COST.into()).contains(&cost) => {
             Ok(cost as u32)
@@ -172,7 +174,10 @@ mod tests {
             node [ id 3 label \"a [b]\" graphics [ x -1.5 ] ] node [id 9]
             edge [ source 7 target 3 cost 5 ] edge [ source 3 target 9 ] ]";
         let spreadsheet = "Source;Target;Cost\r\n\"r-0\";\"r-1\";5\r\n;;\r\nR-1; r-2;\r\n";
-        for text in [graphml, gml, spreadsheet, "# links\nr-0 r-1 5 # slow\n\nr-2\tr-1\n"] {
+        let reordered = "note,cost,to,from\nold link,5,r-1,r-0\n,,r-2,r-1";
+        for text in
+            [graphml, gml, spreadsheet, reordered, "# links\nr-0 r-1 5 # slow\n\nr-2\tr-1\n"]
+        {
             assert_eq!(links(text), [(0, 1, 5), (1, 2, 1)], "{text}");
         }
     }
@@ -197,6 +202,9 @@ mod tests {
         assert!(error("r-0 r-1\nr-1 r-2 fast").starts_with("line 2: `fast` is not a cost"));
         assert!(error("r-0 r-1 2.5").starts_with("line 1: `2.5` is not a cost"));
         assert!(error("r-0 r-1\nr-1 r2").starts_with("line 2: `r2` is not named like"));
+        assert!(error("r-0 r-1 2.000").contains("thousands point"));
+        assert!(error("r-0,r-1,#N/A").starts_with("line 1: `#n/a` is not a cost"));
+        assert!(error("from,to,cost\nr-0,r-1,1,200").starts_with("line 2: there are 4 columns"));
         assert!(error("r-0 r-1 1 2").starts_with("line 1: there are 4 columns"));
         assert!(error("graph [\nnode [ id 0 ]\nedge [ source 0 target 1 ] ]").contains("line 3"));
         assert!(error("graph [ node [ id 0 ]").contains("cut short"));
