@@ -42,6 +42,7 @@ pub async fn run(args: Args, dir: &Dir) -> Result<()> {
         if dir.path() == Path::new(".") { std::env::temp_dir() } else { dir.path().into() };
     println!("Starting {NODES} nodes that run routing and batch jobs, each in its own process.");
     let played = with_scratch(&parent, &blueprint, async |lab| {
+        lab.bring_up().await?;
         let stage = Stage(lab);
         stage.flip().await?;
         stage.absence().await?;

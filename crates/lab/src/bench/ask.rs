@@ -89,6 +89,26 @@ impl Way {
 }
 
 impl Score {
+    pub fn of<'a>(
+        truth: &Truth,
+        cases: impl IntoIterator<Item = &'a Case>,
+        answers: &[Asked],
+    ) -> Self {
+        let mut score = Self::default();
+        for (case, asked) in cases.into_iter().zip(answers) {
+            score.add(truth, case, asked);
+        }
+        score
+    }
+
+    pub fn count_breaches(&mut self, other: &Self) {
+        self.breaches.iter_mut().zip(other.breaches).for_each(|(sum, count)| *sum += count);
+    }
+
+    pub fn wait_ms(&self, share: f64) -> f64 {
+        quantile(&self.waits_ms, share)
+    }
+
     pub fn add(&mut self, truth: &Truth, case: &Case, asked: &Asked) -> &Verdict {
         let (verdict, breaches) = match &asked.answer {
             Ok(answer) => {

@@ -4,6 +4,7 @@ mod ask;
 mod figures;
 mod judge;
 mod meter;
+mod old;
 mod options;
 mod plant;
 mod probes;
@@ -18,10 +19,13 @@ use inquest_net::Dir;
 use inquest_roster::NodeId;
 use judge::Truth;
 pub use options::{Options, Workload};
+use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::{self, Blueprint, Lab, Site};
 use crate::load::prefix_count;
+use crate::orders::Usage;
+use crate::sim::Past;
 use crate::topology::Topology;
 
 const FILL_WAIT: Duration = Duration::from_secs(600);
@@ -31,16 +35,18 @@ const SETTLE: Duration = Duration::from_secs(10);
 /// Runs a benchmark on the cluster that is up in `dir`, or else on one of its own.
 pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     let seed = options.seed.unwrap_or_else(crate::new_seed);
+    let needs_its_own = options.nodes.is_some() || options.workload == Workload::Old;
     let is_up = |lab: &Lab| {
         lab.plan.site != Site::All || lab.share().into_iter().any(|node| lab.is_running(node))
     };
-    if let Some(lab) = Lab::open(dir).ok().filter(|lab| options.nodes.is_none() && is_up(lab)) {
+    if let Some(lab) = Lab::open(dir).ok().filter(|lab| !needs_its_own && is_up(lab)) {
         let fixed = options.liars.is_some() || options.prefixes.is_some();
         ensure!(
             !fixed,
             "a running cluster has its own liars and prefixes; add --nodes for a new one"
         );
-        return Bench::new(lab, options, seed).await?.run().await;
+        let usage = meter::usage(&lab).await;
+        return Bench::new(lab, options, seed, &usage)?.run().await;
     }
 
     let nodes = options.own_nodes();
@@ -55,7 +61,16 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     eprintln!("starting {nodes} nodes, seed {seed}");
     // Under `dir`, because the system's folder for scratch files may be in memory.
     cluster::with_scratch(dir.path(), &blueprint, async |lab| {
-        Bench::new(lab, options, seed).await?.run().await
+        if options.workload == Workload::Old {
+            // Its nodes start only once their past is written.
+            let lies = |node| lab.plan.liars.get(&node).copied().into_iter().collect();
+            let usage = (0..nodes).map(|node| Some(Usage { lies: lies(node), ..Usage::default() }));
+            let usage: Vec<_> = usage.collect();
+            return Bench::new(lab, options, seed, &usage)?.run().await;
+        }
+        lab.bring_up().await?;
+        let usage = meter::usage(&lab).await;
+        Bench::new(lab, options, seed, &usage)?.run().await
     })
     .await
 }
@@ -69,20 +84,31 @@ struct Bench {
     /// The rate of the load, and when its prefixes were all in.
     rate: u32,
     filled: Option<Instant>,
+    /// While this is set, causes are planted in it rather than in the running cluster.
+    past: Mutex<Option<Past>>,
     figures: Figures,
 }
 
 impl Bench {
-    async fn new(lab: Lab, options: Options, seed: u64) -> Result<Self> {
+    fn new(lab: Lab, options: Options, seed: u64, usage: &[Option<Usage>]) -> Result<Self> {
         let standard =
             ["route", "deny", "done"].map(|name| lab.program.table_named(name).is_some());
         ensure!(standard == [true; 3], "benchmarks need a cluster with the standard program");
-        let usage = meter::usage(&lab).await;
         let rate = usage.iter().flatten().map(|usage| usage.rate).max().unwrap_or(0);
-        let truth = Truth::new(&lab, &usage);
+        let truth = Truth::new(&lab, usage);
         ensure!(truth.correct().len() >= 4, "benchmarks need four correct nodes that are up");
         let (rng, figures) = (crate::seeded(seed, "bench", 0), Figures::default());
-        Ok(Self { lab, options, seed, rng, truth, rate, filled: None, figures })
+        Ok(Self {
+            lab,
+            options,
+            seed,
+            rng,
+            truth,
+            rate,
+            filled: None,
+            past: Mutex::new(None),
+            figures,
+        })
     }
 
     async fn run(mut self) -> Result<Figures> {
@@ -99,6 +125,7 @@ impl Bench {
             Workload::Everyday => self.everyday().await?,
             Workload::Wide | Workload::Deep => self.large().await?,
             Workload::Absent => self.absent().await?,
+            Workload::Old => self.old().await?,
             Workload::Record => self.record().await?,
             Workload::Recover => self.recover().await?,
         }

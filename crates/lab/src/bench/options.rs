@@ -11,7 +11,7 @@ use crate::topology::MAX_NODES;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     pub workload: Workload,
-    /// Start a cluster of this size, even if one is running in --dir [default: 64]
+    /// Start a cluster of this size, even if one is running in --dir [default: 64; 20 for old]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(5..=MAX_NODES as i64))]
     pub nodes: Option<u16>,
     /// The standard load [default: 20000 for record, else 2000; a running cluster keeps its own]
@@ -59,6 +59,9 @@ pub struct Options {
     /// Added to each of the asker's round trips [default: 20 for deep, else 0]
     #[arg(long, value_name = "MS")]
     pub round_trip_ms: Option<u64>,
+    /// old: how long the fleet records on each day of its past
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = value_parser!(u64).range(5..=80_000))]
+    pub daily_s: u64,
     /// recover: delete the node's data before it restarts
     #[arg(long)]
     pub wipe: bool,
@@ -74,6 +77,8 @@ pub enum Workload {
     Deep,
     /// A why-not that has to cover the fleet
     Absent,
+    /// Everyday questions about 29 days ago, against the same about the last minute
+    Old,
     /// What recording costs
     Record,
     /// From a restart until the node records again
@@ -96,7 +101,11 @@ pub enum Shape {
 
 impl Options {
     pub(super) fn own_nodes(&self) -> usize {
-        self.nodes.unwrap_or(64).into()
+        self.nodes.unwrap_or(if self.workload == Workload::Old { 20 } else { 64 }).into()
+    }
+
+    pub(super) fn questions(&self) -> usize {
+        self.seconds as usize * self.qps as usize
     }
 
     pub(super) fn own_liars(&self) -> f64 {

@@ -87,7 +87,7 @@ impl Bench {
             plot.originate(self, origin, true);
         }
         let announced = self.write(&mut plots).await?;
-        tokio::time::sleep(SPREAD).await;
+        self.pause(SPREAD).await;
 
         let before: Vec<_> = plots.iter().map(Plot::routes).collect();
         let mut causes = Vec::new();
@@ -124,7 +124,7 @@ impl Bench {
         let (mut plots, node) = (self.plots(1).await?, self.any_correct());
         plots[0].originate(self, node, true);
         self.write(&mut plots).await?;
-        tokio::time::sleep(SPREAD).await;
+        self.pause(SPREAD).await;
         let before = plots[0].routes();
         let cause = plots[0].originate(self, node, false);
         let withdrawn = self.write(&mut plots).await?;
@@ -190,6 +190,15 @@ impl Bench {
         for (node, present, tuple) in plots.iter_mut().flat_map(|plot| plot.pending.drain(..)) {
             writes.entry((node, present)).or_default().push(tuple);
         }
+        if let Some(past) = &mut *self.past.lock() {
+            let before = past.now();
+            // So that these inputs follow the last ones in time, as confirmed writes would.
+            past.run(1);
+            for ((node, present), tuples) in writes {
+                past.write(node, self.lab.changes(&tuples, present)?);
+            }
+            return Ok(before);
+        }
         let faithful = self.truth.carriers();
         let written = writes.iter().map(async |(&(node, present), tuples)| {
             let write = self.lab.write(node, tuples, present);
@@ -223,11 +232,22 @@ impl Bench {
         Ok(program.show(&tuple?, roster))
     }
 
+    async fn pause(&mut self, span: Duration) {
+        match self.past.get_mut() {
+            Some(past) => past.run(span.as_millis() as u64),
+            None => tokio::time::sleep(span).await,
+        }
+    }
+
     /// Waits out the longest chase after a withdrawal, and returns the sealed window since `from`.
     async fn settled(&mut self, from: Time) -> Result<Scope> {
         let rounds = self.lab.nodes().len().min(128) as u64;
         let chase = Duration::from_millis(2 * rounds * self.lab.roster().timing.tick_ms);
-        tokio::time::sleep(SPREAD + chase).await;
+        self.pause(SPREAD + chase).await;
+        if let Some(past) = self.past.get_mut() {
+            let to = past.now();
+            return Ok(self.scope(from, to));
+        }
         let (node, to) = (self.any_correct(), Time::now());
         self.lab.sealed(node, to).await?;
         Ok(self.scope(from, to))

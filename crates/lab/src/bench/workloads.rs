@@ -28,7 +28,7 @@ impl Bench {
             true => Way::Cold(self.lab.clone()),
             false => Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?,
         };
-        let count = self.options.seconds as usize * self.options.qps as usize;
+        let count = self.options.questions();
         let cases: Vec<_> = cases.iter().cycle().take(count).collect();
         eprintln!("asking {count} questions");
         let meter = Meter::start(&self.lab, self.notaries()).await;
@@ -42,10 +42,7 @@ impl Bench {
         let cpu_us = meter.finish(&mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
-        let mut score = Score::default();
-        for (case, asked) in cases.iter().zip(&answers) {
-            score.add(&self.truth, case, asked);
-        }
+        let score = Score::of(&self.truth, cases, &answers);
         score.put_zeros(&mut self.figures);
         score.put_answers("", &mut self.figures);
         Ok(())
@@ -106,7 +103,7 @@ impl Bench {
 
         self.check_offline(case).await?;
 
-        large.breaches.iter_mut().zip(small.breaches).for_each(|(sum, count)| *sum += count);
+        large.count_breaches(&small);
         large.put_zeros(&mut self.figures);
         if crowded {
             small.put_answers("everyday_", &mut self.figures);
@@ -151,11 +148,7 @@ impl Bench {
         let (cases, gap) = (cases.iter().cycle(), Duration::from_secs(1) / self.options.qps);
         let answers =
             Way::fresh(lab).await?.on_schedule(cases.clone().take_while(|_| !over()), gap).await;
-        let mut score = Score::default();
-        for (case, asked) in cases.zip(&answers) {
-            score.add(&self.truth, case, asked);
-        }
-        Ok(score)
+        Ok(Score::of(&self.truth, cases, &answers))
     }
 
     /// Why the last task's output exists: every task's `finish` must be verified.

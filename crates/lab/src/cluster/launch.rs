@@ -17,8 +17,8 @@ pub async fn down(dir: &Dir) -> Result<usize> {
     process::stop(dir, &Plan::read(dir)?.names()).await
 }
 
-/// Runs `task` on a new cluster in a folder of its own under `parent`, then removes both, even
-/// after an error or Ctrl-C.
+/// Prepares a cluster in a folder of its own under `parent`, for `task` to bring up and use. Then
+/// ends the nodes and removes the folder, even after an error or Ctrl-C.
 pub async fn with_scratch<T>(
     parent: &Path,
     blueprint: &Blueprint,
@@ -33,7 +33,7 @@ pub async fn with_scratch<T>(
     let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
     let stop = futures::future::select_all(signals.iter_mut().map(|one| Box::pin(one.recv())));
     let result = tokio::select! {
-        result = async { task(Lab::up(&dir, blueprint).await?).await } => result,
+        result = async { blueprint.write(&dir)?; task(Lab::open(&dir)?).await } => result,
         _ = stop => Err(Interrupted.into()),
     };
     process::kill(&dir, &blueprint.plan.names()).await?;
@@ -132,7 +132,8 @@ impl Lab {
         }
     }
 
-    async fn bring_up(&self) -> Result<()> {
+    /// Starts the nodes of a prepared folder, with their links, load and lies.
+    pub async fn bring_up(&self) -> Result<()> {
         let share = self.share();
         self.start(&share).await?;
         self.recording(&share).await?;
@@ -145,7 +146,8 @@ impl Lab {
         self.each(&share, |node| self.give_first_orders(node)).await.into_iter().collect()
     }
 
-    async fn give_links(&self, node: NodeId, peers: &[(usize, u32)]) -> Result<Time> {
+    /// The inputs that put up a node's links to `peers`.
+    pub(crate) fn links(&self, peers: &[(usize, u32)]) -> Vec<String> {
         // A program of the user's own need not have links, or costs on them.
         let columns = self.program.table_named("link").map_or(0, |table| table.columns.len());
         let names = &self.plan.topology.names;
@@ -154,7 +156,11 @@ impl Lab {
             2 => Some(format!("link({}, {cost})", names[peer])),
             _ => None,
         };
-        let links: Vec<_> = peers.iter().filter_map(link).collect();
+        peers.iter().filter_map(link).collect()
+    }
+
+    async fn give_links(&self, node: NodeId, peers: &[(usize, u32)]) -> Result<Time> {
+        let links = self.links(peers);
         if links.is_empty() {
             return Ok(self.status(node).await?.clock);
         }

@@ -77,12 +77,16 @@ impl Lab {
 
     /// Gives or retracts inputs, and returns once they are saved.
     pub async fn write(&self, node: NodeId, tuples: &[String], present: bool) -> Result<Time> {
+        self.apply(node, self.changes(tuples, present)?).await
+    }
+
+    pub fn changes(&self, tuples: &[String], present: bool) -> Result<Vec<Change>> {
         let parse = if present { Program::parse_tuple } else { Program::parse_key };
         let change = |text: &String| {
             let tuple = parse(&self.program, text, self.roster());
             Ok(Change { tuple: tuple.with_context(|| format!("cannot give {text}"))?, present })
         };
-        self.apply(node, tuples.iter().map(change).collect::<Result<_>>()?).await
+        tuples.iter().map(change).collect()
     }
 
     pub async fn apply(&self, node: NodeId, changes: Vec<Change>) -> Result<Time> {

@@ -45,6 +45,22 @@ pub(super) struct Process {
 }
 
 impl Host {
+    /// A correct machine with an empty disk and a true clock, switched off.
+    pub fn new(me: NodeId, key: SecretKey, cluster: &Arc<Cluster>, disk_seed: u64) -> Self {
+        Self {
+            me,
+            key,
+            cluster: cluster.clone(),
+            disk: MemoryDisk::new(disk_seed),
+            backup: None,
+            skew_ms: 0,
+            paused_until: Time(0),
+            process: None,
+            application: Application::new(cluster.latest_program()),
+            liar: None,
+        }
+    }
+
     pub fn clocks(&self, truth: Time) -> Now {
         let steady_skew_ms =
             self.process.as_ref().map_or(self.skew_ms, |process| process.steady_skew_ms);

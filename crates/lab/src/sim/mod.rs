@@ -10,6 +10,7 @@ mod convergence;
 mod history;
 mod host;
 mod network;
+mod past;
 mod plan;
 mod promises;
 mod run;
@@ -25,6 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use inquest_roster::Hash;
 use parking_lot::Mutex;
+pub(crate) use past::Past;
 use serde::Serialize;
 pub use summary::{Summary, Tally};
 

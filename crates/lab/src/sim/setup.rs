@@ -5,12 +5,10 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_roster::{COPIES, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
 use inquest_rules::STANDARD;
-use inquest_store::MemoryDisk;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::application::Application;
 use super::host::{Compromise, Host};
 use super::network::Network;
 use super::plan::Plan;
@@ -48,17 +46,9 @@ pub(super) fn world(seed: u64, plan: &Plan) -> World {
     };
     let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
     let cluster = Arc::new(Cluster::new(rosters).expect("the standard program parses"));
-    let host = |(index, key)| Host {
-        me: node_id(index),
-        key,
-        cluster: cluster.clone(),
-        disk: MemoryDisk::new(rng.random()),
-        backup: None,
-        skew_ms: rng.random_range(-3..=3),
-        paused_until: Time(0),
-        process: None,
-        application: Application::new(cluster.latest_program()),
-        liar: None,
+    let host = |(index, key)| {
+        let host = Host::new(node_id(index), key, &cluster, rng.random());
+        Host { skew_ms: rng.random_range(-3..=3), ..host }
     };
     let mut hosts: Vec<_> = keys.into_iter().enumerate().map(host).collect();
     for &(node, skew_ms) in &plan.skews {

@@ -1,0 +1,78 @@
+//! `old`: the same questions about 29 days ago and about the last minute, from a cold disk.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use inquest_roster::Time;
+
+use super::Bench;
+use super::ask::{Score, Way, warmed};
+use super::judge::Case;
+use crate::sim::Past;
+
+const DAY_MS: u64 = 86_400_000;
+const DAYS: u64 = 29;
+/// Events a node a second while the past is written.
+const THINNED_RATE: u32 = 100;
+/// Long enough for the load to have originated all its prefixes.
+const FILL_MS: u64 = 15_000;
+
+impl Bench {
+    pub(super) async fn old(&mut self) -> Result<()> {
+        let (began, daily_ms) =
+            (Time::now().minus_ms(DAYS * DAY_MS + 3_600_000), self.options.daily_s * 1_000);
+        let mut past = Past::begin(&self.lab, began, THINNED_RATE)?;
+        past.run(FILL_MS);
+        *self.past.get_mut() = Some(past);
+        let old = self.plant_everyday().await?;
+        let mut past = self.past.get_mut().take().expect("planting leaves the past in place");
+        eprintln!("writing {DAYS} days, with {} s of recording in each", self.options.daily_s);
+        for day in 1..=DAYS {
+            past.run(daily_ms);
+            past.switch_on_at(began.plus_ms(day * DAY_MS))?;
+            // Ctrl-C is heard only between steps.
+            tokio::task::yield_now().await;
+        }
+        past.end()?;
+
+        self.lab.bring_up().await?;
+        self.start_load().await?;
+        let recent = self.plant_everyday().await?;
+        self.steady_load().await?;
+        let (recent, mut old) = (self.ask_cold(&recent).await?, self.ask_cold(&old).await?);
+        let usage = super::meter::usage(&self.lab).await;
+        self.figures.put("recorded_days", DAYS);
+        self.figures.put("recorded_s_each_day", self.options.daily_s);
+        self.figures
+            .put("fleet_events", usage.iter().flatten().map(|node| node.events).sum::<u64>());
+        old.count_breaches(&recent);
+        old.put_zeros(&mut self.figures);
+        recent.put_answers("recent_", &mut self.figures);
+        self.figures.measure("old_to_recent_p50", old.wait_ms(0.5) / recent.wait_ms(0.5));
+        self.figures.measure("old_to_recent_p99", old.wait_ms(0.99) / recent.wait_ms(0.99));
+        old.put_answers("", &mut self.figures);
+        Ok(())
+    }
+
+    async fn ask_cold(&self, cases: &[Case]) -> Result<Score> {
+        let way = Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?;
+        let files = walkdir::WalkDir::new(self.lab.dir.path()).into_iter().flatten();
+        // A file may have been replaced since it was listed.
+        files
+            .filter(|entry| entry.file_type().is_file())
+            .for_each(|entry| drop(uncache(entry.path())));
+        let cases = cases.iter().cycle().take(self.options.questions());
+        let answers =
+            way.on_schedule(cases.clone(), Duration::from_secs(1) / self.options.qps).await;
+        Ok(Score::of(&self.truth, cases, &answers))
+    }
+}
+
+/// Takes a file out of the page cache, where the system allows that.
+fn uncache(path: &std::path::Path) -> std::io::Result<()> {
+    let file = std::fs::File::open(path)?;
+    file.sync_all()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}
