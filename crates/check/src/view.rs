@@ -39,11 +39,17 @@ impl<'a> View<'a> {
 
     /// The program and timing of the block that holds `position`.
     ///
-    /// A block under a roster version that the checker lacks cannot be judged yet.
+    /// A block under a roster version that the checker lacks cannot be judged yet, unless the head
+    /// shows that the node lacked it too. Only a node that lost its log can go back to an older one.
     pub fn rules_at(&self, position: Position) -> Read<(&'a Program, Timing)> {
         let version = self.log.block_at(position)?.roster_version;
         match (self.cluster.program(version), self.cluster.rosters().version(version)) {
             (Some(program), Some(roster)) => Ok((program, roster.timing)),
+            _ if version > self.head.roster_version
+                && position >= self.log.block_at(self.head.body.end - 1)?.origin =>
+            {
+                Err(Unread::Malformed("a block names a newer roster version than its head"))
+            }
             _ => Err(Unread::Unsealed),
         }
     }

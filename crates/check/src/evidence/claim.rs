@@ -1,6 +1,6 @@
 //! What can be held against one node's log.
 
-use inquest_log::{Batch, Commitment, Head, Key, Log, Probe, Read, Unread};
+use inquest_log::{Batch, Commitment, Head, Key, Probe, Read, Unread};
 use inquest_roster::{Position, Signed, Time};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,7 @@ pub enum Lookup {
     LastChanges { prefix: Key, before: Position, not_before: Position },
     Changes { prefix: Key, from: Position, until: Position, limit: u32 },
     Page(Probe),
+    Rules { position: Position },
 }
 
 impl std::hash::Hash for Claim {
@@ -114,7 +115,7 @@ impl Claim {
 
     fn find(&self, view: &View) -> Found {
         match self {
-            Self::Malformed(lookup) => lookup.run(&view.log).map(|()| None),
+            Self::Malformed(lookup) => lookup.run(view).map(|()| None),
             Self::Unreadable { look, frame } => {
                 let mut view = View::new(view.cluster, view.head, view.pages);
                 frame.focus(&mut view)?;
@@ -142,7 +143,8 @@ impl Claim {
 }
 
 impl Lookup {
-    fn run(&self, log: &Log) -> Read<()> {
+    fn run(&self, view: &View) -> Read<()> {
+        let log = &view.log;
         match self {
             Self::Record { position } => log.record(*position).map(drop),
             Self::Standing { position, as_of } => log.standing(*position, *as_of).map(drop),
@@ -157,6 +159,7 @@ impl Lookup {
                 log.changes(prefix, *from..*until, *limit as usize).map(drop)
             }
             Self::Page(probe) => log.probe(probe),
+            Self::Rules { position } => view.rules_at(*position).map(drop),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Sends messages that no rule produces. It logs them, with the causes of true ones where it can.
 
 use inquest_proto::Invention;
+use inquest_roster::Position;
 use inquest_rules::{Cause, Engine, Event, RuleId, Support, Tuple};
 
 use super::forgery::{message, peers, standing_messages, tempting};
@@ -48,7 +49,8 @@ impl Story for FalseSend {
                     event.tuple = other;
                     plot.told_at(position, &event.tuple);
                 }
-                other => self.extra.extend(other),
+                Some(other) => self.extra.push(other),
+                None => keep_false(plot, position, event),
             }
         }
         // A message to a peer without a session would be logged and never leave.
@@ -62,6 +64,19 @@ impl Story for FalseSend {
             run.events.push(event);
         }
         engine.restore_flush();
+    }
+}
+
+/// The true news of an output would replace the false one, so it goes out without grounds too.
+fn keep_false(plot: &mut Plot, position: Position, event: &mut Event) {
+    let is_output = plot.program().table(event.tuple.table()).is_some_and(|t| t.name == "stored");
+    if let Cause::Rule { support, .. } = &mut event.cause
+        && is_output
+        && event.present
+        && plot.concerns(&event.tuple)
+    {
+        support.truncate(1);
+        plot.told_at(position, &event.tuple);
     }
 }
 

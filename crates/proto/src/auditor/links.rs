@@ -114,7 +114,8 @@ impl Links {
             if expiry >= time {
                 self.first_expiry = self.first_expiry.min(expiry);
             } else if engine.has_beliefs(peer) {
-                court.hear(a_belief(engine, peer).map(|key| Claim::Overheld { key, before }));
+                let belief = std::iter::once_with(|| a_belief(engine, peer)).flatten();
+                court.hear(belief.map(|key| Claim::Overheld { key, before }));
             }
         }
     }

@@ -100,8 +100,12 @@ impl Auditor {
     }
 
     fn next(&mut self, view: &mut View, block: &Opened, found: &mut Vec<Evidence>) -> Read<()> {
-        view.cluster.program(block.info.roster_version).ok_or(Unread::Unsealed)?;
         view.floor = block.info.positions.start;
+        if view.cluster.program(block.info.roster_version).is_none() {
+            let claim = Claim::Malformed(Lookup::Rules { position: view.floor });
+            Court { view, auditor: self, found, tested: 0 }.hear([claim]);
+            return Err(Unread::Unsealed);
+        }
         let mut replay = match self.replay.take() {
             Some((replay, after)) if block.follows(&after) => replay,
             _ => Replay::before(view, &block.info)?,

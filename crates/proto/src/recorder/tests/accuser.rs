@@ -154,6 +154,7 @@ fn about_record(position: Position, others: impl Iterator<Item = Position>) -> V
         Claim::BadBatch { position },
         Claim::Unbatched { position },
         Claim::BrokenChain { position },
+        Claim::Malformed(Lookup::Rules { position }),
         Claim::Malformed(Lookup::Block { number: position }),
         Claim::Malformed(Lookup::PositionAfter { time: Time(position.wrapping_mul(1 << 31)) }),
     ];

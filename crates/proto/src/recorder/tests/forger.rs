@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use inquest_check::{FaultKind, View};
 use inquest_log::{Entry, Opened, Packer, PageSet, Record};
-use inquest_roster::{Incarnation, Signer, decode, encode};
+use inquest_roster::{Incarnation, Signer, Time, decode, encode};
 use inquest_rules::{Cause, Event};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::accuser::storm;
-use super::wire::{SNAPSHOT_FLOOR, key};
+use super::wire::{SNAPSHOT_FLOOR, Wire, key};
 use crate::Auditor;
 
 const FORGERIES_PER_SEED: usize = 400;
@@ -36,6 +36,19 @@ fn every_departure_from_the_replay_is_proven() {
     for offence in ["misdated", "does-not-follow", "inconsistent", "bad-batch", "unindexed"] {
         assert!(outcomes.contains_key(offence), "{offence} never came up: {outcomes:#?}");
     }
+}
+
+#[test]
+fn a_made_up_roster_version_is_no_hiding_place() {
+    Wire::line(2, 0).view(0, |honest| {
+        let (mut packer, time) = (Packer::new(), Time(1));
+        packer.push(&Record { position: 0, time, step: 0, entry: Entry::Flush });
+        let pages = PageSet::from_iter(packer.close(time, Incarnation::default(), 7).pages);
+        let (cluster, node) = (honest.cluster, honest.node());
+        let signer = Signer::new(key(0), cluster.rosters(), node, Incarnation::default());
+        let found = Auditor::new(node).read_block(cluster, &signer.sign(packer.head()), &pages, 0);
+        assert_eq!(found.unwrap()[0].verify(cluster).unwrap().offence, "malformed");
+    });
 }
 
 /// Packs and signs the log up to one block, which it alters. Gives the offence that is proven.

@@ -1,0 +1,85 @@
+//! Liars on real processes: what witnesses, questions and `audit` each catch.
+
+mod common;
+
+use common::{Cluster, Ran, eventually};
+
+const ROUTE: &str = "route(10.1.0.0/16)";
+const ORIGIN: &str = "originate(10.1.0.0/16)";
+
+#[test]
+fn a_witness_proves_a_lie_unasked_and_the_evidence_checks_offline() {
+    let cluster = Cluster::line(5);
+    cluster.write("put", "r-0", ORIGIN);
+    cluster.await_tuples("r-1", "route(_)", &["route(10.1.0.0/16, r-0, 1, [r-1, r-0])"]);
+    cluster.run(&["lab", "lie", "r-4", "false-accusation"]).ok();
+    cluster.run(&["lab", "lie", "r-1", "false-send"]).ok();
+    eventually(|| {
+        let named = liars(&cluster.ask(&["status"]).ok());
+        if named == ["r-1"] { Ok(()) } else { Err(format!("status names {named:?}")) }
+    });
+    let (file, roster) = (cluster.path("evidence.json"), cluster.path("roster.json"));
+    eventually(|| match cluster.ask(&["audit", "r-1", "--save", &file]) {
+        audit if audit.code == 4 => Ok(()),
+        audit => Err(audit.to_string()),
+    });
+    assert_eq!(liars(&cluster.ask(&["audit", "r-2"])), [""; 0]);
+    cluster.run(&["lab", "down"]).ok();
+    let checked = cluster.run(&["check", &file, "--roster", &roster]).ok();
+    assert!(checked.stdout.contains("r-1 sends advert(to r-2, 10.1.0.0/16, 0,"), "{checked}");
+}
+
+#[test]
+fn a_stale_belief_is_caught_although_every_witness_colludes() {
+    let cluster = Cluster::line(6);
+    cluster.write("put", "r-0", ORIGIN);
+    cluster.await_tuples("r-1", "route(_)", &["route(10.1.0.0/16, r-0, 1, [r-1, r-0])"]);
+    collude(&cluster, "r-1", "stale-belief");
+    cluster.write("drop", "r-0", ORIGIN);
+    await_named(&cluster, &["why", "r-1", ROUTE], "r-1");
+    await_named(&cluster, &["audit", "r-1"], "r-1");
+}
+
+#[test]
+fn a_hidden_better_route_is_caught_although_every_witness_colludes() {
+    let cluster = Cluster::with_links("r-0 r-1 9\nr-1 r-2 1\nr-2 r-3 1\nr-3 r-4 1\nr-4 r-5 1\n");
+    cluster.write("put", "r-0", ORIGIN);
+    cluster.await_tuples("r-1", "route(_)", &["route(10.1.0.0/16, r-0, 9, [r-1, r-0])"]);
+    collude(&cluster, "r-1", "hide-better");
+    cluster.write("put", "r-5", ORIGIN);
+    await_named(&cluster, &["get", "r-1", ROUTE], "r-1");
+}
+
+#[test]
+fn an_audit_names_a_rewritten_log_and_replays_the_copies() {
+    let cluster = Cluster::line(5);
+    cluster.write("put", "r-0", ORIGIN);
+    cluster.run(&["lab", "lie", "r-1", "rewrite-log"]).ok();
+    let audit = await_named(&cluster, &["audit", "r-1"], "r-1").json();
+    assert_eq!(audit["faults"][0]["offence"], "false-reply");
+    assert!(audit["records"].as_u64() > Some(0), "{audit}");
+}
+
+/// A liar never reports another, whatever its own lie.
+fn collude(cluster: &Cluster, liar: &str, kind: &str) {
+    for witness in cluster.witnesses(liar) {
+        cluster.run(&["lab", "lie", &witness, "false-accusation"]).ok();
+    }
+    cluster.run(&["lab", "lie", liar, kind]).ok();
+}
+
+fn await_named(cluster: &Cluster, question: &[&str], liar: &str) -> Ran {
+    let ran = eventually(|| match cluster.ask(question) {
+        ran if ran.code == 4 => Ok(ran),
+        ran => Err(ran.to_string()),
+    });
+    assert_eq!(liars(&ran), [liar], "{ran}");
+    ran
+}
+
+fn liars(ran: &Ran) -> Vec<String> {
+    let faults = ran.json()["faults"].as_array().unwrap().clone();
+    let mut names: Vec<_> = faults.iter().map(|f| f["node"].as_str().unwrap().to_owned()).collect();
+    names.dedup();
+    names
+}
