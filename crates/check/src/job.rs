@@ -9,7 +9,8 @@ use inquest_roster::{Hash, NodeId, Signed};
 use crate::fetched::Fetched;
 use crate::look::Found;
 use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
-use crate::{Cluster, Evidence, Frame, Look, Reply, Request, Row, Served, Task, View};
+use crate::word::Listener;
+use crate::{Cluster, Evidence, Frame, Look, Reply, Request, Row, Served, Task, View, Word};
 
 /// A liar can inflate its own part of a graph. Past this many tasks the rest is listed as a gap.
 pub const MAX_TASKS_PER_LOG: usize = 500_000;
@@ -24,6 +25,7 @@ pub struct Job {
     holders: Vec<NodeId>,
     pub(crate) frame: Frame,
     pub(crate) pages: Fetched,
+    pub(crate) heard: Listener,
     pending: Vec<Task>,
     /// The pages at which pending tasks stopped.
     lacking: Vec<PageRef>,
@@ -58,6 +60,7 @@ impl Job {
             holders: row.holders.clone(),
             frame,
             pages: Fetched::default(),
+            heard: Listener::default(),
             pending: Vec::new(),
             lacking: Vec::new(),
             seen: HashSet::default(),
@@ -94,7 +97,7 @@ impl Job {
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
-        if self.page_count() > 0 || self.unheard.is_some() {
+        if self.page_count() > 0 || !self.heard.words.is_empty() || self.unheard.is_some() {
             self.run_pending();
         }
         if self.unheard.is_some() {
@@ -114,6 +117,7 @@ impl Job {
         self.bytes += bytes as u64;
         let (used, finished) = (self.pages.used_bytes(), self.found.len());
         let listed = self.pages.add(source, &reply.pages);
+        let heard = reply.word.as_ref().is_some_and(|word| self.hear(word));
         self.run_pending();
         if source == self.node() && self.evidence.is_none() {
             self.evidence = self.evidence_in(reply, &listed);
@@ -122,7 +126,10 @@ impl Job {
         let sent: usize = reply.pages.iter().map(|page| page.bytes.len()).sum();
         if self.is_done() || used > MAX_REPLY_BYTES / 4 || finished > MAX_REQUEST_TASKS / 4 {
             Progress::Full
-        } else if used > 0 || (sent > MAX_REPLY_BYTES && !listed.is_empty()) {
+        } else if used > 0
+            || (heard && finished > 0)
+            || (sent > MAX_REPLY_BYTES && !listed.is_empty())
+        {
             Progress::Partial
         } else {
             self.pages.forget_unused(source);
@@ -136,6 +143,10 @@ impl Job {
         self.abandon();
     }
 
+    pub(crate) fn hear(&mut self, word: &Signed<Word>) -> bool {
+        self.heard.hear(word, &self.head, self.cluster.rosters())
+    }
+
     pub(crate) fn add(&mut self, task: Task) {
         if self.seen.insert(task.clone()) {
             self.pending.push(task);
@@ -143,9 +154,11 @@ impl Job {
     }
 
     fn run_pending(&mut self) {
-        let Self { cluster, head, frame, pages, pending, lacking, seen, found, leads, .. } = self;
+        let Self {
+            cluster, head, frame, pages, heard, pending, lacking, seen, found, leads, ..
+        } = self;
         let node = head.signer;
-        let mut view = View::new(cluster, head, pages);
+        let mut view = View { hearsay: Some(heard), ..View::new(cluster, head, pages) };
         let tasks = std::mem::take(pending);
         lacking.clear();
         let mut report = |task, result: Found, led_to: &[(NodeId, Look)]| {
@@ -158,7 +171,8 @@ impl Job {
             }
             found.len() < MAX_TASKS_PER_LOG
         };
-        match frame.focus(&mut view) {
+        let needs_focus = tasks.iter().any(Task::needs_focus);
+        match if needs_focus { frame.focus(&mut view) } else { Ok(()) } {
             Ok(()) => {
                 let cut = frame.explore(&view, tasks, seen, &mut report);
                 found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));

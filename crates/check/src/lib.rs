@@ -18,15 +18,17 @@ mod serve;
 mod verdict;
 mod view;
 mod walk;
+mod word;
 
 pub use answer::Answer;
 pub use cluster::{BadProgram, Cluster};
 pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Lookup, Served, Unproven};
 pub use job::{Job, MAX_TASKS_PER_LOG, Progress};
-pub use look::{Frame, Look, Task};
+pub use look::{Frame, Look, Rigour, Task, Told, Window};
 pub use question::{ChangeKind, Question, Scope, Subject};
 pub use saved::{Checked, Proof, Rejected, check_file, save_answer, save_evidence};
 pub use seal::{Certified, Row, Seal};
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve};
 pub use view::{FactsAt, Link, View};
 pub use walk::{Refused, Verdict, Walk};
+pub use word::{Hearsay, Remark, Topic, Word};

@@ -10,13 +10,15 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_log::Packed;
-use inquest_roster::{Hash, NodeId, SecretKey, Signature, decode, encode};
+use inquest_roster::{Hash, NodeId, SecretKey, Signature, Signed, decode, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::answer::{ANSWER_VERSION, Accusation};
 use crate::seal::Uncertified;
-use crate::{Answer, Certified, Cluster, Evidence, Job, Question, Seal, Unproven, Verdict, Walk};
+use crate::{
+    Answer, Certified, Cluster, Evidence, Job, Question, Seal, Unproven, Verdict, Walk, Word,
+};
 
 /// The inputs of a walk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +33,7 @@ pub struct Proof {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Excerpt {
     pages: Vec<Packed>,
+    words: Vec<Signed<Word>>,
     unheard: Option<String>,
     evidence: Option<Evidence>,
 }
@@ -92,6 +95,7 @@ impl Proof {
     ) -> Self {
         let excerpt = |job: &Job| Excerpt {
             pages: job.pages.used(),
+            words: job.heard.words.clone(),
             unheard: job.unheard.clone(),
             evidence: job.evidence.clone(),
         };
@@ -124,6 +128,7 @@ impl Proof {
         if job.unheard.is_none() {
             let excerpt = self.logs.get(&job.node());
             job.pages.add(job.node(), excerpt.map_or(&[], |excerpt| &excerpt.pages));
+            excerpt.iter().flat_map(|excerpt| &excerpt.words).for_each(|word| _ = job.hear(word));
             job.evidence = excerpt.and_then(|excerpt| excerpt.evidence.clone());
             let unheard = excerpt.and_then(|excerpt| excerpt.unheard.clone());
             job.unheard = Some(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));

@@ -5,12 +5,16 @@ use inquest_log::{Head, Packed, PageId, Pages, Touched};
 use inquest_roster::{Signed, Signer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Damaged, Frame, Served, Task, View};
+use crate::word::Speaker;
+use crate::{Cluster, Damaged, Frame, Served, Task, View, Word};
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
 /// A request stops at the first level of causes past this many tasks.
 pub const MAX_REQUEST_TASKS: usize = 100_000;
+
+/// The most remarks in one reply.
+const MAX_REMARKS: usize = 30_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -27,6 +31,8 @@ pub struct Reply {
     pub pages: Vec<Packed>,
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
+    /// What the owner says in place of proofs. A witness proves everything.
+    pub word: Option<Signed<Word>>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
 }
@@ -36,7 +42,10 @@ pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Re
     let Request { head, frame, tasks, have } = request;
     let touched = Touched::new(pages);
     let mut view = View::new(cluster, head, &touched);
-    if frame.focus(&mut view).is_ok() {
+    let is_owner = signer.node == head.signer;
+    let speaker = Speaker::new(View::new(cluster, head, pages));
+    view.hearsay = is_owner.then_some(&speaker);
+    if !tasks.iter().any(Task::needs_focus) || frame.focus(&mut view).is_ok() {
         let mut tasks = tasks.clone();
         tasks.truncate(MAX_REQUEST_TASKS);
         let mut seen: HashSet<_> = tasks.iter().cloned().collect();
@@ -56,7 +65,8 @@ pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Re
         listed.push((page.id(), page.hash()));
         reply.pages.push(page.packed().clone());
     }
-    if signer.node == head.signer {
+    reply.word = speaker.word(signer, MAX_REMARKS);
+    if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
     reply

@@ -6,7 +6,7 @@ use inquest_log::{
 use inquest_roster::{NodeId, Position, Signed, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 
-use crate::Cluster;
+use crate::{Cluster, Hearsay};
 
 pub struct View<'a> {
     pub cluster: &'a Cluster,
@@ -15,6 +15,8 @@ pub struct View<'a> {
     pub log: Log<'a>,
     /// Causes before this position are read from a snapshot, so that their blocks may expire.
     pub floor: Position,
+    /// Where remarks come from, if not from the pages. No claim reads them.
+    pub hearsay: Option<&'a dyn Hearsay>,
 }
 
 /// An open session, as its receiver's log has it.
@@ -30,7 +32,7 @@ pub struct Link {
 
 impl<'a> View<'a> {
     pub fn new(cluster: &'a Cluster, head: &'a Signed<Head>, pages: &'a dyn Pages) -> Self {
-        Self { cluster, head, pages, log: Log::new(&head.body, pages), floor: 0 }
+        Self { cluster, head, pages, log: Log::new(&head.body, pages), floor: 0, hearsay: None }
     }
 
     pub fn node(&self) -> NodeId {

@@ -84,6 +84,14 @@ impl<'a> Log<'a> {
         Ok(self.locate(position)?.info.clone())
     }
 
+    /// The first block that closes at or after `time`.
+    pub fn block_by_time(&self, time: Time) -> Read<BlockInfo> {
+        if self.head.closed < time || self.head.blocks == 0 {
+            return Err(Unread::Unsealed);
+        }
+        Ok(self.seek(|_, summary| summary.closed >= time)?.1.info)
+    }
+
     /// The first position dated after `time`. `Unsealed` unless the head has closed that time.
     pub fn position_after(&self, time: Time) -> Read<Position> {
         if self.head.closed < time {

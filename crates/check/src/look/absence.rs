@@ -13,7 +13,7 @@ use inquest_rules::{Kind, Obstacle, Pattern, Support};
 use super::changes::{Changed, first_after, versions};
 use super::effects::all_versions;
 use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Look, state};
+use super::{Look, Rigour, state};
 use crate::{ChangeKind, Cluster, Scope, View};
 
 /// The most instants that one window may need. Beyond that it must be narrowed.
@@ -107,14 +107,14 @@ impl Absence {
     pub(super) fn leads(&self, view: &View) -> Vec<(NodeId, Look)> {
         let node = view.node();
         let absence = |pattern| Look::Absence(Box::new(pattern));
-        let mut leads: Vec<_> = self.checked.leads(node).collect();
+        let mut leads = Vec::new();
         if self.ever_absent {
             let senders = senders(view.cluster, node, &self.pattern);
             leads.extend(senders.into_iter().map(|(peer, sent)| (peer, absence(sent))));
         }
         leads.extend(self.hindrances.iter().filter_map(|hindrance| match hindrance {
             Hindrance::Missing(pattern) => Some((node, absence(pattern.clone()))),
-            Hindrance::Blocked { by } => Some((node, Look::Step { position: *by })),
+            Hindrance::Blocked { by } => Some((node, Look::step(*by))),
             _ => None,
         }));
         leads
@@ -143,7 +143,7 @@ impl Sweep<'_> {
                 Some(last) if !is_last => self.view.log.record(last)?.time,
                 _ => scope.to,
             };
-            let mut scrutiny = Scrutiny::between_steps(self.view, at, time)?;
+            let mut scrutiny = Scrutiny::between_steps(self.view, at, time, Rigour::Thorough)?;
             let mut live = scrutiny.live(self.pattern)?.iter().filter_map(|r| r.entry.event());
             if !live.any(|event| self.pattern.matches(&event.tuple)) {
                 absence.ever_absent = true;
@@ -155,20 +155,11 @@ impl Sweep<'_> {
                     self.changes.extend(later.iter().map(|version| version.position));
                 }
             }
-            if is_last
-                && let Some(peer) = self.pattern.peer()
-                && !self.pattern.is_outgoing()
-            {
-                scrutiny.hear_silence(peer, &self.pattern.keys_only())?;
-            }
-            let mut checked = scrutiny.finish(&[])?;
+            // Each belief's own absence is held against its sender, over the whole window.
+            let checked = scrutiny.finish_locally()?;
             absence.checked.offence = absence.checked.offence.take().or(checked.offence);
             absence.checked.doubtful |= checked.doubtful;
-            // Each belief's own absence is held against its sender over the whole window.
             if is_last {
-                if self.kind == Kind::Message && !self.pattern.is_outgoing() {
-                    absence.checked.heard.append(&mut checked.heard);
-                }
                 return Ok(());
             }
             at = match self.changes.range(at..).next() {

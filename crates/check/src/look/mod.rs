@@ -11,6 +11,7 @@ mod scrutiny;
 mod sent;
 mod state;
 mod step;
+mod told;
 
 use std::sync::Arc;
 
@@ -29,8 +30,9 @@ pub(crate) use scrutiny::{Heard, Scrutinised};
 pub(crate) use sent::Sent;
 pub(crate) use state::State;
 pub(crate) use step::Step;
+pub use told::{Told, Window};
 
-use crate::{ChangeKind, Claim, Evidence, Scope, View};
+use crate::{ChangeKind, Claim, Evidence, Remark, Scope, Topic, View};
 
 /// Fewer tasks than this are not worth spreading over cores.
 const PARALLEL_TASKS: usize = 128;
@@ -38,7 +40,7 @@ const PARALLEL_TASKS: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Look {
     /// A record, checked against its causes and the node's state.
-    Step { position: Position },
+    Step { position: Position, rigour: Rigour },
     /// The time of a record.
     Dated { position: Position },
     /// The longest prefix that covers the address in a pattern.
@@ -46,9 +48,11 @@ pub enum Look {
     /// The latest `limit` changes in the window.
     Changes { pattern: Box<Pattern>, kind: Option<ChangeKind>, limit: u16 },
     /// What stood at the end of the window.
-    State(Box<Pattern>),
+    State(Box<Pattern>, Rigour),
     /// What kept a tuple from appearing during the window.
     Absence(Box<Pattern>),
+    /// What a peer can have believed of this node's sends. If it rests on one, that is proven.
+    Told { window: Box<Window>, proven: bool },
     /// The sends that a peer at `cursor` must believe, and whether there were more by `time`.
     Sent { pattern: Box<Pattern>, cursor: Option<Cursor>, time: Time },
     /// The last send or withdrawal of a key that `cursor` covers.
@@ -66,6 +70,15 @@ pub enum Look {
     Arrival { message: Box<Message>, time: Time },
 }
 
+/// How a node's beliefs are held against their senders. Either way the causes are proven.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Rigour {
+    /// By each end's word. This can only pass a step, or call for the other way.
+    Quick,
+    /// By both logs, at the commitment that the node held. This can convict.
+    Thorough,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
     Look(Look),
@@ -80,6 +93,7 @@ pub(crate) enum Finding {
     Changes(Box<Changes>),
     State(Box<State>),
     Absence(Box<Absence>),
+    Told(Told),
     Sent(Sent),
     Position(Option<Position>),
     Receipt(Box<Receipt>),
@@ -146,6 +160,11 @@ impl Frame {
 }
 
 impl Task {
+    /// Whether it reads causes, and so needs [`Frame::focus`].
+    pub(crate) fn needs_focus(&self) -> bool {
+        !matches!(self, Self::Look(Look::Told { .. }))
+    }
+
     fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
         match self {
             Self::Look(look) => look.run(view, frame),
@@ -159,16 +178,35 @@ impl Task {
 }
 
 impl Look {
+    pub(crate) fn step(position: Position) -> Self {
+        Self::Step { position, rigour: Rigour::Quick }
+    }
+
+    pub(crate) fn state(pattern: &Pattern) -> Self {
+        Self::State(Box::new(pattern.clone()), Rigour::Quick)
+    }
+
     pub(crate) fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
         let scope = &frame.scope;
         Ok(match self {
-            Self::Step { position } => Finding::Step(Step::read(view, *position)?),
+            Self::Step { position, rigour } => {
+                Finding::Step(Step::read(view, scope, *position, *rigour)?)
+            }
             Self::Dated { position } => Finding::Dated(view.log.record(*position)?.time),
             Self::Resolve(pattern) => Finding::Resolved(changes::resolve(view, scope, pattern)?),
             Self::Changes { pattern, kind, limit } => {
                 Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
             }
-            Self::State(pattern) => Finding::State(Box::new(State::read(view, scope, pattern)?)),
+            Self::State(pattern, rigour) => {
+                Finding::State(Box::new(State::read(view, scope, pattern, *rigour)?))
+            }
+            Self::Told { window, proven: true } => Finding::Told(Told::read(view, window)?),
+            Self::Told { window, proven: false } => {
+                match view.remark(Topic::Told((**window).clone()))? {
+                    Remark::Told(told) => Finding::Told(told),
+                    Remark::Beliefs(_) => Finding::Position(None),
+                }
+            }
             Self::Absence(pattern) => {
                 Finding::Absence(Box::new(Absence::read(view, scope, pattern)?))
             }
@@ -197,11 +235,14 @@ impl Finding {
     /// asks for whatever else it needs, and ignores the rest.
     fn leads(&self, view: &View, frame: &Frame) -> Vec<(NodeId, Look)> {
         let node = view.node();
-        let step = |position| (node, Look::Step { position });
+        let step = |position| (node, Look::step(position));
         match self {
             Self::Step(found) => found.leads(node, frame),
             Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
-            Self::State(state) => state.checked.leads(node).collect(),
+            Self::State(state) => {
+                let upstream = state.upstream.iter().map(|(peer, sent)| (*peer, Look::state(sent)));
+                state.checked.leads(node).chain(upstream).collect()
+            }
             Self::Absence(absence) => absence.leads(view),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
             Self::Position(Some(position)) if frame.forward => vec![step(*position)],

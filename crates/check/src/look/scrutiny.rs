@@ -4,23 +4,29 @@
 //! absent, is left as a [`Heard`] for the verdict to hold against the sender's log.
 
 use foldhash::{HashMap, HashSet};
-use inquest_log::{Key, LinkKey, Message, Read, Record, Unread};
+use inquest_log::{Entry, Key, LinkKey, Message, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Derivation, Facts, Kind, Pattern, Program, Support, Tuple};
+use inquest_rules::{Cause, Derivation, Event, Facts, Kind, Pattern, Program, Support, Tuple};
 
-use super::{Look, first_that_holds};
+use super::{Look, Rigour, Window, first_that_holds};
 use crate::view::{message_in, tuples_matching};
-use crate::{Claim, Link, View};
+use crate::{Claim, Link, Remark, Topic, View};
 
 /// The most lookups that one step may need.
 const MAX_READS: usize = 1 << 20;
 
+/// A derived tuple younger than this was selected by a step that has just been confronted, so under
+/// a later step it only has to have stood.
+const JUST_SELECTED_MS: u64 = 100;
+
 pub(super) struct Scrutiny<'a> {
     view: &'a View<'a>,
     pub program: &'a Program,
+    rigour: Rigour,
     hold_ms: u64,
     before: Position,
     time: Time,
+    in_step: bool,
     /// Each lookup with its live records, in the order made.
     reads: Vec<(Pattern, Vec<Record>)>,
     read_index: HashMap<Pattern, usize>,
@@ -44,6 +50,8 @@ pub(crate) struct Heard {
     pub pattern: Pattern,
     pub before: Position,
     pub time: Time,
+    pub rigour: Rigour,
+    /// Read only for a thorough look.
     pub link: Option<Link>,
     /// In key order.
     pub beliefs: Vec<Message>,
@@ -53,14 +61,22 @@ pub(crate) struct Heard {
 
 impl<'a> Scrutiny<'a> {
     /// `within` is a position in the block whose rules apply.
-    pub fn new(view: &'a View, within: Position, before: Position, time: Time) -> Read<Self> {
+    fn new(
+        view: &'a View,
+        within: Position,
+        before: Position,
+        time: Time,
+        rigour: Rigour,
+    ) -> Read<Self> {
         let (program, timing) = view.rules_at(within)?;
         Ok(Self {
             view,
             program,
+            rigour,
             hold_ms: timing.hold_ms,
             before,
             time,
+            in_step: false,
             reads: Vec::new(),
             read_index: HashMap::default(),
             links: HashMap::default(),
@@ -69,8 +85,29 @@ impl<'a> Scrutiny<'a> {
     }
 
     /// The state between two steps.
-    pub fn between_steps(view: &'a View, before: Position, time: Time) -> Read<Self> {
-        Self::new(view, before.saturating_sub(1), before, time)
+    pub fn between_steps(
+        view: &'a View,
+        before: Position,
+        time: Time,
+        rigour: Rigour,
+    ) -> Read<Self> {
+        Self::new(view, before.saturating_sub(1), before, time, rigour)
+    }
+
+    /// The state from which a record was derived.
+    pub fn of_record(view: &'a View, record: &Record, rigour: Rigour) -> Read<Self> {
+        let scrutiny = Self::new(view, record.position, record.position, record.time, rigour)?;
+        Ok(Self { in_step: true, ..scrutiny })
+    }
+
+    /// Whether a record was still the latest of its key.
+    pub fn stood(&mut self, position: Position) -> Read<bool> {
+        let record = self.view.cause(position)?;
+        let key = record.entry.event().map(|event| event.tuple.key());
+        Ok(match key.and_then(|key| self.program.pattern_of_key(key)) {
+            Some(pattern) => self.live(&pattern)?.iter().any(|live| live.position == position),
+            None => false,
+        })
     }
 
     pub fn evaluate(&mut self, pattern: &Pattern) -> Read<Vec<Derivation>> {
@@ -87,7 +124,13 @@ impl<'a> Scrutiny<'a> {
             return Err(Unread::TooLarge);
         }
         let mut records = Vec::new();
-        for (key, record) in self.view.live(&keys, self.before)? {
+        let by_word = self.rigour == Rigour::Quick && keys.is_message() && !keys.is_outgoing();
+        let live = if by_word {
+            self.said_to_believe(&keys)?
+        } else {
+            self.view.live(&keys, self.before)?
+        };
+        for (key, record) in live {
             if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
                 records.push(record);
             } else {
@@ -125,13 +168,7 @@ impl<'a> Scrutiny<'a> {
     /// Checks everything that was read, and everything under that. `cited` are the records that
     /// the step rests on.
     pub fn finish(mut self, cited: &[Position]) -> Read<Scrutinised> {
-        let mut next = 0;
-        while let Some((pattern, _)) = self.reads.get(next) {
-            if self.program.table(pattern.table()).is_some_and(|t| t.kind == Kind::Derived) {
-                self.check_derived(next)?;
-            }
-            next += 1;
-        }
+        self.check_all_derived()?;
         let relied = self.rested_on(cited);
         for (pattern, records) in std::mem::take(&mut self.reads) {
             if pattern.is_message() && !pattern.is_outgoing() {
@@ -143,12 +180,63 @@ impl<'a> Scrutiny<'a> {
         Ok(self.result)
     }
 
+    /// Like [`Scrutiny::finish`], but leaves the beliefs to the caller.
+    pub fn finish_locally(mut self) -> Read<Scrutinised> {
+        self.check_all_derived()?;
+        Ok(self.result)
+    }
+
     /// Has a peer confronted although no session from it is open.
     pub fn hear_silence(&mut self, peer: NodeId, pattern: &Pattern) -> Read<()> {
         if self.fresh_link(peer)?.is_none() {
             self.push_heard(peer, pattern, None, Vec::new(), None);
         }
         Ok(())
+    }
+
+    /// The beliefs on the node's own word, dressed as records. Their senders will confirm them.
+    fn said_to_believe(&self, keys: &Pattern) -> Read<Vec<(Key, Record)>> {
+        let topic = Topic::Beliefs { pattern: keys.clone(), before: self.before };
+        let Remark::Beliefs(mut beliefs) = self.view.remark(topic)? else { return Ok(Vec::new()) };
+        beliefs.retain(|(_, belief)| belief.present && keys.matches_key(belief.tuple.key()));
+        beliefs.sort_by(|(_, a), (_, b)| a.tuple.key().cmp(b.tuple.key()));
+        beliefs.dedup_by(|(_, a), (_, b)| a.tuple.key() == b.tuple.key());
+        let dress = |(position, Message { tuple, present, sent_at })| {
+            let key = Key::from_slice(tuple.key());
+            let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
+            let entry = Entry::Event { event, note: None };
+            (key, Record { position, time: self.time, step: position, entry })
+        };
+        Ok(beliefs.into_iter().map(dress).collect())
+    }
+
+    fn check_all_derived(&mut self) -> Read<()> {
+        let mut next = 0;
+        while let Some((pattern, _)) = self.reads.get(next) {
+            let kind = self.program.table(pattern.table()).map(|table| table.kind);
+            if kind == Some(Kind::Derived) && !self.just_selected_and_stood(next)? {
+                self.check_derived(next)?;
+            }
+            next += 1;
+        }
+        Ok(())
+    }
+
+    fn just_selected_and_stood(&mut self, index: usize) -> Read<bool> {
+        let (pattern, [record]) = (&self.reads[index].0, &self.reads[index].1[..]) else {
+            return Ok(false);
+        };
+        let is_young = self.in_step && self.time.ms_since(record.time) <= JUST_SELECTED_MS;
+        let support = record.entry.event().and_then(|event| support_of(&event.cause));
+        let Some(support) = support.filter(|_| is_young && pattern.exact_key().is_some()) else {
+            return Ok(false);
+        };
+        for cause in support.clone() {
+            if cause >= self.before || !self.stood(cause)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn check_derived(&mut self, index: usize) -> Read<()> {
@@ -206,10 +294,19 @@ impl<'a> Scrutiny<'a> {
             return self.accuse([Claim::DoesNotFollow { position: odd.position }]);
         }
         let beliefs: Vec<_> = records.iter().filter_map(|record| message_in(record)).collect();
+        let rested_on = records.iter().filter(|record| relied.contains(&record.position));
+        let relied_on = rested_on.clone().map(|record| record.position).min();
+        if self.rigour == Rigour::Quick {
+            // A cause is never taken on the node's word.
+            for said in rested_on {
+                self.result.doubtful |= said.position >= self.before
+                    || message_in(&self.view.cause(said.position)?) != message_in(said);
+            }
+            self.push_heard(peer, pattern, None, beliefs, relied_on);
+            return Ok(());
+        }
         match (self.fresh_link(peer)?, beliefs.first()) {
             (Some(link), _) => {
-                let positions = records.iter().map(|record| record.position);
-                let relied_on = positions.filter(|position| relied.contains(position)).min();
                 self.push_heard(peer, pattern, Some(link), beliefs, relied_on);
                 Ok(())
             }
@@ -233,7 +330,17 @@ impl<'a> Scrutiny<'a> {
         relied_on: Option<Position>,
     ) {
         let (pattern, before, time) = (pattern.with_peer(peer), self.before, self.time);
-        self.result.heard.push(Heard { peer, pattern, before, time, link, beliefs, relied_on });
+        let rigour = self.rigour;
+        self.result.heard.push(Heard {
+            peer,
+            pattern,
+            before,
+            time,
+            rigour,
+            link,
+            beliefs,
+            relied_on,
+        });
     }
 
     /// The session from `peer`, unless its last commitment is older than the hold time.
@@ -265,8 +372,14 @@ impl Scrutinised {
 impl Heard {
     /// What to ask the peer, about what it told `node`.
     pub fn question(&self, node: NodeId) -> Look {
-        let cursor = self.link.as_ref().map(|link| link.cursor);
-        Look::Sent { pattern: Box::new(self.pattern.mirrored(node)), cursor, time: self.time }
+        let (pattern, before, time) = (self.pattern.mirrored(node), self.before, self.time);
+        if self.rigour == Rigour::Thorough {
+            let cursor = self.link.as_ref().map(|link| link.cursor);
+            return Look::Sent { pattern: Box::new(pattern), cursor, time };
+        }
+        let believed = if let [only] = &self.beliefs[..] { Some(only.sent_at) } else { None };
+        let window = Box::new(Window { pattern, before, time, believed });
+        Look::Told { window, proven: self.relied_on.is_some() }
     }
 
     /// The keys on which the beliefs are not the peer's `sent`.
@@ -284,7 +397,7 @@ fn support_of(cause: &Cause) -> Option<&Support> {
 }
 
 /// The keys at which two sequences in key order differ.
-fn differences<'k, T: PartialEq + Copy>(
+pub(super) fn differences<'k, T: PartialEq + Copy>(
     left: impl Iterator<Item = T>,
     right: impl Iterator<Item = T>,
     key: impl Fn(T) -> &'k [u8] + Copy,

@@ -5,9 +5,9 @@ use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Tuple};
 
 use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Frame, Look, changes, first_that_holds};
+use super::{Frame, Look, Rigour, changes, first_that_holds};
 use crate::view::message_in;
-use crate::{Claim, View};
+use crate::{Claim, Scope, View};
 
 #[derive(Debug)]
 pub(crate) struct Step {
@@ -23,7 +23,12 @@ pub(crate) struct Step {
 }
 
 impl Step {
-    pub(super) fn read(view: &View, position: Position) -> Read<Self> {
+    pub(super) fn read(
+        view: &View,
+        scope: &Scope,
+        position: Position,
+        rigour: Rigour,
+    ) -> Read<Self> {
         let mut step = Self {
             record: view.cause(position)?,
             standing: position < view.floor,
@@ -32,7 +37,10 @@ impl Step {
             runner_up: None,
             checked: Scrutinised::default(),
         };
-        if step.standing {
+        // A send from just before the lookback may be the cause of a receive from within it.
+        let hold_ms = view.cluster.roster().timing.hold_ms;
+        let is_send = step.record.entry.event().is_some_and(|event| event.tuple.is_outgoing());
+        if step.standing && !(is_send && scope.cutoff().ms_since(step.record.time) <= hold_ms) {
             return Ok(step);
         }
         let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
@@ -49,9 +57,10 @@ impl Step {
         if given_back || matches!(event.cause, Cause::Rule { .. }) {
             step.before = changes::superseded(view, position, &event)?;
         }
+        let scrutiny = || Scrutiny::of_record(view, &step.record, rigour);
         match &event.cause {
-            Cause::Rule { support, .. } => step.check_rule(view, &event, support)?,
-            Cause::Choice { support, .. } => step.check_choice(view, support)?,
+            Cause::Rule { support, .. } => step.check_rule(scrutiny()?, &event, support)?,
+            Cause::Choice { support, .. } => step.check_choice(scrutiny()?, support)?,
             _ => {}
         }
         Ok(step)
@@ -86,7 +95,7 @@ impl Step {
             leads.extend(self.arrival(node));
             return leads;
         }
-        let step = |node, position| (node, Look::Step { position });
+        let step = |node, position| (node, Look::step(position));
         leads.extend(self.local_causes().into_iter().map(|cause| step(node, cause)));
         if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
             leads.push(step(message.tuple.peer(), message.sent_at));
@@ -100,9 +109,13 @@ impl Step {
     }
 
     /// The record must be the best of all that the rules give, not just something that they allow.
-    fn check_rule(&mut self, view: &View, event: &Event, support: &[Position]) -> Read<()> {
-        let Record { position, time, .. } = self.record;
-        let mut scrutiny = Scrutiny::new(view, position, position, time)?;
+    fn check_rule(
+        &mut self,
+        mut scrutiny: Scrutiny,
+        event: &Event,
+        support: &[Position],
+    ) -> Read<()> {
+        let position = self.record.position;
         let candidates = match scrutiny.program.pattern_of_key(event.tuple.key()) {
             Some(pattern) => scrutiny.evaluate(&pattern)?,
             None => Vec::new(),
@@ -123,17 +136,10 @@ impl Step {
     }
 
     /// Each requirement must have stood when the choice was made.
-    fn check_choice(&mut self, view: &View, support: &[Position]) -> Read<()> {
-        let Record { position, time, .. } = self.record;
-        let mut scrutiny = Scrutiny::new(view, position, position, time)?;
+    fn check_choice(&mut self, mut scrutiny: Scrutiny, support: &[Position]) -> Read<()> {
+        let position = self.record.position;
         for &cause in support {
-            let record = view.cause(cause)?;
-            let key = record.entry.event().map(|event| event.tuple.key());
-            let stood = match key.and_then(|key| scrutiny.program.pattern_of_key(key)) {
-                Some(pattern) => scrutiny.live(&pattern)?.iter().any(|r| r.position == cause),
-                None => false,
-            };
-            if !stood {
+            if !scrutiny.stood(cause)? {
                 let hidden = Claim::Unindexed { position: cause, before: position };
                 scrutiny.accuse([Claim::Superseded { position, cause }, hidden])?;
             }

@@ -6,7 +6,7 @@ use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Pattern, Value};
 
 use super::confront::covers;
-use super::graph::{Body, Graph, Id};
+use super::graph::{Body, Graph, Id, Trust};
 use crate::Look;
 use crate::answer::Outcome;
 use crate::look::{Absence, Finding, Hindrance, senders};
@@ -16,7 +16,7 @@ use crate::view::{message_in, message_out};
 const MAX_IN_FLIGHT: usize = 4;
 
 impl<'w> Graph<'w> {
-    pub fn start_absent(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
+    pub fn start_absent(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
         let absence = self.absence(node, pattern, None)?;
         if let Some(held) = absence.held.first() {
             return self.happened(node, held);
@@ -96,8 +96,11 @@ impl<'w> Graph<'w> {
     }
 
     pub fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        let Some(state) = self.state(node, pattern, Some(at)) else { return };
-        self.vertices[at].trust = self.judge(node, &state.checked, Some(at));
+        let Some((trust, state)) = self.judge_state(node, pattern, Some(at)) else {
+            self.vertices[at].trust = Trust::unverified("its state could not be checked");
+            return;
+        };
+        self.vertices[at].trust = trust;
         if pattern.is_outgoing() && state.checked.offence.is_some() {
             self.obstacles.push((Outcome::NeverSent, at));
         }
@@ -178,9 +181,18 @@ impl<'w> Graph<'w> {
         let from_peer =
             belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
         let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
-        let heard = belief.checked.heard.iter().find(|heard| heard.peer == peer);
+        let mut missed =
+            sends.held.iter().filter(|send| !received.contains(&send.position)).peekable();
+        let mut heard = None;
+        if missed.peek().is_some() {
+            let state = self.thorough_state(node, &belief.pattern.with_peer(peer), Some(at));
+            let trust = state.map(|state| self.judge(node, &state.checked, Some(at)));
+            self.vertices[at]
+                .trust
+                .lower_to(trust.unwrap_or(Trust::unverified("its links could not be read")));
+            heard = state.and_then(|state| state.checked.heard.first());
+        }
         let link = heard.and_then(|heard| heard.link.as_ref());
-        let missed = sends.held.iter().filter(|send| !received.contains(&send.position));
         for send in missed.take(MAX_IN_FLIGHT) {
             let Some(message) = message_out(peer, send) else { continue };
             if let Some(link) = link.filter(|link| covers(link.cursor, &message)) {

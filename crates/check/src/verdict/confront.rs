@@ -5,17 +5,57 @@
 
 use inquest_log::{Batch, Cursor, Key, Message};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::Tuple;
+use inquest_rules::{Pattern, Tuple};
 
 use super::graph::{Graph, Trust};
-use crate::look::{Finding, Heard, Receipt, Scrutinised, Sent};
-use crate::{Claim, Link, Look};
+use crate::look::{Finding, Heard, Receipt, Scrutinised, Sent, State};
+use crate::{Claim, Link, Look, Rigour, Task};
 
 /// How many keys of one lookup are settled, each by its own evidence.
 const MAX_DISPUTES: usize = 4;
 
 impl<'w> Graph<'w> {
-    /// The trust due to a step of `node`, once its peers have been confronted.
+    /// Whether a quick look passes: nothing is amiss, and every peer agrees. None if a peer has
+    /// yet to be asked.
+    pub fn passes(&mut self, node: NodeId, checked: &'w Scrutinised) -> Option<bool> {
+        let mut passes = Some(checked.offence.is_none() && !checked.doubtful);
+        for heard in &checked.heard {
+            let told = self.find(heard.peer, &Task::Look(heard.question(node)));
+            let agrees =
+                |told| matches!(told, Ok(&Finding::Told(ref told)) if told.allows(&heard.beliefs));
+            passes = passes.zip(told).map(|(passes, told)| passes && agrees(told));
+        }
+        passes
+    }
+
+    /// The trust due to what `node` held at the end of the window, with the state as best known.
+    pub fn judge_state(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        under: Option<usize>,
+    ) -> Option<(Trust, &'w State)> {
+        let quick = self.state(node, pattern, under)?;
+        if self.passes(node, &quick.checked)? {
+            return Some((Trust::Verified, quick));
+        }
+        let thorough = self.thorough_state(node, pattern, under)?;
+        Some((self.judge(node, &thorough.checked, under), thorough))
+    }
+
+    pub fn thorough_state(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        under: Option<usize>,
+    ) -> Option<&'w State> {
+        match self.look(node, Look::State(Box::new(pattern.clone()), Rigour::Thorough), under)? {
+            Finding::State(state) => Some(state),
+            _ => None,
+        }
+    }
+
+    /// The trust that a thorough look leaves to a step of `node`, once its peers are confronted.
     pub fn judge(&mut self, node: NodeId, checked: &'w Scrutinised, under: Option<usize>) -> Trust {
         if let Some(claim) = &checked.offence {
             return self.convict(node, claim, under);

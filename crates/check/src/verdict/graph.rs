@@ -13,8 +13,8 @@ use crate::{
     Certified, Claim, Cluster, Evidence, Fault, FaultKind, Job, Look, Question, Subject, Task,
 };
 
-/// A node is named once; further faults only mark their vertices.
-const MAX_FAULTS_PER_NODE: usize = 3;
+/// Once a liar is named, further claims that hold against it only mark their vertices.
+const MAX_PROOFS_PER_NODE: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Id {
@@ -78,6 +78,9 @@ pub(super) struct Graph<'w> {
     /// The findings that are needed and not there yet.
     pub wanted: Vec<(NodeId, Task)>,
     pub read: HashSet<NodeId>,
+    convictions: HashMap<NodeId, usize>,
+    /// The states that the question has been checked against.
+    pub questioned: HashSet<(NodeId, &'w Pattern)>,
     pub vertices: Vec<Vertex<'w>>,
     index: HashMap<Id, usize>,
     pub root: Option<usize>,
@@ -136,6 +139,8 @@ impl<'w> Graph<'w> {
             forward: matches!(question.subject, Subject::Effects { .. }),
             wanted: Vec::new(),
             read: HashSet::default(),
+            convictions: HashMap::default(),
+            questioned: HashSet::default(),
             vertices: Vec::new(),
             index: HashMap::default(),
             root: None,
@@ -211,7 +216,7 @@ impl<'w> Graph<'w> {
         keys: &Pattern,
         under: Option<usize>,
     ) -> Option<&'w State> {
-        match self.look(node, Look::State(Box::new(keys.clone())), under)? {
+        match self.look(node, Look::state(keys), under)? {
             Finding::State(state) => Some(state),
             _ => None,
         }
@@ -228,7 +233,7 @@ impl<'w> Graph<'w> {
         if let Some(&known) = self.index.get(&id) {
             return Some(known);
         }
-        let Finding::Step(step) = self.look(node, Look::Step { position }, under)? else {
+        let Finding::Step(step) = self.look(node, Look::step(position), under)? else {
             return None;
         };
         let added = self.add(id, Body::Step(step), under);
@@ -260,8 +265,12 @@ impl<'w> Graph<'w> {
 
     /// The trust left to a step of `node`, given a claim that holds against it.
     pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
-        let named = self.faults.iter().filter(|(fault, ..)| fault.node == node);
-        if named.filter(|(fault, ..)| fault.kind == FaultKind::Lied).count() >= MAX_FAULTS_PER_NODE
+        let convictions = self.convictions.entry(node).or_default();
+        *convictions += 1;
+        let is_liar =
+            |(fault, ..): &(Fault, _, _)| fault.node == node && fault.kind == FaultKind::Lied;
+        if *convictions > MAX_PROOFS_PER_NODE
+            && (self.faults.iter().any(is_liar) || !self.wanted.is_empty())
         {
             return Trust::Faulty("one of many steps that contradict its own log".to_owned());
         }
@@ -302,10 +311,8 @@ impl<'w> Graph<'w> {
             FaultKind::Lied => Trust::Faulty(fault.summary.clone()),
             FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
         };
-        let like = |known: &Fault| (known.node, known.kind) == (fault.node, fault.kind);
-        let alike: Vec<_> =
-            self.faults.iter().map(|(known, ..)| known).filter(|k| like(k)).collect();
-        if alike.len() < MAX_FAULTS_PER_NODE && !alike.contains(&&fault) {
+        let sort = |fault: &Fault| (fault.node, fault.kind, fault.offence);
+        if !self.faults.iter().any(|(known, ..)| sort(known) == sort(&fault)) {
             self.faults.push((fault, evidence, under));
         }
         Some(trust)

@@ -19,12 +19,12 @@ mod records;
 mod render;
 mod trust;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use inquest_roster::NodeId;
 use inquest_rules::Pattern;
 
-use self::graph::{Graph, Id, Trust};
+use self::graph::{Body, Graph, Id, Trust};
 use crate::look::{Changes, Finding};
 use crate::{Certified, ChangeKind, Cluster, Job, Look, Question, Subject, Task, Verdict};
 
@@ -86,7 +86,8 @@ impl<'w> Graph<'w> {
             }
             Subject::WhyNot { node, pattern } => {
                 let pattern = self.resolved(*node, pattern)?;
-                self.start_absent(*node, pattern)
+                self.start_absent(*node, pattern);
+                self.question_state(*node, pattern)
             }
             Subject::WhyStill { node, pattern } => {
                 let pattern = self.resolved(*node, pattern)?;
@@ -119,17 +120,14 @@ impl<'w> Graph<'w> {
     ) -> Option<()> {
         let pattern = self.resolved(node, pattern)?;
         // Asked for together, so that both travel in the first request.
-        let state = self.state(node, pattern, None);
+        self.find(node, &Task::Look(Look::state(pattern)));
         let changes = self.list_changes(node, pattern, kind, CHANGES_BESIDE)?;
         self.root = changes.lead.and_then(|position| self.record(node, position, None));
         if let Some(root) = self.root {
             let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }
-        // The change itself may be true although the node has since ignored what it was told.
-        let trust = self.judge(node, &state?.checked, self.root);
-        self.doubt_question(node, trust);
-        Some(())
+        self.question_state(node, pattern)
     }
 
     fn list_changes(
@@ -158,8 +156,35 @@ impl<'w> Graph<'w> {
         let state = self.state(node, pattern, None)?;
         let held = state.held.iter().filter_map(|record| record.entry.event());
         self.held.extend(held.map(|event| (node, &event.tuple)));
-        let trust = self.judge(node, &state.checked, None);
-        self.doubt_question(node, trust);
+        self.question_state(node, pattern)
+    }
+
+    /// Checks the question as a step at the end of its window, here and upstream. Every record may
+    /// be true although a node has since ignored what it was told, or kept back a withdrawal.
+    fn question_state(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
+        let mut queue = VecDeque::from([(node, pattern)]);
+        while let Some((node, pattern)) = queue.pop_front() {
+            if !self.questioned.insert((node, pattern)) {
+                continue;
+            }
+            let judged = self.judge_state(node, pattern, self.root);
+            let trust = judged.as_ref().map(|(trust, _)| trust.clone());
+            // A standing root is a snapshot's copy, which nothing else vouches for.
+            if let Some(root) = self.root
+                && matches!(self.vertices[root].body, Body::Step(step) if step.standing)
+            {
+                let is_own = self.vertices[root].id.node() == node;
+                let doubt = Trust::unverified("what it rests on is not confirmed");
+                match trust.clone() {
+                    Some(Trust::Verified) => {}
+                    Some(trust) if is_own => self.vertices[root].trust.lower_to(trust),
+                    _ => self.vertices[root].trust.lower_to(doubt),
+                }
+            }
+            let Some((trust, state)) = judged else { continue };
+            self.doubt_question(node, trust);
+            queue.extend(state.upstream.iter().map(|(peer, sent)| (*peer, sent)));
+        }
         Some(())
     }
 

@@ -6,7 +6,7 @@ use inquest_roster::NodeId;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::look::{Finding, Step};
 use crate::view::{message_in, message_out};
-use crate::{Claim, Look, Task};
+use crate::{Claim, Look, Rigour, Task};
 
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
@@ -15,8 +15,10 @@ const PROMPT_MS: u64 = 1_000;
 impl<'w> Graph<'w> {
     pub fn expand_record(&mut self, at: usize, node: NodeId) {
         let Body::Step(step) = self.vertices[at].body else { return };
-        let trust = self.judge(node, &step.checked, Some(at));
-        self.vertices[at].trust.lower_to(trust);
+        if self.passes(node, &step.checked) == Some(false) {
+            let trust = self.judge_thoroughly(at, node, step);
+            self.vertices[at].trust.lower_to(trust);
+        }
         if self.forward {
             return self.follow_effects(at, node, step);
         }
@@ -48,6 +50,18 @@ impl<'w> Graph<'w> {
         Some(leaf)
     }
 
+    fn judge_thoroughly(&mut self, at: usize, node: NodeId, quick: &Step) -> Trust {
+        if let Some(claim) = &quick.checked.offence {
+            return self.convict(node, claim, Some(at));
+        }
+        let look = Look::Step { position: quick.record.position, rigour: Rigour::Thorough };
+        let Some(Finding::Step(step)) = self.look(node, look, Some(at)) else {
+            return Trust::unverified("its peers do not confirm it, and its log could not be read");
+        };
+        self.vertices[at].body = Body::Step(step);
+        self.judge(node, &step.checked, Some(at))
+    }
+
     /// "Matches": the vertex of the send that a receive logs.
     fn send_of(
         &mut self,
@@ -57,7 +71,7 @@ impl<'w> Graph<'w> {
         message: Message,
     ) -> Option<usize> {
         let (peer, sent_at, under) = (message.tuple.peer(), message.sent_at, Some(at));
-        let task = Task::Look(Look::Step { position: sent_at });
+        let task = Task::Look(Look::step(sent_at));
         let logged = self.find(peer, &task)?;
         let matching = match logged {
             Ok(Finding::Step(send)) => {

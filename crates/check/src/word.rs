@@ -1,0 +1,151 @@
+//! What a log's owner may say in place of sending the pages that prove it.
+//!
+//! Most of what a confrontation reads is about messages that did *not* cause the step. Proving all
+//! of it takes tens of kilobytes a peer. So each end of a link just says what it has. If the two
+//! agree, either it is true or both lie, and what two colluders told each other is beyond checking
+//! in any case. If they differ, the verdict reads both logs. No cause is ever taken on a word.
+
+use std::sync::Mutex;
+
+use foldhash::HashMap;
+use inquest_log::{Head, Message, Read};
+use inquest_roster::{Hash, Position, Rosters, Signed, Signer, Statement};
+use inquest_rules::Pattern;
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+use crate::look::{Told, Window};
+use crate::view::message_in;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Topic {
+    /// The receiver's end: its beliefs before a position.
+    Beliefs { pattern: Pattern, before: Position },
+    /// The sender's end.
+    Told(Window),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remark {
+    Beliefs(Vec<(Position, Message)>),
+    Told(Told),
+}
+
+/// Remarks about the log with this root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    pub root: Hash,
+    pub remarks: Vec<(Topic, Remark)>,
+}
+
+impl Statement for Word {
+    const KIND: &'static str = "word";
+}
+
+/// Where a view gets its remarks. `prove` reads one from the view's own pages.
+pub trait Hearsay: Sync {
+    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark>;
+}
+
+/// The owner's side: reads remarks from a view whose pages are not sent.
+pub(crate) struct Speaker<'a> {
+    view: View<'a>,
+    said: Mutex<(Vec<(Topic, Remark)>, HashMap<Topic, usize>)>,
+}
+
+/// The asker's side. A topic has one remark for a whole walk, so that repeating the walk offline,
+/// with every word known from the start, gives the same answer.
+#[derive(Default)]
+pub(crate) struct Listener {
+    pub words: Vec<Signed<Word>>,
+    said: HashMap<Topic, Remark>,
+    proven: Mutex<HashMap<Topic, Remark>>,
+}
+
+impl Topic {
+    fn read(&self, view: &View) -> Read<Remark> {
+        Ok(match self {
+            Self::Beliefs { pattern, before } => {
+                let live = view.live(pattern, *before)?;
+                let beliefs = live.iter().filter_map(|(_, r)| Some((r.position, message_in(r)?)));
+                Remark::Beliefs(beliefs.collect())
+            }
+            Self::Told(window) => Remark::Told(Told::read(view, window)?),
+        })
+    }
+}
+
+impl View<'_> {
+    pub(crate) fn remark(&self, topic: Topic) -> Read<Remark> {
+        match self.hearsay {
+            Some(hearsay) => hearsay.remark(topic, &|topic| topic.read(self)),
+            None => topic.read(self),
+        }
+    }
+}
+
+impl<'a> Speaker<'a> {
+    pub fn new(view: View<'a>) -> Self {
+        Self { view, said: Mutex::default() }
+    }
+
+    /// The first `limit` remarks, if there are any.
+    pub fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Word>> {
+        let mut remarks = std::mem::take(&mut lock(&self.said).0);
+        remarks.truncate(limit);
+        (!remarks.is_empty()).then(|| signer.sign(Word { root: self.view.head.body.root, remarks }))
+    }
+}
+
+impl Hearsay for Speaker<'_> {
+    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
+        if let (remarks, index) = &*lock(&self.said)
+            && let Some(&known) = index.get(&topic)
+        {
+            return Ok(remarks[known].1.clone());
+        }
+        // The asker must see for itself why a lookup fails.
+        let Ok(remark) = topic.read(&self.view) else { return prove(&topic) };
+        let (remarks, index) = &mut *lock(&self.said);
+        index.insert(topic.clone(), remarks.len());
+        remarks.push((topic, remark.clone()));
+        Ok(remark)
+    }
+}
+
+impl Listener {
+    /// Keeps a word if the log's owner signed it, and it goes against nothing known.
+    pub fn hear(&mut self, word: &Signed<Word>, head: &Signed<Head>, rosters: &Rosters) -> bool {
+        let proven = lock(&self.proven);
+        let remarks = &word.body.remarks;
+        let agrees = |(topic, remark): &(Topic, Remark)| {
+            self.said.get(topic).or(proven.get(topic)).is_none_or(|known| known == remark)
+        };
+        let is_news = remarks.iter().any(|(topic, _)| !self.said.contains_key(topic));
+        let fits = word.signer == head.signer && word.body.root == head.body.root;
+        if !(fits && is_news && remarks.iter().all(agrees) && word.verify(rosters).is_ok()) {
+            return false;
+        }
+        for (topic, remark) in remarks {
+            let known = proven.get(topic).unwrap_or(remark);
+            self.said.entry(topic.clone()).or_insert_with(|| known.clone());
+        }
+        self.words.push(word.clone());
+        true
+    }
+}
+
+impl Hearsay for Listener {
+    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
+        if let Some(remark) = self.said.get(&topic) {
+            return Ok(remark.clone());
+        }
+        let remark = prove(&topic)?;
+        lock(&self.proven).insert(topic, remark.clone());
+        Ok(remark)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
