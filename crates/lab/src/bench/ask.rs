@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail};
 use inquest_check::{Answer, Question, Subject};
 use inquest_net::{Client, ClientOptions};
 use inquest_query::Asker;
+use inquest_query::screen::Screen;
+use jiff::tz::TimeZone;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::figures::{Figures, ZEROS, quantile};
@@ -123,8 +125,11 @@ impl Score {
         self.breaches.iter_mut().zip(breaches).for_each(|(sum, count)| *sum += count);
         if let Verdict::Wrong(reason) = &verdict {
             if self.wrong() < MAX_COMPLAINTS {
-                let about = asked.answer.as_ref().map(|answer| &answer.question).ok();
-                eprintln!("wrong: {reason}\n  in {}", serde_json::json!(about));
+                let screen = |answer| Screen::new(answer, TimeZone::UTC).verdict();
+                eprintln!(
+                    "wrong: {reason}\n{}",
+                    asked.answer.as_ref().map(screen).unwrap_or_default()
+                );
             }
             self.waits_ms.push(f64::INFINITY);
         } else {

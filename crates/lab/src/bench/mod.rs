@@ -3,6 +3,8 @@
 mod ask;
 mod figures;
 mod judge;
+#[cfg(test)]
+mod judge_tests;
 mod meter;
 mod old;
 mod options;

@@ -1,0 +1,84 @@
+//! The judge must be able to say no.
+
+use inquest_check::answer::{Accusation, Answer, Gap, Kind, Status, Vertex};
+use inquest_check::{FaultKind, Question, Scope, Subject};
+use inquest_net::Dir;
+use inquest_roster::{NodeId, Time};
+
+use super::judge::{Breaches, Case, Expected, Mark, Truth, Verdict};
+use crate::cluster::{Blueprint, Lab};
+use crate::lies;
+use crate::orders::Usage;
+use crate::topology::Topology;
+
+const CAUSE: &str = "originate(240.0.0.1/32)";
+
+/// Judges the right answer after `spoil`. r-0 has the cause, r-1 stonewalls, r-2 sends falsely.
+fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = Dir::new(folder.path());
+    Blueprint::standard(Topology::scale_free(8, 0), 0).write(&dir).unwrap();
+    let mut usage = vec![Usage::default(); 8];
+    (usage[1].lies, usage[2].lies) = (vec![lies::Kind::Stonewall], vec![lies::Kind::FalseSend]);
+    let usage: Vec<_> = usage.into_iter().map(Some).collect();
+    let truth = Truth::new(&Lab::open(&dir).unwrap(), &usage);
+
+    let cause = Mark { node: "r-0".into(), kind: Kind::Input, tuple: CAUSE.into() };
+    let expected = Expected {
+        any_root_cause: vec![cause.clone()],
+        topic: Some("240.0.0.1/32".into()),
+        given: [cause].into(),
+        ..Expected::default()
+    };
+    let scope = Scope { from: Time(1), to: Time(2), lookback_ms: 0 };
+    let question = Question { subject: Subject::Event { node: NodeId(0), position: 0 }, scope };
+    let vertex = serde_json::json!({
+        "id": "e", "node": "r-0", "time": "", "kind": "input", "tuple": CAUSE,
+        "status": "verified", "self_reported": true, "causes": [],
+    });
+    let vertices: Vec<Vertex> = vec![serde_json::from_value(vertex).unwrap()];
+    let mut answer =
+        Answer { complete: true, root_causes: vec!["e".into()], vertices, ..Answer::default() };
+    spoil(&mut answer);
+    truth.judge(&Case { question, expected }, &answer)
+}
+
+fn cut_at(node: &str) -> impl FnOnce(&mut Answer) {
+    move |answer| {
+        let (node, reason) = (node.into(), String::new());
+        answer.missing.push(Gap { node, under: None, reason, on_trigger_path: true, retry: true });
+        (answer.complete, answer.vertices) = (false, Vec::new());
+    }
+}
+
+#[test]
+fn only_a_verified_cause_or_a_real_liar_ends_the_wait() {
+    assert_eq!(judged(|_| {}), (Verdict::Verified, [0; 4]));
+    assert_eq!(judged(cut_at("r-2")).0, Verdict::Stopped);
+    let wrong = [
+        judged(|answer| answer.vertices[0].status = Status::Unverified),
+        judged(|answer| answer.root_causes.clear()),
+        judged(cut_at("r-5")),
+        // Its witnesses would have answered.
+        judged(cut_at("r-1")),
+    ];
+    for (verdict, _) in wrong {
+        assert!(matches!(verdict, Verdict::Wrong(_)), "{verdict:?}");
+    }
+}
+
+#[test]
+fn broken_promises_are_counted() {
+    assert_eq!(judged(|answer| answer.vertices[0].node = "r-3".into()).1, [1, 0, 0, 0]);
+    assert_eq!(judged(|answer| answer.vertices[0].status = Status::Faulty).1, [0, 0, 0, 1]);
+    let accused = |node: &str| Accusation {
+        node: node.into(),
+        kind: FaultKind::Lied,
+        offence: String::new(),
+        summary: String::new(),
+        statements: Vec::new(),
+        on_trigger_path: false,
+    };
+    assert_eq!(judged(|answer| answer.faults.push(accused("r-3"))).1, [0, 1, 0, 0]);
+    assert_eq!(judged(|answer| answer.faults.push(accused("r-2"))), (Verdict::Verified, [0; 4]));
+}
