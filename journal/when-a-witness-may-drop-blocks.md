@@ -1,0 +1,37 @@
+# When a witness may drop blocks
+
+## The problem
+
+An owner that lost its disk may resume from less than one of its witnesses holds, and that witness must then give up the
+longer tail. A liar would use the same request to erase sealed history from the only correct nodes that have it. No
+figures decide this one: it was settled by cases, which are tests in `crates/proto/tests/copies`.
+
+## Options
+
+| rule | why not |
+|---|---|
+| Never drop; use a spare instead | A fleet of four has no spare, and would never get its third copy back. |
+| Drop for any new incarnation | A liar draws one at will. |
+| Drop what a fresh seal does not cover | A delayed offer from a dead incarnation would displace the live one's confirmed, unsealed blocks. And a report already on its way to the notaries could be sealed just after its blocks were dropped. |
+| Keep both histories | Two blocks under one number in every lookup, and a liar can make any number of them. |
+
+## What we chose
+
+A tail goes only if a seal fetched in the last second does not cover it, that seal is dated at least 2 s after the tail,
+and the new block is from another incarnation. A live owner's tail is never that old. A stored block also goes if it
+disagrees with the blocks under the sealed head, which handles a witness that returns much later.
+
+We first guarded only the tail. But a liar can offer a block far ahead, which displaces nothing, and let the witness
+backfill a false history down over the true one. So the same rule applies to filling gaps.
+
+## What is left
+
+If a report takes more than 2 s to be sealed, and the owner loses its disk, and none of the witnesses that it hears from
+has the reported block, a witness can still drop a block that is sealed afterwards. The owner then finds no copy and logs
+a loss. That needs the owner to miss all three holders of a confirmed block.
+
+## Who may store
+
+A fixed number of guest places on each node was the first idea for keeping strangers off a disk. Adjacent liars could
+fill every place near a victim, whatever the priority. Instead any owner may store 256 MiB, and more only once a seal
+names the node as its holder. A row names few holders, so a liar has only a few unlimited places at a time.
