@@ -65,7 +65,8 @@ impl Block {
         self.pages.iter().map(|page| page.bytes.len()).sum()
     }
 
-    fn outline_from(&self, pages: &PageSet) -> Read<Outline> {
+    /// As `outline`, for a caller that wants to keep this block's `pages` once they are unpacked.
+    pub fn outline_from(&self, pages: &PageSet) -> Read<Outline> {
         let root = self.head.root_page().filter(|root| root.id.block == self.number);
         let mut reached = vec![None::<Hash>; self.pages.len()];
         let mut pending = vec![root.ok_or(Unread::Unsealed)?];

@@ -104,6 +104,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     node.spawn("owner", |hub| driver::drive(&hub, Role::Owner, machines.owner))?;
     node.spawn("witness", |hub| driver::drive(&hub, Role::Witness, machines.witness))?;
     node.spawn("notary", |hub| driver::drive(&hub, Role::Notary, machines.notary))?;
+    node.spawn("auditor", |hub| driver::drive(&hub, Role::Auditor, machines.auditor))?;
     node.spawn("gossip", |hub| gossip::gossip(&hub))?;
     node.spawn("serving", |hub| serving::serve(Desk::new(hub), hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);

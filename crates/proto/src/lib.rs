@@ -1,6 +1,6 @@
 //! A node as state machines without I/O.
 //!
-//! [`Node::start`] gives three [`Machine`]s, which take messages and the time and put out
+//! [`Node::start`] gives four [`Machine`]s, which take messages and the time and put out
 //! messages. The same machines run on real sockets and disks, and in the seeded simulator.
 
 mod app;

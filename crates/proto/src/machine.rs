@@ -6,6 +6,7 @@ use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
+use crate::copies::Grown;
 use crate::{Change, Message, Now, Outcome, Status, Write};
 
 /// The deadline of a machine that waits for nothing.
@@ -33,14 +34,16 @@ pub trait Machine: Send {
 pub enum Role {
     /// Keeps the node's own log.
     Owner,
-    /// Keeps and replays copies of other logs, and collects evidence.
+    /// Keeps copies of other logs.
     Witness,
     /// Votes on seals. Idle while the roster gives the node no such duty.
     Notary,
+    /// Replays the witness's copies, and finds evidence.
+    Auditor,
 }
 
 impl Role {
-    pub const ALL: [Self; 3] = [Self::Owner, Self::Witness, Self::Notary];
+    pub const ALL: [Self; 4] = [Self::Owner, Self::Witness, Self::Notary, Self::Auditor];
 }
 
 #[derive(Clone)]
@@ -64,6 +67,8 @@ pub enum Input {
     WantSeal,
     /// From the owner machine, for the witness.
     Seal(Certified),
+    /// From the witness, for the auditor.
+    Grown(Grown),
 }
 
 impl Input {
@@ -73,6 +78,7 @@ impl Input {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::Seal(_) => &[Role::Witness],
+            Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),
         }
     }

@@ -1,6 +1,6 @@
 //! The unit that is stored and copied.
 
-use inquest_log::{Block, BlockInfo, Head, Opened, Packed};
+use inquest_log::{Block, BlockInfo, Head, Packed, PageSet};
 use inquest_roster::{NodeId, Rosters, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -48,16 +48,17 @@ impl SignedBlock {
 
     /// What the header says, if the pages are exactly those of the label's block.
     pub fn outline(&self) -> Option<BlockInfo> {
-        let outline = self.unsigned().outline().ok();
+        self.outline_from(&self.page_set())
+    }
+
+    /// As [`SignedBlock::outline`], leaving the [`SignedBlock::page_set`] unpacked.
+    pub fn outline_from(&self, pages: &PageSet) -> Option<BlockInfo> {
+        let block = Block { number: self.number(), head: *self.head(), pages: self.pages.clone() };
+        let outline = block.outline_from(pages).ok();
         outline.filter(|outline| outline.previous == self.label.previous).map(|o| o.info)
     }
 
-    /// As [`SignedBlock::outline`], with every page decoded and checked.
-    pub fn open(&self) -> Option<Opened> {
-        self.unsigned().open().ok().filter(|opened| opened.follows(&self.label.previous))
-    }
-
-    fn unsigned(&self) -> Block {
-        Block { number: self.number(), head: *self.head(), pages: self.pages.clone() }
+    pub fn page_set(&self) -> PageSet {
+        self.pages.iter().cloned().collect()
     }
 }

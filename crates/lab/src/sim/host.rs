@@ -39,9 +39,9 @@ pub(super) struct Process {
     /// The steady clock's error, which is the wall clock's when the process started.
     steady_skew_ms: i64,
     /// When each machine's timer is set for, in true time.
-    pub timers: [Time; 3],
+    pub timers: [Time; Role::ALL.len()],
     /// For each machine, how many timers in a row have left its deadline in the past.
-    pub spins: [u32; 3],
+    pub spins: [u32; Role::ALL.len()],
 }
 
 impl Host {
@@ -88,7 +88,7 @@ impl Host {
             Node::start(Config { me, key, cluster, seed, conduct }, &folder, self.clocks(truth))?;
         let (status, steady_skew_ms) = (Status::default(), self.skew_ms);
         self.process =
-            Some(Process { node, status, steady_skew_ms, timers: [NEVER; 3], spins: [0; 3] });
+            Some(Process { node, status, steady_skew_ms, timers: [NEVER; Role::ALL.len()], spins: [0; Role::ALL.len()] });
         Ok(())
     }
 }
@@ -99,6 +99,7 @@ impl Process {
             Role::Owner => &mut *self.node.owner,
             Role::Witness => &mut *self.node.witness,
             Role::Notary => &mut *self.node.notary,
+            Role::Auditor => &mut *self.node.auditor,
         }
     }
 

@@ -3,13 +3,16 @@
 //! An owner's [`Replicator`] offers each block to its witnesses. A [`Witness`] stores it and then
 //! acknowledges. Everything else is pulled, newest block first, each checked against the one after
 //! it: a new witness's backfill, a repair, a copy for a dead owner, and an owner's [`Recovery`].
+//! [`Audits`] replays what the witness has stored.
 
+mod audits;
 mod fetch;
 mod message;
 mod recovery;
 mod replicator;
 mod witness;
 
+pub use audits::{Audits, Grown};
 pub use message::{CopyMessage, Fetch, Holding, Offer, Outbox};
 pub use recovery::{Recovery, Resume};
 pub use replicator::{Confirmed, Replicator};

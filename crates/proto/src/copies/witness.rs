@@ -1,7 +1,6 @@
-//! The keeper of every log on a node's disk: it takes copies, audits them, mends them, hands them
+//! The keeper of every log on a node's disk: it takes copies, mends them, hands them
 //! to those who may read them, and lets them expire.
 
-mod audit;
 mod budget;
 mod intake;
 mod mender;
@@ -16,7 +15,7 @@ use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::Shelf;
 
-use super::{CopyMessage, Fetch};
+use super::{CopyMessage, Fetch, Grown};
 use budget::Budget;
 use ward::Ward;
 
@@ -43,6 +42,8 @@ pub struct Witness {
 pub enum WitnessOutput {
     Send(NodeId, CopyMessage),
     Evidence(Box<Evidence>),
+    /// For the node's [`Audits`](super::Audits).
+    Grown(Grown),
     /// Asks for a call of [`Witness::seal`]. Rare while all is well.
     FetchSeal,
 }
@@ -73,7 +74,7 @@ impl Witness {
         })
     }
 
-    /// Stores and acknowledges at once. Auditing waits for [`Witness::tick`].
+    /// Stores and acknowledges at once.
     pub fn receive(
         &mut self,
         now: Time,

@@ -22,7 +22,7 @@ use inquest_store::{Folder, Shelf};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::copies::Witness;
+use crate::copies::{Audits, Witness};
 use crate::{Conduct, Input, Machine, Now, Output, Role};
 use notary::NotaryMachine;
 use owner::Owner;
@@ -44,6 +44,7 @@ pub struct Node {
     pub owner: Box<dyn Machine>,
     pub witness: Box<dyn Machine>,
     pub notary: Box<dyn Machine>,
+    pub auditor: Box<dyn Machine>,
     /// Every log that the node stores. It can be read at once, and from any thread.
     pub shelf: Shelf,
 }
@@ -65,6 +66,7 @@ impl Node {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),
             witness: Conducted::boxed(Role::Witness, witness, &conduct),
             notary: Conducted::boxed(Role::Notary, notary, &conduct),
+            auditor: Conducted::boxed(Role::Auditor, Audits::new(cluster, shelf.clone()), &conduct),
             shelf,
         })
     }

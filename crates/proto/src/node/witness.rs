@@ -1,9 +1,9 @@
-//! The witness in the shape of a [`Machine`].
+//! The witness and its audits in the shape of [`Machine`]s.
 
 use inquest_roster::Time;
 
-use crate::copies::{Witness, WitnessOutput};
-use crate::{Input, Machine, Message, Now, Output};
+use crate::copies::{Audits, Witness, WitnessOutput};
+use crate::{Input, Machine, Message, NEVER, Now, Output};
 
 impl Machine for Witness {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
@@ -22,11 +22,29 @@ impl Machine for Witness {
                 Output::Send { to, message: Message::Copy(message) }
             }
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
+            WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),
             WitnessOutput::FetchSeal => Output::Local(Input::WantSeal),
         }));
     }
 
     fn next_deadline(&self) -> Time {
         Witness::next_deadline(self)
+    }
+}
+
+impl Machine for Audits {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        let mut found = Vec::new();
+        match input {
+            Input::Timer => self.tick(now.steady, &mut found),
+            Input::Grown(grown) => self.grown(now.steady, grown),
+            Input::Cluster(cluster) => self.set_cluster(cluster),
+            _ => {}
+        }
+        out.extend(found.into_iter().map(|evidence| Output::Evidence(Box::new(evidence))));
+    }
+
+    fn next_deadline(&self) -> Time {
+        Audits::next_deadline(self).unwrap_or(NEVER)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use inquest_check::{Certified, Cluster, Evidence, Row, Seal};
 use inquest_log::{Entry, Head, Log, Packer, Record};
 use inquest_proto::copies::{
-    CopyMessage, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
+    Audits, CopyMessage, Grown, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
 };
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signed, Signer, Standing, Time, Timing,
@@ -50,6 +50,7 @@ pub struct Node {
 struct Process {
     shelf: Shelf,
     witness: Witness,
+    audits: Audits,
     owner: Owner,
 }
 
@@ -113,7 +114,8 @@ impl Fleet {
             let shelf = Shelf::open(&slot.disk.folder()).ok()?;
             let witness = Witness::new(self.cluster.clone(), me, shelf.clone(), self.now).ok()?;
             let recovery = Recovery::new(self.cluster.rosters().clone(), shelf.pages(me)?);
-            Some(Process { shelf, witness, owner: Owner::Recovering(Box::new(recovery)) })
+            let audits = Audits::new(self.cluster.clone(), shelf.clone());
+            Some(Process { shelf, witness, audits, owner: Owner::Recovering(Box::new(recovery)) })
         };
         (slot.process, slot.resumed) = (start(), None);
     }
@@ -313,6 +315,14 @@ impl Fleet {
         sends.into_iter().for_each(|(to, message)| self.send(me, to, message));
     }
 
+    fn audit(&mut self, node: NodeId, grown: Grown) {
+        let Some(Process { audits, .. }) = &mut self.nodes[node.index()].process else { return };
+        audits.grown(self.now, grown);
+        while audits.next_deadline().is_some_and(|due| due <= self.now) {
+            audits.tick(self.now, &mut self.evidence);
+        }
+    }
+
     fn give_seal(&mut self, node: NodeId, seal: Certified) {
         self.visit(node, |process, now, _, out| process.witness.seal(now, seal, out));
     }
@@ -329,6 +339,7 @@ impl Fleet {
             match output {
                 WitnessOutput::Send(to, message) => sends.push((to, message)),
                 WitnessOutput::Evidence(evidence) => self.evidence.push(*evidence),
+                WitnessOutput::Grown(grown) => self.audit(node, grown),
                 WitnessOutput::FetchSeal => {
                     let seal = self.certified();
                     self.give_seal(node, seal);

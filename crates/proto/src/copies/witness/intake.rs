@@ -5,13 +5,13 @@
 
 use std::io;
 
-use inquest_check::{Claim, Cluster, Evidence, Lookup};
-use inquest_log::{Head, Log, Opened, PageSet};
+use inquest_check::Evidence;
+use inquest_log::{Head, PageSet};
 use inquest_roster::Time;
 use inquest_store::{Label, LogStore, SignedBlock};
 
-use super::{Scene, WitnessOutput};
-use crate::copies::Fetch;
+use super::Scene;
+use crate::copies::{Fetch, audits};
 
 /// A seal is trusted to show what is unsealed for this long after it came.
 const FRESH_SEAL_MS: u64 = 1_000;
@@ -26,24 +26,33 @@ pub(super) enum Refusal {
     Disk(io::Error),
 }
 
-/// Makes the first block of a reply the tail, and stores the others below it. Gives its content.
+/// Makes the first block of a reply the tail, and stores the others below it. Gives its pages.
 pub(super) fn append(
     store: &LogStore,
     fetch: Fetch,
     mut blocks: Vec<SignedBlock>,
     scene: &mut Scene,
-) -> Result<Opened, Refusal> {
+) -> Result<PageSet, Refusal> {
     let earlier = blocks.split_off(blocks.len().min(1));
-    let open = |block: &SignedBlock| open(block, scene.cluster, scene.out);
-    let verified = fetch.verified(scene.cluster.rosters(), blocks, open).next();
-    let (block, opened) = verified.ok_or(Refusal::NotGenuine)?;
+    let mut found = Vec::new();
+    let unpack = |block: &SignedBlock| {
+        let pages = block.page_set();
+        if block.outline_from(&pages).is_none() {
+            audits::open(scene.cluster, &block.label.head, &pages, &mut found);
+            return None;
+        }
+        Some(pages)
+    };
+    let verified = fetch.verified(scene.cluster.rosters(), blocks, unpack).next();
+    found.into_iter().for_each(|evidence| scene.accuse(evidence));
+    let (block, pages) = verified.ok_or(Refusal::NotGenuine)?;
     if !may_become_tail(store, &block.label, scene) {
         return Err(Refusal::WouldDisplace);
     }
     store.append(&block).map_err(Refusal::Disk)?;
     // If these fail, they are a gap like any other.
     let _ = fill(store, Fetch { head: block.label.previous, ..fetch }, earlier, scene);
-    Ok(opened)
+    Ok(pages)
 }
 
 /// Stores a reply below the block that extends it.
@@ -72,23 +81,6 @@ pub(super) fn fill(
         }
     }
     store.fill(&blocks).map_err(Refusal::Disk)
-}
-
-/// Decodes a block whose signature is good. Wrong pages prove nothing, but a head that commits to
-/// an invalid tree convicts its signer.
-pub(super) fn open(
-    block: &SignedBlock,
-    cluster: &Cluster,
-    out: &mut Vec<WitnessOutput>,
-) -> Option<Opened> {
-    block.open().or_else(|| {
-        let (head, pages) = (&block.label.head, block.pages.iter().cloned().collect::<PageSet>());
-        let probe = Log::new(&head.body, &pages).find_flaw(block.number()).ok()??;
-        let evidence =
-            Evidence::prove(cluster, head, &pages, Claim::Malformed(Lookup::Page(probe)));
-        out.push(WitnessOutput::Evidence(Box::new(evidence.ok()??)));
-        None
-    })
 }
 
 fn may_become_tail(store: &LogStore, label: &Label, scene: &mut Scene) -> bool {

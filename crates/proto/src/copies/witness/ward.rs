@@ -1,16 +1,17 @@
 //! One log in a witness's care.
 
-use inquest_log::{Head, Log};
+use std::sync::Arc;
+
+use inquest_log::{Head, Log, PageSet};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, SignedBlock};
 
-use super::Scene;
-use super::audit::Audit;
+use super::{Scene, WitnessOutput};
 use super::budget::Budget;
 use super::intake::{self, Refusal};
 use super::mender::{Mender, Scrubber};
 use super::orphan::{self, Orphan};
-use crate::copies::{CopyMessage, Fetch, Holding, Offer};
+use crate::copies::{CopyMessage, Fetch, Grown, Holding, Offer};
 
 /// What an owner may store here before a seal shows that this node is really its witness.
 const PROBATION_BYTES: usize = 256 << 20;
@@ -37,7 +38,8 @@ pub(super) struct Ward {
     told: Option<Holding>,
     mender: Mender,
     scrubber: Scrubber,
-    audit: Option<Audit>,
+    /// The pages of the last block, for the audit.
+    unpacked: Arc<PageSet>,
     refusal: Option<String>,
 }
 
@@ -64,7 +66,7 @@ impl Ward {
             told: None,
             mender: Mender::default(),
             scrubber: Scrubber::default(),
-            audit: None,
+            unpacked: Arc::default(),
             refusal: None,
         }
     }
@@ -96,7 +98,7 @@ impl Ward {
 
     pub fn released(&mut self) {
         if matches!(self.duty, Duty::Witnessing) {
-            (self.duty, self.target, self.audit) = (Duty::Released, None, None);
+            self.take_duty(Duty::Released);
         }
     }
 
@@ -149,8 +151,7 @@ impl Ward {
                 self.become_orphan(scene);
             } else {
                 // The seal may be old, so a named holder goes on looking.
-                let duty = if named { Duty::Unknown } else { Duty::Released };
-                (self.duty, self.target, self.audit) = (duty, None, None);
+                self.take_duty(if named { Duty::Unknown } else { Duty::Released });
             }
         }
         self.expire(seal.time(), scene);
@@ -194,15 +195,10 @@ impl Ward {
             }
             self.acknowledge(scene);
         }
-        if let Some(audit) = &mut self.audit {
-            audit.step(&self.store, self.base, scene);
-        }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        let auditing =
-            self.audit.as_ref().is_some_and(|audit| audit.has_work(&self.store, self.base));
-        if auditing { Some(Time(0)) } else { self.mender.next_deadline() }
+        self.mender.next_deadline()
     }
 
     /// Stores what is genuine of `blocks`. Whether there was any.
@@ -213,8 +209,8 @@ impl Ward {
         let next = self.store.label(fetch.head.blocks);
         let overtaken = next.is_some_and(|next| next.previous.root == fetch.head.root);
         let outcome = if self.target == Some(fetch.head) && !overtaken {
-            let opened = intake::append(&self.store, fetch, blocks, scene);
-            opened.map(|opened| self.audit.as_mut().map_or((), |audit| audit.appended(opened)))
+            let pages = intake::append(&self.store, fetch, blocks, scene);
+            pages.map(|pages| self.unpacked = Arc::new(pages))
         } else {
             intake::fill(&self.store, fetch, blocks, scene)
         };
@@ -235,18 +231,24 @@ impl Ward {
         }
     }
 
-    /// Tells the owner what is held, if that is news.
+    /// Tells the owner and the audit what is held, if that is news.
     fn acknowledge(&mut self, scene: &mut Scene) {
         let (Duty::Witnessing, Some(tail)) = (&self.duty, self.store.head()) else { return };
         let from = self.store.whole_from();
         let complete = from <= self.store.floor() || self.mender.has_given_up();
         let holding = Holding { head: tail.body, from, complete };
-        if self.told.replace(holding) != Some(holding) {
-            scene.send(self.store.owner(), CopyMessage::Holding(holding));
+        if self.told.replace(holding) == Some(holding) {
+            return;
         }
-        if self.appointed && self.audit.is_none() {
-            self.audit = Some(Audit::new(self.store.owner(), self.base));
+        let (owner, base, unpacked) = (self.store.owner(), self.base, Arc::downgrade(&self.unpacked));
+        scene.send(owner, CopyMessage::Holding(holding));
+        if self.appointed {
+            scene.out.push(WitnessOutput::Grown(Grown { owner, base, unpacked }));
         }
+    }
+
+    fn take_duty(&mut self, duty: Duty) {
+        (self.duty, self.target, self.unpacked) = (duty, None, Arc::default());
     }
 
     fn holds(&self, head: &Head) -> bool {
@@ -279,7 +281,8 @@ impl Ward {
         if !matches!(self.duty, Duty::Orphan(_)) {
             let owner = scene.cluster.roster().name(self.store.owner());
             tracing::info!("{owner} is gone; keeping three copies of its log");
-            (self.duty, self.audit, self.appointed) = (Duty::Orphan(Orphan::default()), None, true);
+            self.take_duty(Duty::Orphan(Orphan::default()));
+            self.appointed = true;
         }
         self.target = Some(row.head.body).filter(|head| !self.holds(head));
     }
