@@ -202,7 +202,7 @@ fn measure() {
     }
 
     let block = blocks(1, 20_000, 1).remove(0);
-    let outline = median(21, |_| drop(block.outline().unwrap()));
+    let outline = median(21, |_| assert!(block.outline().is_some()));
     let whole = median(21, |_| drop(Log::new(block.head(), &block.page_set()).open(0).unwrap()));
     println!("20,000 records: outline {outline:?}, open {whole:?}");
 

@@ -87,8 +87,13 @@ impl Host {
         let node =
             Node::start(Config { me, key, cluster, seed, conduct }, &folder, self.clocks(truth))?;
         let (status, steady_skew_ms) = (Status::default(), self.skew_ms);
-        self.process =
-            Some(Process { node, status, steady_skew_ms, timers: [NEVER; Role::ALL.len()], spins: [0; Role::ALL.len()] });
+        self.process = Some(Process {
+            node,
+            status,
+            steady_skew_ms,
+            timers: [NEVER; Role::ALL.len()],
+            spins: [0; Role::ALL.len()],
+        });
         Ok(())
     }
 }

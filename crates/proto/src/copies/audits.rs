@@ -76,7 +76,8 @@ impl Audits {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        let due = |audit: &Audit| if audit.has_work() { Time(0) } else { audit.heard.plus_ms(IDLE_MS) };
+        let due =
+            |audit: &Audit| if audit.has_work() { Time(0) } else { audit.heard.plus_ms(IDLE_MS) };
         self.audits.values().map(due).min()
     }
 
@@ -94,8 +95,9 @@ impl Grown {
 
 impl Audit {
     fn has_work(&self) -> bool {
-        let (from, blocks) = (self.store.whole_from(), self.store.head().map_or(0, |h| h.body.blocks));
-        from <= self.grown.base && (from..blocks).contains(&self.next)
+        let (from, blocks) =
+            (self.store.whole_from(), self.store.head().map_or(0, |h| h.body.blocks));
+        (self.last.is_some() || from <= self.grown.base) && (from..blocks).contains(&self.next)
     }
 
     fn step(&mut self, cluster: &Cluster, found: &mut Vec<Evidence>) {
@@ -103,10 +105,14 @@ impl Audit {
         self.next += 1;
         let Some(head) = self.store.label(number).map(|label| label.head) else { return };
         self.last = Some(head.body);
-        let has_block = |pages: &Arc<PageSet>| head.body.root_page().is_some_and(|root| pages.page(&root).is_ok());
+        let has_block = |pages: &Arc<PageSet>| {
+            head.body.root_page().is_some_and(|root| pages.page(&root).is_ok())
+        };
         let stored = || Some(Arc::new(self.store.block(number)?.pages.into_iter().collect()));
         let pages = self.grown.unpacked.upgrade().filter(has_block).or_else(stored);
-        let Some(block) = pages.and_then(|pages| open(cluster, &head, &pages, found)) else { return };
+        let Some(block) = pages.and_then(|pages| open(cluster, &head, &pages, found)) else {
+            return;
+        };
         match self.auditor.block(cluster, &head, &self.store, &block) {
             Ok(evidence) => found.extend(evidence),
             Err(error) => tracing::debug!(owner = head.signer.0, number, "cannot audit: {error}"),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use inquest_check::FaultKind;
 use inquest_log::{Entry, Head, Log, Packer, Record};
 use inquest_proto::copies::{CopyMessage, Fetch, Holding, Offer};
-use inquest_roster::{NodeId, Signer};
+use inquest_roster::{NodeId, Signer, Time};
 use inquest_store::{Label, MemoryDisk, SignedBlock};
 
 use crate::{Fleet, assert_comes_back, running};
@@ -114,6 +114,28 @@ fn two_blocks_for_one_place_convict_their_owner() {
     let fault = fleet.evidence[0].verify(&fleet.cluster).unwrap();
     assert_eq!((fault.node, fault.kind), (NodeId(0), FaultKind::Lied));
     assert_eq!(fleet.store(1, 0).unwrap().head(), Some(tail));
+}
+
+#[test]
+fn an_owner_cannot_put_off_the_audit() {
+    let mut fleet = running(8, 0);
+    fleet.kill(0);
+    fleet.kill(1);
+    fleet.start(1);
+    let (signer, store) = (fleet.signer(0), fleet.store(1, 0).unwrap());
+    let mut packer = Packer::resume(&Log::new(&store.head().unwrap().body, &store)).unwrap();
+    for _ in 0..2 {
+        // The record is dated into a time that has closed.
+        let previous = packer.head();
+        packer.push(&Record { position: 0, time: Time(1), step: 0, entry: Entry::Flush });
+        let block = packer.close(fleet.now, signer.incarnation, 0);
+        let label = Label { head: signer.sign(block.head), previous };
+        let (head, block) = (block.head, Some(SignedBlock { label, pages: block.pages }));
+        let offer = Offer { head, block, base: u64::MAX, keepers: Vec::new() };
+        fleet.send(NodeId(0), NodeId(1), CopyMessage::Offer(Box::new(offer)));
+        fleet.run(100);
+    }
+    assert_eq!(fleet.evidence[0].verify(&fleet.cluster).unwrap().node, NodeId(0));
 }
 
 #[test]

@@ -6,11 +6,11 @@ use inquest_log::{Head, Log, PageSet};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, SignedBlock};
 
-use super::{Scene, WitnessOutput};
 use super::budget::Budget;
 use super::intake::{self, Refusal};
 use super::mender::{Mender, Scrubber};
 use super::orphan::{self, Orphan};
+use super::{Scene, WitnessOutput};
 use crate::copies::{CopyMessage, Fetch, Grown, Holding, Offer};
 
 /// What an owner may store here before a seal shows that this node is really its witness.
@@ -240,9 +240,12 @@ impl Ward {
         if self.told.replace(holding) == Some(holding) {
             return;
         }
-        let (owner, base, unpacked) = (self.store.owner(), self.base, Arc::downgrade(&self.unpacked));
+        let (owner, base, unpacked) =
+            (self.store.owner(), self.base, Arc::downgrade(&self.unpacked));
         scene.send(owner, CopyMessage::Holding(holding));
         if self.appointed {
+            // A base beyond the tail would put off the audit for good.
+            let base = base.min(tail.body.blocks.saturating_sub(1));
             scene.out.push(WitnessOutput::Grown(Grown { owner, base, unpacked }));
         }
     }
