@@ -11,7 +11,7 @@ use inquest_check::seal::Table;
 use inquest_roster::{NodeId, Rosters, Time};
 
 use crate::Report;
-use crate::ledger::{Tip, lacks_holding, sealed_blocks};
+use crate::ledger::{MAX_HOLDERS, Tip, lacks_holding, sealed_blocks};
 use crate::pace::Pace;
 
 /// Every map has one entry for a node at most.
@@ -19,6 +19,8 @@ use crate::pace::Pace;
 pub(crate) struct Reports {
     /// From the nodes that report to this notary.
     direct: BTreeMap<NodeId, Direct>,
+    /// Reports that build on a seal which their node has seen, and this notary not yet.
+    premature: BTreeMap<NodeId, Arc<Report>>,
     /// By the notary that complained, with the time when the leader was told.
     watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
     /// When each notary last complained about the present leader.
@@ -43,6 +45,13 @@ impl Reports {
     /// Takes a report from its own node. Returns whether there is now something to forward.
     pub fn accept(&mut self, report: Arc<Report>, tip: &Tip, rosters: &Rosters, now: Time) -> bool {
         let head = &report.head;
+        if report.extension.base() > sealed_blocks(tip.table(), head.signer) && !tip.lacks(&report)
+        {
+            let small = report.extension.ending_at(&head.body).is_some()
+                && report.holding.iter().all(|holding| holding.body.holders.len() <= MAX_HOLDERS);
+            self.premature.extend(small.then_some((head.signer, report)));
+            return false;
+        }
         let known = self.direct.get(&head.signer).map(|direct| &direct.newest.head);
         let same_run = known.filter(|known| known.incarnation == head.incarnation);
         let stale = same_run.is_some_and(|known| known.body.blocks > head.body.blocks);
@@ -52,6 +61,11 @@ impl Reports {
         let direct = self.direct.entry(head.signer).or_insert_with(|| Direct::new(&report, now));
         (direct.newest, direct.forwarded) = (report, false);
         true
+    }
+
+    /// To be accepted again once the tip has moved.
+    pub fn take_premature(&mut self) -> BTreeMap<NodeId, Arc<Report>> {
+        std::mem::take(&mut self.premature)
     }
 
     /// The reports that the leader has not been sent.

@@ -6,6 +6,8 @@ use inquest_check::seal::{Excerpt, Row, Seal, Uncertified};
 use inquest_log::Head;
 use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signature, Signer, Time, decode, encode};
 
+type Signatures = Vec<(NodeId, Incarnation, Signature)>;
+
 /// Of 20 nodes, with rows for the even ones.
 fn sealed() -> (Rosters, Vec<Signer>, Seal) {
     let rosters = fleet::Fleet::new(20, 0).rosters;
@@ -35,7 +37,7 @@ fn no_byte_of_a_seal_can_change() {
 #[test]
 fn only_a_quorum_of_distinct_notaries_of_this_cluster_certifies() {
     let (rosters, signers, seal) = sealed();
-    let refusal = |change: &dyn Fn(&mut Vec<(NodeId, Incarnation, Signature)>)| {
+    let refusal = |change: &dyn Fn(&mut Signatures)| {
         let mut seal = seal.clone();
         change(&mut seal.certificate.signatures);
         seal.certify(&rosters).err()

@@ -29,6 +29,17 @@ fn fleets_of_every_small_size_seal_soon_and_steadily() {
 }
 
 #[test]
+fn a_report_that_overtakes_its_seal_is_not_lost() {
+    for seed in seeds(2) {
+        let mut fleet = Fleet::new(100, seed);
+        fleet.network.delay_ms = 2..=100;
+        fleet.start_all();
+        fleet.run(6_000);
+        assert!(fleet.run(10_000) < 2_600, "seed {seed}");
+    }
+}
+
+#[test]
 fn one_seed_reproduces_a_run() {
     let last_header = || {
         let mut fleet = healthy(20, 7);

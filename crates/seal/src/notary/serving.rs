@@ -75,6 +75,9 @@ impl Notary {
             self.on_ask_row(from, node, after);
         }
         let overlooked = self.reports.sealed(&self.tip, self.height.pace, self.now.steady);
+        for (node, report) in self.reports.take_premature() {
+            self.on_report(node, report);
+        }
         if leader != self.height.round.leader {
             return self.forward_to_new_leader();
         }
