@@ -117,7 +117,7 @@ impl<'a> View<'a> {
             } else if step > position {
                 let message = message_in(&self.log.record(step)?);
                 if let Some(message) = message.filter(|message| message.tuple.peer() == peer) {
-                    cursor.until = message.sent_at.saturating_add(1);
+                    cursor.until = message.sent_at.saturating_add(1).min(span.until).max(span.from);
                 }
             }
         }
