@@ -8,7 +8,7 @@ mod recorded_stays;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_check::answer::Vertex;
+use inquest_check::answer::{Kind, Vertex};
 use inquest_check::{Answer, Certified, Fault, FaultKind};
 use inquest_roster::{NodeId, Position, Time};
 
@@ -148,10 +148,12 @@ impl<'a> Case<'a> {
         Some((self.node(name)?, position.parse().ok()?))
     }
 
+    /// A standing leaf says that a record stood, not that it was the best when it was made.
     fn falsehood(&self, vertex: &Vertex) -> Falsehood {
-        self.record_of(vertex)
-            .and_then(|record| self.shown.get(&record).copied())
-            .unwrap_or(Falsehood::None)
+        match self.record_of(vertex).and_then(|record| self.shown.get(&record)) {
+            Some(Falsehood::Departs) if vertex.kind == Kind::Standing => Falsehood::None,
+            shown => shown.copied().unwrap_or(Falsehood::None),
+        }
     }
 
     fn names(&self, answer: &Answer, node: NodeId) -> bool {

@@ -56,5 +56,8 @@ fn has_whole_log(case: &Case, name: &str) -> bool {
     };
     let Some(liar) = &case.world.hosts[node.index()].liar else { return true };
     let mut witnesses = case.world.cluster.rosters().duties().witness_line(node).take(COPIES);
-    leaves_log_alone(liar.kind) && witnesses.any(|witness| !case.world.is_liar(witness))
+    let is_sealed = !case.seal.is_overdue(node);
+    leaves_log_alone(liar.kind)
+        && is_sealed
+        && witnesses.any(|witness| !case.world.is_liar(witness))
 }
