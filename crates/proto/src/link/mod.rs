@@ -6,13 +6,16 @@
 
 mod receiver;
 mod sender;
+mod session;
+mod window;
 
 use inquest_log::{Batch, Cursor};
 use inquest_roster::Timing;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use receiver::{Fit, Receiver, check_batch};
-pub(crate) use sender::{Cut, Sender, Strain};
+pub(crate) use sender::{Sender, Strain};
+pub(crate) use session::Cut;
 
 /// The most messages in one span.
 pub const MAX_BATCH_MESSAGES: usize = 2_048;
@@ -40,6 +43,8 @@ pub struct Envelope {
     pub serial: u64,
     /// Whether the sender holds messages that it cannot drop until they are acknowledged.
     pub wants_ack: bool,
+    /// Whether more messages wait for that, so that it should not wait for a span to carry it.
+    pub is_blocked: bool,
     /// How many peers send to the sender.
     pub fan_in: u16,
 }

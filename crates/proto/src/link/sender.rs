@@ -1,21 +1,22 @@
 //! The sending end of one link.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use inquest_log::{Cursor, Message};
 use inquest_roster::{Position, Time, Timing};
 
-use super::{MAX_BATCH_BYTES, MAX_BATCH_MESSAGES, WINDOW_MESSAGES, heartbeat_ms};
+use super::session::{Cut, Session};
+use super::window::Window;
+use super::{MAX_BATCH_MESSAGES, heartbeat_ms};
 
 /// A session is given up when it queues more than this, plus twice the node's live keys.
 const MAX_QUEUE_MESSAGES: usize = 1 << 18;
-/// A peer that keeps acknowledging may lag by this many hold times before it loses its session.
-const MAX_LAG_HOLDS: u64 = 4;
+/// Or when its peer has acknowledged nothing for this many hold times.
+const MAX_STALL_HOLDS: u64 = 2;
+/// Or when a message has waited this many. Heartbeats keep older beliefs standing until then.
+const MAX_LAG_HOLDS: u64 = 10;
 /// The wait before a new session doubles with each one that fails, up to this many heartbeats.
 const MAX_BACKOFF_HEARTBEATS: u64 = 8;
-/// The wait before a repeat grows by this much with each one that brings no acknowledgement.
-const REPEAT_BACKOFF_MS: u64 = 50;
 
 /// All times are on the steady clock.
 #[derive(Debug, Default)]
@@ -42,33 +43,6 @@ enum State {
     Reopening(Time),
 }
 
-#[derive(Debug)]
-struct Session {
-    name: Position,
-    /// Every message that is not yet acknowledged.
-    queue: VecDeque<Message>,
-    /// For each flush with messages in the queue: its last one's position, and its time.
-    ages: VecDeque<(Position, Time)>,
-    acknowledged: Position,
-    /// Where the next span starts.
-    next: Position,
-    /// The end of the furthest span that was signed.
-    signed: Position,
-    /// When the peer last acknowledged a message, or the queue stopped being empty.
-    progress: Time,
-    repeats: u64,
-    resume_at: Time,
-    /// Whether a span is due even if it is empty.
-    owes_span: bool,
-}
-
-/// A span to sign.
-pub(crate) struct Cut {
-    pub session: Position,
-    pub span: Range<Position>,
-    pub messages: Vec<Message>,
-}
-
 /// How well a peer keeps up.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Strain {
@@ -93,20 +67,10 @@ impl Sender {
     }
 
     pub fn open(&mut self, now: Time, name: Position) {
+        let window = if self.is_closed() { Window::default() } else { Window::cautious() };
         self.last_opened = now;
         self.fresh_from = self.serial + 1;
-        self.state = State::Open(Box::new(Session {
-            name,
-            queue: VecDeque::new(),
-            ages: VecDeque::new(),
-            acknowledged: name,
-            next: name,
-            signed: name,
-            progress: now,
-            repeats: 0,
-            resume_at: now,
-            owes_span: true,
-        }));
+        self.state = State::Open(Box::new(Session::new(now, name, window)));
     }
 
     /// Makes a span due, whatever there is to send.
@@ -124,32 +88,15 @@ impl Sender {
     }
 
     pub fn push(&mut self, now: Time, message: Message) {
-        let State::Open(session) = &mut self.state else { return };
-        if session.queue.is_empty() {
-            session.progress = now;
+        if let State::Open(session) = &mut self.state {
+            session.push(now, message);
         }
-        match session.ages.back_mut() {
-            Some((last, time)) if *time == now => *last = message.sent_at,
-            _ => session.ages.push_back((message.sent_at, now)),
-        }
-        session.queue.push_back(message);
     }
 
     /// Whether `cursor` acknowledges a message for the first time.
-    pub fn acknowledge(&mut self, now: Time, cursor: Cursor) -> bool {
+    pub fn acknowledge(&mut self, now: Time, timing: &Timing, cursor: Cursor) -> bool {
         let State::Open(session) = &mut self.state else { return false };
-        if !session.covers(cursor) {
-            return false;
-        }
-        let count = session.count_before(cursor.until);
-        session.queue.drain(..count);
-        while session.ages.pop_front_if(|(last, _)| *last < cursor.until).is_some() {}
-        session.acknowledged = cursor.until;
-        session.next = session.next.max(cursor.until);
-        if count > 0 {
-            (session.progress, session.repeats) = (now, 0);
-        }
-        count > 0
+        session.covers(cursor) && session.acknowledge(now, timing, cursor.until)
     }
 
     /// Takes the peer's word on what it holds. Returns whether messages will be repeated.
@@ -171,11 +118,7 @@ impl Sender {
             _ => None,
         };
         match (&mut self.state, resume) {
-            (State::Open(session), Some(resume)) => {
-                (session.next, session.owes_span) = (resume, true);
-                session.resume_at = now.plus_ms(session.repeats * REPEAT_BACKOFF_MS);
-                session.repeats += 1;
-            }
+            (State::Open(session), Some(resume)) => session.rewind(now, resume),
             _ => self.state = State::Reopening(now.plus_ms(self.backoff_ms(now, timing))),
         }
         resume.is_some()
@@ -183,9 +126,11 @@ impl Sender {
 
     /// Ends a session that has stalled or outgrown its bounds, or that nothing needs any more.
     pub fn review(&mut self, now: Time, timing: &Timing, stands: bool, live_keys: usize) {
-        match &self.state {
+        match &mut self.state {
             State::Open(session) if !session.queue.is_empty() => {
-                let stalled = now.ms_since(session.progress) > timing.hold_ms;
+                session.window.review(now, heartbeat_ms(timing));
+                let stalled =
+                    now.ms_since(session.progress) > timing.hold_ms.saturating_mul(MAX_STALL_HOLDS);
                 let behind = session.lag_ms(now) > timing.hold_ms.saturating_mul(MAX_LAG_HOLDS);
                 if stalled || behind || session.queue.len() > MAX_QUEUE_MESSAGES + 2 * live_keys {
                     self.give_up();
@@ -238,23 +183,9 @@ impl Sender {
     }
 
     /// The next span, which is empty if the window is full. The log is durable up to `end`.
-    pub fn cut(&mut self, end: Position) -> Option<Cut> {
+    pub fn cut(&mut self, now: Time, end: Position) -> Option<Cut> {
         let State::Open(session) = &mut self.state else { return None };
-        let first = session.count_before(session.next);
-        let (_, room) = session.unsent_and_room();
-        let mut bytes = 0;
-        let fitting =
-            session.queue.range(first..).take(room.min(MAX_BATCH_MESSAGES)).take_while(|m| {
-                let fits = bytes < MAX_BATCH_BYTES;
-                bytes += m.tuple.key().len() + m.tuple.value().len();
-                fits
-            });
-        let messages: Vec<_> = fitting.cloned().collect();
-        let in_flight = first + messages.len();
-        let until = session.queue.get(in_flight).map_or(end, |message| message.sent_at);
-        let span = std::mem::replace(&mut session.next, until)..until;
-        (session.signed, session.owes_span) = (session.signed.max(until), false);
-        Some(Cut { session: session.name, span, messages })
+        Some(session.cut(now, end))
     }
 
     /// Notes that a span or a knock goes out, and numbers it.
@@ -271,11 +202,16 @@ impl Sender {
         }
     }
 
+    /// Whether messages wait for room in the window.
+    pub fn is_blocked(&self) -> bool {
+        matches!(&self.state, State::Open(session) if matches!(session.unsent_and_room(), (1.., 0)))
+    }
+
     pub fn strain(&self, now: Time, timing: &Timing) -> Strain {
         let State::Open(session) = &self.state else { return Strain::Unknown };
         if session.lag_ms(now) <= heartbeat_ms(timing) {
             Strain::KeepingUp
-        } else if now.ms_since(session.progress) < session.lag_ms(now).min(timing.hold_ms / 2) {
+        } else if now.ms_since(session.progress) < session.lag_ms(now).min(timing.hold_ms) {
             Strain::Lagging
         } else {
             Strain::Unknown
@@ -288,25 +224,5 @@ impl Sender {
         self.failures = if lasted { 0 } else { self.failures.saturating_add(1) };
         let heartbeats = 2u64.saturating_pow(self.failures) / 4;
         heartbeats.min(MAX_BACKOFF_HEARTBEATS) * heartbeat_ms(timing)
-    }
-}
-
-impl Session {
-    /// Whether `cursor` could be what the peer holds.
-    fn covers(&self, cursor: Cursor) -> bool {
-        cursor.session == self.name && (self.acknowledged..=self.signed).contains(&cursor.until)
-    }
-
-    fn count_before(&self, position: Position) -> usize {
-        self.queue.partition_point(|message| message.sent_at < position)
-    }
-
-    fn unsent_and_room(&self) -> (usize, usize) {
-        let in_flight = self.count_before(self.next);
-        (self.queue.len() - in_flight, WINDOW_MESSAGES.saturating_sub(in_flight))
-    }
-
-    fn lag_ms(&self, now: Time) -> u64 {
-        self.ages.front().map_or(0, |&(_, queued)| now.ms_since(queued))
     }
 }

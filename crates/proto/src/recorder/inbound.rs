@@ -70,6 +70,10 @@ impl Recorder {
         };
         link.receiver.reset();
         self.counters.resets += 1;
+        if self.scribe.engine.has_beliefs(peer) {
+            let peer = self.scribe.cluster.roster().name(peer);
+            tracing::info!(?reason, "the link from {peer} is reset");
+        }
         self.scribe.append(Entry::Reset { peer, reason });
         self.scribe.apply(&Step::Reset { peer });
         self.want(Time(0));
@@ -145,16 +149,18 @@ impl Recorder {
 
     /// Logs what a genuine batch brings.
     fn take(&mut self, now: Moment, from: NodeId, envelope: Envelope, out: &mut Vec<Output>) {
-        let Envelope { mut batch, serial, wants_ack, fan_in } = envelope;
+        let Envelope { mut batch, serial, wants_ack, is_blocked, fan_in } = envelope;
         let said = batch.commitment.body;
         self.advance(now.clock.max(said.time));
         let expiry = said.time.plus_ms(self.hold_ms());
-        let ack_at = now.steady.plus_ms(heartbeat_ms(&self.timing()) / 5);
+        let timing = self.timing();
+        let ack_at = now.steady.plus_ms(if is_blocked { 0 } else { heartbeat_ms(&timing) / 5 });
 
         let link = self.links.entry(from).or_default();
         link.fan_in = fan_in;
-        let acknowledges =
-            said.received.is_some_and(|cursor| link.sender.acknowledge(now.steady, cursor));
+        let acknowledges = said
+            .received
+            .is_some_and(|cursor| link.sender.acknowledge(now.steady, &timing, cursor));
         self.hurried |= acknowledges && link.sender.has_full_batch();
         let sendable = link.sender.deadline(0).filter(|_| acknowledges);
         let fit = link.receiver.fit(&batch.commitment);
@@ -183,7 +189,9 @@ impl Recorder {
 
         let receiver = &mut self.links.entry(from).or_default().receiver;
         let owes_ack = wants_ack && (accepted || fit == Some(Fit::Repeats));
-        let ack_due = owes_ack.then(|| *receiver.ack_due.get_or_insert(ack_at));
+        let ack_due = owes_ack.then(|| {
+            *receiver.ack_due.insert(receiver.ack_due.map_or(ack_at, |due| due.min(ack_at)))
+        });
         let has_effects = self.scribe.engine.has_pending() || !self.scribe.changes.is_empty();
         let reasons = [ack_due, sendable, has_effects.then_some(now.steady)];
         self.want(reasons.into_iter().flatten().min().unwrap_or(NEVER));

@@ -130,7 +130,7 @@ struct Post<'a> {
 impl Post<'_> {
     /// Whether the link has a session to send a span of.
     fn span(&mut self, to: NodeId, link: &mut Link) -> bool {
-        let Some(cut) = link.sender.cut(self.scribe.position()) else { return false };
+        let Some(cut) = link.sender.cut(self.now, self.scribe.position()) else { return false };
         self.commit(to, link, Some(cut));
         true
     }
@@ -151,7 +151,8 @@ impl Post<'_> {
         self.counters.messages_sent += messages.len() as u64;
         let batch = Batch { commitment: self.scribe.signer.sign(commitment), messages };
         let wants_ack = sent.is_some() && link.sender.unacknowledged() > 0;
-        let envelope = Envelope { batch, serial, wants_ack, fan_in: self.fan_in };
+        let is_blocked = link.sender.is_blocked();
+        let envelope = Envelope { batch, serial, wants_ack, is_blocked, fan_in: self.fan_in };
         self.link_message(to, LinkMessage::Batch(Box::new(envelope)));
     }
 

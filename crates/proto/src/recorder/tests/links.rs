@@ -71,7 +71,7 @@ fn a_cut_resets_the_link_and_healing_reopens_it() {
         let mut wire = converged(3);
         wire.cuts.extend(cuts);
         wire.write(0, originations(1..2), true);
-        wire.run(14_000);
+        wire.run(20_000);
         assert!(!wire.holds(2, &route(0)));
         assert_eq!(
             wire.ends[0].recorder.links.values().map(|l| l.sender.unacknowledged()).sum::<usize>(),
@@ -154,4 +154,19 @@ fn a_dead_peer_does_not_hold_up_the_application() {
         wire.write(0, originations(number..number + 1), true);
         wire.run(10);
     }
+}
+
+#[test]
+fn a_burst_to_a_very_slow_receiver_resets_nothing() {
+    let mut wire = converged(3);
+    wire.ends[1].cost_us = 2_000;
+    for number in 0..100 {
+        let first = 1 + 200 * number;
+        wire.write(0, originations(first..first + 100), true);
+        wire.write(2, originations(first + 100..first + 200), true);
+        wire.run(40);
+    }
+    wire.run(50_000);
+    assert!(wire.holds(0, &route(20_000)) && wire.holds(2, &route(19_900)));
+    assert_eq!([0, 1, 2].map(|index| wire.resets(index).len()), [0; 3]);
 }
