@@ -54,7 +54,7 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
     );
     let statements = [
         words.record(&record),
-        format!("it cites {}", words.record(&cited)),
+        words.citation(&cited),
         format!("by the node's own index, {by_then}"),
     ];
     Ok(Some(Finding::lie(deed, statements).disproving(position)))

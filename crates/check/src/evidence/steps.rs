@@ -56,7 +56,7 @@ pub(super) fn does_not_follow(view: &View, position: Position) -> Found {
     let words = Words(view.cluster);
     let shown = causes.iter().take(MAX_CAUSES_SHOWN);
     let mut statements = vec![words.record(&record)];
-    statements.extend(shown.map(|cause| format!("it cites {}", words.record(cause))));
+    statements.extend(shown.map(|cause| words.citation(cause)));
     statements.push(format!("the rules do not allow this: {flaw}"));
     let deed = format!("{}, which does not follow from its causes", words.deed(&record.entry));
     Ok(Some(Finding::lie(deed, statements).disproving(position)))

@@ -36,6 +36,12 @@ impl Words<'_> {
         format!("record {} ({}) {}", record.position, record.time, self.deed(&record.entry))
     }
 
+    /// "it cites record 9 (2027-01-04T03:12:07.101Z), which receives advert(...)".
+    pub fn citation(self, cause: &Record) -> String {
+        let deed = self.deed(&cause.entry);
+        format!("it cites record {} ({}), which {deed}", cause.position, cause.time)
+    }
+
     /// What a record does, as a verb phrase.
     pub fn deed(self, entry: &Entry) -> String {
         match entry {

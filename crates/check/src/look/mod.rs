@@ -169,8 +169,7 @@ impl Task {
         match self {
             Self::Look(look) => look.run(view, frame),
             Self::Prove(claim) => {
-                let evidence =
-                    Evidence::prove(view.cluster, view.head, view.pages, (**claim).clone());
+                let evidence = Evidence::prove_in(view, (**claim).clone());
                 Ok(Finding::Proof(evidence?.map(Box::new)))
             }
         }

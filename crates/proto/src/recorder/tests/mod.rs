@@ -4,4 +4,5 @@ mod accuser;
 mod forger;
 mod links;
 mod restarts;
+mod statements;
 mod wire;
