@@ -1,6 +1,6 @@
 //! What can be held against one node's log.
 
-use inquest_log::{Batch, Commitment, Head, Key, Probe, Read, Unread};
+use inquest_log::{Batch, Commitment, Key, Probe, Read, Unread};
 use inquest_roster::{Position, Signed, Time};
 use serde::{Deserialize, Serialize};
 
@@ -50,8 +50,6 @@ pub enum Claim {
     FalseAck { commitment: Box<Signed<Commitment>> },
     /// The node signed for a position that its log had not reached by the commitment's time.
     Unreached { commitment: Box<Signed<Commitment>> },
-    /// The node also signed `head`, which is not a past of this log.
-    Forked { head: Box<Signed<Head>> },
 }
 
 /// One call of the log reader.
@@ -101,7 +99,6 @@ impl Claim {
             Self::SentOtherwise { .. } => "sent-otherwise",
             Self::FalseAck { .. } => "false-ack",
             Self::Unreached { .. } => "unreached",
-            Self::Forked { .. } => "forked",
         }
     }
 
@@ -137,7 +134,6 @@ impl Claim {
             Self::SentOtherwise { batch, position } => told::sent_otherwise(view, batch, *position),
             Self::FalseAck { commitment } => told::false_ack(view, commitment),
             Self::Unreached { commitment } => told::unreached(view, commitment),
-            Self::Forked { head } => told::forked(view, head),
         }
     }
 }

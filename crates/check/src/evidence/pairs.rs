@@ -9,6 +9,7 @@ use super::words::Words;
 use crate::Cluster;
 use crate::seal::Vote;
 
+/// A restart may abandon a head that nobody relied on, so only one incarnation's heads count.
 pub(super) fn heads(cluster: &Cluster, both: &[Signed<Head>; 2]) -> Result<Finding, Unproven> {
     let [one, other] = by_one_node(cluster, both)?;
     Unproven::unless(both[0].incarnation == both[1].incarnation)?;

@@ -3,7 +3,7 @@
 //! Each compares a second signed statement with the log. That is a lie only if the block in
 //! question has the statement's incarnation; otherwise the node may have lost its disk.
 
-use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Unread};
+use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Unread};
 use inquest_roster::{Position, Signed, Statement};
 
 use super::fault::{Finding, Found};
@@ -107,22 +107,6 @@ pub(super) fn unreached(view: &View, commitment: &Signed<Commitment>) -> Found {
     ];
     let deed = format!("vouched to {} for records that its log does not have", words.node(to));
     Ok(Some(Finding::lie(deed, statements).between(commitment.incarnation, block.incarnation)))
-}
-
-/// A restart may abandon a head that nobody relied on, so only one incarnation's heads count.
-pub(super) fn forked(view: &View, other: &Signed<Head>) -> Found {
-    let Some(last) = other.body.blocks.checked_sub(1) else { return Ok(None) };
-    if view.log.block(last)?.incarnation != other.incarnation {
-        return Ok(None);
-    }
-    let (blocks, root) = (other.body.blocks, view.log.head_at(other.body.blocks)?.root);
-    Ok((root != other.body.root && own(view, other)).then(|| {
-        let statements = [
-            format!("one signed head gives its first {blocks} blocks the hash {root}"),
-            format!("another gives them the hash {}", other.body.root),
-        ];
-        Finding::lie("signed two different histories", statements)
-    }))
 }
 
 /// Whether the log's owner signed the statement.

@@ -72,10 +72,8 @@ fn heads_conflict_only_within_one_incarnation() {
             (signer.sign(past), None),
             (restarted.sign(rival), None),
         ] {
-            let pair = Evidence::TwoHeads(Box::new([signer.sign(past), other.clone()]));
-            let forked = Evidence::prove_in(view, Claim::Forked { head: other.into() }).unwrap();
+            let pair = Evidence::TwoHeads(Box::new([signer.sign(past), other]));
             assert_eq!(kind(view, pair), expected);
-            assert_eq!(forked.and_then(|it| kind(view, it)), expected);
         }
     });
 }
