@@ -71,7 +71,14 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
 
     let clock = Clock::new();
     let (seed, conduct) = (rand::random(), hooks.conduct);
-    let setup = proto::Config { me, key: key.clone(), cluster: cluster.clone(), seed, conduct };
+    let setup = proto::Config {
+        me,
+        key: key.clone(),
+        cluster: cluster.clone(),
+        seed,
+        conduct,
+        snapshot_floor: None,
+    };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
     let hub = Arc::new(Hub {
         me,

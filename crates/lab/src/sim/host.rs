@@ -16,6 +16,7 @@ pub(super) struct Host {
     pub key: SecretKey,
     /// The roster chain as far as this node has it.
     pub cluster: Arc<Cluster>,
+    pub snapshot_floor: Option<u64>,
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
     /// The wall clock's error.
@@ -51,6 +52,7 @@ impl Host {
             me,
             key,
             cluster: cluster.clone(),
+            snapshot_floor: None,
             disk: MemoryDisk::new(disk_seed),
             backup: None,
             skew_ms: 0,
@@ -84,8 +86,12 @@ impl Host {
             lives.push(liar);
         }
         let folder = self.disk.folder();
-        let node =
-            Node::start(Config { me, key, cluster, seed, conduct }, &folder, self.clocks(truth))?;
+        let snapshot_floor = self.snapshot_floor;
+        let node = Node::start(
+            Config { me, key, cluster, seed, conduct, snapshot_floor },
+            &folder,
+            self.clocks(truth),
+        )?;
         let (status, steady_skew_ms) = (Status::default(), self.skew_ms);
         self.process = Some(Process {
             node,

@@ -21,6 +21,7 @@ use crate::seeded;
 const START: Time = Time(1_798_761_600_000);
 /// The share of runs in which nobody lies.
 const HONEST_SHARE: f64 = 0.15;
+const SNAPSHOT_FLOOR: u64 = 16;
 
 pub(super) fn root_key() -> SecretKey {
     SecretKey::from_seed([0; 32])
@@ -46,9 +47,11 @@ pub(super) fn world(seed: u64, plan: &Plan) -> World {
     };
     let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
     let cluster = Arc::new(Cluster::new(rosters).expect("the standard program parses"));
+    // At the default, a run would end long before its first snapshot.
+    let snapshot_floor = (!seed.is_multiple_of(3)).then_some(SNAPSHOT_FLOOR);
     let host = |(index, key)| {
         let host = Host::new(node_id(index), key, &cluster, rng.random());
-        Host { skew_ms: rng.random_range(-3..=3), ..host }
+        Host { skew_ms: rng.random_range(-3..=3), snapshot_floor, ..host }
     };
     let mut hosts: Vec<_> = keys.into_iter().enumerate().map(host).collect();
     for &(node, skew_ms) in &plan.skews {

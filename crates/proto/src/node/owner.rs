@@ -28,6 +28,7 @@ pub(super) struct Owner {
     conduct: Arc<dyn Conduct>,
     data: Folder,
     store: LogStore,
+    snapshot_floor: Option<u64>,
     clock: Clock,
     reporter: Reporter,
     stage: Stage,
@@ -80,6 +81,7 @@ impl Owner {
         conduct: Arc<dyn Conduct>,
         data: Folder,
         store: LogStore,
+        snapshot_floor: Option<u64>,
     ) -> Self {
         let reporter =
             Reporter::new(credentials.fresh_signer(), credentials.cluster.rosters().clone());
@@ -88,6 +90,7 @@ impl Owner {
             conduct,
             data,
             store,
+            snapshot_floor,
             clock: Clock::default(),
             reporter,
             stage: Stage::Resting { until: Time(0) },
@@ -180,7 +183,8 @@ impl Owner {
         {
             let (signer, cluster) =
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
-            let identity = Identity { cluster, signer, conduct: self.conduct.clone() };
+            let (conduct, snapshot_floor) = (self.conduct.clone(), self.snapshot_floor);
+            let identity = Identity { cluster, signer, conduct, snapshot_floor };
             let life =
                 Life::begin(identity, &self.data, self.store.clone(), &resume, self.moment(now))?;
             self.stage = Stage::Writing(Box::new(life));

@@ -50,11 +50,12 @@ pub(crate) trait Storage {
     fn block(&mut self, block: Block) -> io::Result<()>;
 }
 
-/// Who writes the log.
+/// Who writes the log, and how.
 pub(crate) struct Identity {
     pub cluster: Arc<Cluster>,
     pub signer: Signer,
     pub conduct: Arc<dyn Conduct>,
+    pub snapshot_floor: Option<u64>,
 }
 
 /// The time, as a recorder needs it.

@@ -44,7 +44,11 @@ macro_rules! scene {
 
 impl Scribe {
     pub fn new(author: super::Identity, engine: Engine, packer: Packer, version: u32) -> Self {
-        let super::Identity { cluster, signer, conduct } = author;
+        let super::Identity { cluster, signer, conduct, snapshot_floor } = author;
+        let packer = match snapshot_floor {
+            Some(records) => packer.with_snapshot_floor(records),
+            None => packer,
+        };
         let closed = packer.head().closed;
         Self {
             cluster,

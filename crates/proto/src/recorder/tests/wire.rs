@@ -245,6 +245,7 @@ impl Wire {
         let signer =
             Signer::new(key(index), self.cluster.rosters(), NodeId(index as u16), incarnation);
         let identity = Identity {
+            snapshot_floor: None,
             cluster: self.cluster.clone(),
             signer: signer.clone(),
             conduct: Arc::new(Honest),
