@@ -108,8 +108,10 @@ fn witnesses_answer_for_a_dead_node_and_without_them_the_gap_is_listed() {
     let partial = cluster.ask(&question).exits(3).answer();
     assert!(!partial.complete && partial.faults.is_empty());
     assert!(partial.vertices.len() < before.vertices.len());
-    let gap = partial.missing.iter().find(|gap| gap.node == "r-2" && gap.on_trigger_path).unwrap();
-    assert_eq!(vertex(&partial, gap.under.as_ref().unwrap()).node, "r-3");
+    assert!(partial.missing.iter().all(|gap| gap.node == "r-2"));
+    let on_path = partial.missing.iter().filter(|gap| gap.on_trigger_path);
+    let mut needy = on_path.filter_map(|gap| Some(vertex(&partial, gap.under.as_ref()?)));
+    assert!(needy.any(|vertex| vertex.node == "r-3" && vertex.kind == Kind::Receive));
 
     cluster.run(&["lab", "start", &witnesses[0]]).ok();
     assert_eq!(cluster.ask(&question).ok().answer().digest, before.digest);

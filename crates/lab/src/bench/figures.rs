@@ -49,8 +49,8 @@ impl Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let line = |(name, value): &(String, Value)| match value {
-            Value::String(text) => format!("{name:<32}{text}"),
-            _ => format!("{name:<32}{value}"),
+            Value::String(text) => format!("{name:<32} {text}"),
+            _ => format!("{name:<32} {value}"),
         };
         f.write_str(&self.0.iter().map(line).collect::<Vec<_>>().join("\n"))
     }
