@@ -6,16 +6,27 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use foldhash::HashMap;
 use inquest_log::{Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Hash, NodeId};
+use parking_lot::RwLock;
 use rayon::prelude::*;
+use smallvec::SmallVec;
 
 /// The most memory that the pages of one log may take once unpacked.
 const MAX_WEIGHT: usize = 1 << 30;
 const PARALLEL_PAGES: usize = 256;
 
-/// Filed by hash, so junk from one source never hides a good page from another.
-#[derive(Default)]
+/// Unpacked pages that outlive one walk. Whatever it returns is checked against a hash.
+pub trait PageCache: Send + Sync {
+    fn get(&self, log: NodeId, id: PageId) -> Option<Arc<Page>>;
+    fn insert(&self, log: NodeId, page: Arc<Page>);
+}
+
+/// Several pages may share an id, so junk from one source never hides a good page from another.
 pub(crate) struct Fetched {
-    pages: HashMap<Hash, Held>,
+    log: NodeId,
+    pages: HashMap<PageId, SmallVec<[Held; 1]>>,
+    cache: Option<Arc<dyn PageCache>>,
+    /// The pages that came from the cache.
+    borrowed: RwLock<HashMap<PageId, Arc<Page>>>,
     weight: AtomicUsize,
     used_bytes: AtomicUsize,
 }
@@ -28,44 +39,53 @@ struct Held {
 }
 
 impl Fetched {
+    pub fn new(log: NodeId, cache: Option<Arc<dyn PageCache>>) -> Self {
+        let (pages, borrowed, weight, used_bytes) = Default::default();
+        Self { log, pages, cache, borrowed, weight, used_bytes }
+    }
+
     /// Returns the id and hash of each page that unpacked, in order.
     pub fn add(&mut self, source: NodeId, packed: &[Packed]) -> Vec<(PageId, Hash)> {
-        let unpack = |packed| {
-            let page = (!self.is_full()).then(|| Page::unpack(packed).ok())??;
-            self.weight.fetch_add(page.weight(), Ordering::Relaxed);
-            Some(Arc::new(page))
-        };
         let pages: Vec<_> = if packed.len() < PARALLEL_PAGES {
-            packed.iter().filter_map(unpack).collect()
+            packed.iter().filter_map(|packed| self.unpack(packed)).collect()
         } else {
-            packed.par_iter().filter_map(unpack).collect()
+            packed.par_iter().filter_map(|packed| self.unpack(packed)).collect()
         };
         let listed = pages.iter().map(|page| (page.id(), page.hash())).collect();
         for page in pages {
-            self.pages.entry(page.hash()).or_insert(Held { page, source, used: false.into() });
+            let same_id = self.pages.entry(page.id()).or_default();
+            same_id.retain(|held| held.source != source || held.is_used());
+            if same_id.iter().all(|held| held.page.hash() != page.hash()) {
+                same_id.push(Held { page, source, used: false.into() });
+            }
         }
         listed
     }
 
     /// Frees the room that a source took with pages that proved to be of no use.
     pub fn forget_unused(&mut self, source: NodeId) {
-        self.pages.retain(|_, held| held.source != source || held.is_used());
-        self.weight = self.pages.values().map(|held| held.page.weight()).sum::<usize>().into();
+        let keep = |held: &mut Held| held.source != source || held.is_used();
+        self.pages.values_mut().for_each(|same_id| same_id.retain(keep));
+        self.weight = self.held().map(|held| held.page.weight()).sum::<usize>().into();
     }
 
     /// What `source` need not send: genuine pages, and those that it has sent already.
     pub fn known_to(&self, source: NodeId) -> Vec<PageId> {
-        let known = self.pages.values().filter(|held| held.source == source || held.is_used());
+        let known = self.held().filter(|held| held.source == source || held.is_used());
         let mut ids: Vec<_> = known.map(|held| held.page.id()).collect();
+        ids.extend(self.borrowed.read().keys());
         ids.sort_unstable();
         ids
     }
 
     /// The genuine pages, in order of id.
     pub fn used(&self) -> Vec<Packed> {
-        let used = self.pages.values().filter(|held| held.is_used());
-        let mut packed: Vec<_> = used.map(|held| held.page.packed().clone()).collect();
-        packed.sort_unstable_by_key(|page| page.id);
+        let borrowed = self.borrowed.read();
+        let used = self.held().filter(|held| held.is_used()).map(|held| &held.page);
+        let mut packed: Vec<_> =
+            used.chain(borrowed.values()).map(|p| p.packed().clone()).collect();
+        packed.sort_by_key(|page| page.id);
+        packed.dedup();
         packed
     }
 
@@ -77,8 +97,36 @@ impl Fetched {
         self.pages.len()
     }
 
-    fn is_full(&self) -> bool {
-        self.weight.load(Ordering::Relaxed) > MAX_WEIGHT
+    pub fn may_have_any(&self) -> bool {
+        self.cache.is_some() || !self.pages.is_empty()
+    }
+
+    fn held(&self) -> impl Iterator<Item = &Held> {
+        self.pages.values().flatten()
+    }
+
+    fn unpack(&self, packed: &Packed) -> Option<Arc<Page>> {
+        if self.weight.load(Ordering::Relaxed) > MAX_WEIGHT {
+            return None;
+        }
+        let cached = self.cached(packed.id).filter(|page| page.packed() == packed);
+        let page = cached.or_else(|| Page::unpack(packed).ok().map(Arc::new))?;
+        self.weight.fetch_add(page.weight(), Ordering::Relaxed);
+        Some(page)
+    }
+
+    fn cached(&self, id: PageId) -> Option<Arc<Page>> {
+        self.cache.as_ref()?.get(self.log, id)
+    }
+
+    fn borrow(&self, reference: &PageRef) -> Option<Arc<Page>> {
+        let is_it = |page: &Arc<Page>| page.hash() == reference.hash;
+        if let Some(page) = self.borrowed.read().get(&reference.id) {
+            return Some(page.clone()).filter(is_it);
+        }
+        let page = self.cached(reference.id).filter(is_it)?;
+        self.borrowed.write().insert(reference.id, page.clone());
+        Some(page)
     }
 }
 
@@ -90,9 +138,13 @@ impl Held {
 
 impl Pages for Fetched {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let held = self.pages.get(&reference.hash).ok_or(Unread::Missing(*reference))?;
+        let mut same_id = self.pages.get(&reference.id).into_iter().flatten();
+        let Some(held) = same_id.find(|held| held.page.hash() == reference.hash) else {
+            return self.borrow(reference).ok_or(Unread::Missing(*reference));
+        };
         if !held.is_used() && !held.used.swap(true, Ordering::Relaxed) {
             self.used_bytes.fetch_add(held.page.packed().bytes.len(), Ordering::Relaxed);
+            self.cache.iter().for_each(|cache| cache.insert(self.log, held.page.clone()));
         }
         Ok(held.page.clone())
     }

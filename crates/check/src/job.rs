@@ -1,14 +1,17 @@
 //! The part of a walk that concerns one log. Jobs are independent, so any thread may work on one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Head, PageId, PageRef, Unread};
 use inquest_roster::{Hash, NodeId, Signed};
+use inquest_rules::TableId;
 
-use crate::fetched::Fetched;
-use crate::look::Found;
+use crate::fetched::{Fetched, PageCache};
+use crate::look::{Finding, Found};
 use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
+use crate::view::message_in;
 use crate::word::Listener;
 use crate::{Cluster, Evidence, Frame, Look, Reply, Request, Row, Served, Task, View, Word};
 
@@ -31,8 +34,12 @@ pub struct Job {
     lacking: Vec<PageRef>,
     seen: HashSet<Task>,
     pub(crate) found: HashMap<Task, Found>,
+    /// How many of them the walk has counted.
+    pub(crate) counted: usize,
     /// What the findings lead to in other logs.
     pub(crate) leads: Vec<(NodeId, Look)>,
+    /// The last message of each table that a step received.
+    pub(crate) received: BTreeMap<TableId, Arc<Finding>>,
     /// What the owner's replies prove against it.
     pub(crate) evidence: Option<Evidence>,
     /// Why no more pages are to be had.
@@ -53,19 +60,26 @@ pub enum Progress {
 }
 
 impl Job {
-    pub(crate) fn new(cluster: Arc<Cluster>, row: &Row, frame: Frame) -> Self {
+    pub(crate) fn new(
+        cluster: Arc<Cluster>,
+        row: &Row,
+        frame: Frame,
+        cache: Option<Arc<dyn PageCache>>,
+    ) -> Self {
         Self {
             cluster,
             head: row.head.clone(),
             holders: row.holders.clone(),
             frame,
-            pages: Fetched::default(),
+            pages: Fetched::new(row.head.signer, cache),
             heard: Listener::default(),
             pending: Vec::new(),
             lacking: Vec::new(),
             seen: HashSet::default(),
             found: HashMap::default(),
+            counted: 0,
             leads: Vec::new(),
+            received: BTreeMap::new(),
             evidence: None,
             unheard: None,
             round_trips: 0,
@@ -97,7 +111,7 @@ impl Job {
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
-        if self.page_count() > 0 || !self.heard.words.is_empty() || self.unheard.is_some() {
+        if self.pages.may_have_any() || !self.heard.words.is_empty() || self.unheard.is_some() {
             self.run_pending();
         }
         if self.unheard.is_some() {
@@ -155,7 +169,7 @@ impl Job {
 
     fn run_pending(&mut self) {
         let Self {
-            cluster, head, frame, pages, heard, pending, lacking, seen, found, leads, ..
+            cluster, head, frame, pages, heard, pending, lacking, seen, found, leads, received, ..
         } = self;
         let node = head.signer;
         let mut view = View { hearsay: Some(heard), ..View::new(cluster, head, pages) };
@@ -166,6 +180,12 @@ impl Job {
                 pending.push(task);
                 lacking.push(page);
             } else {
+                if let Ok(finding) = &result
+                    && let Finding::Step(step) = &**finding
+                    && let Some(message) = message_in(&step.record)
+                {
+                    received.insert(message.tuple.table(), finding.clone());
+                }
                 found.insert(task, result);
                 leads.extend(led_to.iter().filter(|(other, _)| *other != node).cloned());
             }

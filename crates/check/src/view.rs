@@ -1,12 +1,19 @@
 //! One node's log, read with the roster at hand.
 
+use std::sync::Arc;
+
+use foldhash::HashMap;
 use inquest_log::{
     Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Read, Record, Unread,
+    Version,
 };
-use inquest_roster::{NodeId, Position, Signed, Timing};
+use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
+use parking_lot::RwLock;
 
 use crate::{Cluster, Hearsay};
+
+const MAX_REMEMBERED: usize = 256;
 
 pub struct View<'a> {
     pub cluster: &'a Cluster,
@@ -17,6 +24,14 @@ pub struct View<'a> {
     pub floor: Position,
     /// Where remarks come from, if not from the pages. No claim reads them.
     pub hearsay: Option<&'a dyn Hearsay>,
+    pub memo: Memo,
+}
+
+/// Lookups that many looks of one question repeat.
+#[derive(Default)]
+pub struct Memo {
+    positions: RwLock<HashMap<Time, Position>>,
+    states: RwLock<HashMap<(Vec<u8>, Position), Arc<[Version]>>>,
 }
 
 /// An open session, as its receiver's log has it.
@@ -32,7 +47,15 @@ pub struct Link {
 
 impl<'a> View<'a> {
     pub fn new(cluster: &'a Cluster, head: &'a Signed<Head>, pages: &'a dyn Pages) -> Self {
-        Self { cluster, head, pages, log: Log::new(&head.body, pages), floor: 0, hearsay: None }
+        Self {
+            cluster,
+            head,
+            pages,
+            log: Log::new(&head.body, pages),
+            floor: 0,
+            hearsay: None,
+            memo: Memo::default(),
+        }
     }
 
     pub fn node(&self) -> NodeId {
@@ -56,6 +79,11 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The first position dated after `time`.
+    pub fn position_after(&self, time: Time) -> Read<Position> {
+        remembered(&self.memo.positions, time, || self.log.position_after(time))
+    }
+
     /// A record that a later one cites.
     pub fn cause(&self, position: Position) -> Read<Record> {
         if position < self.floor {
@@ -73,12 +101,18 @@ impl<'a> View<'a> {
         pattern: &Pattern,
         before: Position,
     ) -> Read<Vec<(inquest_log::Key, Record)>> {
-        let versions = match pattern.exact_key() {
-            Some(key) => Vec::from_iter(self.log.version(&key, before)?),
-            None => self.log.state(&pattern.prefix(), before)?,
-        };
-        let matching = versions.into_iter().filter(|version| pattern.matches_key(&version.key));
-        matching.map(|found| Ok((found.key, self.log.standing(found.position, before)?))).collect()
+        let with_record = |v: &Version| Ok((v.key.clone(), self.log.standing(v.position, before)?));
+        if let Some(key) = pattern.exact_key() {
+            return self.log.version(&key, before)?.iter().map(with_record).collect();
+        }
+        let prefix = pattern.prefix();
+        let read = || self.log.state(&prefix, before).map(Arc::from);
+        let versions = remembered(&self.memo.states, (prefix.clone(), before), read)?;
+        versions
+            .iter()
+            .filter(|version| pattern.matches_key(&version.key))
+            .map(with_record)
+            .collect()
     }
 
     /// The record that the index has as live under one key.
@@ -168,6 +202,23 @@ impl Facts for FactsAt<'_> {
         let live = self.view.live(pattern, self.before)?;
         Ok(tuples_matching(pattern, live.iter().map(|(_, record)| record)))
     }
+}
+
+fn remembered<K: Eq + std::hash::Hash, V: Clone>(
+    memo: &RwLock<HashMap<K, V>>,
+    key: K,
+    read: impl FnOnce() -> Read<V>,
+) -> Read<V> {
+    if let Some(known) = memo.read().get(&key) {
+        return Ok(known.clone());
+    }
+    let value = read()?;
+    let mut memo = memo.write();
+    if memo.len() >= MAX_REMEMBERED {
+        memo.clear();
+    }
+    memo.insert(key, value.clone());
+    Ok(value)
 }
 
 /// The present tuples among `records` that match.

@@ -1,18 +1,22 @@
 //! One question's way through the logs, without I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inquest_roster::{NodeId, Time};
+use inquest_rules::{TableId, Value};
 
 use crate::look::Finding;
 use crate::{
-    Answer, Certified, Cluster, Evidence, Frame, Job, Look, Progress, Proof, Question, Reply,
-    Request, Subject, Task, verdict,
+    Answer, Certified, Cluster, Evidence, Family, Frame, Job, Look, PageCache, Progress, Proof,
+    Question, Reply, Request, Subject, Task, verdict,
 };
 
 /// How often [`Walk::run`] asks a source that keeps giving a little.
 const MAX_PARTIAL_REPLIES: usize = 16;
+/// After this many sequential round trips, a walk prefetches up to so many families of messages.
+const DEEP_ROUND_TRIPS: u32 = 10;
+const MAX_FAMILIES: usize = 4;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -26,6 +30,11 @@ pub struct Walk {
     waiting: BTreeMap<NodeId, (Vec<Task>, u32)>,
     out: foldhash::HashSet<NodeId>,
     round_trips: u32,
+    findings: usize,
+    cache: Option<Arc<dyn PageCache>>,
+    /// The message tables that the walk has met, and the families that it has prefetched.
+    tables: BTreeSet<TableId>,
+    families: BTreeSet<Value>,
 }
 
 /// A checked answer.
@@ -58,8 +67,25 @@ impl Walk {
                 return Err(Refused::TooOld { asked: scope.from, oldest });
             }
         }
-        let (jobs, waiting, out) = Default::default();
-        Ok(Self { cluster, seal, question, jobs, waiting, out, round_trips: 0 })
+        let (jobs, waiting, out, tables, families) = Default::default();
+        Ok(Self {
+            cluster,
+            seal,
+            question,
+            jobs,
+            waiting,
+            out,
+            round_trips: 0,
+            findings: 0,
+            cache: None,
+            tables,
+            families,
+        })
+    }
+
+    /// Shares pages with other walks. They are found by hash, so this cannot change what is true.
+    pub fn with_cache(self, cache: Arc<dyn PageCache>) -> Self {
+        Self { cache: Some(cache), ..self }
     }
 
     /// The jobs that have something to do and are not out already.
@@ -70,7 +96,7 @@ impl Walk {
         for (node, (tasks, round_trips)) in ready {
             let Some(row) = self.seal.row(node) else { continue };
             let mut job = (self.jobs.remove(&node))
-                .unwrap_or_else(|| Job::new(self.cluster.clone(), row, frame));
+                .unwrap_or_else(|| Job::new(self.cluster.clone(), row, frame, self.cache.clone()));
             tasks.into_iter().for_each(|task| job.add(task));
             if job.is_done() {
                 self.jobs.insert(node, job);
@@ -88,6 +114,8 @@ impl Walk {
     pub fn finish(&mut self, mut job: Job) {
         self.out.remove(&job.node());
         self.round_trips = self.round_trips.max(job.round_trips);
+        self.findings += job.found.len() - std::mem::replace(&mut job.counted, job.found.len());
+        self.prefetch(&mut job);
         for (node, look) in job.leads.drain(..) {
             let (tasks, round_trips) = self.waiting.entry(node).or_default();
             tasks.push(Task::Look(look));
@@ -102,9 +130,9 @@ impl Walk {
         self.jobs.insert(job.node(), job);
     }
 
-    /// How many records and lookups have been checked, leaving out the jobs that are out.
+    /// How many records and lookups the finished jobs have checked.
     pub fn progress(&self) -> usize {
-        self.jobs.values().map(|job| job.found.len()).sum()
+        self.findings
     }
 
     pub fn conclude(&mut self) -> Option<Verdict> {
@@ -165,6 +193,26 @@ impl Walk {
     /// All that it takes to repeat this walk offline.
     pub fn proof(&self) -> Proof {
         Proof::of(&self.cluster, &self.seal, &self.question, self.jobs.values())
+    }
+
+    /// Once the walk is deep, asks for the families of the messages that it is still following.
+    fn prefetch(&mut self, job: &mut Job) {
+        self.tables.extend(job.received.keys());
+        for finding in std::mem::take(&mut job.received).into_values() {
+            let Finding::Step(step) = &*finding else { continue };
+            if job.round_trips >= DEEP_ROUND_TRIPS
+                && !job.frame.forward
+                && self.families.len() < MAX_FAMILIES
+                && let Some(event) = step.record.entry.event()
+                && let Some(first_column) =
+                    Family::column_of(self.cluster.latest_program(), &event.tuple)
+                && self.families.insert(first_column.clone())
+            {
+                let tables = self.tables.iter().copied().collect();
+                let family = Family { first_column, tables, time: self.question.scope.to };
+                job.leads.push((job.node(), Look::Kin(Box::new(family))));
+            }
+        }
     }
 
     fn frame(&self) -> Frame {

@@ -5,12 +5,11 @@
 //! agree, either it is true or both lie, and what two colluders told each other is beyond checking
 //! in any case. If they differ, the verdict reads both logs. No cause is ever taken on a word.
 
-use std::sync::Mutex;
-
 use foldhash::HashMap;
 use inquest_log::{Head, Message, Read};
 use inquest_roster::{Hash, Position, Rosters, Signed, Signer, Statement};
 use inquest_rules::Pattern;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -91,7 +90,7 @@ impl<'a> Speaker<'a> {
 
     /// The first `limit` remarks, if there are any.
     pub fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Word>> {
-        let mut remarks = std::mem::take(&mut lock(&self.said).0);
+        let mut remarks = std::mem::take(&mut self.said.lock().0);
         remarks.truncate(limit);
         (!remarks.is_empty()).then(|| signer.sign(Word { root: self.view.head.body.root, remarks }))
     }
@@ -99,14 +98,14 @@ impl<'a> Speaker<'a> {
 
 impl Hearsay for Speaker<'_> {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
-        if let (remarks, index) = &*lock(&self.said)
+        if let (remarks, index) = &*self.said.lock()
             && let Some(&known) = index.get(&topic)
         {
             return Ok(remarks[known].1.clone());
         }
         // The asker must see for itself why a lookup fails.
         let Ok(remark) = topic.read(&self.view) else { return prove(&topic) };
-        let (remarks, index) = &mut *lock(&self.said);
+        let (remarks, index) = &mut *self.said.lock();
         index.insert(topic.clone(), remarks.len());
         remarks.push((topic, remark.clone()));
         Ok(remark)
@@ -116,7 +115,7 @@ impl Hearsay for Speaker<'_> {
 impl Listener {
     /// Keeps a word if the log's owner signed it, and it goes against nothing known.
     pub fn hear(&mut self, word: &Signed<Word>, head: &Signed<Head>, rosters: &Rosters) -> bool {
-        let proven = lock(&self.proven);
+        let proven = self.proven.lock();
         let remarks = &word.body.remarks;
         let agrees = |(topic, remark): &(Topic, Remark)| {
             self.said.get(topic).or(proven.get(topic)).is_none_or(|known| known == remark)
@@ -141,11 +140,7 @@ impl Hearsay for Listener {
             return Ok(remark.clone());
         }
         let remark = prove(&topic)?;
-        lock(&self.proven).insert(topic, remark.clone());
+        self.proven.lock().insert(topic, remark.clone());
         Ok(remark)
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }

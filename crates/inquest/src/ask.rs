@@ -129,10 +129,7 @@ pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<Exit
         std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
     }
     asker.publish(&inquiry.evidence).await;
-    let code = exit::of_answer(&inquiry.answer);
-    // The process is about to end, and freeing a large walk takes longer than printing it.
-    std::mem::forget(inquiry);
-    Ok(code)
+    Ok(exit::of_answer(&inquiry.answer))
 }
 
 pub fn report(answer: &Answer, json: bool) -> anyhow::Result<()> {

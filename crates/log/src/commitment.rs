@@ -70,10 +70,3 @@ pub struct Batch {
     pub commitment: Signed<Commitment>,
     pub messages: Vec<Message>,
 }
-
-/// A far ancestor of a message, for an asker to fetch early. Untrusted: it never changes an answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Hint {
-    pub node: NodeId,
-    pub position: Position,
-}

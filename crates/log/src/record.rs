@@ -5,7 +5,7 @@ use inquest_rules::{Cause, Event};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Commitment, Hint};
+use crate::Commitment;
 
 /// What the index files a record under: a tuple's key, or a [`LinkKey`].
 pub type Key = SmallVec<[u8; 24]>;
@@ -55,8 +55,6 @@ pub enum Entry {
 pub enum Note {
     /// Who gave an input or made a choice, and why.
     Author { who: String, why: String },
-    /// Far ancestors of a received message.
-    Hints(Vec<Hint>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

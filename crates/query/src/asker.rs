@@ -10,7 +10,9 @@ use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
-use crate::fetch::{Fetcher, off_thread};
+use crate::cache;
+use crate::fetch::Fetcher;
+use crate::lane::Lane;
 use crate::seals::Seals;
 
 /// How long a question about the recent past waits for its seal.
@@ -23,10 +25,8 @@ const START_WAIT: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(100);
 const PUBLISH_WAIT: Duration = Duration::from_millis(500);
 const PUBLISH_TO: usize = 4;
-/// A verdict over this many findings costs about as much as checking one page.
-const FINDINGS_PER_PAGE: usize = 32;
 
-/// An operator's way to a cluster. Cheap to clone; clones share connections and the latest seal.
+/// An operator's way to a cluster. Cheap to clone; clones share connections, pages and the seal.
 #[derive(Clone)]
 pub struct Asker(Arc<Inner>);
 
@@ -35,6 +35,7 @@ struct Inner {
     key: SecretKey,
     seals: Seals,
     fetcher: Fetcher,
+    pages: Arc<cache::Pages>,
 }
 
 /// A finished question, which can still give its proof.
@@ -42,8 +43,11 @@ pub struct Inquiry {
     pub answer: Answer,
     /// The evidence for each of the answer's faults.
     pub evidence: Vec<Evidence>,
-    walk: Walk,
+    walk: Spent,
 }
+
+/// Freeing a large walk takes long enough to be done in the background.
+struct Spent(Option<Walk>);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AskError {
@@ -70,7 +74,13 @@ impl Asker {
     /// `key` is the client's, and signs saved answers.
     pub fn with_client(client: Client, key: SecretKey) -> Result<Self, AskError> {
         let seals = Seals::new(Cluster::new(client.rosters())?);
-        Ok(Self(Arc::new(Inner { client, key, seals, fetcher: Fetcher::default() })))
+        Ok(Self(Arc::new(Inner {
+            client,
+            key,
+            seals,
+            fetcher: Fetcher::default(),
+            pages: Arc::default(),
+        })))
     }
 
     pub fn client(&self) -> &Client {
@@ -109,20 +119,21 @@ impl Asker {
         };
         let stalled = Time::now().ms_since(seal.time()) > 10_000;
         let mut walk = Walk::new(self.cluster(), seal, question)
-            .map_err(|refused| AskError::Refused { refused, stalled })?;
+            .map_err(|refused| AskError::Refused { refused, stalled })?
+            .with_cache(self.0.pages.clone());
         let mut out = JoinSet::new();
         loop {
+            let lane = Lane::for_findings(walk.progress());
             for job in walk.jobs() {
                 let inner = self.0.clone();
-                out.spawn(async move { inner.fetcher.complete(&inner.client, job).await });
+                out.spawn(async move { inner.fetcher.complete(&inner.client, job, lane).await });
             }
             let mut back = out.join_next().await;
             if back.is_none() {
                 let verdict;
-                (walk, verdict) =
-                    off_thread(walk.progress() / FINDINGS_PER_PAGE, walk, Walk::conclude).await;
+                (walk, verdict) = lane.run(walk, Walk::conclude).await;
                 if let Some(Verdict { answer, evidence }) = verdict {
-                    return Ok(Inquiry { answer, evidence, walk });
+                    return Ok(Inquiry { answer, evidence, walk: Spent(Some(walk)) });
                 }
             }
             while let Some(job) = back {
@@ -184,6 +195,14 @@ impl Asker {
 
 impl Inquiry {
     pub fn proof(&self) -> Proof {
-        self.walk.proof()
+        self.walk.0.as_ref().expect("only dropping takes the walk").proof()
+    }
+}
+
+impl Drop for Spent {
+    fn drop(&mut self) {
+        if let Some(walk) = self.0.take() {
+            Lane::for_findings(walk.progress()).discard(walk);
+        }
     }
 }

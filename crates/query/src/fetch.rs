@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::hedge::{Race, Turn};
+use crate::lane::Lane;
 
 /// How long a source has before it counts as silent, and how long if it has lately been silent.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -24,8 +25,6 @@ const HEAD_START: Duration = Duration::from_millis(25);
 const FIRST_HEAD_START: Duration = Duration::from_millis(100);
 const HEAD_START_PER_TASK: Duration = Duration::from_micros(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
-/// More pages than this are checked off the async threads.
-const INLINE_PAGES: usize = 128;
 
 /// What an asker has learned of how nodes respond. It only decides who is asked first.
 #[derive(Default)]
@@ -48,12 +47,12 @@ enum Record {
 }
 
 impl Fetcher {
-    pub async fn complete(&self, client: &Client, mut job: Job) -> Job {
-        job = off_thread(job.page_count(), job, Job::work).await.0;
+    pub async fn complete(&self, client: &Client, mut job: Job, lane: Lane) -> Job {
+        job = lane.max(Lane::for_pages(job.page_count())).run(job, Job::work).await.0;
         let deadline = Instant::now() + JOB_DEADLINE;
         while !job.is_done() {
             let advanced;
-            (job, advanced) = self.advance(client, job).await;
+            (job, advanced) = self.advance(client, job, lane).await;
             if !job.is_done() && (!advanced || Instant::now() > deadline) {
                 job.give_up("neither it nor its witnesses served its log".to_owned());
             }
@@ -62,7 +61,7 @@ impl Fetcher {
     }
 
     /// Races the sources until one has taken the job as far as a reply can.
-    async fn advance(&self, client: &Client, mut job: Job) -> (Job, bool) {
+    async fn advance(&self, client: &Client, mut job: Job, lane: Lane) -> (Job, bool) {
         let mut sources = job.sources();
         let holders = sources.len().min(1 + inquest_roster::COPIES);
         sources[..holders].sort_by_key(|&node| client.lately_failed(node) || self.is_shunned(node));
@@ -85,8 +84,10 @@ impl Fetcher {
                     let Some((reply, bytes)) = reply else { continue };
                     let (took, pages) = (since.elapsed(), reply.pages.len());
                     let progress;
-                    (job, progress) =
-                        off_thread(pages, job, move |job| job.accept(source, &reply, bytes)).await;
+                    (job, progress) = lane
+                        .max(Lane::for_pages(pages))
+                        .run(job, move |job| job.accept(source, &reply, bytes))
+                        .await;
                     advanced |= progress != Progress::None;
                     if progress == Progress::Full {
                         self.note_win(source, took, &asked[..index]);
@@ -151,22 +152,4 @@ async fn read(
             _ => return (source, None),
         }
     }
-}
-
-/// Runs `work` here if it is small, and on a blocking thread if not, so that one huge question
-/// does not hold up others.
-pub(crate) async fn off_thread<S: Send + 'static, T: Send + 'static>(
-    pages: usize,
-    mut state: S,
-    work: impl FnOnce(&mut S) -> T + Send + 'static,
-) -> (S, T) {
-    let run = move || {
-        let result = work(&mut state);
-        (state, result)
-    };
-    if pages <= INLINE_PAGES {
-        return run();
-    }
-    let joined = tokio::task::spawn_blocking(run).await;
-    joined.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

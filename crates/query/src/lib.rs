@@ -5,9 +5,11 @@
 
 mod asker;
 mod audit;
+mod cache;
 mod fetch;
 mod fleet;
 mod hedge;
+mod lane;
 mod query;
 pub mod screen;
 mod seals;

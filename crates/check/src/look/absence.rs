@@ -10,11 +10,11 @@ use inquest_log::{Read, Record, Unread};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Obstacle, Pattern, Support};
 
-use super::changes::{Changed, first_after, versions};
+use super::changes::versions;
 use super::effects::all_versions;
 use super::scrutiny::{Scrutinised, Scrutiny};
 use super::{Look, Rigour, state};
-use crate::{ChangeKind, Cluster, Scope, View};
+use crate::{Cluster, Scope, View};
 
 /// The most instants that one window may need. Beyond that it must be narrowed.
 const MAX_INSTANTS: usize = 20_000;
@@ -27,10 +27,8 @@ pub(crate) struct Absence {
     /// Every matching record that stood at some time in the window, oldest first.
     pub held: Vec<Record>,
     pub ever_absent: bool,
-    /// The record that last took a match away.
-    pub removal: Option<Position>,
-    /// The first appearance after the window.
-    pub later: Option<Changed>,
+    /// Whether it is the application's to give, as an input or a choice.
+    pub is_given: bool,
     pub hindrances: Vec<Hindrance>,
     pub checked: Scrutinised,
 }
@@ -70,8 +68,8 @@ struct Sweep<'a> {
 
 impl Absence {
     pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
-        let start = view.log.position_after(scope.from)?;
-        let end = view.log.position_after(scope.to)?;
+        let start = view.position_after(scope.from)?;
+        let end = view.position_after(scope.to)?;
         let table = view.cluster.latest_program().table(pattern.table());
         let mut sweep = Sweep {
             view,
@@ -87,16 +85,14 @@ impl Absence {
             pattern: pattern.clone(),
             held: held_during(view, pattern, start, end)?,
             ever_absent: false,
-            removal: None,
-            later: None,
+            is_given: matches!(sweep.kind, Kind::Input | Kind::Choice),
             hindrances: Vec::new(),
             checked: Scrutinised::default(),
         };
-        sweep.run(scope, start, &mut absence)?;
-        if absence.ever_absent {
-            let last = versions(view, pattern, view.floor..end, 1)?.0.pop();
-            absence.removal = last.filter(|last| !last.live).map(|last| last.position);
-            absence.later = first_after(view, pattern, scope.to, Some(ChangeKind::Appear))?;
+        if absence.held.is_empty() && !sweep.has_rules() {
+            absence.ever_absent = true;
+        } else {
+            sweep.run(scope, start, &mut absence)?;
         }
         let conditions = sweep.conditions.into_iter();
         let conditions = conditions.map(|(text, on)| Hindrance::Condition { text, on });
@@ -111,6 +107,9 @@ impl Absence {
         if self.ever_absent {
             let senders = senders(view.cluster, node, &self.pattern);
             leads.extend(senders.into_iter().map(|(peer, sent)| (peer, absence(sent))));
+            leads.extend(
+                self.is_given.then(|| (node, Look::Removal(Box::new(self.pattern.clone())))),
+            );
         }
         leads.extend(self.hindrances.iter().filter_map(|hindrance| match hindrance {
             Hindrance::Missing(pattern) => Some((node, absence(pattern.clone()))),
@@ -138,12 +137,7 @@ impl Sweep<'_> {
     fn run(&mut self, scope: &Scope, start: Position, absence: &mut Absence) -> Read<()> {
         let mut at = start;
         for _ in 0..MAX_INSTANTS {
-            let is_last = at >= self.end;
-            let time = match at.checked_sub(1) {
-                Some(last) if !is_last => self.view.log.record(last)?.time,
-                _ => scope.to,
-            };
-            let mut scrutiny = Scrutiny::between_steps(self.view, at, time, Rigour::Thorough)?;
+            let mut scrutiny = Scrutiny::between_steps(self.view, at, scope.to, Rigour::Thorough)?;
             let mut live = scrutiny.live(self.pattern)?.iter().filter_map(|r| r.entry.event());
             if !live.any(|event| self.pattern.matches(&event.tuple)) {
                 absence.ever_absent = true;
@@ -155,24 +149,22 @@ impl Sweep<'_> {
                     self.changes.extend(later.iter().map(|version| version.position));
                 }
             }
-            // Each belief's own absence is held against its sender, over the whole window.
-            let checked = scrutiny.finish_locally()?;
+            // All that was missing is an absence of its own, and is checked as one.
+            let checked = scrutiny.offences();
             absence.checked.offence = absence.checked.offence.take().or(checked.offence);
             absence.checked.doubtful |= checked.doubtful;
-            if is_last {
-                return Ok(());
-            }
-            at = match self.changes.range(at..).next() {
-                Some(&change) => self.view.step_end(change)?.min(self.end),
-                None => self.end,
-            };
+            let Some(&change) = self.changes.range(at..).next() else { return Ok(()) };
+            at = self.view.step_end(change)?.min(self.end);
         }
         Err(Unread::TooLarge)
     }
 
+    fn has_rules(&self) -> bool {
+        self.kind != Kind::Input && (self.kind != Kind::Message || self.pattern.is_outgoing())
+    }
+
     fn obstacles(&mut self, scrutiny: &mut Scrutiny, at: Position) -> Read<()> {
-        let is_belief = self.kind == Kind::Message && !self.pattern.is_outgoing();
-        if self.kind == Kind::Input || is_belief {
+        if !self.has_rules() {
             return Ok(());
         }
         for obstacle in scrutiny.program.obstacles(self.view.node(), self.pattern, scrutiny)? {
@@ -195,8 +187,10 @@ impl Sweep<'_> {
                         None => Hindrance::Pending,
                     }
                 }
-                // A derived tuple that is owed is caught with all else that was read.
-                Obstacle::Owed(_) => continue,
+                Obstacle::Owed(owed) => {
+                    scrutiny.accuse_key(owed.tuple.key(), at.saturating_sub(1))?;
+                    continue;
+                }
             };
             self.hindrances.insert(hindrance);
         }
@@ -222,13 +216,19 @@ impl Sweep<'_> {
     }
 }
 
+pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Position>> {
+    let end = view.position_after(scope.to)?;
+    let last = versions(view, pattern, view.floor..end, 1)?.0.pop();
+    Ok(last.filter(|last| !last.live).map(|last| last.position))
+}
+
 fn held_during(
     view: &View,
     pattern: &Pattern,
     start: Position,
     end: Position,
 ) -> Read<Vec<Record>> {
-    let mut held: Vec<_> = view.live(pattern, start)?.into_iter().map(|(_, r)| r).collect();
+    let mut held: Vec<_> = view.live(pattern, start)?.iter().map(|(_, r)| r.clone()).collect();
     for version in all_versions(view, pattern, start..end)?.iter().filter(|version| version.live) {
         held.push(view.log.record(version.position)?);
     }

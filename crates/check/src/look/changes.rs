@@ -56,13 +56,13 @@ impl Changes {
         kind: Option<ChangeKind>,
         limit: u16,
     ) -> Read<Self> {
-        let end = view.log.position_after(scope.to)?;
+        let end = view.position_after(scope.to)?;
         let mut search = Search { view, pattern, kind, found: Self::default() };
         if scope.is_instant() {
             search.found.latest = Vec::from_iter(search.last_before(end)?);
             search.found.count = search.found.latest.len() as u64;
         } else {
-            let start = view.log.position_after(scope.from.minus_ms(1))?;
+            let start = view.position_after(scope.from.minus_ms(1))?;
             search.window(start..end, usize::from(limit))?;
             if search.found.latest.is_empty() && !search.found.more {
                 let earlier = search.last_before(start)?;
@@ -182,7 +182,7 @@ pub(super) fn first_after(
     kind: Option<ChangeKind>,
 ) -> Read<Option<Changed>> {
     let horizon = time.plus_ms(NEAREST_MS).min(view.head.body.closed);
-    let positions = view.log.position_after(time)?..view.log.position_after(horizon)?;
+    let positions = view.position_after(time)?..view.position_after(horizon)?;
     let mut search = Search { view, pattern, kind, found: Changes::default() };
     for version in versions(view, pattern, positions, MAX_RECORDS)?.0.iter().take(16) {
         if let Some(change) = search.matching(version)? {
@@ -194,8 +194,8 @@ pub(super) fn first_after(
 
 /// The longest prefix that is held at the end of the window, unless a longer one changed in it.
 pub(super) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Pattern> {
-    let start = view.log.position_after(scope.from.minus_ms(1))?;
-    let end = view.log.position_after(scope.to)?;
+    let start = view.position_after(scope.from.minus_ms(1))?;
+    let end = view.position_after(scope.to)?;
     let covering = pattern.covering();
     for since in [start, view.floor] {
         for candidate in &covering {

@@ -23,7 +23,7 @@ impl Effects {
     pub(super) fn of(view: &View, scope: &Scope, position: Position) -> Read<Self> {
         let record = view.cause(position)?;
         let Some(event) = record.entry.event() else { return Ok(Self::default()) };
-        let end = view.log.position_after(scope.to)?;
+        let end = view.position_after(scope.to)?;
         let start = (position + 1).max(view.floor);
         let (program, _) = view.rules_at(start - 1)?;
         let Some(own) = program.pattern_of_key(event.tuple.key()) else {
@@ -50,8 +50,8 @@ impl Effects {
     }
 
     pub(super) fn sends(view: &View, scope: &Scope) -> Read<Self> {
-        let start = view.log.position_after(scope.from)?;
-        let end = view.log.position_after(scope.to)?;
+        let start = view.position_after(scope.from)?;
+        let end = view.position_after(scope.to)?;
         let program = view.cluster.latest_program();
         let mut records = Vec::new();
         for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
@@ -76,11 +76,11 @@ pub(super) fn arrival(
     let key = message.tuple.key();
     // A batch that waits longer than the hold time is refused.
     let latest = sent.plus_ms(2 * view.cluster.roster().timing.hold_ms).max(scope.cutoff());
-    let end = view.log.position_after(latest.min(scope.to))?;
+    let end = view.position_after(latest.min(scope.to))?;
     let candidates = if sent <= scope.cutoff() {
         Vec::from_iter(view.log.version(key, end)?)
     } else {
-        let start = view.log.position_after(sent.minus_ms(1))?;
+        let start = view.position_after(sent.minus_ms(1))?;
         view.log.changes(key, start.min(end)..end, MAX_VERSIONS)?
     };
     for version in candidates {

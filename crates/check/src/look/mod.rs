@@ -6,6 +6,7 @@
 mod absence;
 mod changes;
 mod effects;
+mod kin;
 mod receipt;
 mod scrutiny;
 mod sent;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use absence::{Absence, Hindrance, senders};
 pub(crate) use changes::{Changed, Changes};
 pub(crate) use effects::Effects;
+pub use kin::Family;
 pub(crate) use receipt::Receipt;
 pub(crate) use scrutiny::{Heard, Scrutinised};
 pub(crate) use sent::Sent;
@@ -62,6 +64,12 @@ pub enum Look {
     /// The signed batch that settles a disagreement about the belief `key`, given the sender's
     /// last word on it.
     Settle { key: Box<Key>, before: Position, cursor: Cursor, sent_at: Option<Position> },
+    /// The record that last took a match away, unless there has been one since.
+    Removal(Box<Pattern>),
+    /// The first appearance after the window.
+    Later(Box<Pattern>),
+    /// Messages that a deep walk is likely to reach.
+    Kin(Box<Family>),
     /// The records that cite one.
     Effects { position: Position },
     /// The sends that stood at some time in the window.
@@ -97,6 +105,8 @@ pub(crate) enum Finding {
     Sent(Sent),
     Position(Option<Position>),
     Receipt(Box<Receipt>),
+    Later(Option<Box<Changed>>),
+    Kin(kin::Kin),
     Effects(Effects),
     Proof(Option<Box<Evidence>>),
 }
@@ -121,7 +131,7 @@ impl Frame {
             // The cutoff is in a part that nobody has, which must not hide what came after.
             0
         } else {
-            view.log.position_after(cutoff)?
+            view.position_after(cutoff)?
         };
         Ok(())
     }
@@ -220,6 +230,13 @@ impl Look {
             Self::Settle { key, before, cursor, sent_at } => {
                 Finding::Receipt(Box::new(Receipt::settle(view, key, *before, *cursor, *sent_at)?))
             }
+            Self::Removal(pattern) => Finding::Position(absence::removal(view, scope, pattern)?),
+            Self::Later(pattern) => {
+                let later =
+                    changes::first_after(view, pattern, scope.to, Some(ChangeKind::Appear))?;
+                Finding::Later(later.map(Box::new))
+            }
+            Self::Kin(family) => Finding::Kin(kin::Kin::read(view, family)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
@@ -244,7 +261,8 @@ impl Finding {
             }
             Self::Absence(absence) => absence.leads(view),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
-            Self::Position(Some(position)) if frame.forward => vec![step(*position)],
+            Self::Position(Some(position)) => vec![step(*position)],
+            Self::Kin(kin) => kin.leads(node),
             _ => Vec::new(),
         }
     }

@@ -180,10 +180,9 @@ impl<'a> Scrutiny<'a> {
         Ok(self.result)
     }
 
-    /// Like [`Scrutiny::finish`], but leaves the beliefs to the caller.
-    pub fn finish_locally(mut self) -> Read<Scrutinised> {
-        self.check_all_derived()?;
-        Ok(self.result)
+    /// What has come to light so far, with nothing that was read checked in turn.
+    pub fn offences(self) -> Scrutinised {
+        self.result
     }
 
     /// Has a peer confronted although no session from it is open.

@@ -29,7 +29,7 @@ impl Sent {
         time: Time,
     ) -> Read<Self> {
         let mut sent = Self::default();
-        let now = view.log.position_after(time.min(view.head.body.closed))?;
+        let now = view.position_after(time.min(view.head.body.closed))?;
         if let Some(cursor) = cursor {
             for (_, record) in view.live(pattern, cursor.until)? {
                 let in_session = record.position >= cursor.session;

@@ -35,7 +35,7 @@ impl State {
         pattern: &Pattern,
         rigour: Rigour,
     ) -> Read<Self> {
-        let end = view.log.position_after(scope.to)?;
+        let end = view.position_after(scope.to)?;
         if end == 0 {
             return Ok(Self::default());
         }
@@ -70,7 +70,7 @@ impl State {
             scrutiny.hear_silence(peer, &pattern.keys_only())?;
         }
         if !scope.is_instant() || (held.is_empty() && pattern.is_outgoing()) {
-            let start = view.log.position_after(scope.from.minus_ms(1))?;
+            let start = view.position_after(scope.from.minus_ms(1))?;
             let mut removal = versions(view, pattern, start..end, MAX_VERSIONS)?.0;
             removal.retain(|version| !version.live);
             if removal.is_empty() && held.is_empty() {

@@ -1,6 +1,6 @@
 //! One record, with every check that its own log can settle.
 
-use inquest_log::{Entry, Note, Read, Record};
+use inquest_log::{Read, Record};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Tuple};
 
@@ -99,11 +99,6 @@ impl Step {
         leads.extend(self.local_causes().into_iter().map(|cause| step(node, cause)));
         if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
             leads.push(step(message.tuple.peer(), message.sent_at));
-            if let Entry::Event { note: Some(note), .. } = &self.record.entry
-                && let Note::Hints(hints) = &**note
-            {
-                leads.extend(hints.iter().map(|hint| step(hint.node, hint.position)));
-            }
         }
         leads
     }

@@ -56,8 +56,8 @@ impl Told {
         let mut settled_until = log.block_by_time(since)?.positions.start;
         let mut later = all_versions(view, pattern, settled_until..block_end)?;
         if !later.is_empty() {
-            let now = log.position_after(*time)?;
-            settled_until = log.position_after(since)?;
+            let now = view.position_after(*time)?;
+            settled_until = view.position_after(since)?;
             later.retain(|version| (settled_until..now).contains(&version.position));
             if let Some(peer) = pattern.peer().filter(|_| !later.is_empty()) {
                 settled_until = acknowledged(view, peer, *before, now)?

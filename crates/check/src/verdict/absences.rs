@@ -7,21 +7,26 @@ use inquest_rules::{Kind, Pattern, Value};
 
 use super::confront::covers;
 use super::graph::{Body, Graph, Id, Trust};
-use crate::Look;
 use crate::answer::Outcome;
 use crate::look::{Absence, Finding, Hindrance, senders};
 use crate::view::{message_in, message_out};
+use crate::{Look, Task};
 
 /// How many unreceived sends of one peer are shown.
 const MAX_IN_FLIGHT: usize = 4;
 
 impl<'w> Graph<'w> {
     pub fn start_absent(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
+        // Asked for together, so that all travel in the first request.
+        self.find(node, &Task::Look(Look::Removal(Box::new(pattern.clone()))));
+        let later = self.find(node, &Task::Look(Look::Later(Box::new(pattern.clone()))));
         let absence = self.absence(node, pattern, None)?;
         if let Some(held) = absence.held.first() {
             return self.happened(node, held);
         }
-        self.nearest.extend(absence.later.iter().map(|change| (node, change)));
+        if let Some(Ok(Finding::Later(Some(change)))) = later {
+            self.nearest.push((node, change));
+        }
         self.root =
             Some(self.add(Id::Absent(node, Box::new(pattern.clone())), Body::Absence, None));
         Some(())
@@ -68,9 +73,9 @@ impl<'w> Graph<'w> {
             self.absent_cause(at, peer, &sent);
             self.unreceived(at, absence, peer, &sent);
         }
-        let given = matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice));
-        if let Some(removal) = absence.removal
-            && (given || self.root == Some(at))
+        let given = absence.is_given;
+        if (given || self.root == Some(at))
+            && let Some(removal) = self.removal(node, pattern, at)
         {
             self.blocked(at, node, removal, Outcome::Withdrawn);
         } else if given && absence.hindrances.is_empty() {
@@ -134,6 +139,13 @@ impl<'w> Graph<'w> {
     ) -> Option<&'w Absence> {
         match self.look(node, Look::Absence(Box::new(keys.clone())), under)? {
             Finding::Absence(absence) => Some(absence),
+            _ => None,
+        }
+    }
+
+    fn removal(&mut self, node: NodeId, pattern: &Pattern, under: usize) -> Option<Position> {
+        match self.look(node, Look::Removal(Box::new(pattern.clone())), Some(under))? {
+            Finding::Position(position) => *position,
             _ => None,
         }
     }
@@ -206,7 +218,9 @@ impl<'w> Graph<'w> {
             self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
         }
         // A belief that went although its send stood was reset.
-        if let Some(reset) = belief.removal.filter(|_| !sends.ever_absent && self.root != Some(at))
+        if !sends.ever_absent
+            && self.root != Some(at)
+            && let Some(reset) = self.removal(node, &belief.pattern, at)
         {
             self.blocked(at, node, reset, Outcome::SentNotReceived);
         }

@@ -209,6 +209,6 @@ fn the_format_is_pinned() {
     let root = Model::grown(10, 40, 1_500).head().root;
     assert_eq!(
         root.to_string(),
-        "2af877047ddbc37917433c8dbc9fd0bec8fe1b04a5147f692e3f6aa19bb0c57e"
+        "8e3131db194561b6751b8dffdd31279dbeb1bbaa3a2d10a05283cab8526fcf3e"
     );
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use inquest_log::{
-    Block, Commitment, Entry, Head, Hint, Log, Note, Packer, PageSet, Record, ResetReason, Version,
+    Block, Commitment, Entry, Head, Log, Note, Packer, PageSet, Record, ResetReason, Version,
 };
 use inquest_roster::{Incarnation, NodeId, Position, Signature, Signed, Time};
 use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
@@ -139,7 +139,6 @@ impl Model {
             3 => Entry::Open { peer },
             4 => Entry::Upgrade { roster_version: 1 },
             5 => self.event(Some(Note::Author { who: "ada".into(), why: "a test".into() })),
-            6 => self.event(Some(Note::Hints(vec![Hint { node: peer, position: 77 }]))),
             _ => self.event(None),
         }
     }

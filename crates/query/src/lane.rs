@@ -1,0 +1,66 @@
+//! Where checking runs, so that a huge question does not hold up small ones.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::LazyLock;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// A question with more findings than this is huge, and so is a reply with more pages.
+const HUGE_FINDINGS: usize = 20_000;
+const HUGE_PAGES: usize = 400;
+const NICENESS: i32 = 5;
+
+/// One thread a core, which the system runs only when the async threads have nothing to do.
+static SLOW: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let yielding = |_| {
+        // On Linux a priority belongs to one thread.
+        if cfg!(target_os = "linux") {
+            let _best_effort = rustix::process::nice(NICENESS);
+        }
+    };
+    let pool = ThreadPoolBuilder::new().thread_name(|_| "checking".into()).start_handler(yielding);
+    pool.build().expect("the system can start threads")
+});
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    /// On the async thread itself.
+    Quick,
+    Slow,
+}
+
+impl Lane {
+    pub fn for_findings(findings: usize) -> Self {
+        if findings > HUGE_FINDINGS { Self::Slow } else { Self::Quick }
+    }
+
+    pub fn for_pages(pages: usize) -> Self {
+        if pages > HUGE_PAGES { Self::Slow } else { Self::Quick }
+    }
+
+    /// Runs `work` on `state`, and gives both back.
+    pub async fn run<S: Send + 'static, T: Send + 'static>(
+        self,
+        mut state: S,
+        work: impl FnOnce(&mut S) -> T + Send + 'static,
+    ) -> (S, T) {
+        let run = move || {
+            let result = work(&mut state);
+            (state, result)
+        };
+        if self == Self::Quick {
+            return run();
+        }
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        SLOW.spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(run)))));
+        let outcome = outcome.await.expect("the pool runs all that it is given");
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    /// Frees a value without making the caller wait.
+    pub fn discard(self, value: impl Send + 'static) {
+        if self == Self::Slow {
+            SLOW.spawn_fifo(move || drop(value));
+        }
+    }
+}
