@@ -19,6 +19,12 @@ const CHALLENGE_EVERY_MS: u64 = 2_000;
 const SLOWEST_BYTES_PER_MS: u64 = 5_000;
 /// How many blocks are sealed between looks for a later snapshot.
 const REBASE_BLOCKS: u64 = 8;
+/// No more are enlisted while this many ahead of them are. When witnesses stall because the fleet
+/// is busy, each further copy only makes it busier.
+const MAX_ENLISTED: usize = 2 * COPIES;
+/// The most that one review widens the search, so that an owner that is cut off does not dial the
+/// whole fleet at once.
+const MAX_WIDENING: usize = 12;
 
 /// Works down the owner's line of witnesses until three keep up.
 pub struct Replicator {
@@ -155,18 +161,19 @@ impl Replicator {
         self.next_review = Some(now.plus_ms(REVIEW_MS));
         self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms));
         self.staff(now, out);
-        if self.copies() < self.wanted() {
+        let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted()).count();
+        if self.copies() < self.wanted() && enlisted < MAX_ENLISTED {
             if self.seats.len() == self.line_length {
                 self.seats.iter_mut().for_each(|seat| seat.forgive(now));
             }
-            self.seat_up_to(self.seats.len() * 2);
+            self.seat_up_to(self.seats.len() + self.seats.len().min(MAX_WIDENING));
         }
         let reminder = self.offer(None);
         let mut short = self.wanted();
-        for seat in &mut self.seats {
+        for (rank, seat) in self.seats.iter_mut().enumerate() {
             if seat.needs_reminder(now, self.head.blocks) {
                 out.push((seat.node, reminder.clone()));
-            } else if short > 0 && seat.needs_asking(now) {
+            } else if short > 0 && seat.needs_asking(now, rank) {
                 out.push((seat.node, CopyMessage::AskTail));
             }
             short = short.saturating_sub(usize::from(seat.counts()));
@@ -204,14 +211,15 @@ impl Replicator {
     /// Enlists the first in line that answer. Those behind them are released only once the
     /// first hold the whole log, so that a change of witness never leaves fewer copies.
     fn staff(&mut self, now: Time, out: &mut Outbox) {
-        let (wanted, mut counted, mut settled) = (self.wanted(), 0, 0);
+        let (wanted, mut enlisted, mut counted, mut settled) = (self.wanted(), 0, 0, 0);
         for seat in &mut self.seats {
-            if counted < wanted {
+            if counted < wanted && enlisted < MAX_ENLISTED {
                 seat.enlist_if_ready(now, self.head.blocks);
             } else if settled >= wanted && seat.is_enlisted() {
                 seat.release();
                 out.push((seat.node, CopyMessage::Release));
             }
+            enlisted += usize::from(seat.is_enlisted());
             counted += usize::from(seat.counts());
             settled += usize::from(seat.is_settled());
         }

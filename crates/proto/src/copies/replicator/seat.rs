@@ -15,6 +15,8 @@ const GIVE_UP_MS: u64 = 8_000;
 const CATCH_UP_MS: u64 = 20_000;
 /// An answer shows that a node is up for this long. One that is not enlisted is asked as often.
 const ASK_MS: u64 = 1_000;
+/// Each further group of this many in the line is asked less often.
+const ASK_GROUP: usize = 16;
 /// A dismissed witness is tried again after this long, doubling each time up to about 17 minutes.
 const SHUN_MS: u64 = 1_000;
 const MAX_SHUN_DOUBLINGS: u32 = 10;
@@ -28,6 +30,8 @@ pub(super) struct Seat {
     holding: Option<Holding>,
     held: u64,
     answered: Option<Time>,
+    /// When it was last asked, or the end of time if it has been dismissed since.
+    asked: Time,
     next_ask: Time,
     dismissals: u32,
 }
@@ -51,6 +55,7 @@ impl Seat {
             holding: None,
             held: 0,
             answered: None,
+            asked: Time(0),
             next_ask: Time(0),
             dismissals: 0,
         }
@@ -80,7 +85,7 @@ impl Seat {
     }
 
     pub fn answered(&mut self, now: Time) {
-        if self.dismissals == 0 || self.next_ask <= now.plus_ms(ASK_MS) {
+        if self.dismissals == 0 || now >= self.next_ask.minus_ms(ASK_MS).min(self.asked) {
             self.answered = Some(now);
         }
     }
@@ -108,7 +113,8 @@ impl Seat {
             let served_well = now.ms_since(post.since) > SHUN_MS << MAX_SHUN_DOUBLINGS;
             self.dismissals = if served_well { 1 } else { self.dismissals.saturating_add(1) };
             self.next_ask = now.plus_ms(SHUN_MS << (self.dismissals - 1).min(MAX_SHUN_DOUBLINGS));
-            (self.answered, self.holding, self.held) = (None, None, 0);
+            (self.asked, self.answered) = (Time(u64::MAX), None);
+            (self.holding, self.held) = (None, 0);
         }
     }
 
@@ -161,10 +167,11 @@ impl Seat {
         self.next_ask = self.next_ask.min(now.plus_ms(2 * ASK_MS));
     }
 
-    pub fn needs_asking(&mut self, now: Time) -> bool {
+    pub fn needs_asking(&mut self, now: Time, rank: usize) -> bool {
         let due = self.post.is_none() && now >= self.next_ask;
         if due {
-            self.next_ask = now.plus_ms(ASK_MS);
+            self.next_ask = now.plus_ms(ASK_MS * (1 + rank / ASK_GROUP) as u64);
+            self.asked = now;
         }
         due
     }
