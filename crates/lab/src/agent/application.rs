@@ -51,6 +51,9 @@ impl Application {
     }
 
     pub fn set_rate(&mut self, rate: u32, now: Time) {
+        if self.load.as_mut().is_some_and(|load| load.retune(&self.plan, rate)) {
+            return;
+        }
         let next = (rate > 0).then(|| Load::new(&self.plan, self.me.index(), rate, now));
         if let Some(old) = std::mem::replace(&mut self.load, next) {
             self.pending.extend(old.stop(&self.program));

@@ -50,6 +50,15 @@ impl Load {
         }
     }
 
+    /// Goes on at another rate, unless that calls for other prefixes.
+    pub fn retune(&mut self, plan: &Plan, rate: u32) -> bool {
+        let same_prefixes = rate > 0 && prefix_count(plan, rate) == prefix_count(plan, self.rate);
+        if same_prefixes {
+            self.rate = rate;
+        }
+        same_prefixes
+    }
+
     pub fn is_filling(&self) -> bool {
         self.routes.is_filling()
     }

@@ -45,8 +45,9 @@ impl Tally {
     pub fn adjust(&self, pace: f64) -> f64 {
         let shortfall = (self.wanted - self.recorded) / self.mean;
         // Asking more of an overloaded fleet gets less out of it.
-        let futile = shortfall > 0.0 && self.strained > self.wanted / 4.0;
-        if self.filling || futile || !shortfall.is_finite() {
+        let futile = self.strained > self.wanted / 4.0;
+        // Nodes that have filled churn already, and in a large fleet that alone can be too much.
+        if (shortfall > 0.0 && (self.filling || futile)) || !shortfall.is_finite() {
             return pace;
         }
         (pace * (GAIN * shortfall.clamp(-6.0, 3.0)).exp()).clamp(PACES.0, PACES.1)
