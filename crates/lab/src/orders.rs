@@ -1,5 +1,6 @@
 //! What an operator can tell a lab node, over the node's own authenticated port.
 
+use inquest_roster::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::lies::{Kind, Lie};
@@ -43,6 +44,8 @@ pub enum Report {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub pid: u32,
+    /// When this was read, by the node's clock.
+    pub at: Time,
     pub events: u64,
     /// User and system time.
     pub cpu_us: u64,

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use inquest_net::Status;
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::orders::Usage;
@@ -13,6 +13,7 @@ pub fn measure(status: &Status, data: &Path, me: NodeId) -> Usage {
     let cpu = clock_gettime(ClockId::ProcessCPUTime);
     Usage {
         pid: std::process::id(),
+        at: Time::now(),
         events: status.events,
         cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
         resident_bytes: memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64),

@@ -19,9 +19,16 @@ pub struct Meter {
     lab: Lab,
     started: Instant,
     before: Vec<Option<Usage>>,
-    horizon_lags_ms: Arc<Mutex<Vec<f64>>>,
+    samples: Arc<Mutex<Samples>>,
     /// Aborts the sampling when it is dropped.
     _sampler: JoinSet<()>,
+}
+
+/// The horizon moves on without nodes that are overdue, so it means little without their number.
+#[derive(Default)]
+struct Samples {
+    lags_ms: Vec<f64>,
+    overdue: Vec<f64>,
 }
 
 /// Each node's usage, or `None` if it is down.
@@ -33,12 +40,12 @@ pub async fn usage(lab: &Lab) -> Vec<Option<Usage>> {
 
 impl Meter {
     pub async fn start(lab: &Lab, notaries: Vec<NodeId>) -> Self {
-        let horizon_lags_ms = Arc::<Mutex<Vec<f64>>>::default();
+        let samples = Arc::<Mutex<Samples>>::default();
         let mut sampler = JoinSet::new();
-        sampler.spawn(sample_horizon(lab.clone(), notaries, horizon_lags_ms.clone()));
+        sampler.spawn(sample_horizon(lab.clone(), notaries, samples.clone()));
         let started = Instant::now();
         let before = usage(lab).await;
-        Self { lab: lab.clone(), started, before, horizon_lags_ms, _sampler: sampler }
+        Self { lab: lab.clone(), started, before, samples, _sampler: sampler }
     }
 
     /// Puts the figures, and returns the CPU time for an event in microseconds.
@@ -51,9 +58,13 @@ impl Meter {
         let all: Vec<_> = both.filter(|(before, after)| before.pid == after.pid).collect();
         let correct: Vec<_> =
             all.iter().copied().filter(|(_, node)| node.lies.is_empty()).collect();
+        // A large fleet takes a while to read, so each node is scaled to the same span.
         let grown = |nodes: &[(&Usage, &Usage)], of: fn(&Usage) -> u64| {
-            nodes.iter().map(|(before, after)| of(after).saturating_sub(of(before))).sum::<u64>()
-                as f64
+            let per_ms = nodes.iter().map(|(before, after)| {
+                of(after).saturating_sub(of(before)) as f64
+                    / after.at.ms_since(before.at).max(1) as f64
+            });
+            per_ms.sum::<f64>() * seconds * 1e3
         };
         let fleet_rate = grown(&all, |usage| usage.events) / seconds;
         figures.measure("seconds", seconds);
@@ -85,22 +96,30 @@ impl Meter {
             .measure("node_memory_mean_mb", memory_mb.iter().sum::<f64>() / memory_mb.len() as f64);
         figures.measure("node_memory_most_mb", quantile(&memory_mb, 1.0));
 
-        let lags = self.horizon_lags_ms.lock();
-        figures.measure("horizon_p99_s", quantile(&lags, 0.99) / 1e3);
-        figures.measure("horizon_worst_s", quantile(&lags, 1.0) / 1e3);
+        let Samples { lags_ms, overdue } = &*self.samples.lock();
+        figures.measure("horizon_p99_s", quantile(lags_ms, 0.99) / 1e3);
+        figures.measure("horizon_worst_s", quantile(lags_ms, 1.0) / 1e3);
+        figures.put("overdue_nodes_median", quantile(overdue, 0.5) as u64);
+        figures.put("overdue_nodes_most", quantile(overdue, 1.0) as u64);
         if events > 0.0 { cpu_us / events } else { f64::NAN }
     }
 }
 
-async fn sample_horizon(lab: Lab, notaries: Vec<NodeId>, lags_ms: Arc<Mutex<Vec<f64>>>) {
-    let (mut height, mut horizon) = (None, Time::default());
+async fn sample_horizon(lab: Lab, notaries: Vec<NodeId>, samples: Arc<Mutex<Samples>>) {
+    let (mut height, mut horizon, mut overdue) = (None, Time::default(), 0);
     loop {
         let seals = lab.each(&notaries, |node| timeout(SEAL_WAIT, lab.seal(node, height))).await;
-        for seal in seals.into_iter().flatten().flatten().flatten() {
-            (height, horizon) = (height.max(Some(seal.height)), horizon.max(seal.horizon));
+        let seals = seals.into_iter().flatten().flatten().flatten();
+        if let Some(seal) = seals.max_by_key(|seal| seal.header.height) {
+            (height, horizon) = (Some(seal.header.height), seal.header.horizon);
+            let rows = lab.nodes().into_iter().map(|node| seal.table.row(node));
+            overdue =
+                rows.filter(|row| row.is_none_or(|row| row.head.body.closed < horizon)).count();
         }
         if height.is_some() {
-            lags_ms.lock().push(Time::now().ms_since(horizon) as f64);
+            let mut samples = samples.lock();
+            samples.lags_ms.push(Time::now().ms_since(horizon) as f64);
+            samples.overdue.push(overdue as f64);
         }
         sleep(SAMPLE).await;
     }

@@ -44,6 +44,9 @@ pub struct Options {
     /// wide, deep: about how large an answer is
     #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub vertices: u32,
+    /// wide, deep: the most nodes that the job runs on
+    #[arg(long, value_name = "N", default_value_t = 300, value_parser = value_parser!(u16).range(2..))]
+    pub workers: u16,
     /// deep: how many times the chain goes from node to node
     #[arg(long, default_value_t = 2_000, value_parser = value_parser!(u32).range(1..=20_000))]
     pub hops: u32,

@@ -18,6 +18,8 @@ use super::meter::Meter;
 use super::plant::Plot;
 
 const PROBES_PER_S: u32 = 5;
+/// A node whose clock is behind dates the first probe before this machine wrote it.
+const SKEW_MS: u64 = 1_000;
 /// How long the last probe gets to reach every node.
 const SPREAD: Duration = Duration::from_secs(3);
 
@@ -108,7 +110,8 @@ impl Bench {
     /// delays of the messages on the way.
     async fn ask_after(&mut self, probes: &[Probe], from: Time) -> Result<Vec<f64>> {
         sleep(SPREAD).await;
-        let (scope, correct) = (self.scope(from, Time::now()), self.truth.correct());
+        let (scope, correct) =
+            (self.scope(from.minus_ms(SKEW_MS), Time::now()), self.truth.correct());
         self.lab.sealed(self.notaries()[0], scope.to).await?;
         let mut cases = Vec::new();
         for Probe { plot, origin, cause } in probes {

@@ -57,6 +57,7 @@ impl Bench {
         let (coordinator, mut workers) = (self.any_correct(), self.truth.carriers());
         workers.retain(|&node| node != coordinator);
         workers.shuffle(&mut self.rng);
+        workers.truncate(self.options.workers.into());
         let (hops, vertices) = (self.options.hops as usize, self.options.vertices as usize);
         let case = match (is_wide, shape) {
             (true, Shape::Storm) => self.plant_storm().await?,

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 pub use hosts::{Hosts, listen_address};
-use inquest_check::seal::Header;
+use inquest_check::Seal;
 use inquest_net::{CallError, Change, Client, Dir, Refusal, Request, Response, Status};
 use inquest_roster::{NodeId, Roster, Rosters, Time, decode, encode};
 use inquest_rules::Program;
@@ -105,15 +105,16 @@ impl Lab {
 
     /// Waits until `node` knows of a seal whose horizon covers `time`.
     pub async fn sealed(&self, node: NodeId, time: Time) -> Result<()> {
-        let covers =
-            async || Ok(self.seal(node, None).await?.is_some_and(|seal| seal.horizon >= time));
+        let covers = async || {
+            Ok(self.seal(node, None).await?.is_some_and(|seal| seal.header.horizon >= time))
+        };
         self.wait_for(node, covers).await
     }
 
     /// The latest seal that `node` can get, if it is higher than `after`. Unchecked.
-    pub async fn seal(&self, node: NodeId, after: Option<u64>) -> Result<Option<Header>> {
+    pub async fn seal(&self, node: NodeId, after: Option<u64>) -> Result<Option<Seal>> {
         match self.call(node, &Request::Seal { after }).await? {
-            Response::Seal(seal) => Ok(seal.map(|seal| seal.header)),
+            Response::Seal(seal) => Ok(seal.map(|seal| *seal)),
             _ => bail!("{} gave no seal", self.name(node)),
         }
     }
@@ -124,8 +125,13 @@ impl Lab {
         nodes: &[NodeId],
         task: impl FnMut(NodeId) -> F,
     ) -> Vec<T> {
-        let tasks: Vec<_> = nodes.iter().copied().map(task).collect();
-        stream::iter(tasks).buffered(MAX_CALLS).collect().await
+        // Unordered, so that a node that is cut off holds up only its own task.
+        let tasks = nodes.iter().copied().map(task).enumerate();
+        let tasks: Vec<_> =
+            tasks.map(|(index, task)| task.map(move |done| (index, done))).collect();
+        let mut results: Vec<_> = stream::iter(tasks).buffer_unordered(MAX_CALLS).collect().await;
+        results.sort_unstable_by_key(|&(index, _)| index);
+        results.into_iter().map(|(_, result)| result).collect()
     }
 
     async fn call(&self, node: NodeId, request: &Request) -> Result<Response> {
