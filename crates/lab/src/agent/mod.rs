@@ -190,7 +190,9 @@ impl Agent {
                     break;
                 }
             }
-            self.application.lock().set_pace(ordered.unwrap_or_else(|| tally.adjust(pace)));
+            let nodes = self.lab.plan.topology.names.len();
+            let pace = ordered.unwrap_or_else(|| tally.adjust(pace, nodes));
+            self.application.lock().set_pace(pace);
         }
     }
 }

@@ -42,7 +42,7 @@ impl Load {
     pub fn new(plan: &Plan, me: usize, rate: u32, now: Time) -> Self {
         Self {
             rate,
-            pace: 1.0,
+            pace: pace::first(plan.topology.names.len()),
             routes: Routes::new(plan, me, prefix_count(plan, rate)),
             jobs: Jobs::new(me, plan.topology.names.len(), now),
             stepped: now,

@@ -15,6 +15,8 @@ const FAN_OUT: u16 = 50;
 const DEPUTIES: u16 = 4;
 const GAIN: f64 = 0.15;
 const PACES: (f64, f64) = (0.01, 50.0);
+/// The fleet that the first guesses and the gain suit.
+const USUAL_NODES: f64 = 64.0;
 
 /// What some nodes recorded since they last reported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ impl AddAssign for Tally {
 
 impl Tally {
     /// The pace to follow `pace`, if this is the whole fleet's tally.
-    pub fn adjust(&self, pace: f64) -> f64 {
+    pub fn adjust(&self, pace: f64, nodes: usize) -> f64 {
         let shortfall = (self.wanted - self.recorded) / self.mean;
         // Asking more of an overloaded fleet gets less out of it.
         let futile = self.strained > self.wanted / 4.0;
@@ -50,8 +52,15 @@ impl Tally {
         if (shortfall > 0.0 && (self.filling || futile)) || !shortfall.is_finite() {
             return pace;
         }
-        (pace * (GAIN * shortfall.clamp(-6.0, 3.0)).exp()).clamp(PACES.0, PACES.1)
+        let gain = GAIN * first(nodes).sqrt();
+        (pace * (gain * shortfall.clamp(-6.0, 3.0)).exp()).clamp(PACES.0, PACES.1)
     }
+}
+
+/// The pace to start at. In a large fleet a withdrawal is chased along longer paths, so it costs
+/// each node more, and its cost comes in later.
+pub fn first(nodes: usize) -> f64 {
+    (USUAL_NODES / nodes as f64).clamp(0.1, 1.0)
 }
 
 /// Whom `node` reports to: the first of these that answers. If none does, it is the root.
@@ -74,7 +83,7 @@ mod tests {
             for _ in 0..100 {
                 let recorded = 100.0 * cost * in_transit.pop_front().unwrap();
                 let tally = Tally { recorded, wanted: 100.0, mean: 100.0, ..Tally::default() };
-                in_transit.push_back(tally.adjust(in_transit[1]));
+                in_transit.push_back(tally.adjust(in_transit[1], 64));
             }
             assert!((in_transit[0] * cost - 1.0).abs() < 0.01, "{cost}: {in_transit:?}");
         }
@@ -83,7 +92,7 @@ mod tests {
     #[test]
     fn an_overloaded_fleet_is_not_pushed_harder() {
         let tally = Tally { recorded: 5.0, wanted: 9.0, strained: 9.0, mean: 9.0, filling: false };
-        assert_eq!(tally.adjust(2.0), 2.0);
+        assert_eq!(tally.adjust(2.0, 64), 2.0);
     }
 
     #[test]
