@@ -59,7 +59,9 @@ pub(crate) fn reach(
     for evidence in jobs.values().filter_map(|job| job.evidence.as_ref()) {
         graph.admit(evidence, None);
     }
-    graph.demand_connection();
+    if !inquest_roster::off("connected") {
+        graph.demand_connection();
+    }
     Ok(graph.into_verdict())
 }
 
