@@ -33,10 +33,3 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postc
         _ => Err(postcard::Error::DeserializeBadEncoding),
     }
 }
-
-/// An experiment: whether `INQUEST_OFF` switches this safeguard off.
-pub fn off(safeguard: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("INQUEST_OFF").unwrap_or_default());
-    *OFF == safeguard
-}

@@ -168,12 +168,10 @@ impl<'a> Scrutiny<'a> {
     /// Checks everything that was read, and everything under that. `cited` are the records that
     /// the step rests on.
     pub fn finish(mut self, cited: &[Position]) -> Read<Scrutinised> {
-        if !inquest_roster::off("stood") {
-            self.check_all_derived()?;
-        }
+        self.check_all_derived()?;
         let relied = self.rested_on(cited);
         for (pattern, records) in std::mem::take(&mut self.reads) {
-            if pattern.is_message() && !pattern.is_outgoing() && !inquest_roster::off("confront") {
+            if pattern.is_message() && !pattern.is_outgoing() {
                 for peer in self.peers(&pattern, &records)? {
                     self.hear(peer, &pattern, &records, &relied)?;
                 }

@@ -44,9 +44,7 @@ impl Step {
             return Ok(step);
         }
         let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
-        step.checked.offence = first_that_holds(view, claims)?
-            .map(Box::new)
-            .filter(|_| !inquest_roster::off("follows"));
+        step.checked.offence = first_that_holds(view, claims)?.map(Box::new);
         let Some(event) = step.record.entry.event().cloned() else { return Ok(step) };
         if let Cause::Rule { rule, .. } | Cause::Choice { rule, .. } = event.cause {
             step.rule = view.rules_at(position)?.0.rule_name(rule).map(Box::from);

@@ -59,9 +59,7 @@ pub(crate) fn reach(
     for evidence in jobs.values().filter_map(|job| job.evidence.as_ref()) {
         graph.admit(evidence, None);
     }
-    if !inquest_roster::off("connected") {
-        graph.demand_connection();
-    }
+    graph.demand_connection();
     Ok(graph.into_verdict())
 }
 

@@ -82,7 +82,7 @@ impl<'w> Graph<'w> {
             _ => None,
         };
         let delay = matching.and_then(|send| receive.record.time.0.checked_sub(send.record.time.0));
-        if inquest_roster::off("matches") || delay.is_some_and(|delay| delay <= PROMPT_MS) {
+        if delay.is_some_and(|delay| delay <= PROMPT_MS) {
             return self.record(peer, sent_at, under);
         }
 

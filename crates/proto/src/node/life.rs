@@ -126,9 +126,6 @@ impl Life {
 impl Storage for Keeper {
     fn journal(&mut self, records: &[Record]) -> io::Result<()> {
         self.journal.append(&encode_records(records));
-        if inquest_roster::off("sync") {
-            return Ok(());
-        }
         self.journal.sync()
     }
 

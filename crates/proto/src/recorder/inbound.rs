@@ -55,7 +55,7 @@ impl Recorder {
             let (past, coming) = expiries.split_at(expiries.partition_point(|&(at, _)| at <= time));
             self.next_expiry = coming.first().map_or(NEVER, |&(at, _)| at);
             for &(expiry, peer) in past {
-                self.scribe.date(if inquest_roster::off("expiry") { time } else { expiry });
+                self.scribe.date(expiry);
                 self.reset(peer, ResetReason::Silent);
             }
         }

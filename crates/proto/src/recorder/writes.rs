@@ -59,9 +59,6 @@ impl Recorder {
             .unsynced
             .push(Output::Written { id, outcome: Outcome::Logged { time, refused } });
         self.writes.unconfirmed.push_back((id, time));
-        if inquest_roster::off("confirm") {
-            self.writes.unsynced.push(Output::Written { id, outcome: Outcome::Confirmed { time } });
-        }
         (self.writes.last_taken, self.writes.resting) = (now.steady, self.writes.strained);
         if urgent {
             self.next_close = self.next_close.min(self.last_close.plus_ms(EARLY_CLOSE_MS));
