@@ -167,6 +167,9 @@ impl Draft<'_> {
         let lasts = *[50, 700, 2_500, 8_000].choose(self.rng).expect("not empty");
         let (end, operations) = (time + lasts, self.rng.random_range(0..12));
         let outage = |draft: &mut Self, stop| {
+            // A write that is at risk, and that nothing else makes or takes back.
+            let tuple = format!("evict(risk, t{time})");
+            draft.write(time.saturating_sub(10 * operations), node.index(), tuple, true);
             draft.at(time, Action::Stop(node, stop));
             draft.at(end, Action::Start(node));
         };

@@ -64,7 +64,7 @@ impl Truth {
                     || !self.rests_on(
                         node,
                         position,
-                        &self.base(node, self.step_end(node, position)),
+                        &self.base(node, self.step_end(node, position), Time(0)),
                     )
             }
             _ => false,
@@ -77,14 +77,18 @@ impl Truth {
         else {
             return false;
         };
-        let engine = self.state(node, self.step_end(node, position));
+        let engine = self.state(node, self.step_end(node, position), Time(0));
         engine.get(event.tuple.key()).map(|(_, tuple)| tuple)
             != event.present.then(|| event.tuple.clone())
     }
 
     /// What a correct node would have held at that time.
     pub fn state_at(&self, node: NodeId, time: Time) -> Engine {
-        self.state(node, self.logs[node.index()].partition_point(|record| record.time <= time))
+        self.state(
+            node,
+            self.logs[node.index()].partition_point(|record| record.time <= time),
+            time,
+        )
     }
 
     /// Prints every log.
@@ -140,11 +144,11 @@ impl Truth {
         position as usize + 1 + rest.iter().take_while(|record| !record.entry.opens_step()).count()
     }
 
-    fn state(&self, node: NodeId, end: usize) -> Engine {
+    fn state(&self, node: NodeId, end: usize, time: Time) -> Engine {
         let program = self.program(node, end.saturating_sub(1) as u64);
         let (mut engine, mut events) = (Engine::new(program.clone(), node), Vec::new());
         // A belief that the node hid has no position, so all are numbered anew.
-        let base = self.base(node, end);
+        let base = self.base(node, end, time);
         for (position, event) in (0..).zip(base.values()) {
             engine.restore(position, event);
         }
@@ -173,7 +177,7 @@ impl Truth {
     }
 
     /// The node's own inputs and choices, and what its peers had told it, before `end`.
-    fn base(&self, node: NodeId, end: usize) -> Base {
+    fn base(&self, node: NodeId, end: usize, time: Time) -> Base {
         let mut base = Base::new();
         let events =
             self.logs[node.index()][..end].iter().filter_map(|record| record.entry.event());
@@ -181,7 +185,7 @@ impl Truth {
             hold(&mut base, event.clone());
         }
         for (peer, until) in self
-            .cursors(node, end)
+            .cursors(node, end, time)
             .into_iter()
             .filter(|&(peer, until)| self.is_reliable(peer, until))
         {
@@ -201,17 +205,25 @@ impl Truth {
         base
     }
 
-    /// How far into each peer's log the node shows that it had been told, before `end`.
-    fn cursors(&self, node: NodeId, end: usize) -> BTreeMap<NodeId, Position> {
+    /// How far into each peer's log the node shows that it had been told, before `end`. What
+    /// has expired by the last of those records, or by `time` if that is later, does not count.
+    fn cursors(&self, node: NodeId, end: usize, time: Time) -> BTreeMap<NodeId, Position> {
         let (log, mut cursors) = (&self.logs[node.index()], BTreeMap::new());
+        let time = log[..end].last().map_or(time, |last| last.time.max(time));
+        let oldest = time.minus_ms(self.cluster.roster().timing.hold_ms);
         for record in &log[..end] {
             match &record.entry {
+                Entry::Batch(commitment) if commitment.body.time < oldest => {
+                    cursors.extend([(commitment.signer, 0)])
+                }
                 Entry::Batch(commitment) if self.is_genuine(commitment) => {
                     cursors
                         .extend(commitment.body.sent.map(|span| (commitment.signer, span.until)));
                 }
                 Entry::Reset { peer, .. } => cursors.extend([(*peer, 0)]),
-                Entry::Event { event, .. } if self.was_sent(node, event) => {
+                Entry::Event { event, .. }
+                    if record.time >= oldest && self.was_sent(node, event) =>
+                {
                     let until = cursors.entry(event.tuple.peer()).or_default();
                     *until = sent_at(event).map_or(*until, |at| (at + 1).max(*until));
                 }
@@ -232,7 +244,7 @@ impl Truth {
     }
 
     /// Whether the event is a receive whose send is in the peer's log.
-    fn was_sent(&self, node: NodeId, receive: &Event) -> bool {
+    pub fn was_sent(&self, node: NodeId, receive: &Event) -> bool {
         let send = sent_at(receive).and_then(|at| self.event(receive.tuple.peer(), at));
         send.is_some_and(|send| {
             send.tuple == receive.tuple.mirrored(node) && send.present == receive.present

@@ -5,6 +5,7 @@ use inquest_check::{Fault, FaultKind, Subject};
 use inquest_roster::{COPIES, NodeId};
 
 use super::{Case, Falsehood, each_answer};
+use crate::lies::Told;
 
 /// How long a lie that replay can see may go unproven.
 const EXPOSURE_LIMIT_MS: u64 = 10_000;
@@ -44,6 +45,7 @@ fn in_answers(case: &Case) -> Vec<String> {
             false_vertices.map(|vertex| format!("{} is false, and nobody is named", vertex.id)),
         );
         if let Subject::Get { node, pattern } = &asked.question.subject
+            && !case.hid_own_word(*node)
             // How a node dates its own records is its own word, until a record is shown.
             && case.truth.logs[node.index()].is_sorted_by_key(|record| record.time)
         {
@@ -78,10 +80,15 @@ fn unexposed(case: &Case, node: NodeId) -> Option<String> {
         .witness_line(node)
         .take(COPIES)
         .any(|witness| !world.is_liar(witness));
-    let told = case
-        .told(node)
-        .into_iter()
-        .find(|told| told.kind.shows_in_replay() && told.time <= row.head.body.closed)?;
+    // A power loss may take a lie with it, and a later record then gets its position.
+    let is_sealed = |told: &Told| {
+        let record = told.position.and_then(|position| case.truth.record(node, position));
+        let outlived = case.last_life_told(node, told)
+            || record.is_some_and(|record| record.time <= told.time);
+        outlived && told.time <= row.head.body.closed
+    };
+    let told =
+        case.told(node).into_iter().find(|told| told.kind.shows_in_replay() && is_sealed(told))?;
     let in_time = case
         .exposed_at(node)
         .is_some_and(|time| time.ms_since(told.time.max(case.healed)) <= EXPOSURE_LIMIT_MS);

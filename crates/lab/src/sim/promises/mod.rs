@@ -10,13 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::answer::{Kind, Vertex};
 use inquest_check::{Answer, Certified, Fault, FaultKind};
+use inquest_log::Key;
 use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Cause, Kind as TableKind, Tuple};
 
 use super::asking::Asked;
 use super::truth::Truth;
 use super::world::World;
 use super::{Tally, Violation};
-use crate::lies::Told;
+use crate::lies::{Kind as LieKind, Told};
 
 type Checker = fn(&Case) -> Vec<String>;
 
@@ -78,7 +80,12 @@ impl<'a> Case<'a> {
         let vertices = asked.iter().flat_map(|asked| &asked.verdict.answer.vertices);
         let records: BTreeSet<_> = vertices.filter_map(|vertex| case.record_of(vertex)).collect();
         for (node, position) in records.into_iter().filter(|&(node, _)| world.is_liar(node)) {
-            let falsehood = if truth.is_fabricated(node, position) {
+            let is_derived = truth
+                .event(node, position)
+                .is_some_and(|event| matches!(event.cause, Cause::Rule { .. }));
+            let falsehood = if is_derived && case.hid_own_word(node) {
+                Falsehood::None
+            } else if truth.is_fabricated(node, position) {
                 Falsehood::Fabricated
             } else if truth.departs(node, position) {
                 Falsehood::Departs
@@ -128,6 +135,23 @@ impl<'a> Case<'a> {
     fn told(&self, node: NodeId) -> Vec<Told> {
         let lives = self.world.hosts[node.index()].liar.iter().flat_map(|liar| &liar.lives);
         lives.flat_map(|life| life.told()).collect()
+    }
+
+    fn last_life_told(&self, node: NodeId, told: &Told) -> bool {
+        let liar = self.world.hosts[node.index()].liar.as_ref();
+        liar.and_then(|liar| liar.lives.last()).is_some_and(|life| life.told().contains(told))
+    }
+
+    /// Whether the node tampered with its own inputs or choices. How long those stood is its own
+    /// word, so only a replay can fault what rests on them.
+    fn hid_own_word(&self, node: NodeId) -> bool {
+        let is_own = |key: &Key| {
+            let table = self.world.cluster.latest_program().table(Tuple::new(key, &[]).table());
+            table.is_some_and(|table| matches!(table.kind, TableKind::Input | TableKind::Choice))
+        };
+        self.told(node)
+            .iter()
+            .any(|told| told.kind == LieKind::Random && told.key.as_ref().is_some_and(is_own))
     }
 
     /// When evidence against the node was first published, with no question asked.

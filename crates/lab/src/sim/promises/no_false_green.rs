@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use inquest_check::answer::{Status, Vertex};
+use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::{Answer, Subject};
 
 use super::{Case, Falsehood, each_answer};
@@ -16,6 +16,8 @@ pub(super) fn check(case: &Case) -> Vec<String> {
                 broken.push(format!("{} is verified, but is not in the sealed log", vertex.id));
             } else if case.falsehood(vertex) == Falsehood::Fabricated {
                 broken.push(format!("{} is verified, but is fabricated", vertex.id));
+            } else if looks_back && !matches_its_send(case, answer, vertex) {
+                broken.push(format!("{} has a verified cause that is not its send", vertex.id));
             } else if looks_back && !connected.contains(vertex.id.as_str()) {
                 broken
                     .push(format!("{} is verified, but only a false step leads to it", vertex.id));
@@ -35,6 +37,19 @@ fn is_authentic(case: &Case, vertex: &Vertex) -> bool {
     let present = record.entry.event().filter(|event| event.present);
     record.time.to_string() == vertex.time
         && present.is_none_or(|event| program.show(&event.tuple, roster) == vertex.tuple)
+}
+
+fn matches_its_send(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
+    let Some((node, position)) = case.record_of(vertex).filter(|_| vertex.kind == Kind::Receive)
+    else {
+        return true;
+    };
+    let causes = answer.vertices.iter().filter(|cause| vertex.causes.contains(&cause.id));
+    let mut verified = causes
+        .filter(|cause| cause.status == Status::Verified)
+        .filter_map(|cause| case.record_of(cause));
+    !verified.any(|(peer, sent_at)| case.truth.record(peer, sent_at).is_some())
+        || case.truth.event(node, position).is_none_or(|receive| case.truth.was_sent(node, receive))
 }
 
 /// The vertices that nothing cites, and all that verified ones among them lead to.

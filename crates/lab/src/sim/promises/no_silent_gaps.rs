@@ -37,6 +37,7 @@ pub(super) fn check(case: &Case) -> Vec<String> {
             .vertices
             .iter()
             .find(|vertex| vertex.status != Status::Verified)
+            .filter(|vertex| !case.node(&vertex.node).is_some_and(|node| case.hid_own_word(node)))
             .filter(|vertex| !vertex.reason.as_deref().is_some_and(is_about_a_loss));
         if let Some(vertex) = doubted.filter(|_| answer.complete && answer.faults.is_empty()) {
             broken.push(format!(
