@@ -1,0 +1,50 @@
+# What the simulator judges by, and what it found
+
+## The ground truth
+
+The first idea was to have each liar list its false records. That misses what a lie leads to, and a
+liar that mutates at random does not know which of its changes matter. So the simulator reads every
+sealed log whole, replaces a node's beliefs by what its correct peers had really sent up to the
+commitment that it held, and has a fresh engine work the state out. A record is *fabricated* if it
+was never sent, does not follow, or rests on something that did not stand. It *departs* if a correct
+node would have ended the step with something else.
+
+That truth was wrong five times, each found as a false alarm: it searched backdated times by
+bisection; it ignored true receives under a damaged commitment; it counted commitments that had
+expired; it expected proof of lies that a power loss had taken; and it held a node to inputs that it
+had hidden, which only a replay can do.
+
+## Can the checkers fail?
+
+Commit 6658c0b switches off one safeguard at a time with `INQUEST_OFF`. Seeds from 0:
+
+| switched off | lie | runs that went red | mostly by |
+|---|---|---|---|
+| follows | `false-cause` | 17 of 30 | no false green |
+| matches | `false-receipt` | 3 of 30 | no false green, lies have names |
+| matches | `false-send` | 0 of 30 | |
+| still stood, within the node's log | `stale-belief` | 5 of 30 | lies have names |
+| confrontation | `drop-acked` | 13 of 30 | lies have names |
+| connected | `false-cause` | 30 of 30 | no false green |
+| syncing the journal before sending | any | 13 of 60 | recorded stays |
+| dating a reset at its expiry | any | 7 of 60 | lies have names: a correct node is accused |
+| waiting for witnesses to confirm | any | 0 of 60, then 2 of 60 | recorded stays |
+
+The last was missed until each outage got a write just before it. Why `false-send` stays green without
+"matches" was not traced; confrontation covers the same belief. "Sealed" has no switch, because the
+reader cannot reach a page except by hash.
+
+## Faults that it found
+
+All were in the checker. Seeds are as of commit 4cb7193.
+
+| seed | fault |
+|---|---|
+| 80 | A correct node that had acknowledged a whole batch got a gap, because its cursor ended at the last message. |
+| 53 | A partial answer with no pages for one log did not check offline. |
+| 137 | A forged receive that cited an early send was left unverified, with nobody named. |
+| 375, 973 | A fabricated standing root was shown as verified. |
+| 742 | A liar could move its cursor past its batch, and leave a gap at its correct peer. |
+
+No run lost a confirmed write, accused a correct node or gave two digests. The recorder's one serious
+fault, a [reset storm](links.md), showed only on real processes: work takes no time here.
