@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use inquest_check::{Answer, Checked, Cluster, check_file};
 use inquest_net::{Dir, read_rosters};
+use inquest_query::export;
 use inquest_query::screen::{Screen, fault_in_full};
 use jiff::tz::TimeZone;
 use serde_json::json;
@@ -29,6 +30,17 @@ pub struct Show {
     /// How many levels to unfold
     #[arg(long, default_value_t = 4)]
     depth: usize,
+    /// Print the whole graph for another tool
+    #[arg(long, conflicts_with = "unfold")]
+    format: Option<Format>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    /// Graphviz
+    Dot,
+    /// W3C PROV-JSON
+    Prov,
 }
 
 pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
@@ -67,9 +79,11 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
     let mut answer: Answer = serde_json::from_str(text.trim_start_matches('\u{feff}'))
         .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
     (answer.proof, answer.signature) = (None, None);
-    match args.unfold.as_deref() {
-        None => ask::report(&answer, json)?,
-        Some(id) => {
+    match (args.format, args.unfold.as_deref()) {
+        (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),
+        (Some(Format::Prov), _) => exit::print_json(&export::prov(&answer))?,
+        (None, None) => ask::report(&answer, json)?,
+        (None, Some(id)) => {
             let id = answer.root.as_deref().filter(|_| id == "root").unwrap_or(id);
             let tree = Screen::new(&answer, TimeZone::system()).unfolded(id, args.depth);
             exit::print(&tree.with_context(|| format!("{name} has no vertex `{id}`"))?);

@@ -6,6 +6,7 @@
 mod asker;
 mod audit;
 mod cache;
+pub mod export;
 mod fetch;
 mod fleet;
 mod hedge;

@@ -11,7 +11,7 @@ use inquest_check::{ChangeKind, FaultKind};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 
-pub use words::{deed, repeat_command};
+pub use words::{deed, outcome, repeat_command};
 
 /// How many root causes, gaps, faults and other changes the verdict lists.
 const LISTED: usize = 3;
@@ -269,7 +269,7 @@ fn fault_label(fault: &Accusation) -> &'static str {
 }
 
 /// Liars choose some of this text, and must not be able to steer the terminal with it.
-fn printable(text: &str) -> String {
+pub(crate) fn printable(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }
 

@@ -36,7 +36,8 @@ pub fn deed(vertex: &Vertex) -> String {
     }
 }
 
-pub(super) fn outcome(outcome: Outcome) -> &'static str {
+/// How a why-not ended.
+pub fn outcome(outcome: Outcome) -> &'static str {
     match outcome {
         Outcome::NeverOriginated => "never originated",
         Outcome::Withdrawn => "it was taken away earlier",

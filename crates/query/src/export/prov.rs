@@ -1,0 +1,113 @@
+use inquest_check::answer::{Answer, Vertex};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::{Value, json};
+
+use crate::screen::{deed, repeat_command};
+
+/// What a PROV local name cannot hold.
+const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@').remove(b'!');
+
+/// The graph in W3C PROV-JSON. A vertex is an entity that is attributed to its node and derived
+/// from its causes. Gaps and faults are entities too, so that no reader takes a part for the whole.
+pub fn prov(answer: &Answer) -> Value {
+    let prefix = json!({
+        "inquest": "urn:inquest:term:",
+        "node": "urn:inquest:node:",
+        "vertex": "urn:inquest:vertex:",
+        "answer": format!("urn:inquest:answer:{}:", answer.digest),
+    });
+    let mut document = Document(json!({ "prefix": prefix }));
+    let summary = json!({
+        "prov:type": term("Answer"),
+        "prov:label": repeat_command(&answer.question),
+        "inquest:digest": answer.digest,
+        "inquest:complete": answer.complete,
+        "inquest:outcome": answer.outcome,
+        "inquest:root": answer.root.as_ref().map(|root| qualified(name("vertex", root))),
+    });
+    document.add("entity", "answer:summary", summary);
+    answer.vertices.iter().for_each(|vertex| document.add_vertex(vertex));
+    for (index, gap) in answer.missing.iter().enumerate() {
+        let id = format!("answer:gap{index}");
+        let fields =
+            json!({ "prov:type": term("Gap"), "prov:label": gap.reason, "inquest:node": gap.node });
+        document.add("entity", &id, fields);
+        let under = gap.under.as_ref().map_or("answer:summary".into(), |id| name("vertex", id));
+        document.derive(&under, &id, "Missing");
+    }
+    for (index, fault) in answer.faults.iter().enumerate() {
+        let fields = json!({
+            "prov:type": term("Fault"),
+            "prov:label": fault.summary,
+            "inquest:kind": fault.kind,
+            "inquest:offence": fault.offence,
+        });
+        document.add_entity(&format!("answer:fault{index}"), &fault.node, fields);
+    }
+    document.0
+}
+
+struct Document(Value);
+
+impl Document {
+    fn add_vertex(&mut self, vertex: &Vertex) {
+        let fields = json!({
+            "prov:type": term("Vertex"),
+            "prov:label": format!("{} {}", vertex.node, deed(vertex)),
+            "inquest:time": { "$": vertex.time, "type": "xsd:dateTime" },
+            "inquest:kind": vertex.kind,
+            "inquest:tuple": vertex.tuple,
+            "inquest:before": vertex.before,
+            "inquest:rule": vertex.rule,
+            "inquest:status": vertex.status,
+            "inquest:reason": vertex.reason,
+            "inquest:selfReported": vertex.self_reported,
+        });
+        let id = name("vertex", &vertex.id);
+        self.add_entity(&id, &vertex.node, fields);
+        for cause in &vertex.causes {
+            let role = if vertex.trigger.as_ref() == Some(cause) { "Trigger" } else { "Condition" };
+            self.derive(&id, &name("vertex", cause), role);
+        }
+    }
+
+    fn add_entity(&mut self, id: &str, node: &str, fields: Value) {
+        let agent = name("node", node);
+        self.add("entity", id, fields);
+        self.add("agent", &agent, json!({ "prov:type": qualified("prov:SoftwareAgent".into()) }));
+        self.relate("wasAttributedTo", json!({ "prov:entity": id, "prov:agent": agent }));
+    }
+
+    fn derive(&mut self, effect: &str, cause: &str, role: &str) {
+        let ends = json!({
+            "prov:generatedEntity": effect,
+            "prov:usedEntity": cause,
+            "prov:type": term(role),
+        });
+        self.relate("wasDerivedFrom", ends);
+    }
+
+    fn relate(&mut self, relation: &str, fields: Value) {
+        let number = self.0[relation].as_object().map_or(0, |known| known.len());
+        self.add(relation, &format!("_:{relation}{number}"), fields);
+    }
+
+    fn add(&mut self, kind: &str, id: &str, mut fields: Value) {
+        if let Some(fields) = fields.as_object_mut() {
+            fields.retain(|_, value| !value.is_null());
+        }
+        self.0[kind][id] = fields;
+    }
+}
+
+fn name(prefix: &str, local: &str) -> String {
+    format!("{prefix}:{}", utf8_percent_encode(local, RESERVED))
+}
+
+fn term(local: &str) -> Value {
+    qualified(name("inquest", local))
+}
+
+fn qualified(name: String) -> Value {
+    json!({ "$": name, "type": "prov:QUALIFIED_NAME" })
+}
