@@ -1,1 +1,20 @@
-//! The HTTP API and the web page.
+//! The HTTP API and the web page, and the client that uses a gateway without trusting it.
+//!
+//! A request passes `guard`, waits its turn in `admission`, is asked in `api` and written out by
+//! `format`. A gateway only reads: it gives no inputs, whatever its key may do.
+
+mod admission;
+mod api;
+mod format;
+mod gateway;
+mod guard;
+mod page;
+mod problem;
+mod remote;
+mod server;
+
+pub use admission::Limits;
+pub use guard::{ShortToken, Token};
+pub use problem::{Cause, Problem};
+pub use remote::{Remote, RemoteError};
+pub use server::{ListenError, Server};

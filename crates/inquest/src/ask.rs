@@ -1,13 +1,14 @@
 //! The questions.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
-use inquest_check::{Answer, ChangeKind};
+use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
+use inquest_gateway::Remote;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
 use inquest_query::{Asker, BadQuery, Query, Verb};
@@ -15,6 +16,7 @@ use jiff::Zoned;
 use jiff::tz::TimeZone;
 
 use crate::exit;
+use crate::serve::TokenSource;
 
 /// Progress is shown only for a question that takes longer than this.
 const QUIET: Duration = Duration::from_millis(300);
@@ -95,13 +97,41 @@ pub struct Options {
     /// How far behind the window to follow causes [default: 7d]
     #[arg(long, value_name = "SPAN")]
     lookback: Option<String>,
+    #[command(flatten)]
+    handling: Handling,
+}
+
+/// The options that are no part of the question.
+#[derive(clap::Args)]
+struct Handling {
     /// Write the answer with its proofs, for `check` and `show`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Fetch the proof through `inquest serve` at this URL. It is still checked here
+    #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
+    gateway: Option<String>,
+    #[command(flatten)]
+    token: TokenSource,
 }
 
 pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
-    let (verb, query, save) = command.into_query();
+    let (verb, query, Handling { save, gateway, token }) = command.into_query();
+    match gateway.filter(|url| !url.is_empty()) {
+        None => ask_nodes(verb, query, save, dir, json).await,
+        Some(url) => {
+            let remote = Remote::new(&url, token.read()?, Cluster::new(dir.rosters()?)?)?;
+            ask_gateway(&remote, verb, query, save, dir, json).await
+        }
+    }
+}
+
+async fn ask_nodes(
+    verb: Verb,
+    query: Query,
+    save: Option<PathBuf>,
+    dir: &Dir,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let now = Zoned::now();
     let question = match query.question(verb, &asker.cluster(), &now) {
@@ -125,11 +155,41 @@ pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<Exit
 
     report(&inquiry.answer, json)?;
     if let Some(path) = save {
-        let text = asker.save(&inquiry.answer, &inquiry.proof());
-        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        write(&path, asker.save(&inquiry.answer, &inquiry.proof()))?;
     }
     asker.publish(&inquiry.evidence).await;
     Ok(exit::of_answer(&inquiry.answer))
+}
+
+/// Needs the roster, and an operator's key only to sign a saved answer.
+async fn ask_gateway(
+    remote: &Remote,
+    verb: Verb,
+    query: Query,
+    save: Option<PathBuf>,
+    dir: &Dir,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
+    let now = Zoned::now();
+    let question = match query.question(verb, &remote.cluster(), &now) {
+        Err(BadQuery::Node(_) | BadQuery::Tuple { .. })
+            if remote.refresh_roster().await.is_ok() =>
+        {
+            query.question(verb, &remote.cluster(), &now)?
+        }
+        question => question?,
+    };
+    let (answer, proof) = remote.ask(&question).await?;
+    report(&answer, json)?;
+    if let Some((path, key)) = save.zip(key) {
+        write(&path, save_answer(&answer, &proof, &key))?;
+    }
+    Ok(exit::of_answer(&answer))
+}
+
+fn write(path: &Path, text: String) -> anyhow::Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn report(answer: &Answer, json: bool) -> anyhow::Result<()> {
@@ -141,7 +201,7 @@ pub fn report(answer: &Answer, json: bool) -> anyhow::Result<()> {
 }
 
 impl Command {
-    fn into_query(self) -> (Verb, Query, Option<PathBuf>) {
+    fn into_query(self) -> (Verb, Query, Handling) {
         let mut query = Query::default();
         let of = |verb, about: About| (verb, Some(about.node), Some(about.tuple), about.options);
         let (verb, node, tuple, options) = match self {
@@ -158,8 +218,8 @@ impl Command {
             Self::Get(about) => of(Verb::Get, about),
             Self::Find { tuple, options } => (Verb::Find, None, Some(tuple), options),
         };
-        let Options { window: Window { at, around, from, to }, lookback, save } = options;
-        (verb, Query { node, tuple, at, around, from, to, lookback, ..query }, save)
+        let Options { window: Window { at, around, from, to }, lookback, handling } = options;
+        (verb, Query { node, tuple, at, around, from, to, lookback, ..query }, handling)
     }
 }
 

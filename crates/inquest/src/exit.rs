@@ -4,6 +4,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use inquest_check::{Answer, Refused};
+use inquest_gateway::{Cause, RemoteError};
 use inquest_query::{AskError, BadQuery};
 
 const ERROR: u8 = 1;
@@ -22,6 +23,13 @@ pub fn of_answer(answer: &Answer) -> ExitCode {
 }
 
 pub fn of_error(error: &anyhow::Error) -> ExitCode {
+    if let Some(RemoteError::Refused(problem)) = error.downcast_ref() {
+        return ExitCode::from(match problem.cause {
+            Cause::TooNew => TOO_NEW,
+            Cause::TooOld => TOO_OLD,
+            _ => ERROR,
+        });
+    }
     ExitCode::from(match error.downcast_ref() {
         Some(AskError::Refused { refused: Refused::TooNew { .. }, .. }) => TOO_NEW,
         Some(AskError::Refused { refused: Refused::TooOld { .. }, .. }) => TOO_OLD,

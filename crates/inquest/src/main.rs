@@ -8,6 +8,7 @@ mod exit;
 mod lab;
 mod rules;
 mod saved;
+mod serve;
 mod status;
 mod write;
 
@@ -54,6 +55,8 @@ enum Command {
     Status,
     /// List the proven faults, and save their evidence
     Faults(status::Faults),
+    /// Serve the HTTP API and the web page
+    Serve(serve::Args),
     #[command(flatten)]
     Admin(admin::Command),
     /// Check rule files
@@ -84,6 +87,7 @@ fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
         Command::Audit(args) => block_on(audit::run(args, dir, json)),
         Command::Status => block_on(status::status(dir, json)),
         Command::Faults(args) => block_on(status::faults(args, dir, json)),
+        Command::Serve(args) => serve::run(args, dir, json).map(done),
         Command::Admin(command) => admin::run(command, dir, json).map(done),
         Command::Rules(command) => rules::run(command, json).map(done),
         Command::Lab(command) => lab::run(command, dir, json).map(done),

@@ -1,44 +1,35 @@
-//! `/metrics` in Prometheus's text format, and `/ready`.
+//! What a node reports to its monitoring.
 
-use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::Router;
-use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use axum::routing::get;
 use inquest_check::FaultKind;
 use inquest_proto::Phase;
 use inquest_roster::{COPIES, Time};
 use tokio::net::TcpListener;
 
 use crate::hub::Hub;
+use crate::monitor::{self, Monitored, Page};
 
 /// A notary whose log is sealed less far than this behind the seal is taken to be down.
 const NOTARY_SILENCE_MS: u64 = 10_000;
 
 pub(crate) async fn serve(hub: Arc<Hub>, listener: TcpListener) {
-    let routes = Router::new().route("/metrics", get(metrics)).route("/ready", get(ready));
-    if let Err(error) = axum::serve(listener, routes.with_state(hub)).await {
+    if let Err(error) = axum::serve(listener, monitor::routes(hub)).await {
         tracing::error!("no longer serving metrics: {error}");
     }
 }
 
-async fn ready(State(hub): State<Arc<Hub>>) -> (StatusCode, String) {
-    match hub.obstacle() {
-        None => (StatusCode::OK, "recording\n".into()),
-        Some(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
+impl Monitored for Hub {
+    fn readiness(&self) -> Result<&'static str, String> {
+        self.obstacle().map_or(Ok("recording"), Err)
     }
-}
 
-async fn metrics(State(hub): State<Arc<Hub>>) -> impl IntoResponse {
-    let mut page = Page::default();
-    own_log(&hub, &mut page);
-    cluster(&hub, &mut page);
-    machine(&hub, &mut page);
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], page.0)
+    fn measure(&self, page: &mut Page) {
+        own_log(self, page);
+        cluster(self, page);
+        machine(self, page);
+    }
 }
 
 fn own_log(hub: &Hub, page: &mut Page) {
@@ -95,16 +86,5 @@ fn machine(hub: &Hub, page: &mut Page) {
     if let Ok(disk) = rustix::fs::statvfs(hub.folder.path()) {
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
         page.add("disk_free_bytes", "Free space on the data folder's disk", free);
-    }
-}
-
-#[derive(Default)]
-struct Page(String);
-
-impl Page {
-    fn add(&mut self, name: &str, help: &str, value: impl std::fmt::Display) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let _ = writeln!(self.0, "# HELP inquest_{name} {help}.\n# TYPE inquest_{name} {kind}");
-        let _ = writeln!(self.0, "inquest_{name} {value}");
     }
 }

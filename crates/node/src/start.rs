@@ -216,8 +216,8 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// A hub or a notary has more connections than the usual soft limit of 1,024.
-fn raise_open_file_limit() {
+/// A hub, a notary or a gateway has more connections than the usual soft limit of 1,024.
+pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     let _ = setrlimit(Resource::Nofile, limit);

@@ -11,6 +11,7 @@ use jiff::tz::TimeZone;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::figures::{Figures, ZEROS, quantile};
+use super::gateway::Gateway;
 use super::judge::{Breaches, Case, Truth, Verdict};
 use crate::cluster::Lab;
 
@@ -25,6 +26,8 @@ pub enum Way {
     Warm(Asker),
     /// A new `inquest` process each time.
     Cold(Lab),
+    /// Over HTTP, to a gateway in a process of its own.
+    Through(Gateway),
 }
 
 /// One question's fate.
@@ -82,6 +85,7 @@ impl Way {
         let answer = async {
             match &self {
                 Self::Warm(asker) => Ok(asker.ask(question).await?.answer),
+                Self::Through(gateway) => Ok(gateway.remote.ask(&question).await?.0),
                 Self::Cold(lab) => ask_command_line(lab, &question).await,
             }
         };

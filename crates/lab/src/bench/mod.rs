@@ -2,6 +2,7 @@
 
 mod ask;
 mod figures;
+mod gateway;
 mod judge;
 #[cfg(test)]
 mod judge_tests;

@@ -38,6 +38,9 @@ pub struct Options {
     /// everyday: run the command line for each question, with nothing warm
     #[arg(long, conflicts_with = "round_trip_ms")]
     pub cold: bool,
+    /// everyday: ask through an `inquest serve` process over HTTP, and check its proofs again here
+    #[arg(long, conflicts_with_all = ["cold", "round_trip_ms"])]
+    pub gateway: bool,
     /// everyday: kill every node of one machine during a burst
     #[arg(long)]
     pub kill_machine: bool,

@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::Bench;
 use super::ask::{Score, Way, warmed};
+use super::gateway::Gateway;
 use super::judge::{Case, Expected, Mark};
 use super::meter::Meter;
 use super::options::{Shape, Workload};
@@ -26,6 +27,7 @@ impl Bench {
         self.steady_load().await?;
         let way = match self.options.cold {
             true => Way::Cold(self.lab.clone()),
+            false if self.options.gateway => Way::Through(Gateway::start(&self.lab).await?),
             false => Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?,
         };
         let count = self.options.questions();

@@ -1,0 +1,93 @@
+//! How many questions a gateway takes on. Past that it says "busy" at once, so that overload
+//! costs a retry and not everyone's latency.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{Cause, Problem};
+
+/// How long a question may wait for its turn.
+const MAX_QUEUED: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Questions that walk at once.
+    pub running: u16,
+    /// Further questions, which wait for their seal or their turn.
+    pub waiting: u16,
+}
+
+pub(crate) struct Admission {
+    limits: Limits,
+    places: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
+}
+
+/// A question that is let in. Dropping it frees all that it holds.
+pub(crate) struct Place {
+    _place: OwnedSemaphorePermit,
+    _turn: Option<OwnedSemaphorePermit>,
+}
+
+impl Limits {
+    fn places(self) -> usize {
+        usize::from(self.running) + usize::from(self.waiting)
+    }
+}
+
+impl Admission {
+    pub fn new(limits: Limits) -> Self {
+        let (places, turns) =
+            (Semaphore::new(limits.places()), Semaphore::new(limits.running.into()));
+        Self { limits, places: places.into(), turns: turns.into() }
+    }
+
+    pub fn enter(&self) -> Result<Place, Problem> {
+        let place = self.places.clone().try_acquire_owned().map_err(|_| busy("is full"))?;
+        Ok(Place { _place: place, _turn: None })
+    }
+
+    /// First come, first served.
+    pub async fn take_turn(&self, place: Place) -> Result<Place, Problem> {
+        match tokio::time::timeout(MAX_QUEUED, self.turns.clone().acquire_owned()).await {
+            Ok(Ok(turn)) => Ok(Place { _turn: Some(turn), ..place }),
+            _ => Err(busy("moves too slowly")),
+        }
+    }
+
+    pub fn running(&self) -> usize {
+        usize::from(self.limits.running) - self.turns.available_permits()
+    }
+
+    pub fn waiting(&self) -> usize {
+        (self.limits.places() - self.places.available_permits()).saturating_sub(self.running())
+    }
+}
+
+fn busy(queue: &str) -> Problem {
+    let error = format!("the gateway is busy, and its queue {queue}");
+    Problem::new(Cause::Busy, error, "ask again in a second, or run another gateway")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_runs_waits_or_is_turned_away() {
+        let admission = Admission::new(Limits { running: 1, waiting: 1 });
+        let first = admission.take_turn(admission.enter().unwrap()).await.unwrap();
+        let second = admission.enter().unwrap();
+        assert_eq!((admission.running(), admission.waiting()), (1, 1));
+        assert_eq!(admission.enter().err().unwrap().cause, Cause::Busy);
+
+        assert_eq!(admission.take_turn(second).await.err().unwrap().cause, Cause::Busy);
+        let third = admission.take_turn(admission.enter().unwrap());
+        let (third, ()) = tokio::join!(third, async { drop(first) });
+        assert_eq!((admission.running(), admission.waiting()), (1, 0));
+        drop(third.unwrap());
+        assert_eq!(admission.running(), 0);
+    }
+}

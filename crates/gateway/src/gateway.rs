@@ -1,0 +1,167 @@
+//! What all requests share: warm connections, a fresh seal, the queue and the counts.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use inquest_check::{Question, Subject};
+use inquest_node::monitor::{Histogram, Monitored, Page};
+use inquest_query::{Asker, Inquiry};
+use inquest_roster::Time;
+use parking_lot::Mutex;
+
+use crate::admission::{Admission, Place};
+use crate::{Limits, Problem};
+
+/// Well within the time for which an asker reuses a seal, so that no question has to fetch one.
+const SEAL_EVERY: Duration = Duration::from_millis(250);
+const WARM_EVERY: Duration = Duration::from_secs(5);
+/// The promised bound on the horizon's lag.
+const MAX_LAG_MS: u64 = 10_000;
+/// An answer that moved more than this is written out and freed off the async threads.
+const INLINE_BYTES: u64 = 256 << 10;
+
+pub(crate) struct Gateway {
+    pub asker: Asker,
+    /// The name of the operator whose key this gateway holds.
+    pub operator: String,
+    admission: Admission,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Clone, Default)]
+struct Counts {
+    horizon: Option<Time>,
+    walks: Histogram,
+    partial: u64,
+    naming_liars: u64,
+    turned_away: u64,
+    abandoned: u64,
+}
+
+/// Counts a question as abandoned if it is dropped before it ends.
+struct Unfinished<'a>(&'a Mutex<Counts>);
+
+impl Gateway {
+    pub fn new(asker: Asker, operator: String, limits: Limits) -> Self {
+        Self { asker, operator, admission: Admission::new(limits), counts: Mutex::default() }
+    }
+
+    pub async fn keep_seal_fresh(self: Arc<Self>) {
+        loop {
+            if let Ok(seal) = self.asker.seal().await {
+                self.counts.lock().horizon = Some(seal.horizon());
+            }
+            tokio::time::sleep(SEAL_EVERY).await;
+        }
+    }
+
+    pub async fn keep_connections_warm(self: Arc<Self>) {
+        loop {
+            self.asker.cluster().roster().active().for_each(|node| self.asker.client().warm(node));
+            tokio::time::sleep(WARM_EVERY).await;
+        }
+    }
+
+    /// Asks, and has `write` turn the result into a reply. Dropping the future stops the walk.
+    pub async fn answer<T: Send + 'static>(
+        self: &Arc<Self>,
+        question: Question,
+        write: impl FnOnce(&Self, &Inquiry) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let unfinished = Unfinished(&self.counts);
+        let reply = self.answer_in_turn(question, write).await;
+        std::mem::forget(unfinished);
+        reply
+    }
+
+    /// Runs other work for a client under the same limits as a question.
+    pub async fn in_turn<T>(&self, work: impl Future<Output = T>) -> Result<T, Problem> {
+        let _place = self.admit(async {}).await?;
+        Ok(work.await)
+    }
+
+    async fn answer_in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        question: Question,
+        write: impl FnOnce(&Self, &Inquiry) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let place = self.admit(self.await_seal(&question)).await?;
+        let started = Instant::now();
+        let inquiry = self.asker.ask(question).await?;
+        self.count(&inquiry, started.elapsed());
+        if !inquiry.evidence.is_empty() {
+            let (asker, evidence) = (self.asker.clone(), inquiry.evidence.clone());
+            tokio::spawn(async move { asker.publish(&evidence).await });
+        }
+        if inquiry.answer.stats.bytes <= INLINE_BYTES {
+            return Ok(write(self, &inquiry));
+        }
+        let (gateway, (done, reply)) = (self.clone(), tokio::sync::oneshot::channel());
+        tokio::task::spawn_blocking(move || {
+            // The reply leaves before the walk is freed, which takes as long again.
+            let _ = done.send(write(&gateway, &inquiry));
+            drop((inquiry, place));
+        });
+        Ok(reply.await.expect("writing an answer does not panic"))
+    }
+
+    /// `first` runs in the queue, so that waiting for a seal keeps no other question from walking.
+    async fn admit(&self, first: impl Future<Output = ()>) -> Result<Place, Problem> {
+        let place = async {
+            let place = self.admission.enter()?;
+            first.await;
+            self.admission.take_turn(place).await
+        };
+        place.await.inspect_err(|_| self.counts.lock().turned_away += 1)
+    }
+
+    async fn await_seal(&self, question: &Question) {
+        // While sealing has stopped, the asker's own wait is the only one.
+        if !matches!(question.subject, Subject::Event { .. }) && self.readiness().is_ok() {
+            let _the_asker_reports_it = self.asker.seal_for(question.scope.to).await;
+        }
+    }
+
+    fn count(&self, inquiry: &Inquiry, took: Duration) {
+        let mut counts = self.counts.lock();
+        counts.walks.record(took);
+        counts.partial += u64::from(!inquiry.answer.complete);
+        counts.naming_liars += u64::from(inquiry.answer.names_a_liar());
+    }
+
+    fn lag_ms(&self) -> Option<u64> {
+        self.counts.lock().horizon.map(|horizon| Time::now().ms_since(horizon))
+    }
+}
+
+impl Monitored for Gateway {
+    fn readiness(&self) -> Result<&'static str, String> {
+        match self.lag_ms() {
+            Some(..=MAX_LAG_MS) => Ok("answering"),
+            Some(lag_ms) => Err(format!("the newest seal's horizon is {} s old", lag_ms / 1000)),
+            None => Err("no notary has given a seal".to_owned()),
+        }
+    }
+
+    fn measure(&self, page: &mut Page) {
+        let (counts, admission) = (self.counts.lock().clone(), &self.admission);
+        page.add("gateway_ready", "1 if the seal is fresh", u8::from(self.readiness().is_ok()));
+        if let Some(lag_ms) = self.lag_ms() {
+            let help = "How far the newest seal's horizon is behind now";
+            page.add("gateway_horizon_lag_seconds", help, lag_ms as f64 / 1e3);
+        }
+        page.add("gateway_running", "Questions that are walking", admission.running());
+        page.add("gateway_waiting", "Questions that await a seal or a turn", admission.waiting());
+        page.add_histogram("gateway_walk_seconds", "From its turn to an answer", &counts.walks);
+        page.add("gateway_partial_answers_total", "Answers with a gap", counts.partial);
+        page.add("gateway_liar_answers_total", "Answers that name a liar", counts.naming_liars);
+        page.add("gateway_turned_away_total", "Requests refused as busy", counts.turned_away);
+        page.add("gateway_abandoned_total", "Questions whose client left", counts.abandoned);
+    }
+}
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.0.lock().abandoned += 1;
+    }
+}

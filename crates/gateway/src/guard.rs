@@ -1,0 +1,133 @@
+//! Who may ask.
+//!
+//! With a token, whoever shows it. There are no cookies, so a browser never shows it unasked.
+//! Without one, the gateway is on loopback, and the danger is a web page in the operator's own
+//! browser: it can send requests here, and can read the replies by pointing its own name here.
+
+use std::net::IpAddr;
+
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use inquest_roster::Hash;
+
+use crate::{Cause, Problem};
+
+const MIN_TOKEN_CHARS: usize = 16;
+
+/// A shared secret, sent as `Authorization: Bearer TOKEN`.
+#[derive(Clone)]
+pub struct Token(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a token is at least {MIN_TOKEN_CHARS} printable ASCII characters without spaces; \
+     make one with `openssl rand -hex 32`"
+)]
+pub struct ShortToken;
+
+impl Token {
+    pub fn new(text: &str) -> Result<Self, ShortToken> {
+        let text = text.trim();
+        let fits = text.len() >= MIN_TOKEN_CHARS && text.bytes().all(|b| b.is_ascii_graphic());
+        fits.then(|| Self(text.to_owned())).ok_or(ShortToken)
+    }
+
+    pub(crate) fn header(&self) -> String {
+        format!("Bearer {}", self.0)
+    }
+
+    /// Compares hashes, so that the time taken does not even tell the token's length.
+    fn is(&self, shown: &str) -> bool {
+        let [ours, theirs] = [&self.0, shown].map(|text| Hash::of("token", text.as_bytes()));
+        aws_lc_rs::constant_time::verify_slices_are_equal(&ours.0, &theirs.0).is_ok()
+    }
+}
+
+pub(crate) async fn guard(
+    State(token): State<Option<Token>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    // Load balancers hold no token, and readiness tells nothing about any log.
+    if request.uri().path() != "/ready" {
+        admit(token.as_ref(), request.headers())?;
+    }
+    Ok(next.run(request).await)
+}
+
+fn admit(token: Option<&Token>, headers: &HeaderMap) -> Result<(), Problem> {
+    let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    if let Some(token) = token {
+        let shown = text(header::AUTHORIZATION.as_str()).and_then(|value| value.split_once(' '));
+        let error = match shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {
+            Some((_, shown)) if token.is(shown.trim()) => return Ok(()),
+            Some(_) => "the token is wrong",
+            None => "this gateway needs a token",
+        };
+        let fix = "set INQUEST_TOKEN, or send `Authorization: Bearer TOKEN`";
+        return Err(Problem::new(Cause::Token, error, fix));
+    }
+    let host = text("host").unwrap_or_default();
+    let is_own = |origin: &str| origin.strip_prefix("http://") == Some(host);
+    let error = if !is_loopback(host) {
+        "a gateway without a token answers only under a loopback name"
+    } else if !matches!(text("sec-fetch-site"), None | Some("same-origin" | "none"))
+        || !text("origin").is_none_or(is_own)
+    {
+        "a gateway without a token does not answer other sites' pages"
+    } else {
+        return Ok(());
+    };
+    Err(Problem::new(Cause::Foreign, error, "open it as localhost, or start it with a token"))
+}
+
+fn is_loopback(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost")
+            || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECRET: &str = "0123456789abcdef";
+
+    fn refusal(token: Option<&str>, headers: &[(&'static str, &str)]) -> Option<Cause> {
+        let headers = headers.iter().map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));
+        let token = token.map(|text| Token::new(text).unwrap());
+        admit(token.as_ref(), &headers.collect()).err().map(|problem| problem.cause)
+    }
+
+    #[test]
+    fn without_a_token_only_loopback_names_and_the_own_page_pass() {
+        for host in ["localhost:7878", "LOCALHOST", "127.0.0.1:1", "[::1]:7878"] {
+            assert_eq!(refusal(None, &[("host", host)]), None, "{host}");
+        }
+        for host in ["", "a.example:7878", "localhost.a.example", "127.0.0.1.a.example"] {
+            assert_eq!(refusal(None, &[("host", host)]), Some(Cause::Foreign), "{host}");
+        }
+        let from = |header| refusal(None, &[("host", "localhost:7878"), header]);
+        assert_eq!(from(("origin", "http://localhost:7878")), None);
+        assert_eq!(from(("sec-fetch-site", "same-origin")), None);
+        assert_eq!(from(("origin", "http://localhost:3000")), Some(Cause::Foreign));
+        assert_eq!(from(("origin", "null")), Some(Cause::Foreign));
+        assert_eq!(from(("sec-fetch-site", "same-site")), Some(Cause::Foreign));
+    }
+
+    #[test]
+    fn with_a_token_nothing_else_passes() {
+        let showing = |value| refusal(Some(SECRET), &[("authorization", value)]);
+        assert_eq!(showing("Bearer 0123456789abcdef"), None);
+        for wrong in ["Bearer ", "Bearer 0123456789abcde", "Basic 0123456789abcdef", SECRET] {
+            assert_eq!(showing(wrong), Some(Cause::Token), "{wrong}");
+        }
+        assert_eq!(refusal(Some(SECRET), &[("host", "localhost")]), Some(Cause::Token));
+        assert!(Token::new("short").is_err());
+    }
+}

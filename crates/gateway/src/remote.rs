@@ -1,0 +1,176 @@
+//! Asking through a gateway without trusting it. It sends only a proof, and the answer is worked
+//! out here. A false gateway can refuse, or leave pages out, which shows as a gap.
+
+use std::error::Error;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{Method, Request, Uri, header};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use inquest_check::{Answer, Cluster, Proof, Question, Rejected, Subject};
+use inquest_roster::{Rosters, decode, encode};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rustls::crypto::aws_lc_rs;
+use rustls::{ClientConfig, RootCertStore};
+
+use crate::format::Proven;
+use crate::{Problem, Token};
+
+const MAX_REPLY_BYTES: usize = 1 << 30;
+const CONNECT_WAIT: Duration = Duration::from_secs(5);
+const REPLY_WAIT: Duration = Duration::from_secs(300);
+/// A longer proof is checked off the async threads.
+const INLINE_BYTES: usize = 64 << 10;
+
+/// A gateway as its client sees it. Clones share connections.
+#[derive(Clone)]
+pub struct Remote {
+    http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    url: String,
+    token: Option<Token>,
+    cluster: Arc<Mutex<Arc<Cluster>>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RemoteError {
+    #[error("`{0}` is not a gateway's URL; write it like http://127.0.0.1:7878")]
+    Url(String),
+    #[error("no reply from {url}: {reason}; is `inquest serve` running there?")]
+    Unreachable { url: String, reason: String },
+    #[error("the gateway says: {}", .0.to_string().replace(char::is_control, " "))]
+    Refused(Problem),
+    #[error("{0} does not reply like a gateway of this version")]
+    Garbled(String),
+    #[error("the gateway sent a proof for another question; do not use it")]
+    OtherQuestion,
+    #[error("the gateway's proof does not check: {0}")]
+    Rejected(Rejected),
+}
+
+impl Remote {
+    /// `cluster` is all that is trusted.
+    pub fn new(url: &str, token: Option<Token>, cluster: Cluster) -> Result<Self, RemoteError> {
+        let url = url.trim().trim_end_matches('/').to_owned();
+        let tls = match url.parse::<Uri>().as_ref().ok().and_then(Uri::scheme_str) {
+            Some(scheme @ ("http" | "https")) => tls_config(scheme == "https"),
+            _ => return Err(RemoteError::Url(url)),
+        };
+        let tls =
+            HttpsConnectorBuilder::new().with_tls_config(tls.map_err(|e| unreachable(&url, &e))?);
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_WAIT));
+        let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
+        let http = Client::builder(TokioExecutor::new()).build(connector);
+        Ok(Self { http, url, token, cluster: Arc::new(Mutex::new(Arc::new(cluster))) })
+    }
+
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.lock().clone()
+    }
+
+    /// Adopts the gateway's roster versions if they continue the trusted ones.
+    pub async fn refresh_roster(&self) -> Result<(), RemoteError> {
+        let text = self.call(Method::GET, "/api/roster", Vec::new()).await?;
+        let offered = Rosters::from_json(&String::from_utf8_lossy(&text)).ok();
+        let newer = offered.filter(|offered| offered.extends(self.cluster().rosters()));
+        if let Some(Ok(cluster)) = newer.map(Cluster::new) {
+            *self.cluster.lock() = Arc::new(cluster);
+        }
+        Ok(())
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        self.call(Method::GET, "/ready", Vec::new()).await.is_ok()
+    }
+
+    pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {
+        let reply = self.call(Method::POST, "/api/proof", encode(question)).await?;
+        match self.check(question, reply.clone()).await {
+            Err(RemoteError::Rejected(Rejected::OldRoster(_))) => {
+                self.refresh_roster().await?;
+                self.check(question, reply).await
+            }
+            checked => checked,
+        }
+    }
+
+    async fn check(
+        &self,
+        question: &Question,
+        reply: Bytes,
+    ) -> Result<(Answer, Proof), RemoteError> {
+        let Proven { proof, stats } = decode(&reply).map_err(|_| self.garbled())?;
+        if !is_same(question, proof.question()) {
+            return Err(RemoteError::OtherQuestion);
+        }
+        let cluster = self.cluster();
+        let check = move || {
+            let mut answer = proof.check(&cluster).map_err(RemoteError::Rejected)?.answer;
+            (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);
+            Ok((answer, proof))
+        };
+        if reply.len() <= INLINE_BYTES {
+            return check();
+        }
+        let checked = tokio::task::spawn_blocking(check).await;
+        checked.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, RemoteError> {
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
+        if let Some(token) = &self.token {
+            request = request.header(header::AUTHORIZATION, token.header());
+        }
+        let request = request.body(body.into()).map_err(|_| RemoteError::Url(self.url.clone()))?;
+        let exchange = async {
+            let (head, body) = self.http.request(request).await?.into_parts();
+            let body = Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes();
+            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body))
+        };
+        match tokio::time::timeout(REPLY_WAIT, exchange).await.unwrap_or_else(|e| Err(e.into())) {
+            Ok((status, body)) if status.is_success() => Ok(body),
+            Ok((_, body)) => {
+                Err(serde_json::from_slice(&body).map_or(self.garbled(), RemoteError::Refused))
+            }
+            Err(error) => Err(unreachable(&self.url, &*error)),
+        }
+    }
+
+    fn garbled(&self) -> RemoteError {
+        RemoteError::Garbled(self.url.clone())
+    }
+}
+
+/// Reading the system's certificates takes longer than most questions, so plain HTTP skips it.
+fn tls_config(with_roots: bool) -> io::Result<ClientConfig> {
+    let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().map_err(io::Error::other)?;
+    let config = match with_roots {
+        true => config.with_native_roots()?,
+        false => config.with_root_certificates(RootCertStore::empty()),
+    };
+    Ok(config.with_no_client_auth())
+}
+
+/// A question about one record takes its window from that record, and the check dates it again.
+fn is_same(asked: &Question, proven: &Question) -> bool {
+    let same_scope = match asked.subject {
+        Subject::Event { .. } => asked.scope.lookback_ms == proven.scope.lookback_ms,
+        _ => asked.scope == proven.scope,
+    };
+    same_scope && asked.subject == proven.subject
+}
+
+fn unreachable(url: &str, error: &(dyn Error + 'static)) -> RemoteError {
+    let chain = std::iter::successors(Some(error), |&error| error.source());
+    RemoteError::Unreachable { url: url.to_owned(), reason: chain.tail(1).join("") }
+}

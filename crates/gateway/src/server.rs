@@ -1,0 +1,105 @@
+//! The socket, and the order in which a request meets the rest.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use inquest_net::{Dir, DirError};
+use inquest_node::monitor;
+use inquest_query::{AskError, Asker};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use crate::gateway::Gateway;
+use crate::{Limits, Token, api, guard, page};
+
+/// Further clients wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 8192;
+/// How long a connection may be idle, or take over its request's headers.
+const MAX_IDLE: Duration = Duration::from_secs(60);
+
+/// A gateway that has its socket, and answers once it is run.
+pub struct Server {
+    listener: TcpListener,
+    gateway: Arc<Gateway>,
+    token: Option<Token>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ListenError {
+    #[error(transparent)]
+    Dir(#[from] DirError),
+    #[error(transparent)]
+    Ask(#[from] AskError),
+    #[error(
+        "the roster does not list this operator.key; add its public key to the roster, or copy a newer roster.json"
+    )]
+    Unlisted,
+    #[error(
+        "{0} is not a loopback address, so it needs a token; give --token-file or INQUEST_TOKEN"
+    )]
+    NeedsToken(String),
+    #[error("cannot listen on {0}: {1}; give --listen a free address, such as 127.0.0.1:0")]
+    Socket(String, io::Error),
+}
+
+impl Server {
+    pub async fn bind(
+        dir: &Dir,
+        address: &str,
+        token: Option<Token>,
+        limits: Limits,
+    ) -> Result<Self, ListenError> {
+        let failed = |error| ListenError::Socket(address.to_owned(), error);
+        let choices: Vec<_> = tokio::net::lookup_host(address).await.map_err(failed)?.collect();
+        if token.is_none() && !choices.iter().all(|choice| choice.ip().is_loopback()) {
+            return Err(ListenError::NeedsToken(address.to_owned()));
+        }
+        let (asker, key) = (Asker::open(dir)?, dir.operator_key()?.public());
+        let cluster = asker.cluster();
+        let operator = cluster.roster().operators.iter().find(|operator| operator.key == key);
+        let operator = operator.ok_or(ListenError::Unlisted)?.name.clone();
+        let listener = TcpListener::bind(&choices[..]).await.map_err(failed)?;
+        Ok(Self { listener, gateway: Arc::new(Gateway::new(asker, operator, limits)), token })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Never returns.
+    pub async fn run(mut self) {
+        tokio::spawn(self.gateway.clone().keep_seal_fresh());
+        tokio::spawn(self.gateway.clone().keep_connections_warm());
+        let (routes, room) = (self.routes(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+        while let Ok(place) = room.clone().acquire_owned().await {
+            let (stream, _) = Listener::accept(&mut self.listener).await;
+            let _ = stream.set_nodelay(true);
+            // When the client hangs up, hyper drops the handler, and with it the walk.
+            let connection = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(MAX_IDLE)
+                .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes.clone()));
+            tokio::spawn(async move {
+                let _ = connection.await;
+                drop(place);
+            });
+        }
+    }
+
+    fn routes(&self) -> Router {
+        api::routes(self.gateway.clone())
+            .merge(monitor::routes(self.gateway.clone()))
+            .route_layer(from_fn_with_state(self.token.clone(), guard::guard))
+            .merge(page::routes())
+            .fallback(api::unknown)
+            .layer(map_response(page::harden))
+    }
+}

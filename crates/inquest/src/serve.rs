@@ -1,0 +1,62 @@
+//! `serve`, and the token that both ends of a gateway read.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::value_parser;
+use inquest_gateway::{Limits, Server, Token};
+use inquest_net::Dir;
+
+use crate::exit;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Port 0 picks a free one. Any address but loopback needs a token
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7878")]
+    listen: String,
+    #[command(flatten)]
+    token: TokenSource,
+    /// How many questions walk at once
+    #[arg(long, value_name = "N", default_value_t = 256, value_parser = value_parser!(u16).range(1..))]
+    max_running: u16,
+    /// How many more may wait; the rest are told to retry
+    #[arg(long, value_name = "N", default_value_t = 4096)]
+    max_waiting: u16,
+}
+
+/// There is no `--token`, because other users can read a command line.
+#[derive(clap::Args)]
+pub struct TokenSource {
+    /// A file with the gateway's token [default: the value of INQUEST_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+pub fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<()> {
+    inquest_node::raise_open_file_limit();
+    let limits = Limits { running: args.max_running, waiting: args.max_waiting };
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let server = Server::bind(dir, &args.listen, args.token.read()?, limits).await?;
+        let url = format!("http://{}", server.address()?);
+        if json {
+            exit::print_json(&serde_json::json!({ "url": url }))?;
+        } else {
+            exit::print(&format!("The web page is at {url}/ and the API under {url}/api/\n"));
+        }
+        server.run().await;
+        Ok(())
+    })
+}
+
+impl TokenSource {
+    pub fn read(&self) -> anyhow::Result<Option<Token>> {
+        let text = match &self.token_file {
+            None => std::env::var("INQUEST_TOKEN").ok().filter(|text| !text.is_empty()),
+            Some(path) => Some(
+                std::fs::read_to_string(path)
+                    .with_context(|| format!("cannot read {}", path.display()))?,
+            ),
+        };
+        Ok(text.as_deref().map(Token::new).transpose()?)
+    }
+}

@@ -1,0 +1,47 @@
+//! A real `inquest serve` for a benchmark to ask through.
+
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use inquest_check::Cluster;
+use inquest_gateway::Remote;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Lab;
+
+const START_WAIT: Duration = Duration::from_secs(60);
+/// For its handshakes with the nodes, which start with it.
+const WARM_UP: Duration = Duration::from_secs(2);
+
+/// The process ends with the last clone.
+#[derive(Clone)]
+pub struct Gateway {
+    pub remote: Remote,
+    _process: Arc<Child>,
+}
+
+impl Gateway {
+    pub async fn start(lab: &Lab) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["serve", "--listen", "127.0.0.1:0", "--json", "--dir"]).arg(lab.dir.path());
+        command.env_remove("INQUEST_TOKEN").stdout(Stdio::piped()).kill_on_drop(true);
+        let mut process = command.spawn()?;
+        let mut lines = BufReader::new(process.stdout.take().context("no pipe")?).lines();
+        let said = lines.next_line().await?.context("the gateway did not start")?;
+        let said: serde_json::Value = serde_json::from_str(&said)?;
+        let url = said["url"].as_str().context("the gateway gave no URL")?;
+        let remote = Remote::new(url, None, Cluster::new(lab.rosters.clone())?)?;
+        let ready = async {
+            while !remote.is_ready().await {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(START_WAIT, ready).await.context("the gateway never got a fresh seal")?;
+        sleep(WARM_UP).await;
+        Ok(Self { remote, _process: Arc::new(process) })
+    }
+}
