@@ -222,18 +222,12 @@ impl Owner {
     }
 
     fn sealed(&mut self, now: Now, row: Option<&Row>, out: &mut Vec<Output>) {
-        match (&mut self.stage, row) {
-            (Stage::CatchingUp(recovery), _) => recovery.sealed(now.steady, row, &mut self.outbox),
-            (Stage::Writing(life), Some(Row { head, .. })) => {
-                if !life.sealed(&head.body) {
-                    self.end_incarnation(
-                        now,
-                        "another log of this node was sealed first".into(),
-                        out,
-                    );
-                }
-            }
-            _ => {}
+        if let Stage::CatchingUp(recovery) = &mut self.stage {
+            recovery.sealed(now.steady, row, &mut self.outbox);
+        } else if let (Stage::Writing(life), Some(row)) = (&mut self.stage, row)
+            && !life.sealed(&row.head.body)
+        {
+            self.end_incarnation(now, "another log of this node was sealed first".into(), out);
         }
     }
 
