@@ -80,12 +80,10 @@ fn unexposed(case: &Case, node: NodeId) -> Option<String> {
         .witness_line(node)
         .take(COPIES)
         .any(|witness| !world.is_liar(witness));
-    // A power loss may take a lie with it, and a later record then gets its position.
+    // A failed disk may take a lie with it, and a later record then gets its position.
     let is_sealed = |told: &Told| {
         let record = told.position.and_then(|position| case.truth.record(node, position));
-        let outlived = case.last_life_told(node, told)
-            || record.is_some_and(|record| record.time <= told.time);
-        outlived && told.time <= row.head.body.closed
+        record.is_some_and(|record| record.time <= told.time) && told.time <= row.head.body.closed
     };
     let told =
         case.told(node).into_iter().find(|told| told.kind.shows_in_replay() && is_sealed(told))?;

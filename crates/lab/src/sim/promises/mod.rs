@@ -137,11 +137,6 @@ impl<'a> Case<'a> {
         lives.flat_map(|life| life.told()).collect()
     }
 
-    fn last_life_told(&self, node: NodeId, told: &Told) -> bool {
-        let liar = self.world.hosts[node.index()].liar.as_ref();
-        liar.and_then(|liar| liar.lives.last()).is_some_and(|life| life.told().contains(told))
-    }
-
     /// Whether the node tampered with its own inputs or choices. How long those stood is its own
     /// word, so only a replay can fault what rests on them.
     fn hid_own_word(&self, node: NodeId) -> bool {
