@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use foldhash::quality::RandomState;
 use inquest_roster::Position;
+use inquest_roster::short::same;
 
 use crate::codec::put_body;
 use crate::header::{Digest, Part, Run};
@@ -107,7 +108,7 @@ fn own_run_is_right(block: &Opened) -> bool {
         let index = (row.position - block.info.positions.start) as usize;
         let Some(Record { entry, .. }) = block.records.get(index) else { return false };
         match entry.event() {
-            Some(event) => (event.tuple.key(), event.present) == (row.key, row.live),
+            Some(event) => same(event.tuple.key(), row.key) && event.present == row.live,
             None => entry.key().is_some_and(|(key, live)| (&*key, live) == (row.key, row.live)),
         }
     };
@@ -132,8 +133,8 @@ fn first_difference(expected: &Rows, found: &Rows, own: bool) -> Option<Discrepa
     fn entry(row: Row<'_>) -> (&[u8], Position, bool) {
         (row.key, row.position, row.live)
     }
-    let same = expected.iter().zip(found.iter()).take_while(|&(a, b)| entry(a) == entry(b)).count();
-    let (expected, found) = (expected.get(same), found.get(same));
+    let agreed = expected.iter().zip(found.iter()).take_while(|&(a, b)| entry(a) == entry(b)).count();
+    let (expected, found) = (expected.get(agreed), found.get(agreed));
     let place = |row: Row| (Key::from_slice(row.key), if own { row.position } else { 0 });
     let first = expected.into_iter().chain(found).map(place).min()?;
     let position = |row: Option<Row>| row.filter(|&row| place(row) == first).map(|r| r.position);

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use inquest_roster::short::{self, same};
 use inquest_roster::{Position, Time};
 
 use crate::Record;
@@ -128,15 +129,16 @@ impl Rows {
         order.sort_unstable();
         let slot = |entry: &u128| self.slots[*entry as u32 as usize];
         for tied in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|tied| tied.len() > 1) {
-            tied.sort_by_key(|entry| self.row(&slot(entry)).key);
+            let key = |entry: &u128| self.row(&slot(entry)).key;
+            tied.sort_by(|a, b| short::order(key(a), key(b)));
         }
         self.slots = order.iter().map(slot).collect();
     }
 
     /// The last row of each key, from rows sorted by key.
     pub fn lasts(&self) -> impl Iterator<Item = Row<'_>> {
-        let keys = self.slots.chunk_by(|a, b| self.row(a).key == self.row(b).key);
-        keys.map(|same| self.row(&same[same.len() - 1]))
+        let keys = self.slots.chunk_by(|a, b| same(self.row(a).key, self.row(b).key));
+        keys.map(|slots| self.row(&slots[slots.len() - 1]))
     }
 
     /// Merges two lists that are sorted by key. Where both have a key, `newer` wins.
@@ -145,7 +147,7 @@ impl Rows {
         let mut merged = Self::with_capacity(self.len() + newer.len(), bytes);
         let (mut old_index, mut new_index) = (0, 0);
         while let (Some(old), Some(new)) = (self.get(old_index), newer.get(new_index)) {
-            let order = old.key.cmp(new.key);
+            let order = short::order(old.key, new.key);
             merged.push_row(if order == Ordering::Less { old } else { new });
             old_index += usize::from(order.is_le());
             new_index += usize::from(order.is_ge());
@@ -178,6 +180,6 @@ impl<'a> FromIterator<Row<'a>> for Rows {
 fn leading_bytes(key: &[u8]) -> u128 {
     let mut padded = [0; 16];
     let length = key.len().min(16);
-    padded[..length].copy_from_slice(&key[..length]);
+    short::copy(&mut padded, &key[..length]);
     u128::from_be_bytes(padded)
 }

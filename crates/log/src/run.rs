@@ -1,5 +1,7 @@
 //! The leaves of runs: keys in order, each with a position and a live flag.
 
+use inquest_roster::short::{order, shared_prefix};
+
 use crate::Key;
 use crate::page::Kind;
 use crate::rows::{Row, Rows};
@@ -20,7 +22,7 @@ pub(crate) fn encode<'a>(rows: &mut impl Iterator<Item = Row<'a>>) -> Option<(Se
     let (mut key, mut position): (&[u8], _) = (&[], 0);
     for row in rows.take(FULL_ENTRIES) {
         first.get_or_insert_with(|| Separator::of_key(row.key, row.position));
-        let shared = key.iter().zip(row.key).take_while(|(a, b)| a == b).count();
+        let shared = shared_prefix(key, row.key);
         shapes.varint((key.len() - shared) as u64);
         shapes.varint(((row.key.len() - shared) as u64) << 1 | u64::from(row.live));
         suffixes.extend_from_slice(&row.key[shared..]);
@@ -50,7 +52,7 @@ pub(crate) fn decode(mut input: Input, rows: &mut Rows) -> Option<Extent> {
         let shared = key.len().checked_sub(shapes.number()?)?;
         let shape: usize = shapes.number()?;
         let (suffix, next) = (suffixes.take(shape >> 1)?, positions.delta(position)?);
-        let ascends = index == 0 || (suffix, next) > (&key[shared..], position);
+        let ascends = index == 0 || order(suffix, &key[shared..]).then(next.cmp(&position)).is_gt();
         let fits = shared + suffix.len() <= u16::MAX.into() && rows.byte_len() < full;
         if !ascends || !fits {
             return None;

@@ -9,6 +9,7 @@ mod hash;
 mod ids;
 mod keys;
 mod roster;
+pub mod short;
 mod signed;
 mod time;
 

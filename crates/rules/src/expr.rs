@@ -3,8 +3,9 @@
 use std::cmp::Ordering;
 
 use inquest_roster::NodeId;
+use inquest_roster::short::{copy, order, same};
 
-use crate::value::{push_int, read_int};
+use crate::value::{int_bytes, read_int};
 use crate::{Type, Value};
 
 pub(crate) const MAX_SLOTS: usize = 64;
@@ -20,7 +21,9 @@ pub(crate) const ME: Slot = 0;
 /// The slots' values, on a stack of bytes that the solver cuts back as it backtracks.
 #[derive(Clone)]
 pub(crate) struct Env {
+    /// Only the first `height` are in use.
     bytes: Vec<u8>,
+    height: usize,
     spans: [Span; MAX_SLOTS],
 }
 
@@ -62,13 +65,14 @@ pub(crate) enum Relation {
 
 impl Default for Env {
     fn default() -> Self {
-        Self { bytes: Vec::with_capacity(256), spans: [Span::default(); MAX_SLOTS] }
+        Self { bytes: vec![0; 256], height: 0, spans: [Span::default(); MAX_SLOTS] }
     }
 }
 
 impl Env {
+    #[inline]
     pub fn start(&mut self, me: NodeId, constants: &[(Slot, Vec<u8>)]) {
-        self.bytes.clear();
+        self.height = 0;
         self.bind(ME, &me.0.to_be_bytes());
         for (slot, bytes) in constants {
             self.bind(*slot, bytes);
@@ -85,9 +89,9 @@ impl Env {
         &self.bytes[span.start as usize..span.end as usize]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bind(&mut self, slot: Slot, bytes: &[u8]) {
-        self.spans[usize::from(slot)] = self.push(|stack| stack.extend_from_slice(bytes));
+        self.spans[usize::from(slot)] = self.push(bytes);
     }
 
     /// Gives `slot` the value at `span` if `binds`, and otherwise tells whether it has that value.
@@ -95,38 +99,54 @@ impl Env {
         if binds {
             self.spans[usize::from(slot)] = span;
         }
-        binds || self.get(slot) == self.at(span)
+        binds || same(self.get(slot), self.at(span))
     }
 
     pub fn push_int(&mut self, number: u64) -> Span {
-        self.push(|stack| push_int(stack, number))
+        let (bytes, skipped) = int_bytes(number);
+        self.push(&bytes[skipped..])
     }
 
     pub fn height(&self) -> usize {
-        self.bytes.len()
+        self.height
     }
 
     pub fn cut(&mut self, height: usize) {
-        self.bytes.truncate(height);
+        self.height = height;
     }
 
-    #[inline]
-    fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Span {
-        let start = self.bytes.len() as u32;
-        write(&mut self.bytes);
-        Span { start, end: self.bytes.len() as u32 }
+    #[inline(always)]
+    fn push(&mut self, bytes: &[u8]) -> Span {
+        let span = self.reserve(bytes.len());
+        copy(&mut self.bytes[span.start as usize..], bytes);
+        span
+    }
+
+    #[inline(always)]
+    fn reserve(&mut self, len: usize) -> Span {
+        let start = self.height;
+        self.height += len;
+        if self.height > self.bytes.len() {
+            self.grow();
+        }
+        Span { start: start as u32, end: self.height as u32 }
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.bytes.resize(2 * self.height, 0);
     }
 
     /// A path of the nodes in `pieces`, unless it would be too long.
     fn push_path(&mut self, pieces: &[Span]) -> Option<Span> {
         let nodes = pieces.iter().map(|piece| piece.end - piece.start).sum::<u32>() / 2;
-        let nodes = u8::try_from(nodes).ok()?;
-        Some(self.push(|stack| {
-            stack.push(nodes);
-            for piece in pieces {
-                stack.extend_from_within(piece.start as usize..piece.end as usize);
-            }
-        }))
+        let start = self.push(&[u8::try_from(nodes).ok()?]).start;
+        for piece in pieces {
+            let to = self.reserve((piece.end - piece.start) as usize);
+            let (below, above) = self.bytes.split_at_mut(to.start as usize);
+            copy(above, &below[piece.start as usize..piece.end as usize]);
+        }
+        Some(Span { start, end: self.height as u32 })
     }
 }
 
@@ -190,10 +210,11 @@ impl Function {
 impl Relation {
     pub fn holds(self, left: &[u8], right: &[u8]) -> bool {
         match self {
-            Self::Order(order) => left.cmp(right) == order,
+            Self::Order(Ordering::Equal) => same(left, right),
+            Self::Order(wanted) => order(left, right) == wanted,
             Self::OnPath => {
                 let nodes = right.get(1..).unwrap_or_default().as_chunks::<2>().0;
-                left.first_chunk().is_some_and(|node| nodes.contains(node))
+                left.first_chunk().is_some_and(|node| nodes.iter().any(|other| other == node))
             }
             Self::WithinPrefix => {
                 match (Value::decode(Type::Prefix, left), Value::decode(Type::Prefix, right)) {

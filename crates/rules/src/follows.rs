@@ -1,6 +1,7 @@
 //! Whether an event follows from the records that it cites, and what it can cause in turn.
 
 use inquest_roster::{NodeId, Position};
+use inquest_roster::short::Short;
 use smallvec::SmallVec;
 
 use crate::expr::Env;
@@ -271,7 +272,7 @@ impl Source for Cited<'_> {
     fn rows(&self, probe: &Probe, env: &Env) -> Self::Rows<'_> {
         let rows = probe.place.map_or(&self.by_key[..], |place| &self.in_order[place..=place]);
         let leading = (1 << probe.given.trailing_ones()) - 1;
-        let mut prefix = SmallVec::<[u8; 64]>::new();
+        let mut prefix = Short::new();
         probe.atom.project(leading & probe.atom.key_mask(), env, &mut prefix);
         let rows = &rows[rows.partition_point(|(_, tuple)| tuple.key() < &prefix[..])..];
         rows[..rows.partition_point(|(_, tuple)| tuple.key().starts_with(&prefix))].iter()

@@ -4,6 +4,8 @@
 
 use std::cmp::Reverse;
 
+use inquest_roster::short::same;
+
 use crate::Type;
 use crate::expr::{Env, Slot, Slots};
 use crate::row::Row;
@@ -114,7 +116,7 @@ impl Probe {
             match op {
                 Op::Skip => {}
                 Op::Bind(slot) => env.bind(slot, bytes),
-                Op::Compare(slot) if env.get(slot) == bytes => {}
+                Op::Compare(slot) if same(env.get(slot), bytes) => {}
                 Op::Compare(_) => return false,
             }
         }

@@ -1,7 +1,7 @@
 //! A live tuple as the solver sees it, wherever it is kept.
 
 use inquest_roster::Position;
-use smallvec::SmallVec;
+use inquest_roster::short::Short;
 
 use crate::{Tuple, Type};
 
@@ -45,10 +45,7 @@ impl<'a> Row<'a> {
     }
 
     fn with_tail(&self, tail: &[u8]) -> Tuple {
-        let mut bytes = SmallVec::with_capacity(self.stem.len() + tail.len());
-        bytes.extend_from_slice(self.stem);
-        bytes.extend_from_slice(tail);
-        Tuple::from_parts(bytes, self.stem.len() + self.peer_len)
+        Tuple::from_parts(Short::joined(self.stem, tail), self.stem.len() + self.peer_len)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A rule, as the compiler leaves it.
 
-use smallvec::SmallVec;
+use inquest_roster::short::{Short, same};
 
 use crate::expr::{Env, Expr, Relation, Slot, Slots};
 use crate::plan::{Plan, Probe};
@@ -173,7 +173,7 @@ impl Atom {
             if bound >> slot & 1 == 0 {
                 env.bind(slot, bytes);
                 bound |= 1 << slot;
-            } else if env.get(slot) != bytes {
+            } else if !same(env.get(slot), bytes) {
                 return None;
             }
         }
@@ -195,11 +195,11 @@ impl Atom {
 
     /// The space, and then the values of the columns in `mask`.
     #[inline]
-    pub fn project<const N: usize>(&self, mut mask: u32, env: &Env, into: &mut SmallVec<[u8; N]>) {
-        into.push(self.space);
+    pub fn project(&self, mut mask: u32, env: &Env, into: &mut Short) {
+        into.append(&[self.space]);
         while mask != 0 {
             if let (_, Some(slot)) = self.terms[mask.trailing_zeros() as usize] {
-                into.extend_from_slice(env.get(slot));
+                into.append(env.get(slot));
             }
             mask &= mask - 1;
         }
@@ -208,7 +208,7 @@ impl Atom {
     /// The key of a head whose key's slots are bound.
     #[inline]
     pub fn key(&self, env: &Env) -> Tuple {
-        let mut bytes = SmallVec::new();
+        let mut bytes = Short::new();
         self.project(self.key_mask(), env, &mut bytes);
         let key_len = bytes.len();
         Tuple::from_parts(bytes, key_len)
@@ -216,11 +216,11 @@ impl Atom {
 
     /// The tuple of a head whose slots are all bound.
     pub fn tuple(&self, env: &Env) -> Tuple {
-        let mut bytes = SmallVec::new();
+        let mut bytes = Short::new();
         self.project(self.key_mask(), env, &mut bytes);
         let key_len = bytes.len();
         for slot in self.terms[self.key_columns..].iter().filter_map(|&(_, slot)| slot) {
-            bytes.extend_from_slice(env.get(slot));
+            bytes.append(env.get(slot));
         }
         Tuple::from_parts(bytes, key_len)
     }

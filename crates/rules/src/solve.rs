@@ -3,8 +3,8 @@
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
+use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position};
-use smallvec::SmallVec;
 
 use crate::expr::Env;
 use crate::plan::{Probe, Step};
@@ -265,7 +265,7 @@ impl<'a, S: Source> Solver<'a, S> {
 
     /// Two groups may share an id, because a suspect is checked in full before it counts.
     fn group_id(&self, rows: &Probe) -> u64 {
-        let mut columns = SmallVec::<[u8; 64]>::new();
+        let mut columns = Short::new();
         rows.atom.project(rows.given, &self.scratch.env, &mut columns);
         self.scratch.suspects.hasher().hash_one((self.rule.id, columns))
     }

@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+use inquest_roster::short;
+
 use crate::{Derivation, TableId, Type};
 
 pub(crate) const MAX_COLUMNS: usize = 16;
@@ -94,13 +96,16 @@ impl Table {
     }
 
     pub(crate) fn rank_values(&self, a: &[u8], b: &[u8]) -> Ordering {
-        self.deciding(a, b).map_or_else(|| a.cmp(b), |(_, order)| order)
+        self.deciding(a, b).map_or_else(|| short::order(a, b), |(_, order)| order)
     }
 
     /// The first preference that tells two candidates' values apart.
     pub(crate) fn deciding(&self, a: &[u8], b: &[u8]) -> Option<(&Preference, Ordering)> {
         self.preferences.iter().find_map(|preference| {
-            let order = self.measure(preference, a).cmp(&self.measure(preference, b));
+            let order = match (self.measure(preference, a), self.measure(preference, b)) {
+                (Some(a), Some(b)) => short::order(a, b),
+                (a, b) => a.cmp(&b),
+            };
             let order = if preference.highest { order.reverse() } else { order };
             order.is_ne().then_some((preference, order))
         })

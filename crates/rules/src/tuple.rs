@@ -11,8 +11,8 @@
 //! columns are exactly those that share leading bytes.
 
 use inquest_roster::NodeId;
+use inquest_roster::short::Short;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_TUPLE_BYTES: usize = 4096;
@@ -26,77 +26,88 @@ pub struct TableId(pub u8);
 /// Tuples from peers hold arbitrary bytes until the program has validated them; no method panics.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tuple {
-    bytes: SmallVec<[u8; 32]>,
+    bytes: Short,
     key_len: u16,
 }
 
 impl Tuple {
+    #[inline]
     pub fn new(key: &[u8], value: &[u8]) -> Self {
-        let mut bytes = SmallVec::with_capacity(key.len() + value.len());
-        bytes.extend_from_slice(key);
-        bytes.extend_from_slice(value);
-        Self { bytes, key_len: u16::try_from(key.len()).unwrap_or(u16::MAX) }
+        Self::from_parts(Short::joined(key, value), key.len())
     }
 
+    #[inline]
     pub fn key(&self) -> &[u8] {
         &self.bytes[..self.split()]
     }
 
+    #[inline]
     pub fn value(&self) -> &[u8] {
         &self.bytes[self.split()..]
     }
 
+    #[inline]
     pub fn table(&self) -> TableId {
         TableId(self.space() / 2)
     }
 
     /// Whether this is a message as its sender holds it.
+    #[inline]
     pub fn is_outgoing(&self) -> bool {
         self.space() % 2 == 1
     }
 
     /// The other end of a message. Meaningless for other tuples.
+    #[inline]
     pub fn peer(&self) -> NodeId {
         NodeId(self.key().last_chunk().map_or(u16::MAX, |&peer| u16::from_be_bytes(peer)))
     }
 
     /// The message that `holder` holds as `self`, as the other end holds it.
+    #[inline]
     pub fn mirrored(&self, holder: NodeId) -> Self {
-        let mut mirror = self.clone();
-        if let [space, .., high, low] = &mut mirror.bytes[..self.split()] {
+        let (mut mirror, split) = (self.clone(), self.split());
+        if let [space, .., high, low] = &mut mirror.bytes[..split] {
             *space ^= 1;
             [*high, *low] = holder.0.to_be_bytes();
         }
         mirror
     }
 
+    #[inline]
     pub fn key_only(&self) -> Self {
         Self::new(self.key(), &[])
     }
 
     /// Splits `bytes` after `key_len`.
-    pub(crate) fn from_parts(bytes: SmallVec<[u8; 32]>, key_len: usize) -> Self {
+    #[inline]
+    pub(crate) fn from_parts(bytes: Short, key_len: usize) -> Self {
         Self { bytes, key_len: u16::try_from(key_len).unwrap_or(u16::MAX) }
     }
 
+    #[inline]
     pub(crate) fn bytes(&self) -> &[u8] {
         &self.bytes
     }
 
     /// Every column, in stored order.
+    #[inline]
     pub(crate) fn columns(&self) -> &[u8] {
         self.bytes.get(1..).unwrap_or_default()
     }
 
     /// Whether the stated key length lies within the bytes, as it does unless a peer made it up.
+    #[inline]
     pub(crate) fn is_well_split(&self) -> bool {
         usize::from(self.key_len) <= self.bytes.len()
     }
 
+    #[inline]
     pub(crate) fn space(&self) -> u8 {
         self.key().first().copied().unwrap_or(0)
     }
 
+    #[inline]
     fn split(&self) -> usize {
         usize::from(self.key_len).min(self.bytes.len())
     }

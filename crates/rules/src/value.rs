@@ -90,7 +90,10 @@ impl Type {
                 [high, ..] => *high != 0,
             },
             Self::Node | Self::Path => true,
-            Self::Text => str::from_utf8(tail).is_ok_and(|text| !text.contains(char::is_control)),
+            Self::Text => {
+                tail.iter().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~'))
+                    || str::from_utf8(tail).is_ok_and(|text| !text.contains(char::is_control))
+            }
             Self::Prefix => {
                 let bits = prefix_bits(*first);
                 let host_mask = (1u8 << (bits.wrapping_neg() % 8)) - 1;
@@ -168,15 +171,26 @@ impl Value {
     }
 }
 
+#[inline]
 pub(crate) fn push_int(bytes: &mut Vec<u8>, number: u64) {
-    if number < u64::from(FIRST_LONG_INT) {
-        return bytes.push(number as u8);
-    }
-    let skipped = number.leading_zeros() as usize / 8;
-    bytes.push(u8::MAX - skipped as u8);
-    bytes.extend_from_slice(&number.to_be_bytes()[skipped..]);
+    let (encoded, skipped) = int_bytes(number);
+    encoded[skipped..].iter().for_each(|&byte| bytes.push(byte));
 }
 
+/// The encoding of `number`, after as many unused bytes as the second value says.
+#[inline]
+pub(crate) fn int_bytes(number: u64) -> ([u8; 9], usize) {
+    let mut bytes = [0; 9];
+    bytes[1..].copy_from_slice(&number.to_be_bytes());
+    if number < u64::from(FIRST_LONG_INT) {
+        return (bytes, 8);
+    }
+    let skipped = number.leading_zeros() as usize / 8;
+    bytes[skipped] = u8::MAX - skipped as u8;
+    (bytes, skipped)
+}
+
+#[inline]
 pub(crate) fn read_int(bytes: &[u8]) -> u64 {
     match bytes {
         [] => 0,

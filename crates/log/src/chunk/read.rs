@@ -1,5 +1,6 @@
 //! Turns a chunk's columns back into records. Any bytes may come here.
 
+use inquest_roster::short::Short;
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
 
@@ -19,7 +20,7 @@ pub(crate) fn decode(kind: Kind, mut input: Input, mut sink: impl FnMut(Record))
     let columns = Columns { shapes, models, lengths, pointers, new_shapes, stems, values, others };
     let count = Some(shapes.0.len()).filter(|&count| count <= MAX_RECORDS)?;
     let context = Context::new(position, time, step);
-    let mut reader = Reader { kind, columns, context, shape: Shape(0), key: Vec::new() };
+    let mut reader = Reader { kind, columns, context, shape: Shape(0), key: Short::new() };
     let mut first = None;
     for &shape in shapes.0 {
         let record = reader.record(shape.into())?;
@@ -38,7 +39,7 @@ struct Reader<'a> {
     columns: Columns<Input<'a>>,
     context: Context,
     shape: Shape,
-    key: Vec<u8>,
+    key: Short,
 }
 
 impl Reader<'_> {
@@ -114,8 +115,8 @@ impl Reader<'_> {
     #[inline]
     fn key(&mut self, seen: &mut Seen) -> Option<Seen> {
         let Self { shape, context, columns, key, .. } = self;
-        key.clear();
         if shape.has(Shape::EMPTY_KEY) {
+            *key = Short::new();
             return context.seen.last().cloned();
         }
         if shape.has(Shape::NEW_PEER) {
@@ -135,10 +136,9 @@ impl Reader<'_> {
             context.bytes.extend_from_within(model.stem.start..model.stem.start + shared);
             seen.stem = start..context.keep(rest).end;
         }
-        key.push(seen.space);
-        key.extend_from_slice(&context.bytes[seen.stem.clone()]);
+        *key = Short::joined(&[seen.space], &context.bytes[seen.stem.clone()]);
         if shape.has(Shape::HAS_PEER) {
-            key.extend_from_slice(&context.peer);
+            key.append(&context.peer);
         }
         (key.len() <= u16::MAX.into()).then_some(model)
     }

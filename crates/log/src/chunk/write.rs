@@ -1,5 +1,6 @@
 //! Chooses a model and a shape for each record.
 
+use inquest_roster::short::{same, shared_prefix};
 use inquest_roster::{Position, encode};
 use inquest_rules::{Cause, Event, RuleId};
 
@@ -148,7 +149,7 @@ impl ChunkWriter {
             self.flag(Shape::NEW_STEM, true);
             let model = self.context.seen[count - 1].clone();
             let base = &self.context.bytes[model.stem.clone()];
-            let shared = base.iter().zip(stem).take_while(|(a, b)| a == b).count();
+            let shared = shared_prefix(base, stem);
             self.columns.lengths.varint(shared as u64);
             self.columns.lengths.varint((stem.len() - shared) as u64);
             self.columns.stems.extend_from_slice(&stem[shared..]);
@@ -166,7 +167,7 @@ impl ChunkWriter {
     /// An earlier event with the same stem: the last, if it is in the same space, else the trigger.
     fn choose_model(&mut self, stem: &[u8], space: u8, cause: &Cause) -> Option<usize> {
         let Context { seen, bytes, .. } = &self.context;
-        let fits = |&index: &usize| index > 0 && bytes[seen[index].stem.clone()] == *stem;
+        let fits = |&index: &usize| index > 0 && same(&bytes[seen[index].stem.clone()], stem);
         let place = &mut self.by_stem[hash(stem) % STEM_PLACES];
         let last = Some(usize::from(std::mem::replace(place, seen.len() as u16))).filter(fits)?;
         match *cause {
@@ -183,12 +184,12 @@ impl ChunkWriter {
     fn put_value(&mut self, value: &[u8], model: &Seen, seen: &mut Seen) {
         let base = &self.context.bytes[model.value.clone()];
         let shared = base.iter().rev().zip(value.iter().rev()).take_while(|(a, b)| a == b).count();
-        let same = shared == value.len() && shared == base.len();
+        let repeats = shared == value.len() && shared == base.len();
         if !self.flag(Shape::HAS_VALUE, !value.is_empty()) {
             return;
         }
         seen.value = model.value.clone();
-        if self.flag(Shape::NEW_VALUE, !same) {
+        if self.flag(Shape::NEW_VALUE, !repeats) {
             self.columns.lengths.varint(shared as u64);
             self.columns.lengths.varint((value.len() - shared) as u64);
             self.columns.values.extend_from_slice(&value[..value.len() - shared]);

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use smallvec::SmallVec;
+use inquest_roster::short::{Short, same};
 
 use super::bucket::Bucket;
 use crate::{Table, Type};
@@ -13,7 +13,7 @@ use crate::{Table, Type};
 pub(super) const NONE: u32 = u32::MAX;
 
 /// A space's byte, and then some columns of a tuple.
-pub(super) type Projection = SmallVec<[u8; 64]>;
+pub(super) type Projection = Short;
 
 pub(super) struct Index {
     pub columns: Columns,
@@ -55,7 +55,7 @@ impl Index {
     pub fn group(&self, buckets: &[Bucket], wanted: &[u8]) -> (u32, usize) {
         let hash = self.hasher.hash_one(wanted) as u32;
         let is_it =
-            |group: &Group| group.hash == hash && *self.columns.of(buckets, group.first) == *wanted;
+            |group: &Group| group.hash == hash && same(&self.columns.of(buckets, group.first), wanted);
         self.groups.find(spread(hash), is_it).map_or((NONE, 0), |it| (it.first, it.size as usize))
     }
 
@@ -107,11 +107,11 @@ impl Index {
 impl Columns {
     fn of(&self, buckets: &[Bucket], id: u32) -> Projection {
         let row = buckets[id as usize].row(0);
-        let (mut projection, mut columns) = (Projection::from_slice(&row.stem[..1]), row.columns());
+        let (mut projection, mut columns) = (Projection::from(&row.stem[..1]), row.columns());
         for (column, &ty) in self.types.iter().enumerate() {
             let bytes = columns.take(ty).unwrap_or_default();
             if self.mask >> column & 1 == 1 {
-                projection.extend_from_slice(bytes);
+                projection.append(bytes);
             }
         }
         projection

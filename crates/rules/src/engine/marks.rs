@@ -1,5 +1,6 @@
 //! The keys that may have to change, each with the changes that touched it.
 
+use inquest_roster::short::{self, same};
 use inquest_roster::{NodeId, Position};
 
 use crate::follows::Trigger;
@@ -48,15 +49,13 @@ impl Marks {
         self.marks.is_empty()
     }
 
-    pub fn push(&mut self, key: &[u8], change: u32, seen: Seen<Derivation>) {
-        let seen = match seen {
-            Seen::Ended => Seen::Ended,
-            Seen::Something => Seen::Something,
-            Seen::Began(derivation) => {
-                self.derivations.push(Some(derivation));
-                Seen::Began(self.derivations.len() as u32 - 1)
-            }
-        };
+    pub fn push_began(&mut self, derivation: Derivation, change: u32) {
+        self.push(derivation.tuple.key(), change, Seen::Began(self.derivations.len() as u32));
+        self.derivations.push(Some(derivation));
+    }
+
+    #[inline]
+    pub fn push(&mut self, key: &[u8], change: u32, seen: Seen<u32>) {
         let mut order = [0; 8];
         let leading = match key {
             [space, .., high, low] if space % 2 == 1 => {
@@ -84,9 +83,9 @@ impl Marks {
     pub fn drain(&mut self, mut visit: impl FnMut(&[u8], &[Mark], Seen<Derivation>)) {
         let key = |mark: &Mark| &self.keys[mark.start..][..mark.len as usize];
         self.marks.sort_unstable_by(|a, b| {
-            a.order.cmp(&b.order).then_with(|| (key(a), a.start).cmp(&(key(b), b.start)))
+            a.order.cmp(&b.order).then_with(|| short::order(key(a), key(b)).then(a.start.cmp(&b.start)))
         });
-        for marks in self.marks.chunk_by(|a, b| a.order == b.order && key(a) == key(b)) {
+        for marks in self.marks.chunk_by(|a, b| a.order == b.order && same(key(a), key(b))) {
             let last = marks[marks.len() - 1];
             let seen = match last.seen {
                 _ if self.is_stale => Seen::Something,

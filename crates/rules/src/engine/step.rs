@@ -8,7 +8,7 @@
 
 use std::cmp::Ordering;
 
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, short};
 
 use super::marks::{Change, Mark, Marks, Seen, release};
 use super::store::{Place, Store};
@@ -133,15 +133,14 @@ impl State {
             if !is_send && !matters(table, solver, &head, phase) {
                 return;
             }
-            let seen = match phase {
-                _ if !is_telling => Seen::Something,
-                Phase::Before => Seen::Ended,
+            match phase {
+                _ if !is_telling => marks.push(head.key(), change, Seen::Something),
+                Phase::Before => marks.push(head.key(), change, Seen::Ended),
                 Phase::After => {
-                    let support = Support::from_slice(solver.plain_support());
-                    Seen::Began(Derivation { tuple: head.clone(), rule: rule.id, support })
+                    let support = solver.plain_support().iter().copied().collect();
+                    marks.push_began(Derivation { tuple: head, rule: rule.id, support }, change);
                 }
-            };
-            marks.push(head.key(), change, seen);
+            }
             marked = true;
         });
         marked
@@ -244,7 +243,7 @@ impl State {
             (None, Some((_, origin))) => (origin.rule, false),
             (Some(best), None) => (best.rule, false),
             (Some(best), Some((row, origin))) => {
-                let same = origin.rule == best.rule && row.value() == best.tuple.value();
+                let same = origin.rule == best.rule && short::same(row.value(), best.tuple.value());
                 (best.rule, same && origin.support().eq(best.support.iter().copied()))
             }
         };

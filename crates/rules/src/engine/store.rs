@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use inquest_roster::short::same;
 use inquest_roster::{NodeId, Position};
 
 use super::bucket::{self, Bucket, Origin};
@@ -200,10 +201,10 @@ impl Space {
         let peer_mask = if pattern.peer().is_some() { self.stem_mask + 1 } else { 0 };
         let masks = self.indexes.iter().map(|index| index.columns.mask).chain([0, self.stem_mask]);
         let lookups = masks.filter_map(|mask| {
-            let mut columns = Projection::from_slice(&[pattern.space]);
+            let mut columns = Projection::from(&[pattern.space][..]);
             for (column, given) in pattern.given().enumerate() {
                 if (mask | peer_mask) >> column & 1 == 1 {
-                    columns.extend_from_slice(given?);
+                    columns.append(given?);
                 }
             }
             Some(self.lookup(mask | peer_mask, &columns))
@@ -278,7 +279,7 @@ impl Space {
 
     #[inline]
     fn bucket_of(&self, stem: &[u8]) -> Option<u32> {
-        let is_it = |&id: &u32| self.buckets[id as usize].stem() == stem;
+        let is_it = |&id: &u32| same(self.buckets[id as usize].stem(), stem);
         self.by_stem.find(self.hasher.hash_one(stem), is_it).copied()
     }
 
