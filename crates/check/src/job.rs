@@ -169,7 +169,18 @@ impl Job {
 
     fn run_pending(&mut self) {
         let Self {
-            cluster, head, frame, pages, heard, pending, lacking, seen, found, leads, received, ..
+            cluster,
+            head,
+            frame,
+            pages,
+            heard,
+            pending,
+            lacking,
+            seen,
+            found,
+            leads,
+            received,
+            ..
         } = self;
         let node = head.signer;
         let mut view = View { hearsay: Some(heard), ..View::new(cluster, head, pages) };

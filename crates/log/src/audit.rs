@@ -133,7 +133,8 @@ fn first_difference(expected: &Rows, found: &Rows, own: bool) -> Option<Discrepa
     fn entry(row: Row<'_>) -> (&[u8], Position, bool) {
         (row.key, row.position, row.live)
     }
-    let agreed = expected.iter().zip(found.iter()).take_while(|&(a, b)| entry(a) == entry(b)).count();
+    let agreed =
+        expected.iter().zip(found.iter()).take_while(|&(a, b)| entry(a) == entry(b)).count();
     let (expected, found) = (expected.get(agreed), found.get(agreed));
     let place = |row: Row| (Key::from_slice(row.key), if own { row.position } else { 0 });
     let first = expected.into_iter().chain(found).map(place).min()?;

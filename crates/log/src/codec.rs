@@ -6,17 +6,48 @@ use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
 use crate::wire::{Input, Put};
 use crate::{Damaged, Entry, Record};
 
-/// Records for the journal, uncompressed.
-pub fn encode_records(records: &[Record]) -> Vec<u8> {
-    let mut out = Vec::with_capacity(records.len() * 48);
-    let mut previous = 0;
-    for record in records {
-        out.delta(record.position, previous);
-        out.sized(record.entry.event().map_or(&[], |event| event.tuple.key()));
-        put_body(record, &mut out);
-        previous = record.position;
+/// Records as the journal holds them, uncompressed.
+#[derive(Debug, Default)]
+pub struct Encoded {
+    bytes: Vec<u8>,
+    previous: Position,
+    records: usize,
+}
+
+impl Encoded {
+    pub fn push(&mut self, record: &Record) {
+        self.bytes.delta(record.position, self.previous);
+        self.bytes.sized(record.entry.event().map_or(&[], |event| event.tuple.key()));
+        put_body(record, &mut self.bytes);
+        (self.previous, self.records) = (record.position, self.records + 1);
     }
-    out
+
+    /// The number of records.
+    pub fn len(&self) -> usize {
+        self.records
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records == 0
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Also gives back the memory that one huge step took.
+    pub fn clear(&mut self) {
+        const KEPT_BYTES: usize = 1 << 20;
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES);
+        (self.previous, self.records) = (0, 0);
+    }
+}
+
+pub fn encode_records(records: &[Record]) -> Vec<u8> {
+    let mut encoded = Encoded::default();
+    records.iter().for_each(|record| encoded.push(record));
+    encoded.bytes
 }
 
 /// The inverse of [`encode_records`].

@@ -29,7 +29,7 @@ mod writer;
 
 pub use audit::{Discrepancy, IndexAudit};
 pub use block::{Block, Opened, Outline};
-pub use codec::{decode_records, encode_records};
+pub use codec::{Encoded, decode_records, encode_records};
 pub use commitment::{Batch, Commitment, Cursor, Message, Span};
 pub use extension::{Abridged, Extension};
 pub use head::Head;

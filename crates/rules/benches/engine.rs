@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use inquest_roster::NodeId;
-use inquest_rules::{Cause, Engine, Event, IpNet, Kind, Program, STANDARD, Tuple, Value};
+use inquest_rules::{
+    Cause, Engine, Event, IpNet, Kind, PREFETCHED_KEYS, Program, STANDARD, Tuple, Value,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
@@ -171,7 +173,10 @@ impl Bench {
     fn run(&mut self, changes: &[Change], mut log: impl FnMut(Event)) {
         let Self { engine, position, out, .. } = self;
         for tick in changes.chunks(CHANGES_A_TICK) {
-            for (tuple, present) in tick {
+            for (index, (tuple, present)) in tick.iter().enumerate() {
+                if index % PREFETCHED_KEYS == 0 {
+                    engine.expect(tick[index..].iter().take(PREFETCHED_KEYS).map(|it| &it.0));
+                }
                 let (at, tuple) = (*position + out.len() as u64, tuple.clone());
                 match engine.program().table(tuple.table()).unwrap().kind {
                     Kind::Input => engine.input(at, tuple, *present, out).unwrap(),

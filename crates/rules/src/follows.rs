@@ -1,7 +1,7 @@
 //! Whether an event follows from the records that it cites, and what it can cause in turn.
 
-use inquest_roster::{NodeId, Position};
 use inquest_roster::short::Short;
+use inquest_roster::{NodeId, Position};
 use smallvec::SmallVec;
 
 use crate::expr::Env;

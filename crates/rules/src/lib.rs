@@ -25,7 +25,7 @@ mod tuple;
 mod value;
 mod warnings;
 
-pub use engine::{Engine, Refused};
+pub use engine::{Engine, PREFETCHED_KEYS, Refused};
 pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;

@@ -145,6 +145,11 @@ impl Atom {
         slots_of(&self.terms[..self.key_columns])
     }
 
+    /// The key's columns, less a message's peer.
+    pub fn stem(&self) -> &[(Type, Option<Slot>)] {
+        &self.terms[..self.key_columns - usize::from(self.is_message)]
+    }
+
     /// The columns whose slots are `bound`, one bit each.
     pub fn given(&self, bound: Slots) -> u32 {
         let is_given = |(_, slot): &(Type, Option<Slot>)| slot.is_some_and(|s| bound >> s & 1 == 1);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::{Claim, Lookup, View};
 use inquest_log::{BlockInfo, Entry, IndexAudit, Opened, Read, Record, Unread};
 use inquest_roster::Position;
-use inquest_rules::{Cause, Engine, Event, Kind, Program};
+use inquest_rules::{Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
 
 use super::Court;
 use super::diagnose::{self, Departure};
@@ -61,8 +61,15 @@ impl Replay {
         self.links.start_block(court.view, block);
         self.last_flush = None;
         let mut earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
+        let mut expected_until = 0;
         for step in records.chunk_by(|_, next| !next.entry.opens_step()) {
             let (position, time) = (step[0].position, step[0].time);
+            if position >= expected_until && step[0].entry.event().is_some() {
+                let coming = records[(position - info.positions.start) as usize..].iter();
+                let openers = coming.take(2 * PREFETCHED_KEYS).filter(|it| it.entry.opens_step());
+                self.engine.expect(openers.filter_map(|it| Some(&it.entry.event()?.tuple)));
+                expected_until = position.saturating_add(2 * PREFETCHED_KEYS as u64);
+            }
             let misdated = match (earliest..=info.closed).contains(&time) {
                 true => step.iter().find(|record| record.time != time),
                 false => Some(&step[0]),

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use inquest_log::{Block, Extension, Head, Log, Record, decode_records, encode_records};
+use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
@@ -124,8 +124,8 @@ impl Life {
 }
 
 impl Storage for Keeper {
-    fn journal(&mut self, records: &[Record]) -> io::Result<()> {
-        self.journal.append(&encode_records(records));
+    fn journal(&mut self, records: &Encoded) -> io::Result<()> {
+        self.journal.append(records.bytes());
         self.journal.sync()
     }
 

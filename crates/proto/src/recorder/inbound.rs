@@ -2,6 +2,7 @@
 
 use inquest_log::{Batch, Entry, ResetReason};
 use inquest_roster::{NodeId, Time};
+use inquest_rules::PREFETCHED_KEYS;
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{Envelope, Fit, LinkMessage, check_batch, heartbeat_ms};
@@ -100,8 +101,9 @@ impl Recorder {
     pub(super) fn log_batch(&mut self, batch: Batch) {
         self.counters.messages_received += batch.messages.len() as u64;
         self.scribe.append(Entry::Batch(Box::new(batch.commitment)));
-        for message in &batch.messages {
-            self.scribe.apply(&Step::Receive(message));
+        for messages in batch.messages.chunks(PREFETCHED_KEYS) {
+            self.scribe.engine.expect(messages.iter().map(|message| &message.tuple));
+            messages.iter().for_each(|message| self.scribe.apply(&Step::Receive(message)));
         }
     }
 

@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_log::{Block, Entry, Head, Record, ResetReason};
+use inquest_log::{Block, Encoded, Entry, Head, ResetReason};
 use inquest_roster::{NodeId, Signer, Time, Timing};
 
 use crate::link::{Receiver, Sender};
@@ -45,7 +45,7 @@ const QUICK_BLOCK_RECORDS: u64 = 4_096;
 /// Where a recorder keeps its log. Each call returns once the data is durable.
 pub(crate) trait Storage {
     /// One tick's records, to be kept whole or not at all.
-    fn journal(&mut self, records: &[Record]) -> io::Result<()>;
+    fn journal(&mut self, records: &Encoded) -> io::Result<()>;
     /// The next block, which holds everything in the journal.
     fn block(&mut self, block: Block) -> io::Result<()>;
 }

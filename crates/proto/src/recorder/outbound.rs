@@ -42,22 +42,14 @@ impl Recorder {
             }
         }
         self.scribe.append(Entry::Flush);
-        let (first, me) = (self.scribe.unsynced.len(), self.scribe.signer.node);
-        self.scribe.apply(&Step::Flush);
-        let sends = &self.scribe.unsynced[first..];
-        let peer_of =
-            |record: &inquest_log::Record| record.entry.event().map(|event| event.tuple.peer());
-        for group in sends.chunk_by(|one, next| peer_of(one) == peer_of(next)) {
-            let Some(link) = peer_of(&group[0]).and_then(|peer| self.links.get_mut(&peer)) else {
-                continue;
-            };
-            for (sent_at, event) in
-                group.iter().filter_map(|r| Some((r.position, r.entry.event()?)))
-            {
-                let tuple = event.tuple.mirrored(me);
-                link.sender.push(now.steady, Message { tuple, present: event.present, sent_at });
+        let (me, links) = (self.scribe.signer.node, &mut self.links);
+        let _ = self.scribe.run_with(&Step::Flush, None, |record| {
+            let Some(event) = record.entry.event() else { return };
+            if let Some(link) = links.get_mut(&event.tuple.peer()) {
+                let (tuple, present) = (event.tuple.mirrored(me), event.present);
+                link.sender.push(now.steady, Message { tuple, present, sent_at: record.position });
             }
-        }
+        });
     }
 
     /// Signs and sends what is due on each link. Everything logged so far is durable.

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_log::{Block, Entry, Note, Packer, Record};
+use inquest_log::{Block, Encoded, Entry, Note, Packer, Record};
 use inquest_roster::{Position, Signer, Time};
 use inquest_rules::{Engine, Event, Refused, TableId};
 
 use crate::{Change, Conduct, Scene, Step};
+
+/// After a step with more events than this, their memory is given back.
+const KEPT_EVENTS: usize = 8_192;
 
 pub(super) struct Scribe {
     pub cluster: Arc<Cluster>,
@@ -21,7 +24,7 @@ pub(super) struct Scribe {
     pub time: Time,
     pub closed: Time,
     /// The records that neither the journal nor a block holds yet.
-    pub unsynced: Vec<Record>,
+    pub unsynced: Encoded,
     /// Changes to watched tables among those records.
     pub changes: Vec<Change>,
     step: Position,
@@ -60,7 +63,7 @@ impl Scribe {
             version,
             time: closed,
             closed,
-            unsynced: Vec::new(),
+            unsynced: Encoded::default(),
             changes: Vec::new(),
             events: Vec::new(),
             watched: 0,
@@ -86,7 +89,17 @@ impl Scribe {
     }
 
     /// Runs a step and logs its events, with the note on the first.
-    pub fn run(&mut self, step: &Step, mut note: Option<Box<Note>>) -> Result<(), Refused> {
+    pub fn run(&mut self, step: &Step, note: Option<Box<Note>>) -> Result<(), Refused> {
+        self.run_with(step, note, |_| {})
+    }
+
+    /// As `run`, and shows each record as it was logged.
+    pub fn run_with(
+        &mut self,
+        step: &Step,
+        mut note: Option<Box<Note>>,
+        mut logged: impl FnMut(&Record),
+    ) -> Result<(), Refused> {
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
         for event in events.drain(..) {
@@ -94,8 +107,11 @@ impl Scribe {
                 let (tuple, present) = (event.tuple.clone(), event.present);
                 self.changes.push(Change { position: self.position(), tuple, present });
             }
-            self.append(Entry::Event { event, note: note.take() });
+            let mut record = self.place(Entry::Event { event, note: note.take() });
+            self.log(&mut record);
+            logged(&record);
         }
+        events.shrink_to(KEPT_EVENTS);
         self.events = events;
         result
     }
@@ -106,19 +122,28 @@ impl Scribe {
     }
 
     pub fn append(&mut self, entry: Entry) -> Position {
+        let (position, mut record) = (self.position(), self.place(entry));
+        self.log(&mut record);
+        position
+    }
+
+    #[inline]
+    fn place(&mut self, entry: Entry) -> Record {
         let position = self.position();
         if entry.opens_step() {
             self.step = position;
         }
-        let mut record = Record { position, time: self.time, step: self.step, entry };
-        self.conduct.record(scene!(self), &mut record);
-        if self.conduct.indexes(scene!(self), &record) {
-            self.packer.push(&record);
+        Record { position, time: self.time, step: self.step, entry }
+    }
+
+    fn log(&mut self, record: &mut Record) {
+        self.conduct.record(scene!(self), record);
+        if self.conduct.indexes(scene!(self), record) {
+            self.packer.push(record);
         } else {
-            self.packer.push_unindexed(&record);
+            self.packer.push_unindexed(record);
         }
         self.unsynced.push(record);
-        position
     }
 
     /// The caller has flushed, and has logged every reset that is due by `self.time`.

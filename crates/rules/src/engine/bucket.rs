@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use inquest_roster::Position;
+use inquest_roster::{Position, short};
 use smallvec::SmallVec;
 
 use crate::row::Row;
@@ -66,6 +66,13 @@ impl Bucket {
         self.lines().binary_search_by_key(&peer, peer_of)
     }
 
+    /// Reads a few bytes, spread so that a bucket of usual size ends up in the cache.
+    #[inline]
+    pub fn touch(&self) -> u8 {
+        let (bytes, last) = (&self.bytes[..], self.bytes.len().saturating_sub(1));
+        (0..=3).fold(0, |sum, part| sum ^ bytes.get(last * part / 3).copied().unwrap_or(0))
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = u16> {
         self.lines().iter().map(peer_of)
     }
@@ -75,6 +82,7 @@ impl Bucket {
         self.read(number).0
     }
 
+    #[inline]
     pub fn row_with_origin(&self, number: usize) -> (Row<'_>, Option<Origin<'_>>) {
         let (row, origin) = self.read(number);
         let origin = origin.split_first_chunk().map(|(&rule, distances)| Origin {
@@ -135,7 +143,7 @@ impl Bucket {
     fn splice(&mut self, old: Range<usize>, new: &[u8], coming: usize) {
         let len = self.bytes.len();
         let (kept, added) = new.split_at(new.len().min(old.len()));
-        self.bytes[old.start..][..kept.len()].copy_from_slice(kept);
+        short::copy(&mut self.bytes[old.start..], kept);
         if !added.is_empty() {
             if len + added.len() > self.bytes.capacity() {
                 self.bytes.reserve_exact(added.len() + coming + len / 4);

@@ -54,8 +54,9 @@ impl Index {
     /// The first bucket that has these columns, and how many there are.
     pub fn group(&self, buckets: &[Bucket], wanted: &[u8]) -> (u32, usize) {
         let hash = self.hasher.hash_one(wanted) as u32;
-        let is_it =
-            |group: &Group| group.hash == hash && same(&self.columns.of(buckets, group.first), wanted);
+        let is_it = |group: &Group| {
+            group.hash == hash && same(&self.columns.of(buckets, group.first), wanted)
+        };
         self.groups.find(spread(hash), is_it).map_or((NONE, 0), |it| (it.first, it.size as usize))
     }
 

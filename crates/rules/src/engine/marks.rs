@@ -2,7 +2,10 @@
 
 use inquest_roster::short::{self, same};
 use inquest_roster::{NodeId, Position};
+use smallvec::SmallVec;
 
+use super::PREFETCHED_KEYS;
+use super::step::State;
 use crate::follows::Trigger;
 use crate::{Derivation, Tuple};
 
@@ -72,31 +75,51 @@ impl Marks {
 
     /// The peers of marked sends, ascending.
     pub fn peers(&self) -> Vec<NodeId> {
-        let mut peers: Vec<_> = self.marks.iter().map(Mark::peer).collect();
-        peers.sort_unstable();
-        peers.dedup();
+        let mut peers = Vec::new();
+        for peer in self.marks.iter().map(Mark::peer) {
+            if let Err(at) = peers.binary_search(&peer) {
+                peers.insert(at, peer);
+            }
+        }
         peers
     }
 
     /// Visits each key once, with its marks from the oldest on and what the last one saw, and forgets
     /// them. Sends come by peer and then by key; others by key.
-    pub fn drain(&mut self, mut visit: impl FnMut(&[u8], &[Mark], Seen<Derivation>)) {
+    pub fn drain(
+        &mut self,
+        state: &mut State,
+        mut visit: impl FnMut(&mut State, &[u8], &[Mark], Seen<Derivation>),
+    ) {
         let key = |mark: &Mark| &self.keys[mark.start..][..mark.len as usize];
         self.marks.sort_unstable_by(|a, b| {
-            a.order.cmp(&b.order).then_with(|| short::order(key(a), key(b)).then(a.start.cmp(&b.start)))
+            let by_key = || short::order(key(a), key(b)).then(a.start.cmp(&b.start));
+            a.order.cmp(&b.order).then_with(by_key)
         });
-        for marks in self.marks.chunk_by(|a, b| a.order == b.order && same(key(a), key(b))) {
-            let last = marks[marks.len() - 1];
-            let seen = match last.seen {
-                _ if self.is_stale => Seen::Something,
-                Seen::Ended => Seen::Ended,
-                Seen::Began(at) => {
-                    self.derivations[at as usize].take().map_or(Seen::Something, Seen::Began)
-                }
-                Seen::Something => Seen::Something,
-            };
-            visit(key(&last), marks, seen);
+        let mut groups = self.marks.chunk_by(|a, b| a.order == b.order && same(key(a), key(b)));
+        let mut coming = SmallVec::<[&[Mark]; PREFETCHED_KEYS]>::new();
+        loop {
+            coming.clear();
+            coming.extend(groups.by_ref().take(PREFETCHED_KEYS));
+            match coming.len() {
+                0 => break,
+                1..4 => {}
+                _ => state.store.prefetch(coming.iter().map(|marks| key(&marks[0]))),
+            }
+            for &marks in &coming {
+                let last = marks[marks.len() - 1];
+                let seen = match last.seen {
+                    _ if self.is_stale => Seen::Something,
+                    Seen::Ended => Seen::Ended,
+                    Seen::Began(at) => {
+                        self.derivations[at as usize].take().map_or(Seen::Something, Seen::Began)
+                    }
+                    Seen::Something => Seen::Something,
+                };
+                visit(state, key(&last), marks, seen);
+            }
         }
+        drop(coming);
         self.clear();
     }
 

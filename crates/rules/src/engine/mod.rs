@@ -19,6 +19,9 @@ use crate::rule::Role;
 use crate::solve::Source;
 use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Table, Tuple};
 
+/// How many keys to give [`Engine::expect`] at a time.
+pub const PREFETCHED_KEYS: usize = 32;
+
 /// One node's live tuples, kept equal to what the rules give.
 ///
 /// Each method that takes `out` appends the events of one step to it. The first gets position `at`,
@@ -154,15 +157,23 @@ impl Engine {
         if is_belief { self.step(at, event, out) } else { out.push(event) }
     }
 
+    /// Says that these tuples come next. It changes nothing but how soon their steps are done.
+    pub fn expect<'a>(&mut self, tuples: impl Iterator<Item = &'a Tuple>) {
+        self.state.store.prefetch(tuples.map(Tuple::key));
+    }
+
     /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
     pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
         let mut keys = self.message_keys(peer, Table::space);
         keys.sort_unstable_by(|a, b| a.key().cmp(b.key()));
         let out = &mut Output { events: out, next: at };
-        for tuple in keys {
-            let place = self.place(&tuple);
-            let event = Event { tuple, present: false, cause: Cause::Reset { reset } };
-            self.state.apply(&self.program, event, place, out);
+        for keys in keys.chunks(PREFETCHED_KEYS) {
+            self.expect(keys.iter());
+            for tuple in keys.iter().cloned() {
+                let place = self.place(&tuple);
+                let event = Event { tuple, present: false, cause: Cause::Reset { reset } };
+                self.state.apply(&self.program, event, place, out);
+            }
         }
         self.state.settle(&self.program, out);
     }

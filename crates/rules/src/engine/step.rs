@@ -158,15 +158,15 @@ impl State {
             }
             let (mut marks, newest) =
                 (std::mem::take(&mut self.dirty[table]), out.next.wrapping_sub(1));
-            marks.drain(|key, marks, seen| {
+            marks.drain(self, |state, key, marks, seen| {
                 let (last, earlier) = marks.split_last().expect("a marked key has a mark");
                 let is_alone = earlier.iter().all(|mark| matches!(mark.seen, Seen::Ended));
-                let is_fresh = self.changes[last.change as usize].position == newest;
+                let is_fresh = state.changes[last.change as usize].position == newest;
                 let best = match seen {
                     Seen::Began(derivation) if is_alone && is_fresh => Some(derivation),
-                    _ => self.best(program, space, &key[1..]),
+                    _ => state.best(program, space, &key[1..]),
                 };
-                self.revise(program, key, marks, best, None, out);
+                state.revise(program, key, marks, best, None, out);
             });
             self.dirty[table] = marks;
         }
@@ -178,14 +178,14 @@ impl State {
     /// Where a key can have only one derivation, the last mark tells whether it has one.
     pub fn flush(&mut self, program: &Program, out: &mut Output) {
         let mut sends = std::mem::take(&mut self.sends);
-        sends.drain(|key, marks, seen| {
+        sends.drain(self, |state, key, marks, seen| {
             let best = match seen {
                 Seen::Ended => None,
                 Seen::Began(derivation) => Some(derivation),
-                Seen::Something => self.best(program, key[0], &key[1..]),
+                Seen::Something => state.best(program, key[0], &key[1..]),
             };
-            let session = self.opened.binary_search_by_key(&marks[0].peer(), |&(peer, _)| peer);
-            self.revise(program, key, marks, best, session.ok().map(|at| self.opened[at].1), out);
+            let session = state.opened.binary_search_by_key(&marks[0].peer(), |&(peer, _)| peer);
+            state.revise(program, key, marks, best, session.ok().map(|at| state.opened[at].1), out);
         });
         self.sends = sends;
         self.end_tick();

@@ -2,8 +2,10 @@
 //!
 //! Rows come back in no particular order. Whatever the engine emits is sorted first.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
+use std::hint::black_box;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -21,6 +23,8 @@ use crate::{Kind, Pattern, Program, RuleId, Table, Tuple};
 
 pub(super) struct Store {
     pub spaces: Vec<Space>,
+    /// Buckets on their way into the cache, by space and number.
+    coming: Vec<(u8, u32)>,
 }
 
 /// The tuples of one table in one direction.
@@ -30,7 +34,6 @@ pub(super) struct Space {
     buckets: Vec<Bucket>,
     free: Vec<u32>,
     by_stem: HashTable<u32>,
-    hasher: RandomState,
     indexes: Vec<Index>,
     /// The stem's columns, one bit each.
     stem_mask: u32,
@@ -42,6 +45,8 @@ pub(super) struct Space {
     /// For [`Self::keys_of`], until the next row is added: peers and their buckets, sorted.
     by_peer: Vec<(u16, u32)>,
     was_scanned: bool,
+    /// The spaces in which a change here, or a new evaluation, looks up the same stem.
+    companions: Vec<u8>,
 }
 
 /// Where a key's row is or would go, until its space next changes.
@@ -86,7 +91,40 @@ impl Store {
                 space.indexes.push(Index::new(program.table_at(probe.atom.space), mask));
             }
         }
-        Self { spaces }
+        for rule in &program.rules {
+            let head = &rule.head;
+            let alike = rule.body.atoms.iter().filter(|atom| atom.stem() == head.stem());
+            for atom in alike.filter(|_| !head.is_message) {
+                for (one, other) in [(atom.space, head.space), (head.space, atom.space)] {
+                    let companions = &mut spaces[usize::from(one)].companions;
+                    companions.extend((!companions.contains(&other)).then_some(other));
+                }
+            }
+        }
+        Self { spaces, coming: Vec::new() }
+    }
+
+    /// Brings the rows that a change to these keys will read into the processor's cache.
+    ///
+    /// Finding one row misses the cache three times, each after the last. Here the misses of all
+    /// the keys overlap. The keys may be any bytes.
+    pub fn prefetch<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) {
+        let Self { spaces, coming } = self;
+        coming.clear();
+        for key in keys {
+            let Some(own) = key.first().and_then(|&own| spaces.get(usize::from(own))) else {
+                continue;
+            };
+            let hash = hash_stem(split_peer(key, own.peer_len != 0).0);
+            for &space in [key[0]].iter().chain(&own.companions) {
+                let likely = spaces[usize::from(space)].by_stem.find(hash, |_| true);
+                coming.extend(likely.map(|&id| (space, id)));
+            }
+        }
+        let buckets =
+            coming.iter().map(|&(space, id)| &spaces[usize::from(space)].buckets[id as usize]);
+        black_box(buckets.clone().map(Bucket::len).sum::<usize>());
+        black_box(buckets.fold(0, |sum, bucket| sum ^ bucket.touch()));
     }
 
     /// For a space of the program's.
@@ -248,7 +286,7 @@ impl Space {
         let is_last = self.buckets[id as usize].len() == 1;
         if is_last {
             self.indexes.iter_mut().for_each(|index| index.remove(&self.buckets, id));
-            let hash = self.hasher.hash_one(self.buckets[id as usize].stem());
+            let hash = hash_stem(self.buckets[id as usize].stem());
             if let Ok(entry) = self.by_stem.find_entry(hash, |&other| other == id) {
                 entry.remove();
             }
@@ -272,7 +310,7 @@ impl Space {
             self.buckets.len() as u32 - 1
         });
         self.buckets[id as usize].start(stem, self.peer_len);
-        let hash = |&id: &u32| self.hasher.hash_one(self.buckets[id as usize].stem());
+        let hash = |&id: &u32| hash_stem(self.buckets[id as usize].stem());
         self.by_stem.insert_unique(hash(&id), id, hash);
         id
     }
@@ -280,7 +318,7 @@ impl Space {
     #[inline]
     fn bucket_of(&self, stem: &[u8]) -> Option<u32> {
         let is_it = |&id: &u32| same(self.buckets[id as usize].stem(), stem);
-        self.by_stem.find(self.hasher.hash_one(stem), is_it).copied()
+        self.by_stem.find(hash_stem(stem), is_it).copied()
     }
 
     /// The rows that have `columns` under `mask`, and their number. Through an index, that counts
@@ -355,6 +393,15 @@ impl Rows for Cursor<'_> {
     fn next_row(&mut self) -> Option<Row<'_>> {
         self.next()
     }
+}
+
+/// Leaves out the space, so that one hash serves a key's companions too.
+#[inline]
+fn hash_stem(stem: &[u8]) -> u64 {
+    static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    let mut hasher = SEED.build_hasher();
+    hasher.write(stem.get(1..).unwrap_or_default());
+    hasher.finish()
 }
 
 #[inline]

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::{Cluster, View};
-use inquest_log::{Block, Entry, Head, Log, PageSet, Record, ResetReason};
+use inquest_log::{Block, Encoded, Entry, Head, Log, PageSet, Record, ResetReason, decode_records};
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
 };
@@ -53,9 +53,9 @@ pub struct Disk {
 }
 
 impl Storage for Disk {
-    fn journal(&mut self, records: &[Record]) -> io::Result<()> {
+    fn journal(&mut self, records: &Encoded) -> io::Result<()> {
         self.check()?;
-        self.journal.extend_from_slice(records);
+        self.journal.extend(decode_records(records.bytes()).unwrap());
         Ok(())
     }
 
