@@ -1,5 +1,6 @@
 //! `old`: the same questions about 29 days ago and about the last minute, from a cold disk.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,7 +12,9 @@ use super::judge::Case;
 use crate::sim::Past;
 
 const DAY_MS: u64 = 86_400_000;
-const DAYS: u64 = 29;
+const DAYS: u64 = 40;
+/// The old questions are about this day, so they have a whole lookback behind them.
+const OLD_DAY: u64 = DAYS - 29;
 /// Events a node a second while the past is written.
 const THINNED_RATE: u32 = 100;
 /// Long enough for the load to have originated all its prefixes.
@@ -23,12 +26,15 @@ impl Bench {
             (Time::now().minus_ms(DAYS * DAY_MS + 3_600_000), self.options.daily_s * 1_000);
         let mut past = Past::begin(&self.lab, began, THINNED_RATE)?;
         past.run(FILL_MS);
-        *self.past.get_mut() = Some(past);
-        let old = self.plant_everyday().await?;
-        let mut past = self.past.get_mut().take().expect("planting leaves the past in place");
         eprintln!("writing {DAYS} days, with {} s of recording in each", self.options.daily_s);
+        let mut old = Vec::new();
         for day in 1..=DAYS {
             past.run(daily_ms);
+            if day == OLD_DAY + 1 {
+                *self.past.get_mut() = Some(past);
+                old = self.plant_everyday().await?;
+                past = self.past.get_mut().take().expect("planting leaves the past in place");
+            }
             past.switch_on_at(began.plus_ms(day * DAY_MS))?;
             // Ctrl-C is heard only between steps.
             tokio::task::yield_now().await;
@@ -45,6 +51,7 @@ impl Bench {
         self.figures.put("recorded_s_each_day", self.options.daily_s);
         self.figures
             .put("fleet_events", usage.iter().flatten().map(|node| node.events).sum::<u64>());
+        self.restart_cold().await?;
         old.count_breaches(&recent);
         old.put_zeros(&mut self.figures);
         recent.put_answers("recent_", &mut self.figures);
@@ -54,13 +61,20 @@ impl Bench {
         Ok(())
     }
 
+    /// `recover`, on this history and from a cold disk.
+    async fn restart_cold(&mut self) -> Result<()> {
+        let mut restarts = Vec::new();
+        for _ in 0..self.options.repeats {
+            let victim = self.any_correct();
+            restarts.push(self.restart(victim, uncache_all).await?);
+        }
+        self.put_restarts(&restarts);
+        Ok(())
+    }
+
     async fn ask_cold(&self, cases: &[Case]) -> Result<Score> {
         let way = Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?;
-        let files = walkdir::WalkDir::new(self.lab.dir.path()).into_iter().flatten();
-        // A file may have been replaced since it was listed.
-        files
-            .filter(|entry| entry.file_type().is_file())
-            .for_each(|entry| drop(uncache(entry.path())));
+        uncache_all(self.lab.dir.path())?;
         let cases = cases.iter().cycle().take(self.options.questions());
         let answers =
             way.on_schedule(cases.clone(), Duration::from_secs(1) / self.options.qps).await;
@@ -68,8 +82,20 @@ impl Bench {
     }
 }
 
+fn uncache_all(folder: &Path) -> std::io::Result<()> {
+    let files = walkdir::WalkDir::new(folder).into_iter().flatten();
+    for file in files.filter(|entry| entry.file_type().is_file()) {
+        match uncache(file.path()) {
+            // It was replaced after it was listed.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            outcome => outcome?,
+        }
+    }
+    Ok(())
+}
+
 /// Takes a file out of the page cache, where the system allows that.
-fn uncache(path: &std::path::Path) -> std::io::Result<()> {
+fn uncache(path: &Path) -> std::io::Result<()> {
     let file = std::fs::File::open(path)?;
     file.sync_all()?;
     #[cfg(target_os = "linux")]

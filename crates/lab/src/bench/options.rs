@@ -59,7 +59,7 @@ pub struct Options {
     /// wide, deep, absent: ask this many times at once, while everyday questions go on
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub at_once: u32,
-    /// wide, deep, absent, recover: how many times to measure
+    /// wide, deep, absent, old, recover: how many times to measure
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
     pub repeats: u32,
     /// Added to each of the asker's round trips [default: 20 for deep, else 0]

@@ -1,6 +1,7 @@
 //! The workloads that time recording. Both give confirmed inputs, and later ask for each of them.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -68,7 +69,7 @@ impl Bench {
         self.steady_load().await?;
         let meter = Meter::start(&self.lab, self.notaries()).await;
         let (from, mut probes) = (Time::now(), Vec::new());
-        let (mut serving_s, mut recording_s) = (Vec::new(), Vec::new());
+        let mut restarts = Vec::new();
         for _ in 0..self.options.repeats {
             let victim = *victims.choose(&mut self.rng).expect("there are victims");
             let name = self.lab.name(victim);
@@ -76,24 +77,40 @@ impl Bench {
             let mut probe = self.probes(1, Some(victim)).await?.remove(0);
             self.write(std::slice::from_mut(&mut probe.plot)).await?;
             probes.push(probe);
-            self.lab.kill(&[victim]).await?;
-            if self.options.wipe {
-                std::fs::remove_dir_all(self.lab.dir.data_path(&name))?;
-            }
-            let started = Instant::now();
-            self.lab.start(&[victim]).await?;
-            serving_s.push(started.elapsed().as_secs_f64());
-            self.lab.recording(&[victim]).await?;
-            recording_s.push(started.elapsed().as_secs_f64());
+            let wipe = |data: &Path| {
+                if self.options.wipe { std::fs::remove_dir_all(data) } else { Ok(()) }
+            };
+            restarts.push(self.restart(victim, wipe).await?);
             sleep(SPREAD).await;
         }
         let cpu_us = meter.finish(&mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
         self.ask_after(&probes, from).await?;
+        self.put_restarts(&restarts);
+        Ok(())
+    }
+
+    /// Kills a node, lets `meanwhile` at its data, and starts it. Gives the seconds until it served
+    /// and until it recorded.
+    pub(super) async fn restart(
+        &self,
+        node: NodeId,
+        meanwhile: impl FnOnce(&Path) -> std::io::Result<()>,
+    ) -> Result<(f64, f64)> {
+        self.lab.kill(&[node]).await?;
+        meanwhile(&self.lab.dir.data_path(&self.lab.name(node)))?;
+        let started = Instant::now();
+        self.lab.start(&[node]).await?;
+        let serving_s = started.elapsed().as_secs_f64();
+        self.lab.recording(&[node]).await?;
+        Ok((serving_s, started.elapsed().as_secs_f64()))
+    }
+
+    pub(super) fn put_restarts(&mut self, restarts: &[(f64, f64)]) {
+        let (serving_s, recording_s): (Vec<_>, Vec<_>) = restarts.iter().copied().unzip();
         self.figures.measure("serving_after_worst_s", quantile(&serving_s, 1.0));
         self.figures.measure("recording_after_median_s", quantile(&recording_s, 0.5));
         self.figures.measure("recording_after_worst_s", quantile(&recording_s, 1.0));
-        Ok(())
     }
 
     /// Probes that are yet to be written.

@@ -26,7 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use inquest_roster::Hash;
 use parking_lot::Mutex;
-pub(crate) use past::Past;
+pub use past::Past;
 use serde::Serialize;
 pub use summary::{Summary, Tally};
 

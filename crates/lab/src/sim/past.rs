@@ -22,8 +22,10 @@ use crate::seeded;
 
 const STEP_MS: u64 = 250;
 const START_LIMIT_MS: u64 = 60_000;
+/// Snapshots then come by the size of the state alone, about as often as they do at full rate.
+const SNAPSHOT_FLOOR: u64 = 4096;
 
-pub(crate) struct Past {
+pub struct Past {
     lab: Lab,
     world: World,
     loads: Vec<Load>,
@@ -36,7 +38,8 @@ impl Past {
         let (mut hosts, mut loads) = (Vec::new(), Vec::new());
         for node in lab.nodes() {
             let key = read_key(&lab.dir.key_path(&lab.name(node)))?;
-            hosts.push(Host::new(node, key, &cluster, seed));
+            let host = Host::new(node, key, &cluster, seed);
+            hosts.push(Host { snapshot_floor: Some(SNAPSHOT_FLOOR), ..host });
             loads.push(Load::new(&lab.plan, node.index(), rate, time));
         }
         let network = Network::new(seeded(seed, "network", 0));
