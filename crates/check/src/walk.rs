@@ -48,8 +48,8 @@ pub struct Verdict {
 pub enum Refused {
     #[error("{asked} is newer than the sealed horizon, {horizon}")]
     TooNew { asked: Time, horizon: Time },
-    #[error("{asked} is past retention; history is kept back to {oldest}")]
-    TooOld { asked: Time, oldest: Time },
+    #[error("that is past retention; history is kept back to {oldest}")]
+    TooOld { oldest: Time },
 }
 
 impl Walk {
@@ -64,7 +64,7 @@ impl Walk {
             if scope.to > seal.horizon() {
                 return Err(Refused::TooNew { asked: scope.to, horizon: seal.horizon() });
             } else if scope.from < oldest {
-                return Err(Refused::TooOld { asked: scope.from, oldest });
+                return Err(Refused::TooOld { oldest });
             }
         }
         let (jobs, waiting, out, tables, families) = Default::default();
@@ -121,13 +121,22 @@ impl Walk {
             tasks.push(Task::Look(look));
             *round_trips = job.round_trips.max(*round_trips);
         }
-        if let Subject::Event { position, .. } = self.question.subject
-            && let Some(Ok(finding)) = job.found.get(&Task::Look(Look::Dated { position }))
-            && let Finding::Dated(time) = **finding
-        {
+        self.jobs.insert(job.node(), job);
+        if let Some(Ok(time)) = self.event_time() {
             (self.question.scope.from, self.question.scope.to) = (time, time);
         }
-        self.jobs.insert(job.node(), job);
+    }
+
+    /// For a question about one record, its time once that has been read. Only then is it known
+    /// whether the question is past retention.
+    pub fn event_time(&self) -> Option<Result<Time, Refused>> {
+        let Subject::Event { node, position } = self.question.subject else { return None };
+        let look = Look::dated(position, &self.cluster, &self.seal);
+        let Look::Dated { kept_from: oldest, .. } = look else { return None };
+        match **self.jobs.get(&node)?.found.get(&Task::Look(look))?.as_ref().ok()? {
+            Finding::Dated(time) => Some(time.ok_or(Refused::TooOld { oldest })),
+            _ => None,
+        }
     }
 
     /// How many records and lookups the finished jobs have checked.

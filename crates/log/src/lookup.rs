@@ -23,6 +23,19 @@ pub struct Version {
     pub live: bool,
 }
 
+/// How far a search for changes goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    /// The prefix is a whole key. Then a snapshot in which it is live says where it last changed.
+    pub whole_key: bool,
+    /// The search ends after this many snapshots.
+    pub snapshots: usize,
+}
+
+impl Reach {
+    pub const ALL: Self = Self { whole_key: false, snapshots: usize::MAX };
+}
+
 impl Log<'_> {
     /// The live keys with this prefix, in key order. For a whole key, `version` is much cheaper.
     pub fn state(&self, prefix: &[u8], before: Position) -> Read<Vec<Version>> {
@@ -67,9 +80,20 @@ impl Log<'_> {
         positions: Range<Position>,
         limit: usize,
     ) -> Read<Vec<Version>> {
+        self.changes_within(prefix, positions, limit, Reach::ALL)
+    }
+
+    /// As `changes`. Without a `reach`, a quiet key costs a run for each snapshot in the span.
+    pub fn changes_within(
+        &self,
+        prefix: &[u8],
+        positions: Range<Position>,
+        limit: usize,
+        mut reach: Reach,
+    ) -> Read<Vec<Version>> {
         let mut walk = Walk::new(self, prefix, positions.end, Some(positions.start))?;
         let mut found = Vec::new();
-        while walk.cursor > walk.floor && found.len() < limit {
+        while walk.cursor > walk.floor && found.len() < limit && reach.snapshots > 0 {
             let block = self.locate(walk.cursor - 1)?;
             let (had, wanted) = (found.len(), positions.start..walk.cursor);
             walk.scan(&block, Part::Own, |row| {
@@ -79,10 +103,12 @@ impl Log<'_> {
             let mut next = block.info.positions.start;
             if found.len() == had && part == Part::Digest && next > walk.floor {
                 // A quiet key: the digest says where it last changed, if it did.
-                let mut latest = from;
-                walk.scan(&block, part, |row| latest = latest.max(row.position + 1))?;
-                next = next.min(latest);
+                let mut latest = None;
+                walk.scan(&block, part, |row| latest = latest.max(Some(row.position + 1)))?;
+                let earliest = if reach.whole_key { 0 } else { from };
+                next = next.min(latest.map_or(from, |latest| latest.max(earliest)));
             }
+            reach.snapshots -= usize::from(block.info.has_snapshot);
             walk.step(&block, next)?;
         }
         found.sort_by_key(|version| version.position);

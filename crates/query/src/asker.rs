@@ -140,6 +140,9 @@ impl Asker {
                 walk.finish(job.unwrap_or_else(|e| std::panic::resume_unwind(e.into_panic())));
                 back = out.try_join_next();
             }
+            if let Some(Err(refused)) = walk.event_time() {
+                return Err(AskError::Refused { refused, stalled: false });
+            }
             progress(walk.progress());
         }
     }

@@ -10,7 +10,7 @@ use inquest_log::{Read, Record, Unread};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Obstacle, Pattern, Support};
 
-use super::changes::versions;
+use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions};
 use super::effects::all_versions;
 use super::scrutiny::{Scrutinised, Scrutiny};
 use super::{Look, Rigour, state};
@@ -206,7 +206,8 @@ impl Sweep<'_> {
             if !is_input || pattern.exact_key().is_some() || self.watched.contains(pattern) {
                 continue;
             }
-            let latest = versions(self.view, pattern, self.view.floor..at, MAX_RETRACTIONS)?.0;
+            let latest =
+                recent_versions(self.view, pattern, at, MAX_RETRACTIONS, SNAPSHOTS_FOR_ALL)?;
             let last: BTreeMap<_, _> = latest.into_iter().map(|v| (v.key, v.live)).collect();
             let gone = last.iter().filter(|(_, live)| !**live);
             let gone = gone.filter_map(|(key, _)| program.pattern_of_key(key));
@@ -218,7 +219,11 @@ impl Sweep<'_> {
 
 pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Position>> {
     let end = view.position_after(scope.to)?;
-    let last = versions(view, pattern, view.floor..end, 1)?.0.pop();
+    // Every node that an absence reaches is asked about the inputs that it lacked.
+    let table = view.cluster.latest_program().table(pattern.table());
+    let is_given = table.is_none_or(|table| matches!(table.kind, Kind::Input | Kind::Choice));
+    let snapshots = if is_given { SNAPSHOTS_FOR_ALL } else { SNAPSHOTS_FOR_ONE };
+    let last = recent_versions(view, pattern, end, 1, snapshots)?.pop();
     Ok(last.filter(|last| !last.live).map(|last| last.position))
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use inquest_log::{Read, Record, Version};
+use inquest_log::{Reach, Read, Record, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
@@ -15,6 +15,12 @@ pub(super) const MAX_VERSIONS: usize = 100_000;
 const MAX_RECORDS: usize = 4096;
 /// How far past an empty window the next change is looked for.
 const NEAREST_MS: u64 = 3_600_000;
+/// The first stretch that is searched for it. Each further one is eight times as long.
+const FIRST_STRETCH_MS: u64 = 8_000;
+/// A key that is gone leaves no trace in later snapshots, so a search for its removal reads a run
+/// for each. These many are read for what was asked about, and for what a whole fleet is asked.
+pub(super) const SNAPSHOTS_FOR_ONE: usize = 32;
+pub(super) const SNAPSHOTS_FOR_ALL: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
@@ -59,14 +65,14 @@ impl Changes {
         let end = view.position_after(scope.to)?;
         let mut search = Search { view, pattern, kind, found: Self::default() };
         if scope.is_instant() {
-            search.found.latest = Vec::from_iter(search.last_before(end)?);
+            search.found.latest = Vec::from_iter(search.last_before(end, usize::MAX)?);
             search.found.count = search.found.latest.len() as u64;
         } else {
             let start = view.position_after(scope.from.minus_ms(1))?;
             search.window(start..end, usize::from(limit))?;
             if search.found.latest.is_empty() && !search.found.more {
-                let earlier = search.last_before(start)?;
-                let later = first_after(view, pattern, scope.to, kind)?;
+                let earlier = search.last_before(start, SNAPSHOTS_FOR_ONE)?;
+                let later = first_after(view, pattern, scope.to, NEAREST_MS, kind)?;
                 search.found.nearest = earlier.into_iter().chain(later).collect();
                 search.found.more = false;
             }
@@ -106,12 +112,11 @@ impl Search<'_> {
     }
 
     /// The last change before `end`, or else the newest record that has stood since the lookback.
-    fn last_before(&mut self, end: Position) -> Read<Option<Changed>> {
+    fn last_before(&mut self, end: Position, snapshots: usize) -> Read<Option<Changed>> {
         let (mut until, mut limit, mut renewal) = (end, 1, None);
         loop {
-            let prefix = self.pattern.prefix();
-            let newest =
-                self.view.log.changes(&prefix, self.view.floor.min(until)..until, limit)?;
+            let positions = self.view.floor.min(until)..until;
+            let newest = under_prefix(self.view, self.pattern, positions, limit, snapshots)?;
             for version in newest.iter().rev().filter(|v| self.pattern.matches_key(&v.key)) {
                 match self.matching(version)? {
                     Some(change) if change.is_real() => return Ok(Some(change)),
@@ -165,31 +170,61 @@ pub(super) fn versions(
     positions: Range<Position>,
     limit: usize,
 ) -> Read<(Vec<Version>, bool)> {
-    if positions.is_empty() {
-        return Ok((Vec::new(), false));
-    }
-    let mut versions = view.log.changes(&pattern.prefix(), positions, limit)?;
+    let mut versions = under_prefix(view, pattern, positions, limit, usize::MAX)?;
     let cut = versions.len() >= limit;
     versions.retain(|version| pattern.matches_key(&version.key));
     Ok((versions, cut))
 }
 
-/// The first change after `time` that is sealed so far.
+/// The latest versions before `end`, going back no further than the lookback and `snapshots`.
+pub(super) fn recent_versions(
+    view: &View,
+    pattern: &Pattern,
+    end: Position,
+    limit: usize,
+    snapshots: usize,
+) -> Read<Vec<Version>> {
+    let mut versions = under_prefix(view, pattern, view.floor..end, limit, snapshots)?;
+    versions.retain(|version| pattern.matches_key(&version.key));
+    Ok(versions)
+}
+
+/// The first change within `within_ms` after `time` that is sealed so far.
 pub(super) fn first_after(
     view: &View,
     pattern: &Pattern,
     time: Time,
+    within_ms: u64,
     kind: Option<ChangeKind>,
 ) -> Read<Option<Changed>> {
-    let horizon = time.plus_ms(NEAREST_MS).min(view.head.body.closed);
-    let positions = view.position_after(time)?..view.position_after(horizon)?;
+    let horizon = time.plus_ms(within_ms).min(view.head.body.closed);
     let mut search = Search { view, pattern, kind, found: Changes::default() };
-    for version in versions(view, pattern, positions, MAX_RECORDS)?.0.iter().take(16) {
-        if let Some(change) = search.matching(version)? {
-            return Ok(Some(change));
+    let (mut from, mut stretch_ms) = (time, FIRST_STRETCH_MS);
+    while from < horizon {
+        let to = from.plus_ms(stretch_ms).min(horizon);
+        let positions = view.position_after(from)?..view.position_after(to)?;
+        for version in versions(view, pattern, positions, MAX_RECORDS)?.0.iter().take(16) {
+            if let Some(change) = search.matching(version)? {
+                return Ok(Some(change));
+            }
         }
+        (from, stretch_ms) = (to, stretch_ms * 8);
     }
     Ok(None)
+}
+
+fn under_prefix(
+    view: &View,
+    pattern: &Pattern,
+    positions: Range<Position>,
+    limit: usize,
+    snapshots: usize,
+) -> Read<Vec<Version>> {
+    if positions.is_empty() {
+        return Ok(Vec::new());
+    }
+    let reach = Reach { whole_key: pattern.exact_key().is_some(), snapshots };
+    view.log.changes_within(&pattern.prefix(), positions, limit, reach)
 }
 
 /// The longest prefix that is held at the end of the window, unless a longer one changed in it.
@@ -197,12 +232,15 @@ pub(super) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Pat
     let start = view.position_after(scope.from.minus_ms(1))?;
     let end = view.position_after(scope.to)?;
     let covering = pattern.covering();
-    for since in [start, view.floor] {
-        for candidate in &covering {
-            let changed = !versions(view, candidate, since..end, 1)?.0.is_empty();
-            if changed || !view.live(candidate, end)?.is_empty() {
-                return Ok(candidate.clone());
-            }
+    for candidate in &covering {
+        let changed = !versions(view, candidate, start..end, 1)?.0.is_empty();
+        if changed || !view.live(candidate, end)?.is_empty() {
+            return Ok(candidate.clone());
+        }
+    }
+    for candidate in &covering {
+        if !recent_versions(view, candidate, end, 1, SNAPSHOTS_FOR_ALL)?.is_empty() {
+            return Ok(candidate.clone());
         }
     }
     Ok(covering.first().unwrap_or(pattern).clone())

@@ -34,17 +34,19 @@ pub(crate) use state::State;
 pub(crate) use step::Step;
 pub use told::{Told, Window};
 
-use crate::{ChangeKind, Claim, Evidence, Remark, Scope, Topic, View};
+use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Scope, Topic, View};
 
 /// Fewer tasks than this are not worth spreading over cores.
 const PARALLEL_TASKS: usize = 128;
+/// How long after a window an appearance still counts as late.
+const LATE_MS: u64 = 600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Look {
     /// A record, checked against its causes and the node's state.
     Step { position: Position, rigour: Rigour },
-    /// The time of a record.
-    Dated { position: Position },
+    /// The time of a record, unless it is older than `kept_from`.
+    Dated { position: Position, kept_from: Time },
     /// The longest prefix that covers the address in a pattern.
     Resolve(Box<Pattern>),
     /// The latest `limit` changes in the window.
@@ -96,7 +98,7 @@ pub enum Task {
 #[derive(Debug)]
 pub(crate) enum Finding {
     Step(Step),
-    Dated(Time),
+    Dated(Option<Time>),
     Resolved(Pattern),
     Changes(Box<Changes>),
     State(Box<State>),
@@ -191,6 +193,11 @@ impl Look {
         Self::Step { position, rigour: Rigour::Quick }
     }
 
+    pub(crate) fn dated(position: Position, cluster: &Cluster, seal: &Certified) -> Self {
+        let kept_from = seal.time().minus_ms(cluster.roster().timing.retention_ms);
+        Self::Dated { position, kept_from }
+    }
+
     pub(crate) fn state(pattern: &Pattern) -> Self {
         Self::State(Box::new(pattern.clone()), Rigour::Quick)
     }
@@ -201,7 +208,9 @@ impl Look {
             Self::Step { position, rigour } => {
                 Finding::Step(Step::read(view, scope, *position, *rigour)?)
             }
-            Self::Dated { position } => Finding::Dated(view.log.record(*position)?.time),
+            Self::Dated { position, kept_from } => {
+                Finding::Dated(dated(view, *position, *kept_from)?)
+            }
             Self::Resolve(pattern) => Finding::Resolved(changes::resolve(view, scope, pattern)?),
             Self::Changes { pattern, kind, limit } => {
                 Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
@@ -223,7 +232,12 @@ impl Look {
                 Finding::Sent(Sent::read(view, pattern, *cursor, *time)?)
             }
             Self::LastSent { key, cursor } => {
-                let last = view.log.last_change(key, cursor.until, cursor.session)?;
+                // A session can be older than the logs that are kept.
+                let recent = cursor.session.max(view.floor.min(cursor.until));
+                let last = match view.log.version(key, cursor.until)? {
+                    Some(live) if live.position >= cursor.session => Some(live),
+                    _ => view.log.last_change(key, cursor.until, recent)?,
+                };
                 Finding::Position(last.map(|version| version.position))
             }
             Self::Batch { position } => Finding::Receipt(Box::new(Receipt::of(view, *position)?)),
@@ -232,8 +246,13 @@ impl Look {
             }
             Self::Removal(pattern) => Finding::Position(absence::removal(view, scope, pattern)?),
             Self::Later(pattern) => {
-                let later =
-                    changes::first_after(view, pattern, scope.to, Some(ChangeKind::Appear))?;
+                let later = changes::first_after(
+                    view,
+                    pattern,
+                    scope.to,
+                    LATE_MS,
+                    Some(ChangeKind::Appear),
+                )?;
                 Finding::Later(later.map(Box::new))
             }
             Self::Kin(family) => Finding::Kin(kin::Kin::read(view, family)?),
@@ -266,6 +285,16 @@ impl Finding {
             _ => Vec::new(),
         }
     }
+}
+
+/// Does not read a record that is past retention, since its block may be gone.
+fn dated(view: &View, position: Position, kept_from: Time) -> Read<Option<Time>> {
+    let closed = view.head.body.closed;
+    let lost_since = view.log.loss_before(closed)?.is_some_and(|loss| kept_from <= loss);
+    if !lost_since && position < view.position_after(kept_from.min(closed))? {
+        return Ok(None);
+    }
+    Ok(Some(view.log.record(position)?.time))
 }
 
 /// The first of `claims` that holds.

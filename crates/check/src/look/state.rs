@@ -4,7 +4,7 @@ use inquest_log::{Key, Read, Record};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Pattern, Support, Tuple};
 
-use super::changes::{MAX_VERSIONS, versions};
+use super::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ALL, recent_versions, versions};
 use super::scrutiny::{Scrutinised, Scrutiny};
 use super::{Rigour, first_that_holds};
 use crate::{Claim, Scope, View};
@@ -21,7 +21,7 @@ pub(crate) struct State {
     pub held: Vec<Record>,
     /// The keys that these rest on.
     pub supports: Vec<Pattern>,
-    /// The last removal of one of the keys, since the lookback.
+    /// The last removal of one of the keys, if that was in the window or shortly before it.
     pub removal: Option<Record>,
     /// The sends that the held tuples rest on, each as its sender has it.
     pub upstream: Vec<(NodeId, Pattern)>,
@@ -74,7 +74,7 @@ impl State {
             let mut removal = versions(view, pattern, start..end, MAX_VERSIONS)?.0;
             removal.retain(|version| !version.live);
             if removal.is_empty() && held.is_empty() {
-                removal = versions(view, pattern, view.floor..end, 1)?.0;
+                removal = recent_versions(view, pattern, end, 1, SNAPSHOTS_FOR_ALL)?;
             }
             state.removal = removal.last().map(|last| view.cause(last.position)).transpose()?;
         }

@@ -72,7 +72,8 @@ impl<'w> Graph<'w> {
                 self.start_at_change(*node, pattern, None)
             }
             &Subject::Event { node, position } => {
-                self.look(node, Look::Dated { position }, None)?;
+                let dated = Look::dated(position, self.cluster, self.seal);
+                let Finding::Dated(Some(_)) = self.look(node, dated, None)? else { return None };
                 self.root = self.record(node, position, None);
                 Some(())
             }

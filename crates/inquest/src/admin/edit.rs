@@ -49,6 +49,11 @@ pub enum Edit {
     },
     /// Change the rules. They may add tables, and must keep the earlier ones
     Rules { file: PathBuf },
+    /// Change how far back questions reach. Nodes soon delete what is no longer needed
+    Retention {
+        #[arg(value_parser = clap::value_parser!(u64).range(1..=36_500))]
+        days: u64,
+    },
     /// Let a key ask questions, or change what it may do
     Allow {
         #[arg(value_parser = name)]
@@ -144,6 +149,7 @@ impl Edit {
                 }
                 draft.roster.program = text;
             }
+            Self::Retention { days } => draft.roster.timing.retention_ms = days * 86_400_000,
             Self::Allow { name, key, write } => {
                 let operators = &mut draft.roster.operators;
                 let allowed = Operator { name, key, may_write: write };

@@ -25,6 +25,11 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     let (all, limit) = (model.changes(&prefix, from..before), model.rng.random_range(0..60));
     let newest = all[all.len().saturating_sub(limit)..].to_vec();
     assert_eq!(log.changes(&prefix, from..before, limit), Ok(newest));
+    let whole = inquest_log::Reach { whole_key: true, ..inquest_log::Reach::ALL };
+    let all = model.changes(&key, from..before);
+    assert_eq!(log.changes_within(&key, from..before, usize::MAX, whole), Ok(all.clone()));
+    let recent = inquest_log::Reach { snapshots: 2, ..whole };
+    assert!(all.ends_with(&log.changes_within(&key, from..before, usize::MAX, recent).unwrap()));
     for version in state.iter().take(3) {
         let record = &model.records[version.position as usize];
         assert_eq!(log.standing(version.position, before).as_ref(), Ok(record));
