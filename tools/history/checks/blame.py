@@ -1,0 +1,59 @@
+"""Lies have names, and nobody else is blamed."""
+
+from ..record import History
+from ..timeline import Timeline
+from . import Findings
+
+#: The lies that the standard load gives a chance to tell, and that one correct witness proves.
+SEEN_BY_WITNESSES = {
+    *("false-send", "false-receipt", "false-cause", "stale-belief", "hide-better"),
+    *("drop-acked", "suppress-send", "false-snapshot", "backdate"),
+}
+#: The lies that can keep a liar's log from its witnesses or from an asker.
+HIDING = {"withhold-log", "random"}
+
+
+def no_correct_node_is_called_a_liar(history: History) -> Findings:
+    """Not by an answer, an audit or `status`."""
+    for call in history.calls:
+        if "faults" in call.reply:
+            lies = [fault for fault in call.reply["faults"] if fault["kind"] == "lied"]
+            wrong = [fault for fault in lies if history.is_correct(fault["node"])]
+            yield f"[{call}] names {wrong[0]['node']}: {wrong[0]['summary']}" if wrong else None
+
+
+def only_hurt_disks_lose_data(history: History) -> Findings:
+    """A crash, a power loss or a full disk loses nothing that a node has signed."""
+    timeline = Timeline(history)
+    for call in history.calls:
+        for fault in call.reply.get("faults", []):
+            if fault["kind"] == "lost_data" and history.is_correct(fault["node"]):
+                held = fault["node"] in timeline.hurt_disks(call.end)
+                yield None if held else f"[{call}] names {fault['node']}: {fault['summary']}"
+
+
+def distrust_has_a_name(history: History) -> Findings:
+    """A faulty vertex names its node, and a complete answer distrusts only if it names one."""
+    for answer in history.answers():
+        named = {fault["node"] for fault in answer.reply["faults"]}
+        for vertex in answer.vertices:
+            if vertex.status == "faulty":
+                yield None if vertex.node in named else f"[{answer}] names nobody for {vertex}"
+            elif vertex.status == "unverified" and answer.complete:
+                yield None if named else f"[{answer}] names nobody for {vertex}"
+
+
+def liars_are_named(history: History) -> Findings:
+    """By the end, `status` has named each liar whose log shows its lie."""
+    faults = [fault for call in history.of("status") for fault in call.reply.get("faults", [])]
+    named = {fault["node"] for fault in faults if fault["kind"] == "lied"}
+    for liar, lies in history.setup.liars.items():
+        if SEEN_BY_WITNESSES & set(lies) and not HIDING & set(lies):
+            yield None if liar in named else f"{liar} told {lies}, and `status` never named it"
+
+
+def saved_files_check(history: History) -> Findings:
+    """Every saved answer and piece of evidence passes `check`, given only the roster."""
+    for call in history.calls:
+        for file in call.checked:
+            yield None if file["code"] == 0 else f"[{call}] saved {file}"

@@ -1,0 +1,121 @@
+"""A failure may cost time, but only so much."""
+
+from itertools import pairwise
+
+from ..record import QUESTIONS, WRITES, Call, History, seconds
+from ..timeline import SILENCING, Timeline
+from . import Findings
+
+HORIZON_S = 10
+#: How long after a fault everything must work again: the 10 s that the seal has to come back, and
+#: as long again for a node to be sealed.
+RECOVERY_S = 20
+#: How long a witness may be silent before another has taken its place in the seal.
+REPLACEMENT_S = 15
+COPIES = 3
+
+
+def horizon_keeps_up(history: History) -> Findings:
+    """The horizon is within 10 s of now whenever a quorum has been connected for 10 s."""
+    for status in _with_quorum(history, HORIZON_S):
+        lag = status.start - seconds(status.reply["horizon"]) if status.reply else float("inf")
+        yield None if lag <= HORIZON_S else f"[{status}] is {lag:.1f} s behind {status.error}"
+
+
+def seals_never_fork(history: History) -> Findings:
+    """One height has one horizon for every asker, never below an earlier one or in the future."""
+    horizons: dict[int, float] = {}
+    for call in history.calls:
+        seal = call.reply.get("seal") or {**call.reply, "height": call.reply.get("seal_height")}
+        if "horizon" in seal:
+            horizon = seconds(seal["horizon"])
+            same = horizons.setdefault(seal["height"], horizon) == horizon
+            yield None if same and horizon <= call.end + 1 else f"[{call}] saw {seal['horizon']}"
+    for low, high in pairwise(sorted(horizons)):
+        yield None if horizons[low] <= horizons[high] else f"seal {high} moves the horizon back"
+
+
+def nodes_come_back(history: History) -> Findings:
+    """A correct node that is in reach of a quorum is sealed within 10 s of now."""
+    timeline = Timeline(history)
+    for status in _with_quorum(history, RECOVERY_S):
+        lost = timeline.out_of_reach(status.machine, status.start - RECOVERY_S, status.end)
+        for row in status.reply.get("nodes", []):
+            if history.is_correct(row["name"]) and row["name"] not in lost:
+                held = status.start - seconds(row["sealed_until"]) <= HORIZON_S
+                yield None if held else f"[{status}] has {row['name']} at {row['sealed_until']}"
+
+
+def copies_return_to_three(history: History) -> Findings:
+    """A working node has three witnesses, and none that has been gone for 15 s."""
+    timeline = Timeline(history)
+    for status in _with_quorum(history, RECOVERY_S):
+        lost = timeline.out_of_reach(status.machine, status.start - RECOVERY_S, status.end)
+        gone: set[str] = set()
+        for fault in timeline.during(status.start, status.end):
+            if fault.start <= status.start - REPLACEMENT_S and status.end <= fault.end:
+                others = [side for side in fault.sides if status.machine not in side]
+                gone |= timeline.nodes_of(machine for side in others for machine in side)
+                gone |= timeline.nodes_of(fault.targets if fault.kind in SILENCING else [])
+        for row in status.reply.get("nodes", []):
+            if history.is_correct(row["name"]) and row["name"] not in lost:
+                held = len(set(row["witnesses"]) - gone - {row["name"]}) >= COPIES
+                yield None if held else f"[{status}] has {row['name']} with {row['witnesses']}"
+
+
+def service_goes_on(history: History) -> Findings:
+    """With a quorum, questions are answered, and a correct node in reach confirms writes."""
+    timeline = Timeline(history)
+    for call in history.of(*QUESTIONS, *WRITES, "audit"):
+        span = call.machine, call.start - RECOVERY_S, call.end
+        if not timeline.has_quorum(*span, _notaries(history, call)):
+            continue
+        node = call.args.get("node", "")
+        excused = node in timeline.out_of_reach(*span) or not history.is_correct(node)
+        if call.verb not in WRITES or not excused:
+            yield None if call.reply else f"[{call}] failed: {call.error}"
+
+
+def the_sealed_past_is_not_refused(history: History) -> Findings:
+    """Even without a quorum, a time 10 s behind a horizon that this asker saw is not too new."""
+    horizons: dict[str, float] = {}
+    events = [(call.end, call) for call in history.of("status") if call.reply]
+    events += [(call.start, call) for call in history.of(*QUESTIONS)]
+    for _, call in sorted(events, key=lambda event: event[0]):
+        seen = horizons.get(call.machine, 0)
+        if call.verb == "status":
+            horizons[call.machine] = max(seen, seconds(call.reply["horizon"]))
+        elif seconds(call.args["to"]) <= seen - HORIZON_S:
+            yield None if call.code != 5 else f"[{call}] was refused: {call.error}"
+
+
+def gaps_fill_after_healing(history: History) -> Findings:
+    """Once all has been well for 20 s, only a liar's log or lost data can be missing."""
+    timeline = Timeline(history)
+    for call in history.of(*QUESTIONS, "audit"):
+        if call.reply and not timeline.during(call.start - RECOVERY_S, call.end):
+            lost = {fault["node"] for fault in call.reply["faults"]}
+            gaps = [gap for gap in call.reply["missing"] if history.is_correct(gap["node"])]
+            gaps = [gap for gap in gaps if gap.get("retry", True) or gap["node"] not in lost]
+            yield f"[{call}] still lacks {gaps[0]}" if gaps else None
+
+
+def operations_work(history: History) -> Findings:
+    """Nodes start again, roster changes go through, and a second process on a folder exits."""
+    for fault in history.faults:
+        yield f"{fault.kind} of {fault.targets}: {fault.surprise}" if fault.surprise else None
+
+
+def _with_quorum(history: History, for_s: float) -> list[Call]:
+    timeline = Timeline(history)
+    return [
+        call
+        for call in history.of("status")
+        if timeline.has_quorum(call.machine, call.start - for_s, call.end, _notaries(history, call))
+    ]
+
+
+def _notaries(history: History, call: Call) -> list[str]:
+    """A roster change can move the seats, and `status` says where they are."""
+    rows = call.reply.get("nodes", []) if call.verb == "status" else []
+    return [row["name"] for row in rows if row["notary"]] or history.setup.notaries

@@ -1,0 +1,96 @@
+"""Recorded stays, and nothing is recorded that nobody gave."""
+
+import re
+from collections import defaultdict
+
+from ..clients import LEDGER
+from ..record import WRITES, Call, History, seconds
+from . import Findings
+
+#: The standard load stays out of 10.0.0.0/8, so every such input is a client's.
+CLIENTS_INPUT = re.compile(r"(originate|deny)\((r-\d+, )?10\.")
+#: A node believes a clock that is 3 s ahead of the seal's time, which may itself be 1 s off.
+CLOCK_BOUND_S = 4
+
+Writes = dict[str, dict[tuple[str, str], Call]]
+
+
+def confirmed_writes_stay(history: History) -> Findings:
+    """Every complete ledger lists each confirmed write in its window, at the confirmed time."""
+    writes = _writes(history)
+    for answer in _complete_at_correct_nodes(history, "history"):
+        changes = answer.reply["changes"]
+        if answer.args["tuple"] != LEDGER:
+            continue
+        listed = {(_verb(c["change"]), c["tuple"], seconds(c["time"])) for c in changes}
+        cut = answer.reply["change_count"] > len(changes)
+        since = seconds(changes[0]["time"]) + 0.001 if cut else seconds(answer.args["from"])
+        for (verb, given), write in writes[answer.args["node"]].items():
+            if given.startswith("deny") and since <= _time(write) <= seconds(answer.args["to"]):
+                held = (verb, given, _time(write)) in listed
+                yield None if held else f"[{write}] was confirmed, but [{answer}] lacks it"
+
+
+def state_follows_writes(history: History) -> Findings:
+    """`get` shows what was put and not dropped by then, and nothing that was dropped."""
+    writes = _writes(history)
+    for answer in _complete_at_correct_nodes(history, "get"):
+        at, mine = seconds(answer.args["to"]), writes[answer.args["node"]]
+        for (verb, given), put in mine.items():
+            asked = answer.args["tuple"] in (given, "originate(_)")
+            if verb != "put" or put.code != 0 or not asked or not given.startswith("originate"):
+                continue
+            drop = mine.get(("drop", given))
+            if drop and drop.code != 0 and drop.start - CLOCK_BOUND_S <= at:
+                continue
+            stands = _time(put) <= at and not (drop and _time(drop) <= at)
+            held = stands == (given in answer.reply["tuples"])
+            yield None if held else f"[{answer}] should {'' if stands else 'not '}show {given}"
+
+
+def inputs_were_given(history: History) -> Findings:
+    """An input that is verified or listed at a correct node is one that a client sent there."""
+    writes = _writes(history)
+    for answer in history.answers():
+        shown = [
+            (v.node, "put" if v.kind == "input" else "drop", v.tuple, v.time)
+            for v in answer.vertices
+            if v.kind in ("input", "retract") and v.status == "verified"
+        ]
+        for change in answer.reply["changes"] if answer.verb == "history" else []:
+            verb = _verb(change["change"])
+            shown.append((answer.args["node"], verb, change["tuple"], change["time"]))
+        for node, verb, given, time in shown:
+            if history.is_correct(node) and CLIENTS_INPUT.match(given):
+                write = writes[node].get((verb, given))
+                held = write and (write.code != 0 or _time(write) == seconds(time))
+                yield None if held else f"[{answer}] shows {verb} {given} at {node}, {time}"
+
+
+def recorded_time_is_true(history: History) -> Findings:
+    """Whatever a machine's clock says, a write is dated within 4 s of when it was made."""
+    for write in history.of(*WRITES):
+        if write.code == 0 and history.is_correct(write.args["node"]):
+            off = max(write.start - _time(write), _time(write) - write.end)
+            yield None if off <= CLOCK_BOUND_S else f"[{write}] is dated {write.reply['time']}"
+
+
+def _writes(history: History) -> Writes:
+    writes: Writes = defaultdict(dict)
+    for call in history.of(*WRITES):
+        for given in call.args["tuples"]:
+            writes[call.args["node"]][call.verb, given] = call
+    return writes
+
+
+def _time(write: Call) -> float:
+    """When a write took effect. An unconfirmed one is owed at no time."""
+    return seconds(write.reply["time"]) if write.code == 0 else float("inf")
+
+
+def _verb(change: str) -> str:
+    return "put" if change == "appear" else "drop"
+
+
+def _complete_at_correct_nodes(history: History, verb: str) -> list[Call]:
+    return [a for a in history.of(verb) if a.complete and history.is_correct(a.args["node"])]

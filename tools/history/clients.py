@@ -1,0 +1,203 @@
+"""Concurrent users of one cluster. They judge nothing; they only leave a record.
+
+Every question names its window exactly, so that it can be asked again. A write gives
+`originate(P)` and `deny(PEER, P)` for a prefix P that is used once. The standard load never gives
+a `deny`, so the history of that table is a node's ledger of these writes.
+"""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+
+from .product import Product
+from .record import Call, Json, Setup, rfc3339
+
+LEDGER = "deny(_, _)"
+LINKS = "link(_)"
+#: Prefixes that are originated once and stay, for the census of routes.
+BEACONS = ("10.255.0.1/32", "10.255.0.2/32", "10.255.0.3/32")
+#: The load takes a link down in the first 2 s of every 15. A census falls well clear of that.
+FLAP_PERIOD_S = 15
+CENSUS_PHASES_S = (7, 11)
+RETRY_AFTER_S = 15
+
+Question = tuple[str, Json]
+
+
+@dataclass
+class Write:
+    node: str
+    peer: str
+    prefix: str
+    time: float
+
+
+class Clients:
+    def __init__(self, product: Product, setup: Setup, seed: int, index: int, pause_s: float):
+        """`index` keeps the prefixes of several processes apart."""
+        self.product, self.setup, self.index, self.pause_s = product, setup, index, pause_s
+        self.random = random.Random(f"clients {seed} {index}")
+        self.stopping = threading.Event()
+        self.lock = threading.Lock()
+        self.written = 0
+        self.writes: list[Write] = []
+        self.standing: list[Write] = []
+        self.asked: list[Question] = []
+        #: The questions without a complete answer, each with the time when it was last asked.
+        self.open: dict[str, tuple[float, Question]] = {}
+        self.named: set[tuple[str, str]] = set()
+        self.counted_until = int(time.time())
+
+    def place_beacons(self) -> None:
+        correct = [node for node in self.setup.nodes if node not in self.setup.liars]
+        for node, prefix in zip(self.random.sample(correct, len(BEACONS)), BEACONS, strict=True):
+            self.product.call("put", {"node": node, "tuples": [f"originate({prefix})"]})
+
+    def work(self, meanwhile: Callable[[], None]) -> None:
+        """Runs every kind of client until `meanwhile` returns."""
+        steps = [self._write] * 3 + [self._ask_new] * 3 + [self._ask_again, self._retry]
+        steps += [self._audit, self._read_ledger, self._watch, self._take_census]
+        with ThreadPoolExecutor(len(steps)) as pool:
+            loops = [pool.submit(self._repeat, step) for step in steps]
+            try:
+                meanwhile()
+            finally:
+                self.stopping.set()
+            for loop in loops:
+                loop.result()
+
+    def settle(self) -> None:
+        """Once all is healed: reads back every write, fills every gap and audits every node."""
+        end = time.time()
+        window = {"from": rfc3339(self.setup.started), "to": rfc3339(end)}
+        again = self.random.sample(self.asked, min(len(self.asked), 100))
+        questions = [question for _, question in self.open.values()] + again
+        for node in self.setup.nodes:
+            questions.append(("history", {"node": node, "tuple": LEDGER, **window}))
+            questions.append(("get", {"node": node, "tuple": "originate(_)", **_at(end)}))
+        instant = next(t for t in itertools.count(int(end) - 4) if _is_census(t))
+        time.sleep(max(0, instant - time.time()))
+        questions += _census(instant)
+        jobs = [partial(self._ask, question) for question in questions]
+        for node in self.setup.nodes:
+            jobs.append(partial(self.product.call, "audit", {"node": node, **window}, save=True))
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda job: job(), jobs))
+        self._watch()
+        self.product.call("faults", {}, save=True)
+
+    def _repeat(self, step: Callable[[], None]) -> None:
+        while not self.stopping.wait(self.random.uniform(0, 2 * self.pause_s)):
+            step()
+
+    def _write(self) -> None:
+        with self.lock:
+            if len(self.standing) > 20 and self.random.random() < 0.5:
+                verb, write = "drop", self.standing.pop(self.random.randrange(len(self.standing)))
+            else:
+                self.written += 1
+                prefix = f"10.{self.index}.{self.written // 256}.{self.written % 256}/32"
+                node, peer = self.random.sample(self.setup.nodes, 2)
+                verb, write = "put", Write(node, peer, prefix, 0)
+        tuples = [f"originate({write.prefix})", f"deny({write.peer}, {write.prefix})"]
+        call = self.product.call(verb, {"node": write.node, "tuples": tuples})
+        done = Write(write.node, write.peer, write.prefix, call.start)
+        with self.lock:
+            self.writes.append(done)
+            if verb == "put" and call.code == 0:
+                self.standing.append(done)
+
+    def _ask_new(self) -> None:
+        if not self.writes:
+            return
+        write = self.random.choice(self.writes[-self.random.choice((5, 50, 5000)) :])
+        node, route = self.random.choice(self.setup.nodes), f"route({write.prefix})"
+        origin = {"node": write.node, "tuple": f"originate({write.prefix})"}
+        then = min(time.time(), write.time + self.random.choice((0.1, 1, 10)))
+        span = {"from": rfc3339(write.time - 1), "to": rfc3339(then)}
+        lately = _at(max(self.setup.started, time.time() - self.random.choice((0, 3, 20))))
+        questions: list[Question] = [
+            ("why", {"node": node, "tuple": route, **_at(then)}),
+            ("why", {"node": node, "tuple": route, **lately}),
+            ("why", {"node": node, "tuple": "route(_)", **lately}),
+            ("why", {"node": node, "tuple": f"route({self.random.choice(BEACONS)})", **lately}),
+            ("why", {"node": node, "tuple": "partition(_, _, _)", **lately}),
+            ("why", {**origin, **lately}),
+            ("why-not", {"node": node, "tuple": route, **span}),
+            ("why-not", {"node": node, "tuple": route, "gone": True, **span}),
+            ("effects", {**origin, **span}),
+            ("history", {"node": node, "tuple": route, **span}),
+            ("get", {"node": node, "tuple": route, **lately}),
+            ("get", {**origin, **lately}),
+        ]
+        self._ask_first(self.random.choice(questions))
+
+    def _read_ledger(self) -> None:
+        window = {"from": rfc3339(self.setup.started), "to": rfc3339(time.time())}
+        node = self.random.choice(self.setup.nodes)
+        self._ask_first(("history", {"node": node, "tuple": LEDGER, **window}))
+
+    def _take_census(self) -> None:
+        while self.counted_until < time.time() - 4 and not self.stopping.is_set():
+            self.counted_until += 1
+            if _is_census(self.counted_until):
+                for question in _census(self.counted_until):
+                    self._ask_first(question)
+
+    def _ask_again(self) -> None:
+        if self.asked:
+            self._ask(self.random.choice(self.asked[-self.random.choice((20, 100_000)) :]))
+
+    def _retry(self) -> None:
+        with self.lock:
+            due = [one for when, one in self.open.values() if when < time.time() - RETRY_AFTER_S]
+        for question in self.random.sample(due, min(len(due), 4)):
+            self._ask(question)
+
+    def _audit(self) -> None:
+        now, node = time.time(), self.random.choice(self.setup.nodes)
+        since = now - self.random.choice((5, 20, 60))
+        window = {"from": rfc3339(since), "to": rfc3339(now - self.random.choice((0, 3)))}
+        self.product.call("audit", {"node": node, **window}, save=True)
+
+    def _watch(self) -> None:
+        faults = self.product.call("status", {}).reply.get("faults", [])
+        named = {(fault["node"], fault["kind"]) for fault in faults}
+        if not named <= self.named:
+            self.named |= named
+            self.product.call("faults", {}, save=True)
+
+    def _ask_first(self, question: Question) -> None:
+        self._ask(question)
+        self.asked.append(question)
+
+    def _ask(self, question: Question) -> Call:
+        way = self.random.random()
+        if way < 0.35 and self.product.gateway:
+            call = self.product.fetch(*question)
+        else:
+            call = self.product.call(*question, save=way > 0.7)
+        with self.lock:
+            if call.complete:
+                self.open.pop(call.question, None)
+            else:
+                self.open[call.question] = (call.end, question)
+        return call
+
+
+def _at(instant: float) -> Json:
+    return {"from": rfc3339(instant), "to": rfc3339(instant)}
+
+
+def _is_census(second: int) -> bool:
+    return second % FLAP_PERIOD_S in CENSUS_PHASES_S
+
+
+def _census(instant: float) -> list[Question]:
+    tuples = [LINKS, *(f"route({prefix})" for prefix in BEACONS)]
+    return [("find", {"tuple": one, **_at(instant)}) for one in tuples]

@@ -1,0 +1,78 @@
+"""Holds a record to every promise. It reads nothing but the record."""
+
+from collections import Counter
+
+from .checks import Check, answers, blame, progress, routing, writes
+from .record import WRITES, History
+
+CHECKS: list[Check] = [
+    writes.confirmed_writes_stay,
+    writes.state_follows_writes,
+    writes.inputs_were_given,
+    writes.recorded_time_is_true,
+    answers.verified_steps_follow,
+    answers.verified_is_connected,
+    blame.no_correct_node_is_called_a_liar,
+    blame.only_hurt_disks_lose_data,
+    blame.distrust_has_a_name,
+    blame.liars_are_named,
+    blame.saved_files_check,
+    answers.complete_answers_agree,
+    answers.statuses_hold_still,
+    answers.records_hold_still,
+    progress.seals_never_fork,
+    progress.horizon_keeps_up,
+    progress.the_sealed_past_is_not_refused,
+    answers.gaps_are_listed,
+    answers.asking_again_only_fills_in,
+    progress.gaps_fill_after_healing,
+    answers.exit_codes_match,
+    progress.service_goes_on,
+    progress.nodes_come_back,
+    progress.copies_return_to_three,
+    progress.operations_work,
+    routing.routing_converges,
+]
+#: A record in which one of these met no case shows nothing, and does not pass.
+ESSENTIAL = {
+    writes.confirmed_writes_stay,
+    writes.inputs_were_given,
+    blame.saved_files_check,
+    answers.complete_answers_agree,
+    progress.horizon_keeps_up,
+    progress.gaps_fill_after_healing,
+    routing.routing_converges,
+}
+
+
+def judge(history: History, shown: int) -> bool:
+    """Prints a line for each check, with its first `shown` violations. True if all passed."""
+    print(_summary(history))
+    passed = True
+    for check in CHECKS:
+        findings = list(check(history))
+        violations = [finding for finding in findings if finding]
+        failed = bool(violations) or (not findings and check in ESSENTIAL)
+        passed &= not failed
+        word = "FAIL" if failed else "ok" if findings else "-"
+        print(f"{word:4} {check.__name__:34} {len(findings):9,} cases {len(violations):7,} broken")
+        for violation in violations[:shown]:
+            print(f"       {violation[:700]}")
+    return passed
+
+
+def _summary(history: History) -> str:
+    setup, answered, written = history.setup, history.answers(), history.of(*WRITES)
+    minutes = (max((call.end for call in history.calls), default=0) - setup.started) / 60
+    machines = len(set(setup.machines.values()))
+    faults = Counter(fault.kind for fault in history.faults)
+    lines = [
+        f"{len(setup.nodes)} nodes on {machines} machines for {minutes:.1f} minutes",
+        f"liars: {setup.liars}",
+        f"faults: {', '.join(f'{count} {kind}' for kind, count in sorted(faults.items()))}",
+        f"writes: {len(written):,}, {sum(call.code == 0 for call in written):,} confirmed",
+        f"answers: {len(answered):,}, {sum(not call.complete for call in answered):,} partial, "
+        f"{sum(call.through_gateway for call in answered):,} through the gateway",
+        f"audits: {len(history.of('audit')):,}",
+    ]
+    return "\n".join(lines)

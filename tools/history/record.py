@@ -1,0 +1,171 @@
+"""What a run leaves for the judge: a folder with the setup, the calls and the faults.
+
+`setup.json` describes the cluster. Each `*.calls.gz` holds one client process's calls, as JSON
+lines. `faults.jsonl` has a line for each fault. Times are Unix seconds on a correct clock.
+"""
+
+import gzip
+import json
+import sys
+import threading
+import zlib
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Json = dict[str, Any]
+
+QUESTIONS = ("why", "why-not", "effects", "history", "get", "find")
+WRITES = ("put", "drop")
+
+
+class Vertex(NamedTuple):
+    id: str
+    node: str
+    time: str
+    kind: str
+    tuple: str
+    status: str
+    reason: str | None
+    self_reported: bool
+    trigger: str | None
+    causes: list[str]
+
+
+@dataclass
+class Setup:
+    nodes: list[str]
+    #: The machine of each node.
+    machines: dict[str, str]
+    notaries: list[str]
+    #: The kinds of lie that each liar was told to tell.
+    liars: dict[str, list[str]]
+    started: float
+
+
+@dataclass
+class Call:
+    """One command, or one request to a gateway."""
+
+    verb: str
+    #: `node`, `tuple` or `tuples`, `from`, `to` and `gone`, as far as the verb takes them.
+    args: Json
+    machine: str
+    start: float
+    end: float
+    #: The exit code. None if it had to be killed; a gateway's status is turned into one.
+    code: int | None
+    reply: Json = field(default_factory=dict)
+    error: str = ""
+    through_gateway: bool = False
+    #: What `check` said of each file that the call saved: `file`, `code` and `error`.
+    checked: list[Json] = field(default_factory=list)
+
+    @property
+    def question(self) -> str:
+        """Equal for two calls that ask the same."""
+        return json.dumps([self.verb, self.args], sort_keys=True)
+
+    @property
+    def complete(self) -> bool:
+        return bool(self.reply.get("complete"))
+
+    @property
+    def vertices(self) -> list[Vertex]:
+        vertices: list[Vertex] = self.reply.get("vertices", [])
+        return vertices
+
+    def __str__(self) -> str:
+        words = " ".join(f"{name}={value}" for name, value in self.args.items())
+        via = " (gateway)" if self.through_gateway else ""
+        return f"{rfc3339(self.start)} {self.machine}{via}: {self.verb} {words}"
+
+
+@dataclass
+class Fault:
+    """A fault lasts from just before it is made until just after it is undone."""
+
+    kind: str
+    start: float
+    end: float
+    #: Nodes, or machines for all of their nodes.
+    targets: list[str] = field(default_factory=list)
+    #: For a partition, the machines of each side.
+    sides: list[list[str]] = field(default_factory=list)
+    #: What the product did that its manual rules out, as seen by whoever made the fault.
+    surprise: str = ""
+
+
+@dataclass
+class History:
+    setup: Setup
+    calls: list[Call]
+    faults: list[Fault]
+
+    @staticmethod
+    def read(folder: Path) -> "History":
+        setup = Setup(**json.loads((folder / "setup.json").read_text()))
+        calls = [call for path in sorted(folder.glob("*.calls.gz")) for call in read_calls(path)]
+        listed = folder / "faults.jsonl"
+        lines = listed.read_text().splitlines() if listed.exists() else []
+        faults = [Fault(**json.loads(line)) for line in lines if line.strip()]
+        return History(setup, sorted(calls, key=lambda call: call.start), faults)
+
+    def of(self, *verbs: str) -> list[Call]:
+        return [call for call in self.calls if call.verb in verbs]
+
+    def answers(self) -> list[Call]:
+        return [call for call in self.of(*QUESTIONS) if call.reply]
+
+    def is_correct(self, node: str) -> bool:
+        return node not in self.setup.liars
+
+
+class Recorder:
+    """Appends to a record. Each call is a gzip member, so a record can be read while it grows."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self.folder = folder
+        self._calls = folder / f"{name}.calls.gz"
+        self._lock = threading.Lock()
+
+    def setup(self, setup: Setup) -> None:
+        (self.folder / "setup.json").write_text(json.dumps(asdict(setup)))
+
+    def call(self, call: Call) -> None:
+        member = gzip.compress(json.dumps(vars(call), separators=(",", ":")).encode() + b"\n", 6)
+        with self._lock, self._calls.open("ab") as file:
+            file.write(member)
+
+    def fault(self, fault: Fault) -> None:
+        with self._lock, (self.folder / "faults.jsonl").open("a") as file:
+            file.write(json.dumps(asdict(fault)) + "\n")
+
+
+def read_calls(path: Path) -> Iterator[Call]:
+    with gzip.open(path, "rt") as file:
+        try:
+            for line in file:
+                call = Call(**json.loads(line))
+                if "vertices" in call.reply:
+                    call.reply["vertices"] = [_shared(row) for row in call.reply["vertices"]]
+                yield call
+        except (EOFError, zlib.error):
+            print(f"{path} ends in the middle of a call", file=sys.stderr)
+
+
+def rfc3339(time: float) -> str:
+    moment = datetime.fromtimestamp(round(time, 3), UTC)
+    return moment.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def seconds(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def _shared(row: list[Any]) -> Vertex:
+    """A long record repeats the same strings millions of times."""
+    return Vertex._make(sys.intern(value) if isinstance(value, str) else value for value in row)

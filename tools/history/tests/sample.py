@@ -1,0 +1,98 @@
+"""A small record in which every promise holds, and every check meets a case.
+
+r-0 and r-1 are linked, r-7 lies, and r-3 is away from 100 to 140 s and loses its disk.
+"""
+
+from ..clients import LEDGER, LINKS
+from ..record import Call, Fault, History, Json, Setup, Vertex, rfc3339
+
+NODES = [f"r-{number}" for number in range(8)]
+PREFIX = "10.0.0.1/32"
+GIVEN = [f"originate({PREFIX})", f"deny(r-2, {PREFIX})"]
+AT_ORIGIN = f"route({PREFIX}, r-0, 0, [r-0])"
+LEARNED = f"route({PREFIX}, r-0, 5, [r-1, r-0])"
+LIED = {"node": "r-7", "kind": "lied", "summary": "it left out a message"}
+LOST = {"node": "r-3", "kind": "lost_data", "summary": "it abandoned a tail"}
+GAP = {"node": "r-0", "under": "r-1@1", "reason": "silent", "retry": True}
+
+
+def sample() -> tuple[History, dict[str, Call]]:
+    """The record, and its calls by name."""
+    why = {"node": "r-1", "tuple": f"route({PREFIX})", **_window(20, 20)}
+    change = {"change": "appear", "tuple": GIVEN[1], "time": rfc3339(10)}
+    ledger = {"node": "r-0", "tuple": LEDGER, **_window(0, 20)}
+    state = {"node": "r-0", "tuple": "originate(_)", **_window(20, 20)}
+    links = {"nodes": ["r-0", "r-1"], "tuples": ["link(r-1, 5)", "link(r-0, 5)"]}
+    routes = {"nodes": ["r-0", "r-1"], "tuples": [AT_ORIGIN, LEARNED]}
+    lie = _vertex("r-7@1", "appear", "route(11.0.0.0/8, r-7, 0, [r-7])")._replace(
+        status="faulty", reason="it does not follow"
+    )
+    calls = {
+        "put": _call("put", {"node": "r-0", "tuples": GIVEN}, 10, {"time": rfc3339(10)}),
+        "ledger": _answer("history", ledger, 30, changes=[change], change_count=1),
+        "get": _answer("get", state, 30, tuples=[GIVEN[0]]),
+        "status": _status(40, []),
+        "why": _answer("why", why, 50, root="r-1@2", root_causes=["r-0@0"], vertices=_trail()),
+        "again": _answer("why", why, 60, root="r-1@2", root_causes=["r-0@0"], vertices=_trail()),
+        "lie": _answer("why", {**why, "node": "r-7"}, 70, root=lie.id, vertices=[lie]),
+        "links": _answer("find", {"tuple": LINKS, **_window(70, 70)}, 80, **links),
+        "routes": _answer("find", {"tuple": f"route({PREFIX})", **_window(70, 70)}, 80, **routes),
+        "partial": _answer("why", why, 110, root="r-1@2", complete=False, missing=[dict(GAP)]),
+        "outage": _status(130, [LIED]),
+        "healed": _status(200, [LIED, LOST]),
+    }
+    calls["why"].checked = [{"file": "saved.json", "code": 0, "error": ""}]
+    calls["lie"].code, calls["lie"].reply["faults"] = 4, [dict(LIED)]
+    route, receive, link, *_ = _trail()
+    calls["partial"].code = 3
+    calls["partial"].reply["vertices"] = [route, receive._replace(causes=[]), link]
+    setup = Setup(
+        NODES, {node: f"m{node}" for node in NODES}, NODES[:7], {"r-7": ["drop-acked"]}, 0
+    )
+    return History(setup, list(calls.values()), [Fault("empty-disk", 100, 140, ["r-3"])]), calls
+
+
+def _trail() -> list[Vertex]:
+    return [
+        _vertex("r-1@2", "appear", LEARNED, "r-1@1", "r-1@0"),
+        _vertex("r-1@1", "receive", f"advert(r-0, {PREFIX}, 0, [r-0])", "r-0@2"),
+        _vertex("r-1@0", "input", "link(r-0, 5)"),
+        _vertex("r-0@2", "send", f"advert(to r-1, {PREFIX}, 0, [r-0])", "r-0@1"),
+        _vertex("r-0@1", "appear", AT_ORIGIN, "r-0@0"),
+        _vertex("r-0@0", "input", GIVEN[0]),
+    ]
+
+
+def _vertex(name: str, kind: str, text: str, *causes: str) -> Vertex:
+    node, trigger = name.partition("@")[0], next(iter(causes), None)
+    return Vertex(name, node, rfc3339(10), kind, text, "verified", None, False, trigger, [*causes])
+
+
+def _status(time: int, faults: list[Json]) -> Call:
+    rows = [
+        {
+            "name": node,
+            "notary": node != "r-7",
+            "sealed_until": rfc3339(time - 2),
+            "witnesses": [other for other in NODES if other not in (node, "r-3")][:3],
+        }
+        for node in NODES
+    ]
+    seal = {"horizon": rfc3339(time - 2), "seal_height": time}
+    return _call("status", {}, time, {**seal, "nodes": rows, "faults": [dict(f) for f in faults]})
+
+
+def _answer(verb: str, args: Json, time: int, **fields: object) -> Call:
+    lists = ("tuples", "nodes", "changes", "vertices", "missing", "faults", "root_causes")
+    reply: Json = {name: [] for name in lists}
+    reply |= {"digest": "d1", "complete": True, "root": None, "change_count": 0}
+    reply["seal"] = {"height": time, "horizon": rfc3339(time - 2)}
+    return _call(verb, args, time, reply | fields)
+
+
+def _call(verb: str, args: Json, time: int, reply: Json) -> Call:
+    return Call(verb, args, "mr-0", time, time + 0.1, 0, reply)
+
+
+def _window(start: int, end: int) -> Json:
+    return {"from": rfc3339(start), "to": rfc3339(end)}

@@ -1,0 +1,202 @@
+"""The judge passes a good record, and each check catches a record doctored against it."""
+
+import contextlib
+import io
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+from ..judge import CHECKS, judge
+from ..record import Call, Fault, History, Recorder, rfc3339
+from .sample import AT_ORIGIN, GAP, GIVEN, LEARNED, LIED, LOST, NODES, sample
+
+
+class JudgeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.history, self.calls = sample()
+
+    def broken(self) -> set[str]:
+        return {check.__name__ for check in CHECKS if any(check(self.history))}
+
+    def caught_by(self, check: str) -> None:
+        self.assertIn(check, self.broken())
+        self.assertFalse(self.passes())
+
+    def passes(self) -> bool:
+        with contextlib.redirect_stdout(io.StringIO()):
+            return judge(self.history, 1)
+
+    def edit(self, name: str, index: int, **fields: Any) -> None:
+        vertices = self.calls[name].vertices
+        vertices[index] = vertices[index]._replace(**fields)
+
+    def test_a_good_record_passes_and_meets_every_check(self) -> None:
+        self.assertEqual(self.broken(), set())
+        self.assertEqual([check.__name__ for check in CHECKS if not [*check(self.history)]], [])
+        self.assertTrue(self.passes())
+
+    def test_an_empty_record_does_not_pass(self) -> None:
+        self.history.calls = []
+        self.history.setup.liars = {}
+        self.assertFalse(self.passes())
+
+    def test_a_record_survives_its_files(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            recorder = Recorder(Path(folder), "one")
+            recorder.setup(self.history.setup)
+            recorder.fault(self.history.faults[0])
+            for call in self.history.calls:
+                recorder.call(call)
+            self.assertEqual(History.read(Path(folder)), self.history)
+
+    def test_a_lost_write(self) -> None:
+        self.calls["ledger"].reply |= {"changes": [], "change_count": 0}
+        self.caught_by("confirmed_writes_stay")
+
+    def test_an_unconfirmed_write_may_be_there_or_not(self) -> None:
+        self.calls["put"].code, self.calls["put"].reply = 1, {}
+        self.assertEqual(self.broken(), {"service_goes_on"})
+        self.calls["ledger"].reply |= {"changes": [], "change_count": 0}
+        self.calls["get"].reply["tuples"] = []
+        self.assertEqual(self.broken(), {"service_goes_on"})
+
+    def test_a_lost_tuple(self) -> None:
+        self.calls["get"].reply["tuples"] = []
+        self.caught_by("state_follows_writes")
+
+    def test_a_dropped_tuple_that_came_back(self) -> None:
+        args = {"node": "r-0", "tuples": GIVEN}
+        self.history.calls.append(Call("drop", args, "mr-0", 15, 15, 0, {"time": rfc3339(15)}))
+        self.caught_by("state_follows_writes")
+
+    def test_an_input_that_nobody_gave(self) -> None:
+        self.calls["put"].args["node"] = "r-4"
+        self.caught_by("inputs_were_given")
+
+    def test_a_write_dated_by_a_wrong_clock(self) -> None:
+        self.calls["put"].start = self.calls["put"].end = 5
+        self.caught_by("recorded_time_is_true")
+
+    def test_a_route_that_does_not_add_up(self) -> None:
+        self.edit("why", 2, tuple="link(r-0, 4)")
+        self.caught_by("verified_steps_follow")
+
+    def test_a_receive_that_differs_from_its_send(self) -> None:
+        self.edit("why", 3, tuple=self.calls["why"].vertices[3].tuple.replace(" 0,", " 1,"))
+        self.caught_by("verified_steps_follow")
+
+    def test_a_cause_verified_behind_an_unverified_step(self) -> None:
+        self.edit("why", 3, status="unverified", reason="unsealed")
+        self.caught_by("verified_is_connected")
+
+    def test_a_false_accusation(self) -> None:
+        self.calls["healed"].reply["faults"].append({**LIED, "node": "r-3"})
+        self.caught_by("no_correct_node_is_called_a_liar")
+
+    def test_data_lost_in_a_mere_crash(self) -> None:
+        self.history.faults[0].kind = "power-loss"
+        self.caught_by("only_hurt_disks_lose_data")
+
+    def test_data_lost_before_the_disk_was(self) -> None:
+        self.calls["status"].reply["faults"].append(LOST)
+        self.caught_by("only_hurt_disks_lose_data")
+
+    def test_a_faulty_vertex_without_a_name(self) -> None:
+        self.calls["lie"].reply["faults"] = []
+        self.caught_by("distrust_has_a_name")
+
+    def test_a_liar_that_is_never_named(self) -> None:
+        self.calls["outage"].reply["faults"] = self.calls["healed"].reply["faults"] = []
+        self.caught_by("liars_are_named")
+
+    def test_a_file_that_does_not_check(self) -> None:
+        self.calls["why"].checked[0]["code"] = 1
+        self.caught_by("saved_files_check")
+
+    def test_another_digest(self) -> None:
+        self.calls["again"].reply["digest"] = "d2"
+        self.caught_by("complete_answers_agree")
+
+    def test_another_graph_under_one_digest(self) -> None:
+        self.edit("again", 0, trigger="r-1@0")
+        self.caught_by("complete_answers_agree")
+
+    def test_a_status_that_falls_for_no_fault(self) -> None:
+        self.edit("again", 2, status="unverified", reason="unsealed")
+        self.caught_by("statuses_hold_still")
+
+    def test_a_record_that_changes(self) -> None:
+        self.edit("partial", 2, time=rfc3339(11))
+        self.caught_by("records_hold_still")
+
+    def test_two_seals_at_one_height(self) -> None:
+        self.calls["again"].reply["seal"]["height"] = 50
+        self.caught_by("seals_never_fork")
+
+    def test_a_horizon_that_goes_back(self) -> None:
+        self.calls["again"].reply["seal"]["horizon"] = rfc3339(45)
+        self.caught_by("seals_never_fork")
+
+    def test_a_late_horizon_is_excused_only_until_10_s_after_a_quorum_returns(self) -> None:
+        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        sides = [["mr-0", "mr-1", "mr-2", "mr-7"], ["mr-3", "mr-4", "mr-5", "mr-6"]]
+        self.history.faults.append(Fault("partition", 180, 191, sides=sides))
+        self.assertEqual(self.broken(), set())
+        self.history.faults[-1].end = 189
+        self.caught_by("horizon_keeps_up")
+
+    def test_a_refusal_of_the_sealed_past(self) -> None:
+        self.calls["again"].code, self.calls["again"].reply = 5, {}
+        self.history.faults.append(Fault("lost-quorum", 55, 65, NODES[:3]))
+        self.caught_by("the_sealed_past_is_not_refused")
+
+    def test_a_partial_answer_without_gaps(self) -> None:
+        self.calls["partial"].reply["missing"] = []
+        self.caught_by("gaps_are_listed")
+
+    def test_a_subtree_dropped_in_silence(self) -> None:
+        self.calls["partial"].reply |= {"missing": [], "complete": True}
+        self.caught_by("gaps_are_listed")
+
+    def test_a_verified_vertex_that_the_complete_answer_lacks(self) -> None:
+        self.edit("partial", 2, id="r-1@9")
+        self.caught_by("asking_again_only_fills_in")
+
+    def test_a_gap_that_stays(self) -> None:
+        self.calls["partial"].start = self.calls["partial"].end = 161
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_gap_at_a_liar_may_stay(self) -> None:
+        self.calls["partial"].start = self.calls["partial"].end = 161
+        self.calls["partial"].reply["missing"] = [{**GAP, "node": "r-7"}]
+        self.assertEqual(self.broken(), set())
+
+    def test_a_partial_answer_that_exits_0(self) -> None:
+        self.calls["partial"].code = 0
+        self.caught_by("exit_codes_match")
+
+    def test_a_crash(self) -> None:
+        self.calls["partial"].code, self.calls["partial"].reply = 101, {}
+        self.caught_by("exit_codes_match")
+
+    def test_a_node_that_stays_overdue(self) -> None:
+        self.calls["healed"].reply["nodes"][3]["sealed_until"] = rfc3339(100)
+        self.caught_by("nodes_come_back")
+
+    def test_a_dead_witness_that_is_not_replaced(self) -> None:
+        self.calls["outage"].reply["nodes"][0]["witnesses"] = ["r-1", "r-2", "r-3"]
+        self.caught_by("copies_return_to_three")
+
+    def test_a_node_that_does_not_start(self) -> None:
+        self.history.faults[0].surprise = "`inquest lab start r-3` exited with 1"
+        self.caught_by("operations_work")
+
+    def test_a_route_that_is_not_learned(self) -> None:
+        self.calls["routes"].reply |= {"nodes": ["r-0"], "tuples": [AT_ORIGIN]}
+        self.caught_by("routing_converges")
+
+    def test_a_route_across_a_partition(self) -> None:
+        self.assertIn(LEARNED, self.calls["routes"].reply["tuples"])
+        self.history.faults.append(Fault("partition", 50, 75, sides=[["mr-0"], ["mr-1"]]))
+        self.caught_by("routing_converges")
