@@ -35,7 +35,8 @@ pub enum Input {
 
 pub struct Routes {
     me: usize,
-    nodes: usize,
+    /// In proportion to this node's prefixes, so that all nodes are full at about the same time.
+    fill_per_event: f64,
     rng: ChaCha8Rng,
     /// This node's prefixes, most popular first, each with the time it returns if it is away.
     prefixes: Vec<(IpNet, Option<Time>)>,
@@ -58,9 +59,11 @@ impl Routes {
         let own: Vec<_> = all.iter().enumerate().filter(|(_, (_, owner))| *owner == me).collect();
         let weights: Vec<_> = own.iter().map(|&(rank, _)| weight(rank)).collect();
         let mut rng = crate::seeded(plan.seed, "churn", me);
+        // In a large fleet a new route flips several times before the best one arrives.
+        let events_per_origination = EVENTS_PER_ORIGINATION / super::pace::first(nodes).sqrt();
         Self {
             me,
-            nodes,
+            fill_per_event: own.len() as f64 / all.len() as f64 / events_per_origination,
             prefixes: own.iter().map(|(_, (prefix, _))| (*prefix, None)).collect(),
             originated: 0,
             share: weights.iter().sum::<f64>() / (0..all.len()).map(weight).sum::<f64>(),
@@ -81,7 +84,7 @@ impl Routes {
     pub fn step(&mut self, now: Time, events: f64, pace: f64) -> Vec<Input> {
         let mut inputs = Vec::new();
         if self.is_filling() {
-            self.owed += events / EVENTS_PER_ORIGINATION / self.nodes as f64;
+            self.owed += events * self.fill_per_event;
             while self.owed >= 1.0 && self.is_filling() {
                 inputs.push(Input::Originate(self.prefixes[self.originated].0));
                 self.originated += 1;
