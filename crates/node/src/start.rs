@@ -26,6 +26,8 @@ use crate::{
 
 /// Room for every node of a large fleet to connect at once.
 const LISTEN_BACKLOG: u32 = 4_096;
+/// An audit can catch up after a burst, while a recorder that waits for a core delays its peers.
+const AUDITOR_NICENESS: i32 = 10;
 /// How long the last replies have to leave when the node stops.
 const FAREWELL: Duration = Duration::from_millis(50);
 
@@ -111,7 +113,13 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     node.spawn("owner", |hub| driver::drive(&hub, Role::Owner, machines.owner))?;
     node.spawn("witness", |hub| driver::drive(&hub, Role::Witness, machines.witness))?;
     node.spawn("notary", |hub| driver::drive(&hub, Role::Notary, machines.notary))?;
-    node.spawn("auditor", |hub| driver::drive(&hub, Role::Auditor, machines.auditor))?;
+    node.spawn("auditor", |hub| {
+        // Only on Linux is this a property of the thread.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::setpriority_process(None, AUDITOR_NICENESS);
+        }
+        driver::drive(&hub, Role::Auditor, machines.auditor)
+    })?;
     node.spawn("gossip", |hub| gossip::gossip(&hub))?;
     node.spawn("serving", |hub| serving::serve(Desk::new(hub), hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
