@@ -163,7 +163,7 @@ async fn lie(
     let roster = lab.roster();
     let about = about.map(|text| lab.program.parse_pattern(&text, roster)).transpose()?;
     let to = to.map(|name| roster.find(&name)).transpose()?;
-    lab.order(roster.find(node)?, &Order::Lie(Lie { kind, about, to })).await?;
+    lab.order(roster.find(node)?, &Order::Lie(Lie { about, to, ..kind.into() })).await?;
     Ok((
         format!("{node} lies from now on: {kind}"),
         json!({"node": node, "kind": kind.to_string()}),

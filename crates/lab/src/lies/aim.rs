@@ -8,6 +8,7 @@ use super::Lie;
 pub(super) struct Aim {
     pub table: Option<TableId>,
     pub to: Option<NodeId>,
+    pub slight: bool,
     /// The columns that the order gives, by name.
     given: Vec<(String, Value)>,
 }
@@ -20,7 +21,7 @@ impl Aim {
         let given =
             columns.zip(values).filter_map(|(column, value)| Some((column.name.clone(), value?)));
         let to = lie.to.or(lie.about.as_ref().and_then(|about| about.peer()));
-        Self { table: table.map(|table| table.id), to, given: given.collect() }
+        Self { table: table.map(|table| table.id), to, slight: lie.slight, given: given.collect() }
     }
 
     pub fn is_about_anything(&self) -> bool {

@@ -19,8 +19,7 @@ impl Story for FalseReceipt {
             return Vec::new();
         }
         let beliefs = standing_messages(plot, engine, false);
-        let mut forged: Vec<_> =
-            beliefs.iter().filter_map(|b| tempting(plot.program(), b)).collect();
+        let mut forged: Vec<_> = beliefs.iter().filter_map(|b| tempting(plot, b)).collect();
         if forged.is_empty() {
             forged.extend(peers(plot, engine).first().and_then(|&peer| message(plot, peer)));
         }
@@ -35,7 +34,7 @@ impl Story for FalseReceipt {
     /// From then on it changes real batches, which leaves the peer's real signature over them.
     fn accept(&mut self, plot: &mut Plot, batch: &mut Batch) {
         for message in batch.messages.iter_mut().filter(|message| message.present) {
-            let other = tempting(plot.program(), &message.tuple);
+            let other = tempting(plot, &message.tuple);
             if let Some(other) = other.filter(|_| plot.concerns(&message.tuple)) {
                 message.tuple = other;
                 plot.told_at(plot.position, &message.tuple);

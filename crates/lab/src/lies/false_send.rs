@@ -21,8 +21,7 @@ impl Story for FalseSend {
             return Vec::new();
         }
         let standing = standing_messages(plot, engine, true);
-        let mut extra: Vec<_> =
-            standing.iter().filter_map(|s| tempting(plot.program(), s)).collect();
+        let mut extra: Vec<_> = standing.iter().filter_map(|s| tempting(plot, s)).collect();
         if extra.is_empty() || !plot.aim.is_about_anything() {
             let made_up = message(plot, plot.me());
             let sends = peers(plot, engine)
@@ -43,7 +42,7 @@ impl Story for FalseSend {
             return;
         }
         for (position, event) in (run.at..).zip(run.events.iter_mut()) {
-            let other = tempting(plot.program(), &event.tuple);
+            let other = tempting(plot, &event.tuple);
             match other.filter(|_| event.present && plot.concerns(&event.tuple)) {
                 Some(other) if other.key() == event.tuple.key() => {
                     event.tuple = other;

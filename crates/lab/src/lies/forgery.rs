@@ -14,24 +14,33 @@ pub(super) const MAX_AT_ONCE: usize = 16;
 /// The prefix that is made up when no other is at hand.
 const DOCUMENTATION_PREFIX: &str = "203.0.113.0/24";
 
-/// The tuple with its first number made `by` worse, or made 0 if `by` is 0 and that is news. None
-/// if it has no number outside its key.
+/// The tuple with its first number made `by` worse. None if it has no number outside its key.
 pub(super) fn altered(program: &Program, tuple: &Tuple, by: u64) -> Option<Tuple> {
+    renumbered(program, tuple, |number| number.saturating_add(by))
+}
+
+fn renumbered(program: &Program, tuple: &Tuple, change: impl Fn(u64) -> u64) -> Option<Tuple> {
     let table = program.table(tuple.table())?;
     let index = table.columns.iter().position(|column| !column.is_key && column.ty == Type::Int)?;
     let mut values: Vec<Value> = program.values(tuple).into_iter().collect::<Option<_>>()?;
     let Value::Int(number) = values.get_mut(index)? else { return None };
-    *number = if by == 0 && *number > 0 { 0 } else { number.saturating_add(by.max(1)) };
+    *number = change(*number);
     Some(Tuple::new(tuple.key(), program.tuple(table.id, &values).ok()?.value()))
 }
 
 /// A false version of a message that its receiver will act on: a cheaper route, or the news that
 /// a task is done when it has only been accepted.
-pub(super) fn tempting(program: &Program, message: &Tuple) -> Option<Tuple> {
+pub(super) fn tempting(plot: &Plot, message: &Tuple) -> Option<Tuple> {
+    let program = plot.program();
     let table = program.table(message.table())?;
     if table.name != "accepted" {
         let is_job = table.columns.iter().any(|column| column.name == "job");
-        return (!is_job).then(|| altered(program, message, 0))?;
+        let cheaper = |cost: u64| match cost {
+            0 => 1,
+            _ if plot.aim.slight => cost - 1,
+            _ => 0,
+        };
+        return (!is_job).then(|| renumbered(program, message, cheaper))?;
     }
     let values: Vec<Value> = program.values(message).into_iter().collect::<Option<_>>()?;
     let stored = program.tuple(program.table_named("stored")?.id, &values).ok()?;

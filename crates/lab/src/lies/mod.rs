@@ -50,11 +50,15 @@ pub struct Lie {
     pub about: Option<Pattern>,
     /// The peer at the other end of the messages, or the node to frame, leave out or flood.
     pub to: Option<NodeId>,
+    /// Understate a cost by 1, and not down to 0. Two nodes that both offer everything for nothing
+    /// keep every route in the fleet flipping for ever.
+    #[serde(default)]
+    pub slight: bool,
 }
 
 impl From<Kind> for Lie {
     fn from(kind: Kind) -> Self {
-        Self { kind, about: None, to: None }
+        Self { kind, about: None, to: None, slight: false }
     }
 }
 
