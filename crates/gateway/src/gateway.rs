@@ -17,8 +17,8 @@ const SEAL_EVERY: Duration = Duration::from_millis(250);
 const WARM_EVERY: Duration = Duration::from_secs(5);
 /// The promised bound on the horizon's lag.
 const MAX_LAG_MS: u64 = 10_000;
-/// An answer that moved more than this is written out and freed off the async threads.
-const INLINE_BYTES: u64 = 256 << 10;
+/// An answer with more vertices, tuples and logs than this is written off the async threads.
+const INLINE_ITEMS: usize = 500;
 
 pub(crate) struct Gateway {
     pub asker: Asker,
@@ -93,16 +93,16 @@ impl Gateway {
             let (asker, evidence) = (self.asker.clone(), inquiry.evidence.clone());
             tokio::spawn(async move { asker.publish(&evidence).await });
         }
-        if inquiry.answer.stats.bytes <= INLINE_BYTES {
+        let answer = &inquiry.answer;
+        if answer.vertices.len() + answer.tuples.len() + answer.stats.nodes <= INLINE_ITEMS {
             return Ok(write(self, &inquiry));
         }
-        let (gateway, (done, reply)) = (self.clone(), tokio::sync::oneshot::channel());
-        tokio::task::spawn_blocking(move || {
-            // The reply leaves before the walk is freed, which takes as long again.
-            let _ = done.send(write(&gateway, &inquiry));
-            drop((inquiry, place));
+        let gateway = self.clone();
+        let written = tokio::task::spawn_blocking(move || {
+            let _until_written = place;
+            write(&gateway, &inquiry)
         });
-        Ok(reply.await.expect("writing an answer does not panic"))
+        Ok(written.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
     }
 
     /// `first` runs in the queue, so that waiting for a seal keeps no other question from walking.

@@ -17,7 +17,24 @@ macro_rules! files {
     };
 }
 
-const FILES: &[(&str, &str)] = &files!["index.html"];
+const FILES: &[(&str, &str)] = &files![
+    "answer.js",
+    "api.js",
+    "detail.js",
+    "dom.js",
+    "fleet.js",
+    "form.js",
+    "graph.js",
+    "icon.svg",
+    "index.html",
+    "lanes.js",
+    "main.js",
+    "rows.js",
+    "style.css",
+    "timeline.js",
+    "verdict.js",
+    "words.js"
+];
 
 pub(crate) fn routes() -> Router {
     FILES.iter().fold(Router::new(), |routes, &(name, text)| {

@@ -39,7 +39,7 @@ pub enum ListenError {
     #[error(transparent)]
     Ask(#[from] AskError),
     #[error(
-        "the roster does not list this operator.key; add its public key to the roster, or copy a newer roster.json"
+        "the roster does not list this operator.key; add it with `inquest roster allow`, or copy a newer roster.json"
     )]
     Unlisted,
     #[error(

@@ -1,0 +1,75 @@
+// One vertex: before and after, what its status rests on, and its causes.
+
+/** @import { Graph } from "./graph.js" */
+/** @import { Select, Vertex } from "./types.js" */
+
+import { linkTo } from "./api.js";
+import { badge, button, el, facts, paged, section } from "./dom.js";
+import { gapRow, statusBadges } from "./rows.js";
+import { beforeAndAfter } from "./verdict.js";
+import { dated } from "./words.js";
+
+const LISTED = 6;
+
+/** @param {Graph} graph @param {Vertex} vertex @param {Select} select */
+export function detail(graph, vertex, select) {
+  const { runner_up: second } = vertex;
+  const [causes, gaps] = [graph.all(vertex.causes), graph.gapsUnder(vertex)];
+  /** @param {Vertex} cause */
+  const causeLine = (cause) =>
+    el(
+      "p",
+      "",
+      button("link", () => select(cause), `${cause.node} ${graph.deed(cause)}`),
+      " ",
+      cause.id === vertex.trigger && badge("note", "trigger"),
+      cause.status !== "verified" && badge(cause.status, cause.status),
+    );
+  const isRecord = /@\d+$/.test(vertex.id) && vertex !== graph.root;
+  return section(
+    "detail",
+    "Selected step",
+    el("p", "", el("strong", "", `${vertex.node} ${graph.deed(vertex)}`)),
+    vertex.kind !== "absent" && beforeAndAfter(vertex),
+    facts([
+      ["Time", dated(vertex.time)],
+      ["Id", el("code", "", vertex.id)],
+      ["Rule", vertex.rule],
+      ["Won on", second?.decided_by],
+      ["Runner-up", second && el("code", "", second.tuple)],
+    ]),
+    el("h3", "", "Basis of trust ", statusBadges(vertex)),
+    el("ul", "basis", ...basis(vertex).map((line) => el("li", "", line))),
+    gaps.length > 0 &&
+      el("div", "", el("h3", "", "Could not be read"), paged(gaps, gapRow, LISTED)),
+    causes.length > 0 && el("div", "", el("h3", "", "Causes"), paged(causes, causeLine, LISTED)),
+    isRecord &&
+      el(
+        "p",
+        "",
+        el("a", { href: linkTo({ verb: "why", event: vertex.id }) }, "Ask about this step alone"),
+      ),
+  );
+}
+
+/** The conditions of docs/trust.md that apply to this kind of vertex. @param {Vertex} vertex */
+function basis({ status, reason, kind, node, rule, self_reported }) {
+  if (status !== "verified") {
+    const meaning =
+      status === "faulty"
+        ? "Evidence shows that this step is false."
+        : "This is not proven, so do not rely on it.";
+    return reason ? [meaning, `Reason: ${reason}.`] : [meaning];
+  }
+  if (kind === "absent") return [`The sealed log of ${node} was searched for the whole window.`];
+  const lines = [`It is in the log of ${node}, under the notaries’ seal.`];
+  if (self_reported)
+    lines.push(`That it really happened is only the word of ${node}. Nobody can check that.`);
+  else if (kind === "standing")
+    lines.push("It is older than the lookback, so its causes were not followed.");
+  else if (kind === "receive") lines.push("It matches what the sender sealed or signed.");
+  else if (kind === "in_flight")
+    lines.push("The receiver had not logged it by the end of the window.");
+  else if (rule) lines.push(`Rule ${rule} was run again on its causes, and gave this result.`);
+  return [...lines, "Only verified steps link it to the question."];
+}

@@ -1,0 +1,126 @@
+// Finding ways through an answer, and folding them. Nothing here touches the document.
+
+/** @import { Gap, Reply, Vertex } from "./types.js" */
+
+/** The most places on a path that stay unfolded because something is wrong there. */
+const MAX_PINS = 30;
+/** How many steps are shown on each side of such a place, and at each end. */
+const CONTEXT = 3;
+
+export class Graph {
+  /** @type {Map<string, number>} */
+  #index = new Map();
+  /** For each vertex, the effect that leads to the root. @type {Map<string, Vertex>} */
+  #towardRoot = new Map();
+  /** @type {Map<string | null, Gap[]>} */
+  #gaps = new Map();
+
+  /** @param {Reply} reply */
+  constructor(reply) {
+    this.reply = reply;
+    this.answer = reply.answer;
+    for (const [at, vertex] of this.answer.vertices.entries()) this.#index.set(vertex.id, at);
+    for (const gap of this.answer.missing) {
+      if (!this.#gaps.get(gap.under)?.push(gap)) this.#gaps.set(gap.under, [gap]);
+    }
+    this.root = this.get(this.answer.root);
+    this.isForward = this.answer.question.verb === "effects";
+    if (this.root && !this.isForward) this.#spreadFrom(this.root);
+  }
+
+  /** @param {string | null | undefined} id */
+  get(id) {
+    return this.answer.vertices[this.#index.get(id ?? "") ?? -1];
+  }
+
+  /** @param {string[]} ids */
+  all(ids) {
+    return ids.flatMap((id) => this.get(id) ?? []);
+  }
+
+  /** What the node did, to follow its name. @param {Vertex} vertex */
+  deed(vertex) {
+    return this.reply.deeds[this.#index.get(vertex.id) ?? -1] ?? vertex.tuple;
+  }
+
+  /** @param {Vertex} vertex */
+  gapsUnder(vertex) {
+    return this.#gaps.get(vertex.id) ?? [];
+  }
+
+  /** The vertex whose path best tells the story. */
+  lead() {
+    const { vertices, root_causes } = this.answer;
+    if (this.isForward) return vertices.findLast((vertex) => !isMessage(vertex));
+    if (this.root?.kind !== "absent") return this.root;
+    return this.get(root_causes[0]) ?? vertices.find((v) => v.status === "faulty") ?? this.root;
+  }
+
+  /** From what first set `vertex` off, through it, to the question. @param {Vertex} vertex */
+  pathThrough(vertex) {
+    const seen = new Set([vertex]);
+    /** @param {(at: Vertex) => Vertex | undefined} step */
+    const follow = (step) => {
+      const chain = [];
+      for (let at = step(vertex); at && !seen.has(at); at = step(at)) {
+        seen.add(at);
+        chain.push(at);
+      }
+      return chain;
+    };
+    const after = follow((at) => this.#towardRoot.get(at.id));
+    const before = follow((at) => this.get(at.trigger ?? (this.isForward ? at.causes[0] : null)));
+    return before.reverse().concat(vertex, after);
+  }
+
+  /**
+   * The rows of a path: a vertex, or a run of vertices that is folded. Both ends are kept, and so
+   * is each place where the status changes, something is missing, or the reader has asked to see.
+   * @param {Vertex[]} path
+   * @param {{opened: Set<Vertex>, messages: boolean, selected?: Vertex}} wanted
+   * @returns {(Vertex | Vertex[])[]}
+   */
+  fold(path, { opened, messages, selected }) {
+    /** @param {Vertex} vertex @param {number} at */
+    const isFlaw = (vertex, at) =>
+      this.gapsUnder(vertex).length > 0 ||
+      [path[at - 1], path[at + 1]].some((next) => next && next.status !== vertex.status);
+    const pins = new Set([path[0], path.at(-1), selected, ...path.filter(isFlaw).slice(-MAX_PINS)]);
+    const isQuiet = (/** @type {Vertex} */ v) => isMessage(v) && v.status === "verified";
+    const steps = path.filter((vertex) => messages || pins.has(vertex) || !isQuiet(vertex));
+    /** @type {(Vertex | Vertex[])[]} */
+    const rows = [];
+    for (const [at, step] of steps.entries()) {
+      const near = steps.slice(Math.max(0, at - CONTEXT), at + CONTEXT + 1);
+      const last = rows.at(-1);
+      if (opened.has(step) || near.some((vertex) => pins.has(vertex))) rows.push(step);
+      else if (Array.isArray(last)) last.push(step);
+      else rows.push([step]);
+    }
+    return rows.flatMap((row) => (Array.isArray(row) && row.length < CONTEXT ? row : [row]));
+  }
+
+  /** Breadth first, but along each trigger chain to its end before any standing condition. @param {Vertex} root */
+  #spreadFrom(root) {
+    const queue = [root];
+    /** @param {string | null} id @param {Vertex} effect */
+    const reach = (id, effect) => {
+      const cause = this.get(id);
+      if (!cause || cause === root || this.#towardRoot.has(cause.id)) return undefined;
+      this.#towardRoot.set(cause.id, effect);
+      queue.push(cause);
+      return cause;
+    };
+    for (const vertex of queue) {
+      /** @type {Vertex | undefined} */
+      let at = vertex;
+      while (at) at = reach(at.trigger, at);
+      for (const id of vertex.causes) reach(id, vertex);
+    }
+  }
+}
+
+/** @param {Vertex} vertex */
+export function isMessage(vertex) {
+  return vertex.kind === "send" || vertex.kind === "receive";
+}

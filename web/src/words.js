@@ -1,0 +1,33 @@
+// Numbers, times and places as the page writes them. Every time is UTC.
+
+/** @param {number} number @param {string} one */
+export function count(number, one, many = `${one}s`) {
+  return `${number.toLocaleString("en")} ${number === 1 ? one : many}`;
+}
+
+/** @param {string} time RFC 3339 */
+export function clock(time) {
+  return time.slice(11, 23);
+}
+
+/** @param {string} time RFC 3339 */
+export function dated(time) {
+  return `${time.slice(0, 10)} ${clock(time)} UTC`;
+}
+
+/** @param {{from: string, to: string}} window */
+export function span({ from, to }) {
+  if (from === to) return `at ${dated(to)}`;
+  const end = from.slice(0, 10) === to.slice(0, 10) ? `${clock(to)} UTC` : dated(to);
+  return `from ${from.slice(0, 10)} ${clock(from)} to ${end}`;
+}
+
+/** @param {{on_trigger_path: boolean}} flaw */
+export function place(flaw) {
+  return flaw.on_trigger_path ? "on the trigger path" : "in the background";
+}
+
+/** @param {string} tuple */
+export function table(tuple) {
+  return tuple.split("(", 1)[0];
+}
