@@ -1,0 +1,116 @@
+//! A real `inquest serve`, and HTTP by hand, so that a test can send any header and hang up.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+use crate::common::{Cluster, eventually};
+
+/// Dropping it stops the process.
+pub struct Gateway {
+    pub url: String,
+    process: Child,
+}
+
+#[derive(Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub headers: String,
+    pub body: Vec<u8>,
+}
+
+impl Gateway {
+    pub fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_inquest"));
+        command.args(["serve", "--listen", "127.0.0.1:0", "--json"]).args(options);
+        command.env("INQUEST_DIR", cluster.dir()).stdout(Stdio::piped());
+        let (mut process, mut line) = (command.spawn().unwrap(), String::new());
+        BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        let said: Value = serde_json::from_str(&line).unwrap();
+        let gateway = Self { url: said["url"].as_str().unwrap().to_owned(), process };
+        gateway.await_text("/ready", "answering");
+        gateway
+    }
+
+    pub fn get(&self, path: &str) -> Reply {
+        self.get_with(path, "Host: localhost")
+    }
+
+    pub fn get_with(&self, path: &str, headers: &str) -> Reply {
+        Reply::read(self.send(&format!("GET {path}"), headers, b""))
+    }
+
+    pub fn post(&self, path: &str, body: &[u8]) -> Reply {
+        Reply::read(self.send(&format!("POST {path}"), "Host: localhost", body))
+    }
+
+    /// Leaves the reply unread.
+    pub fn send(&self, line: &str, headers: &str, body: &[u8]) -> TcpStream {
+        let mut stream = TcpStream::connect(self.url.trim_start_matches("http://")).unwrap();
+        let framing = format!("Connection: close\r\nContent-Length: {}", body.len());
+        let head = format!("{line} HTTP/1.1\r\n{headers}\r\n{framing}\r\n\r\n");
+        stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
+        stream
+    }
+
+    #[track_caller]
+    pub fn await_text(&self, path: &str, wanted: &str) {
+        eventually(|| match self.get(path).text() {
+            text if text.contains(wanted) => Ok(()),
+            text => Err(format!("{wanted} in {text}")),
+        })
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Reply {
+    pub fn text(&self) -> String {
+        String::from_utf8_lossy(&self.body).into()
+    }
+
+    #[track_caller]
+    pub fn json(&self) -> Value {
+        serde_json::from_slice(&self.body).unwrap_or_else(|e| panic!("{e}: {}", self.text()))
+    }
+
+    /// The status and cause of a refusal, which must also say what to do.
+    #[track_caller]
+    pub fn refusal(&self) -> (u16, String) {
+        let problem = self.json();
+        assert!(problem["error"].is_string() && problem["fix"].is_string(), "{problem:.500}");
+        (self.status, problem["cause"].as_str().unwrap().to_owned())
+    }
+
+    fn read(mut stream: TcpStream) -> Self {
+        let mut bytes = Vec::new();
+        stream.read_to_end(&mut bytes).unwrap();
+        let end = bytes.windows(4).position(|four| four == b"\r\n\r\n").unwrap();
+        let headers = String::from_utf8_lossy(&bytes[..end]).into_owned();
+        Self { status: headers[9..12].parse().unwrap(), headers, body: bytes.split_off(end + 4) }
+    }
+}
+
+/// The URL of a false gateway, which gives `body` to the first request whatever it asks.
+pub fn replaying(body: Vec<u8>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        let head = format!(
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+            body.len()
+        );
+        stream.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+        let _ = stream.read_to_end(&mut Vec::new());
+    });
+    url
+}

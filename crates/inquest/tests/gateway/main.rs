@@ -1,0 +1,163 @@
+//! `inquest serve` on real processes, as scripts and the command line use it. web/test has the page.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod exports;
+mod http;
+
+use common::{Cluster, inquest};
+use http::{Gateway, replaying};
+use inquest_net::Dir;
+use inquest_query::{Query, Verb};
+use rustix::process::Signal;
+
+const ROUTE: &str = "route(10.1.0.0/16)";
+const TOKEN: &str = "correct-horse-battery-staple";
+
+/// A line of five nodes, and a time at which r-3 had a route from r-0.
+fn routed() -> (Cluster, String) {
+    let cluster = Cluster::line(5);
+    cluster.write("put", "r-0", "originate(10.1.0.0/16)");
+    let route = "route(10.1.0.0/16, r-2, 3, [r-3, r-2, r-1, r-0])";
+    let at = cluster.await_tuples("r-3", ROUTE, &[route]);
+    (cluster, at)
+}
+
+#[test]
+fn every_question_has_one_digest_by_every_way() {
+    let (cluster, at) = routed();
+    let gateway = Gateway::start(&cluster, &[]);
+    let only_roster = tempfile::tempdir().unwrap();
+    std::fs::copy(cluster.path("roster.json"), only_roster.path().join("roster.json")).unwrap();
+    let event = cluster.ask(&["why", "r-3", ROUTE, "--at", &at]).ok().answer().root.unwrap();
+    let about = format!("node=r-3&tuple={ROUTE}&at={at}");
+    let questions: [(&[&str], String); 8] = [
+        (&["why", "r-3", ROUTE], format!("why?{about}")),
+        (&["why", "--event", &event], format!("why?event={event}")),
+        (&["why-not", "r-3", "route(_)"], format!("why-not?node=r-3&tuple=route(_)&at={at}")),
+        (&["why-not", "r-3", ROUTE, "--gone"], format!("why-not?{about}&gone=true")),
+        (&["effects", "r-3", ROUTE], format!("effects?{about}")),
+        (&["history", "r-3", ROUTE], format!("history?{about}")),
+        (&["get", "r-3", ROUTE], format!("get?{about}")),
+        (&["find", ROUTE], format!("find?tuple={ROUTE}&at={at}&node=")),
+    ];
+    for (command, path) in questions {
+        let command = [command, &["--at", &at, "--json"]].concat();
+        let digest = cluster.run(&command).ok().answer().digest;
+        assert_eq!(gateway.get(&format!("/api/{path}")).json()["digest"], digest, "{path}");
+        let through = [&command[..], &["--gateway", &gateway.url]].concat();
+        assert_eq!(inquest(only_roster.path(), &through).ok().answer().digest, digest, "{path}");
+    }
+
+    let saved = cluster.path("through.json");
+    cluster.run(&["why", "r-3", ROUTE, "--gateway", &gateway.url, "--save", &saved]).ok();
+    let served = gateway.get(&format!("/api/why?{about}&format=saved"));
+    for file in [saved, cluster.file("served.json", served.body)] {
+        cluster.run(&["check", &file]).ok();
+    }
+    assert!(gateway.get(&format!("/api/why?{about}&format=text")).text().contains("CAUSE   r-0"));
+}
+
+#[test]
+fn a_mistake_gets_its_cause_and_a_fix() {
+    let cluster = Cluster::line(5);
+    let gateway = Gateway::start(&cluster, &[]);
+    for (path, status, cause) in [
+        ("why?node=r-77&tuple=route(_)", 400, "usage"),
+        ("why?node=r-1&tuple=rout(_)", 400, "usage"),
+        ("why?node=r-1&tuple=route(_)&at=noon", 400, "usage"),
+        ("why?node=r-1&tuple=route(_)&when=now", 400, "usage"),
+        ("why?node=r-1&tuple=route(_)&format=xml", 400, "usage"),
+        ("why?node=r-1&tuple=route(_)&at=2999-01-01T00:00:00Z", 409, "too_new"),
+        ("why?node=r-1&tuple=route(_)&at=2001-01-01T00:00:00Z", 410, "too_old"),
+        ("how", 404, "not_found"),
+        ("faults/r-1/lied", 404, "not_found"),
+    ] {
+        assert_eq!(
+            gateway.get(&format!("/api/{path}")).refusal(),
+            (status, cause.into()),
+            "{path}"
+        );
+    }
+    assert_eq!(gateway.post("/api/proof", b"\xff\xff").refusal(), (400, "usage".into()));
+    let ask = |at| cluster.run(&["get", "r-1", ROUTE, "--at", at, "--gateway", &gateway.url]);
+    ask("2999-01-01T00:00:00Z").exits(5);
+    ask("2001-01-01T00:00:00Z").exits(6);
+}
+
+#[test]
+fn a_gateway_answers_its_own_machine_or_whoever_has_the_token() {
+    let (cluster, at) = routed();
+    let refused = cluster.run(&["serve", "--listen", "0.0.0.0:0"]).exits(1);
+    assert!(refused.stderr.contains("needs a token"), "{refused}");
+    let local = Gateway::start(&cluster, &[]);
+    for headers in ["Host: rebound.example", "Host: localhost\r\nSec-Fetch-Site: cross-site"] {
+        assert_eq!(local.get_with("/api/status", headers).refusal(), (403, "foreign".into()));
+    }
+
+    let token = cluster.file("token", format!("{TOKEN}\n"));
+    let guarded = Gateway::start(&cluster, &["--token-file", &token]);
+    let bearer = format!("Host: proxy.example\r\nAuthorization: Bearer {TOKEN}");
+    for path in
+        ["/api/status", "/api/faults", "/api/roster", "/api/find?tuple=route(_)", "/metrics"]
+    {
+        assert_eq!(guarded.get(path).refusal(), (401, "token".into()), "{path}");
+        assert_eq!(guarded.get_with(path, &bearer).status, 200, "{path}");
+    }
+    let ask = ["get", "r-3", ROUTE, "--at", &at, "--gateway", &guarded.url];
+    assert!(cluster.run(&ask).exits(1).stderr.contains("INQUEST_TOKEN"));
+    cluster.run(&[&ask[..], &["--token-file", &token]].concat()).ok();
+}
+
+#[test]
+fn a_full_gateway_says_busy_until_its_client_hangs_up() {
+    let (cluster, at) = routed();
+    let gateway = Gateway::start(&cluster, &["--max-running", "1", "--max-waiting", "0"]);
+    let nodes = ["r-0", "r-1", "r-2", "r-3", "r-4"];
+    nodes.iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let path = format!("/api/why?node=r-3&tuple={ROUTE}&at={at}");
+    let stuck = gateway.send(&format!("GET {path}"), "Host: localhost", b"");
+    gateway.await_text("/metrics", "inquest_gateway_running 1\n");
+    let turned_away = gateway.get(&path);
+    assert_eq!(turned_away.refusal(), (503, "busy".into()));
+    assert!(turned_away.headers.contains("retry-after: 1"), "{turned_away:?}");
+
+    drop(stuck);
+    gateway.await_text("/metrics", "inquest_gateway_abandoned_total 1\n");
+    gateway.await_text("/metrics", "inquest_gateway_walk_seconds_count 0\n");
+    nodes.iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    gateway.await_text(&path, "\"complete\":true");
+}
+
+#[test]
+fn a_false_gateway_cannot_change_an_answer() {
+    let (cluster, at) = routed();
+    let trusted = inquest_check::Cluster::new(Dir::new(cluster.dir()).rosters().unwrap()).unwrap();
+    let (node, tuple) = (Some("r-3".into()), Some(ROUTE.into()));
+    let query = Query { node, tuple, at: Some(at.clone()), ..Query::default() };
+    let question = query.question(Verb::Why, &trusted, &jiff::Zoned::now()).unwrap();
+    let proof =
+        Gateway::start(&cluster, &[]).post("/api/proof", &inquest_roster::encode(&question)).body;
+    let ask = |node, at, body| {
+        cluster.ask(&["why", node, ROUTE, "--at", at, "--gateway", &replaying(body)])
+    };
+    let digest = ask("r-3", &at, proof.clone()).ok().answer().digest;
+
+    for (node, at) in [("r-2", &*at), ("r-3", "-1s")] {
+        let ran = ask(node, at, proof.clone()).exits(1);
+        assert!(ran.stderr.contains("another question"), "{ran}");
+    }
+    let mut noticed = 0;
+    for place in (0..proof.len()).step_by(proof.len() / 60) {
+        let mut forged = proof.clone();
+        forged[place] ^= 1;
+        match ask("r-3", &at, forged) {
+            ran if ran.code == 0 => assert_eq!(ran.answer().digest, digest, "byte {place}"),
+            ran => {
+                assert!(matches!(ran.code, 1 | 3), "byte {place}: {ran}");
+                noticed += 1;
+            }
+        }
+    }
+    assert!(noticed > 30, "only {noticed} changed bytes mattered");
+}
