@@ -121,7 +121,10 @@ impl Proof {
         let then = cluster.up_to(version).ok_or(Rejected::OldRoster(version))?;
         let seal = self.seal.clone().certify(then.rosters())?;
         let mut walk = Walk::new(Arc::new(then), seal, self.question.clone())?;
-        Ok(walk.drive(|jobs| jobs.par_iter_mut().for_each(|job| self.supply(job))))
+        let verdict = walk.drive(|jobs| jobs.par_iter_mut().for_each(|job| self.supply(job)));
+        // Freeing a large walk takes a while, and nobody need wait for that.
+        rayon::spawn(move || drop(walk));
+        Ok(verdict)
     }
 
     fn supply(&self, job: &mut Job) {

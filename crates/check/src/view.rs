@@ -1,5 +1,6 @@
 //! One node's log, read with the roster at hand.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -31,6 +32,7 @@ pub struct View<'a> {
 #[derive(Default)]
 pub struct Memo {
     positions: RwLock<HashMap<Time, Position>>,
+    blocks: RwLock<HashMap<Time, Range<Position>>>,
     states: RwLock<HashMap<(Vec<u8>, Position), Arc<[Version]>>>,
 }
 
@@ -58,6 +60,12 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The same view, remembering nothing.
+    pub(crate) fn afresh(&self) -> Self {
+        let Self { cluster, head, pages, floor, hearsay, .. } = *self;
+        Self { floor, hearsay, ..Self::new(cluster, head, pages) }
+    }
+
     pub fn node(&self) -> NodeId {
         self.head.signer
     }
@@ -82,6 +90,11 @@ impl<'a> View<'a> {
     /// The first position dated after `time`.
     pub fn position_after(&self, time: Time) -> Read<Position> {
         remembered(&self.memo.positions, time, || self.log.position_after(time))
+    }
+
+    /// The positions of the first block that closes at or after `time`.
+    pub fn block_by_time(&self, time: Time) -> Read<Range<Position>> {
+        remembered(&self.memo.blocks, time, || Ok(self.log.block_by_time(time)?.positions))
     }
 
     /// A record that a later one cites.

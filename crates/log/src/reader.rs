@@ -15,11 +15,13 @@ use crate::header::{Located, Part};
 use crate::history::{Peaks, Summary, root_reaching, seek};
 use crate::page::{Body, WRONG_KIND};
 use crate::pages::{fetch, require};
+use crate::rows::{Row, Rows};
 use crate::tree::{Leaf, Tree};
-use crate::{BlockInfo, Head, Pages, Read, Record, Unread};
+use crate::{BlockInfo, Head, Page, Pages, Read, Record, Unread};
 
 const DEFAULT_LIMIT: usize = 1 << 23;
 const MAX_REMEMBERED_BLOCKS: usize = 4096;
+const MAX_REMEMBERED_CHUNKS: usize = 64;
 
 /// A view of one log up to one head. It remembers block headers, so use a fresh one with each
 /// [`Touched`](crate::Touched).
@@ -29,6 +31,8 @@ pub struct Log<'a> {
     pub(crate) limit: usize,
     /// Blocks with records, by their first position.
     located: RwLock<BTreeMap<Position, Arc<Located>>>,
+    /// Chunks of records that have passed their checks, by their first position.
+    chunks: RwLock<BTreeMap<Position, Arc<Page>>>,
 }
 
 /// Where a replay can start: restore `records`, then replay from block `next_block`.
@@ -44,7 +48,13 @@ pub struct Snapshot<'a> {
 
 impl<'a> Log<'a> {
     pub fn new(head: &Head, pages: &'a dyn Pages) -> Self {
-        Self { head: *head, pages, limit: DEFAULT_LIMIT, located: RwLock::default() }
+        Self {
+            head: *head,
+            pages,
+            limit: DEFAULT_LIMIT,
+            located: RwLock::default(),
+            chunks: RwLock::default(),
+        }
     }
 
     /// Sets the number of index entries that one lookup may pass before it is `TooLarge`.
@@ -57,8 +67,22 @@ impl<'a> Log<'a> {
     }
 
     pub fn record(&self, position: Position) -> Read<Record> {
-        let block = self.locate(position)?;
-        self.find(&block, Part::Records, position)?.ok_or(SKIPS)
+        if let Some((_, chunk)) = self.chunks.read().range(..=position).next_back()
+            && let Ok(Body::Leaf(_, rows, _)) = chunk.body()
+            && let Some(record) = record_at(rows, position)
+        {
+            return Ok(record);
+        }
+        let tree = self.locate(position)?.tree(Part::Records, self.pages).ok_or(SKIPS)?;
+        let leaf = tree.floor(&[], position)?;
+        let rows = tree.rows(&leaf)?;
+        let record = record_at(rows, position).ok_or(SKIPS)?;
+        let mut chunks = self.chunks.write();
+        if chunks.len() >= MAX_REMEMBERED_CHUNKS {
+            chunks.clear();
+        }
+        chunks.insert(rows.at(0).position, leaf.page.clone());
+        Ok(record)
     }
 
     pub fn records(&self, positions: Range<Position>) -> Records<'_> {
@@ -216,10 +240,16 @@ impl<'a> Log<'a> {
     ) -> Read<Option<Record>> {
         let Some(tree) = block.tree(part, self.pages) else { return Ok(None) };
         let leaf = tree.floor(&[], position)?;
-        let rows = tree.rows(&leaf)?;
-        let row = rows.get(rows.partition_point(|row| row.position < position));
-        Ok(row.filter(|row| row.position == position).map(|row| row.record()))
+        Ok(record_at(tree.rows(&leaf)?, position))
     }
+}
+
+fn record_at(rows: &Rows, position: Position) -> Option<Record> {
+    // Outside a snapshot positions are dense, so the first guess is right.
+    let guess = usize::try_from(position.checked_sub(rows.get(0)?.position)?).ok()?;
+    let is_it = |row: &Row| row.position == position;
+    let search = || rows.get(rows.partition_point(|row| row.position < position)).filter(is_it);
+    rows.get(guess).filter(is_it).or_else(search).map(|row| row.record())
 }
 
 pub(crate) const SKIPS: Unread = Unread::Malformed("a block skips positions");

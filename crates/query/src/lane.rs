@@ -4,10 +4,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::LazyLock;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::Semaphore;
 
 /// A question with more findings than this is huge, and so is a reply with more pages.
 const HUGE_FINDINGS: usize = 20_000;
 const HUGE_PAGES: usize = 400;
+const STACK_BYTES: usize = 32 << 20;
 const NICENESS: i32 = 5;
 
 /// One thread a core, which the system runs only when the async threads have nothing to do.
@@ -19,8 +21,12 @@ static SLOW: LazyLock<ThreadPool> = LazyLock::new(|| {
         }
     };
     let pool = ThreadPoolBuilder::new().thread_name(|_| "checking".into()).start_handler(yielding);
-    pool.build().expect("the system can start threads")
+    pool.stack_size(STACK_BYTES).build().expect("the system can start threads")
 });
+
+/// A thread that waits inside a parallel loop takes on other work, on the same stack. So the pool
+/// is never given more than it has threads for.
+static SEATS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(SLOW.current_num_threads()));
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
@@ -51,8 +57,9 @@ impl Lane {
         if self == Self::Quick {
             return run();
         }
+        let seat = SEATS.acquire().await.expect("the seats are never closed");
         let (done, outcome) = tokio::sync::oneshot::channel();
-        SLOW.spawn_fifo(move || drop(done.send(catch_unwind(AssertUnwindSafe(run)))));
+        SLOW.spawn_fifo(move || drop((done.send(catch_unwind(AssertUnwindSafe(run))), seat)));
         let outcome = outcome.await.expect("the pool runs all that it is given");
         outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }

@@ -26,6 +26,12 @@ pub trait Facts {
 
     /// The live tuples that match, in key order. The rules ignore any that are invalid.
     fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Self::Error>;
+
+    /// The same, for a plain atom of a rule. A row left out here can only lose a derivation,
+    /// whereas one that is negated or counted can make a false one.
+    fn joining(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Self::Error> {
+        self.matching(pattern)
+    }
 }
 
 impl Program {
@@ -94,7 +100,7 @@ impl Program {
 pub(crate) struct Reader<'a, F: Facts> {
     program: &'a Program,
     facts: RefCell<Result<&'a mut F, F::Error>>,
-    answers: RefCell<HashMap<Pattern, Listing>>,
+    answers: RefCell<HashMap<(Pattern, bool), Listing>>,
     /// A listing that answers the exact lookups within its pattern.
     wide: RefCell<Option<(Pattern, Listing)>>,
 }
@@ -117,14 +123,20 @@ impl<'a, F: Facts> Reader<'a, F> {
     }
 
     pub fn list(&self, pattern: Pattern) -> Listing {
-        let mut answers = self.answers.borrow_mut();
-        answers.entry(pattern).or_insert_with_key(|pattern| self.ask(pattern).into()).clone()
+        self.list_as(pattern, false)
     }
 
-    fn ask(&self, pattern: &Pattern) -> Vec<(Position, Tuple)> {
+    fn list_as(&self, pattern: Pattern, is_plain: bool) -> Listing {
+        let mut answers = self.answers.borrow_mut();
+        let answer = answers.entry((pattern, is_plain));
+        answer.or_insert_with_key(|(pattern, _)| self.ask(pattern, is_plain).into()).clone()
+    }
+
+    fn ask(&self, pattern: &Pattern, is_plain: bool) -> Vec<(Position, Tuple)> {
         let mut state = self.facts.borrow_mut();
         let Ok(facts) = &mut *state else { return Vec::new() };
-        let mut rows = facts.matching(pattern).unwrap_or_else(|error| {
+        let rows = if is_plain { facts.joining(pattern) } else { facts.matching(pattern) };
+        let mut rows = rows.unwrap_or_else(|error| {
             *state = Err(error);
             Vec::new()
         });
@@ -155,7 +167,7 @@ impl<F: Facts> Source for Reader<'_, F> {
     fn rows(&self, probe: &Probe, env: &Env) -> Listed {
         let pattern = self.pattern(probe, probe.given, env);
         self.within_wide(&pattern).unwrap_or_else(|| {
-            let listing = self.list(pattern);
+            let listing = self.list_as(pattern, probe.place.is_some());
             Listed { unread: 0..listing.len(), listing }
         })
     }

@@ -143,7 +143,7 @@ impl Pattern {
             && (self.is_message || !self.is_outgoing())
     }
 
-    pub(crate) fn is_exact(&self) -> bool {
+    pub fn is_exact(&self) -> bool {
         self.key().iter().all(|(_, given)| given.is_some())
     }
 

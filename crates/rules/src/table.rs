@@ -65,6 +65,11 @@ impl Kind {
 }
 
 impl Table {
+    /// Whether it declares which of several candidates for a key wins.
+    pub fn selects(&self) -> bool {
+        !self.preferences.is_empty()
+    }
+
     /// The first byte of the keys that rule bodies read: in a message table, those received.
     pub(crate) fn space(&self) -> u8 {
         self.id.0 * 2

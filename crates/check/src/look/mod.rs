@@ -37,7 +37,7 @@ pub use told::{Told, Window};
 use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Scope, Topic, View};
 
 /// Fewer tasks than this are not worth spreading over cores.
-const PARALLEL_TASKS: usize = 128;
+const PARALLEL_TASKS: usize = 512;
 /// How long after a window an appearance still counts as late.
 const LATE_MS: u64 = 600_000;
 
@@ -147,7 +147,7 @@ impl Frame {
         seen: &mut HashSet<Task>,
         mut report: impl FnMut(Task, Found, &[(NodeId, Look)]) -> bool,
     ) -> Vec<Task> {
-        let run = |task: &Task| {
+        let run = |view: &View, task: &Task| {
             let found = task.run(view, self).map(Arc::new);
             let leads = found.as_ref().map(|finding| finding.leads(view, self));
             (found.clone(), leads.unwrap_or_default())
@@ -155,9 +155,11 @@ impl Frame {
         let mut go_on = true;
         while go_on && !tasks.is_empty() {
             let results: Vec<_> = if tasks.len() < PARALLEL_TASKS {
-                tasks.iter().map(run).collect()
+                tasks.iter().map(|task| run(view, task)).collect()
             } else {
-                tasks.par_iter().map(run).collect()
+                // Threads that shared one view would queue for its memory of blocks.
+                let share = tasks.par_iter().with_min_len(PARALLEL_TASKS / 2);
+                share.map_init(|| view.afresh(), |view, task| run(view, task)).collect()
             };
             for (task, (found, leads)) in std::mem::take(&mut tasks).into_iter().zip(results) {
                 go_on &= report(task, found, &leads);
@@ -206,7 +208,7 @@ impl Look {
         let scope = &frame.scope;
         Ok(match self {
             Self::Step { position, rigour } => {
-                Finding::Step(Step::read(view, scope, *position, *rigour)?)
+                Finding::Step(Step::read(view, frame, *position, *rigour)?)
             }
             Self::Dated { position, kept_from } => {
                 Finding::Dated(dated(view, *position, *kept_from)?)

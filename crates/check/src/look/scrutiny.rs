@@ -3,6 +3,8 @@
 //! What the node's own log can settle is settled here. Each belief that was read, present or
 //! absent, is left as a [`Heard`] for the verdict to hold against the sender's log.
 
+use std::collections::BTreeMap;
+
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Entry, Key, LinkKey, Message, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
@@ -27,11 +29,32 @@ pub(super) struct Scrutiny<'a> {
     before: Position,
     time: Time,
     in_step: bool,
-    /// Each lookup with its live records, in the order made.
-    reads: Vec<(Pattern, Vec<Record>)>,
+    /// Whether the walk goes on to all that the step rests on.
+    pub causes_are_vertices: bool,
+    /// In the order made.
+    reads: Vec<Lookup>,
     read_index: HashMap<Pattern, usize>,
+    /// What the plain atoms of the rules that are being evaluated need.
+    joins_need: Need,
+    /// The beliefs that the step cites, or that lie under what it has read, by key.
+    cited_beliefs: BTreeMap<Key, Record>,
     links: HashMap<NodeId, Option<Link>>,
     result: Scrutinised,
+}
+
+struct Lookup {
+    keys: Pattern,
+    need: Need,
+    live: Vec<Record>,
+}
+
+/// What must be true of a lookup for the step to be right.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// The tuples that the step rests on stood. Any others could only give the same key again.
+    Stood,
+    /// Nothing was left out either, because the step selects, counts or negates.
+    Complete,
 }
 
 #[derive(Debug, Default)]
@@ -57,6 +80,7 @@ pub(crate) struct Heard {
     pub beliefs: Vec<Message>,
     /// Where the oldest of these beliefs that the step rests on was logged.
     pub relied_on: Option<Position>,
+    is_sole_cause: bool,
 }
 
 impl<'a> Scrutiny<'a> {
@@ -77,8 +101,11 @@ impl<'a> Scrutiny<'a> {
             before,
             time,
             in_step: false,
+            causes_are_vertices: false,
             reads: Vec::new(),
             read_index: HashMap::default(),
+            joins_need: Need::Complete,
+            cited_beliefs: BTreeMap::new(),
             links: HashMap::default(),
             result: Scrutinised::default(),
         })
@@ -96,8 +123,10 @@ impl<'a> Scrutiny<'a> {
 
     /// The state from which a record was derived.
     pub fn of_record(view: &'a View, record: &Record, rigour: Rigour) -> Read<Self> {
-        let scrutiny = Self::new(view, record.position, record.position, record.time, rigour)?;
-        Ok(Self { in_step: true, ..scrutiny })
+        let mut scrutiny = Self::new(view, record.position, record.position, record.time, rigour)?;
+        scrutiny.in_step = true;
+        scrutiny.note_cited(record)?;
+        Ok(scrutiny)
     }
 
     /// Whether a record was still the latest of its key.
@@ -105,20 +134,34 @@ impl<'a> Scrutiny<'a> {
         let record = self.view.cause(position)?;
         let key = record.entry.event().map(|event| event.tuple.key());
         Ok(match key.and_then(|key| self.program.pattern_of_key(key)) {
-            Some(pattern) => self.live(&pattern)?.iter().any(|live| live.position == position),
+            Some(pattern) => {
+                self.read(&pattern, Need::Stood)?.iter().any(|live| live.position == position)
+            }
             None => false,
         })
     }
 
-    pub fn evaluate(&mut self, pattern: &Pattern) -> Read<Vec<Derivation>> {
+    /// The candidates for a key, which the node says is `present` or not.
+    pub fn evaluate(&mut self, key: &Pattern, present: bool) -> Read<Vec<Derivation>> {
+        self.evaluate_for(key, if present { Need::Stood } else { Need::Complete })
+    }
+
+    fn evaluate_for(&mut self, pattern: &Pattern, need: Need) -> Read<Vec<Derivation>> {
+        let selects = self.program.table(pattern.table()).is_some_and(|table| table.selects());
+        self.joins_need = if selects { Need::Complete } else { need };
         self.program.evaluate(self.view.node(), pattern, self)
     }
 
     /// The live records under a pattern's keys. They will be checked in [`Scrutiny::finish`].
     pub fn live(&mut self, pattern: &Pattern) -> Read<&[Record]> {
+        self.read(pattern, Need::Complete)
+    }
+
+    fn read(&mut self, pattern: &Pattern, need: Need) -> Read<&[Record]> {
         let keys = pattern.keys_only();
-        if let Some(&index) = self.read_index.get(&keys) {
-            return Ok(&self.reads[index].1);
+        if let Some(&index) = self.read_index.get(&keys).filter(|&&at| self.reads[at].need >= need)
+        {
+            return Ok(&self.reads[index].live);
         }
         if self.reads.len() >= MAX_READS {
             return Err(Unread::TooLarge);
@@ -126,24 +169,27 @@ impl<'a> Scrutiny<'a> {
         let mut records = Vec::new();
         let by_word = self.rigour == Rigour::Quick && keys.is_message() && !keys.is_outgoing();
         let live = if by_word {
-            self.said_to_believe(&keys)?
+            self.said_to_believe(&keys, need)?
         } else {
             self.view.live(&keys, self.before)?
         };
         for (key, record) in live {
             if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
+                if self.in_step {
+                    self.note_cited(&record)?;
+                }
                 records.push(record);
             } else {
                 self.accuse([Claim::Misindexed { key, before: self.before }])?;
             }
         }
         self.read_index.insert(keys.clone(), self.reads.len());
-        self.reads.push((keys, records));
-        Ok(&self.reads[self.reads.len() - 1].1)
+        self.reads.push(Lookup { keys, need, live: records });
+        Ok(&self.reads[self.reads.len() - 1].live)
     }
 
     pub fn patterns_read(&self) -> impl Iterator<Item = &Pattern> {
-        self.reads.iter().map(|(pattern, _)| pattern)
+        self.reads.iter().map(|lookup| &lookup.keys)
     }
 
     /// Notes that the state is wrong, with the first claim that proves it.
@@ -170,10 +216,10 @@ impl<'a> Scrutiny<'a> {
     pub fn finish(mut self, cited: &[Position]) -> Read<Scrutinised> {
         self.check_all_derived()?;
         let relied = self.rested_on(cited);
-        for (pattern, records) in std::mem::take(&mut self.reads) {
-            if pattern.is_message() && !pattern.is_outgoing() {
-                for peer in self.peers(&pattern, &records)? {
-                    self.hear(peer, &pattern, &records, &relied)?;
+        for lookup in std::mem::take(&mut self.reads) {
+            if lookup.keys.is_message() && !lookup.keys.is_outgoing() {
+                for peer in self.peers(&lookup, &relied)? {
+                    self.hear(peer, &lookup.keys, &lookup.live, &relied)?;
                 }
             }
         }
@@ -194,7 +240,17 @@ impl<'a> Scrutiny<'a> {
     }
 
     /// The beliefs on the node's own word, dressed as records. Their senders will confirm them.
-    fn said_to_believe(&self, keys: &Pattern) -> Read<Vec<(Key, Record)>> {
+    fn said_to_believe(&self, keys: &Pattern, need: Need) -> Read<Vec<(Key, Record)>> {
+        let prefix = Key::from_vec(keys.prefix());
+        let cited = self
+            .cited_beliefs
+            .range(prefix.clone()..)
+            .take_while(|(key, _)| key.starts_with(&prefix));
+        let cited = cited.filter(|(key, _)| keys.matches_key(key));
+        let cited: Vec<_> = cited.map(|(key, record)| (key.clone(), record.clone())).collect();
+        if !cited.is_empty() && (keys.is_exact() || need == Need::Stood) {
+            return Ok(cited);
+        }
         let topic = Topic::Beliefs { pattern: keys.clone(), before: self.before };
         let Remark::Beliefs(mut beliefs) = self.view.remark(topic)? else { return Ok(Vec::new()) };
         beliefs.retain(|(_, belief)| belief.present && keys.matches_key(belief.tuple.key()));
@@ -209,10 +265,22 @@ impl<'a> Scrutiny<'a> {
         Ok(beliefs.into_iter().map(dress).collect())
     }
 
+    /// A belief that a record cites needs no remark: to cite it is to say that it stood.
+    fn note_cited(&mut self, record: &Record) -> Read<()> {
+        let support = record.entry.event().and_then(|event| support_of(&event.cause));
+        for &cause in support.filter(|_| self.rigour == Rigour::Quick).into_iter().flatten() {
+            let cause = self.view.cause(cause.min(record.position))?;
+            if let Some(belief) = message_in(&cause).filter(|belief| belief.present) {
+                self.cited_beliefs.insert(Key::from_slice(belief.tuple.key()), cause);
+            }
+        }
+        Ok(())
+    }
+
     fn check_all_derived(&mut self) -> Read<()> {
         let mut next = 0;
-        while let Some((pattern, _)) = self.reads.get(next) {
-            let kind = self.program.table(pattern.table()).map(|table| table.kind);
+        while let Some(lookup) = self.reads.get(next) {
+            let kind = self.program.table(lookup.keys.table()).map(|table| table.kind);
             if kind == Some(Kind::Derived) && !self.just_selected_and_stood(next)? {
                 self.check_derived(next)?;
             }
@@ -222,12 +290,12 @@ impl<'a> Scrutiny<'a> {
     }
 
     fn just_selected_and_stood(&mut self, index: usize) -> Read<bool> {
-        let (pattern, [record]) = (&self.reads[index].0, &self.reads[index].1[..]) else {
+        let (pattern, [record]) = (&self.reads[index].keys, &self.reads[index].live[..]) else {
             return Ok(false);
         };
         let is_young = self.in_step && self.time.ms_since(record.time) <= JUST_SELECTED_MS;
         let support = record.entry.event().and_then(|event| support_of(&event.cause));
-        let Some(support) = support.filter(|_| is_young && pattern.exact_key().is_some()) else {
+        let Some(support) = support.filter(|_| is_young && pattern.is_exact()) else {
             return Ok(false);
         };
         for cause in support.clone() {
@@ -239,9 +307,11 @@ impl<'a> Scrutiny<'a> {
     }
 
     fn check_derived(&mut self, index: usize) -> Read<()> {
-        let mut winners = self.evaluate(&self.reads[index].0.clone())?;
+        let Lookup { keys, need, live } = &self.reads[index];
+        let need = if keys.is_exact() && !live.is_empty() { Need::Stood } else { *need };
+        let mut winners = self.evaluate_for(&keys.clone(), need)?;
         winners.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
-        let logged = self.reads[index].1.iter().filter_map(|record| record.entry.event());
+        let logged = self.reads[index].live.iter().filter_map(|record| record.entry.event());
         let logged = logged.map(|event| (&event.tuple, support_of(&event.cause)));
         let given = winners.iter().map(|winner| (&winner.tuple, Some(&winner.support)));
         let wrong = differences(logged, given, |(tuple, _)| tuple.key()).next();
@@ -253,7 +323,7 @@ impl<'a> Scrutiny<'a> {
 
     /// `cited`, and all that lies under the derived tuples among them.
     fn rested_on(&self, cited: &[Position]) -> HashSet<Position> {
-        let records = self.reads.iter().flat_map(|(_, records)| records);
+        let records = self.reads.iter().flat_map(|lookup| &lookup.live);
         let supports: HashMap<Position, &Support> = records
             .filter_map(|r| Some((r.position, support_of(&r.entry.event()?.cause)?)))
             .collect();
@@ -266,15 +336,19 @@ impl<'a> Scrutiny<'a> {
         relied
     }
 
-    /// Every peer that could have contributed to a lookup.
-    fn peers(&self, pattern: &Pattern, beliefs: &[Record]) -> Read<Vec<NodeId>> {
-        if let Some(peer) = pattern.peer() {
-            return Ok(vec![peer]);
+    /// The senders of the beliefs that the step rests on and, if the lookup must be complete, every
+    /// other peer that could have contributed.
+    fn peers(&self, lookup: &Lookup, relied: &HashSet<Position>) -> Read<Vec<NodeId>> {
+        let is_complete = lookup.need == Need::Complete;
+        let beliefs = lookup.live.iter().filter(|r| is_complete || relied.contains(&r.position));
+        let mut peers: Vec<_> =
+            beliefs.filter_map(|r| Some(r.entry.event()?.tuple.peer())).collect();
+        if let Some(peer) = lookup.keys.peer().filter(|_| is_complete) {
+            peers.push(peer);
+        } else if is_complete {
+            let links = self.view.log.state(&LinkKey::Incoming.prefix(), self.before)?;
+            peers.extend(links.iter().map(|link| Tuple::new(&link.key, &[]).peer()));
         }
-        let links = self.view.log.state(&LinkKey::Incoming.prefix(), self.before)?;
-        let linked = links.iter().map(|link| Tuple::new(&link.key, &[]).peer());
-        let believed = beliefs.iter().filter_map(|record| Some(record.entry.event()?.tuple.peer()));
-        let mut peers: Vec<_> = linked.chain(believed).collect();
         peers.sort_unstable();
         peers.dedup();
         Ok(peers)
@@ -330,6 +404,8 @@ impl<'a> Scrutiny<'a> {
     ) {
         let (pattern, before, time) = (pattern.with_peer(peer), self.before, self.time);
         let rigour = self.rigour;
+        let is_cause = self.causes_are_vertices && rigour == Rigour::Quick && relied_on.is_some();
+        let is_sole_cause = is_cause && pattern.is_exact();
         self.result.heard.push(Heard {
             peer,
             pattern,
@@ -339,6 +415,7 @@ impl<'a> Scrutiny<'a> {
             link,
             beliefs,
             relied_on,
+            is_sole_cause,
         });
     }
 
@@ -360,15 +437,29 @@ impl Facts for Scrutiny<'_> {
     fn matching(&mut self, pattern: &Pattern) -> Read<Vec<(Position, Tuple)>> {
         Ok(tuples_matching(pattern, self.live(pattern)?))
     }
+
+    fn joining(&mut self, pattern: &Pattern) -> Read<Vec<(Position, Tuple)>> {
+        Ok(tuples_matching(pattern, self.read(pattern, self.joins_need)?))
+    }
 }
 
 impl Scrutinised {
     pub(super) fn leads(&self, node: NodeId) -> impl Iterator<Item = (NodeId, Look)> {
-        self.heard.iter().map(move |heard| (heard.peer, heard.question(node)))
+        let look = move |heard: &Heard| match heard.sole_cause() {
+            Some(belief) => Look::step(belief.sent_at),
+            None => heard.question(node),
+        };
+        self.heard.iter().map(move |heard| (heard.peer, look(heard)))
     }
 }
 
 impl Heard {
+    /// The belief, if a step read just that one key and rests on it. Its send is a vertex anyway,
+    /// and usually shows by itself that it stood.
+    pub fn sole_cause(&self) -> Option<&Message> {
+        self.beliefs.first().filter(|_| self.is_sole_cause)
+    }
+
     /// What to ask the peer, about what it told `node`.
     pub fn question(&self, node: NodeId) -> Look {
         let (pattern, before, time) = (self.pattern.mirrored(node), self.before, self.time);

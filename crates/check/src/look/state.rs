@@ -97,7 +97,7 @@ fn owed_support(
 ) -> Read<Support> {
     let Some(key) = scrutiny.program.pattern_of_key(send.key()) else { return Ok(Support::new()) };
     if let Some(owed) =
-        scrutiny.evaluate(&key)?.into_iter().next().filter(|owed| owed.tuple == *send)
+        scrutiny.evaluate(&key, true)?.into_iter().next().filter(|owed| owed.tuple == *send)
     {
         return Ok(owed.support);
     }

@@ -1,13 +1,17 @@
 //! One record, with every check that its own log can settle.
 
 use inquest_log::{Read, Record};
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Tuple};
 
 use super::scrutiny::{Scrutinised, Scrutiny};
 use super::{Frame, Look, Rigour, changes, first_that_holds};
 use crate::view::message_in;
-use crate::{Claim, Scope, View};
+use crate::{Claim, View};
+
+/// How far after a send, and through how many of its successors, the next one is looked for.
+const SEARCH_MS: u64 = 120_000;
+const MAX_LATER_SENDS: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Step {
@@ -19,13 +23,15 @@ pub(crate) struct Step {
     pub rule: Option<Box<str>>,
     /// The best candidate that lost, and what decided.
     pub runner_up: Option<Box<(Tuple, String)>>,
+    /// For a send: it is known to have been the last of its key at all times before this.
+    pub stood_before: Time,
     pub checked: Scrutinised,
 }
 
 impl Step {
     pub(super) fn read(
         view: &View,
-        scope: &Scope,
+        frame: &Frame,
         position: Position,
         rigour: Rigour,
     ) -> Read<Self> {
@@ -35,12 +41,17 @@ impl Step {
             before: None,
             rule: None,
             runner_up: None,
+            stood_before: Time(0),
             checked: Scrutinised::default(),
         };
         // A send from just before the lookback may be the cause of a receive from within it.
         let hold_ms = view.cluster.roster().timing.hold_ms;
         let is_send = step.record.entry.event().is_some_and(|event| event.tuple.is_outgoing());
-        if step.standing && !(is_send && scope.cutoff().ms_since(step.record.time) <= hold_ms) {
+        if is_send && !step.standing && !frame.forward {
+            step.stood_before = stood_before(view, &step.record, frame.scope.to)?;
+        }
+        if step.standing && !(is_send && frame.scope.cutoff().ms_since(step.record.time) <= hold_ms)
+        {
             return Ok(step);
         }
         let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
@@ -57,7 +68,11 @@ impl Step {
         if given_back || matches!(event.cause, Cause::Rule { .. }) {
             step.before = changes::superseded(view, position, &event)?;
         }
-        let scrutiny = || Scrutiny::of_record(view, &step.record, rigour);
+        let scrutiny = || {
+            let mut scrutiny = Scrutiny::of_record(view, &step.record, rigour)?;
+            scrutiny.causes_are_vertices = !frame.forward && !step.standing;
+            Ok(scrutiny)
+        };
         match &event.cause {
             Cause::Rule { support, .. } => step.check_rule(scrutiny()?, &event, support)?,
             Cause::Choice { support, .. } => step.check_choice(scrutiny()?, support)?,
@@ -112,7 +127,7 @@ impl Step {
     ) -> Read<()> {
         let position = self.record.position;
         let candidates = match scrutiny.program.pattern_of_key(event.tuple.key()) {
-            Some(pattern) => scrutiny.evaluate(&pattern)?,
+            Some(pattern) => scrutiny.evaluate(&pattern, event.present)?,
             None => Vec::new(),
         };
         let winner = candidates.first();
@@ -142,4 +157,19 @@ impl Step {
         self.checked = scrutiny.finish(support)?;
         Ok(())
     }
+}
+
+/// When a send was next superseded, as far as a short search up to `end` shows.
+fn stood_before(view: &View, send: &Record, end: Time) -> Read<Time> {
+    let Some((key, true)) = send.entry.key() else { return Ok(Time(0)) };
+    let end = end.min(send.time.plus_ms(SEARCH_MS)).min(view.head.body.closed);
+    let until = view.block_by_time(end)?.end;
+    let later = view.log.changes(&key, send.position..until, MAX_LATER_SENDS)?;
+    Ok(match &later[..] {
+        [only] if only.position == send.position => end.plus_ms(1),
+        [first, next, ..] if first.position == send.position => {
+            view.log.record(next.position)?.time
+        }
+        _ => Time(0),
+    })
 }

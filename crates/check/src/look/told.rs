@@ -41,7 +41,7 @@ impl Told {
     pub(crate) fn read(view: &View, window: &Window) -> Read<Self> {
         let Window { pattern, before, time, believed } = window;
         let (log, node) = (&view.log, view.node());
-        let block_end = log.block_by_time(*time)?.positions.end;
+        let block_end = view.block_by_time(*time)?.end;
         if let (Some(key), Some(believed)) = (pattern.exact_key(), *believed)
             && log.version(&key, block_end)?.is_some_and(|last| last.position == believed)
         {
@@ -53,7 +53,7 @@ impl Told {
         }
 
         let since = time.minus_ms(IN_FLIGHT_MS);
-        let mut settled_until = log.block_by_time(since)?.positions.start;
+        let mut settled_until = view.block_by_time(since)?.start;
         let mut later = all_versions(view, pattern, settled_until..block_end)?;
         if !later.is_empty() {
             let now = view.position_after(*time)?;

@@ -3,12 +3,13 @@
 //! A disagreement is settled by the sender's signature. If the receiver holds one for what it
 //! logged, the sender's log is false; if not, the receiver's is.
 
-use inquest_log::{Batch, Cursor, Key, Message};
+use inquest_log::{Batch, Cursor, Key, Message, Record};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Pattern, Tuple};
 
 use super::graph::{Graph, Trust};
 use crate::look::{Finding, Heard, Receipt, Scrutinised, Sent, State};
+use crate::view::message_out;
 use crate::{Claim, Link, Look, Rigour, Task};
 
 /// How many keys of one lookup are settled, each by its own evidence.
@@ -20,6 +21,13 @@ impl<'w> Graph<'w> {
     pub fn passes(&mut self, node: NodeId, checked: &'w Scrutinised) -> Option<bool> {
         let mut passes = Some(checked.offence.is_none() && !checked.doubtful);
         for heard in &checked.heard {
+            match heard.sole_cause().map_or(Some(false), |belief| self.stood(node, heard, belief)) {
+                Some(false) => {}
+                stood => {
+                    passes = passes.and_then(|passes| stood.map(|_| passes));
+                    continue;
+                }
+            }
             let told = self.find(heard.peer, &Task::Look(heard.question(node)));
             let agrees =
                 |told| matches!(told, Ok(&Finding::Told(ref told)) if told.allows(&heard.beliefs));
@@ -126,6 +134,13 @@ impl<'w> Graph<'w> {
         self.cluster.roster().name(node)
     }
 
+    /// Whether the sender's own record of a belief shows that it stood.
+    fn stood(&mut self, node: NodeId, heard: &Heard, belief: &Message) -> Option<bool> {
+        let send = self.find(heard.peer, &Task::Look(Look::step(belief.sent_at)))?;
+        let Ok(Finding::Step(send)) = send else { return Some(false) };
+        Some(heard.time < send.stood_before && is_send_of(&send.record, heard.peer, belief, node))
+    }
+
     fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {
         let Some(Finding::Sent(sent)) = self.look(heard.peer, heard.question(node), under) else {
             return self.unheard(node, heard, under);
@@ -216,4 +231,15 @@ impl<'w> Graph<'w> {
 /// Whether `send`, in the receiver's form, is covered by a cursor.
 pub(super) fn covers(cursor: Cursor, send: &Message) -> bool {
     (cursor.session..cursor.until).contains(&send.sent_at)
+}
+
+/// Whether a record of `sender` is the send of a message to `receiver`.
+pub(super) fn is_send_of(
+    send: &Record,
+    sender: NodeId,
+    message: &Message,
+    receiver: NodeId,
+) -> bool {
+    send.entry.event().is_some_and(|event| event.tuple.peer() == receiver)
+        && message_out(sender, send).as_ref() == Some(message)
 }

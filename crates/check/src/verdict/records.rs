@@ -3,6 +3,7 @@
 use inquest_log::{Message, Unread};
 use inquest_roster::NodeId;
 
+use super::confront::is_send_of;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::look::{Finding, Step};
 use crate::view::{message_in, message_out};
@@ -74,11 +75,7 @@ impl<'w> Graph<'w> {
         let task = Task::Look(Look::step(sent_at));
         let logged = self.find(peer, &task)?;
         let matching = match logged {
-            Ok(Finding::Step(send)) => {
-                let to_node = send.record.entry.event().is_some_and(|e| e.tuple.peer() == node);
-                (to_node && message_out(peer, &send.record).as_ref() == Some(&message))
-                    .then_some(send)
-            }
+            Ok(Finding::Step(send)) if is_send_of(&send.record, peer, &message, node) => Some(send),
             _ => None,
         };
         let delay = matching.and_then(|send| receive.record.time.0.checked_sub(send.record.time.0));
