@@ -49,3 +49,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down or not recording. Its /ready says why."
+
+      - alert: InquestGatewayTrouble
+        expr: inquest_gateway_ready == 0 or rate(inquest_gateway_turned_away_total[5m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has no fresh seal, or turns questions away. Its /ready says which."
