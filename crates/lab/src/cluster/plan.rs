@@ -143,6 +143,8 @@ impl Blueprint {
 
         make_room(dir)?;
         fs::write(Plan::path(dir), serde_json::to_vec(&plan)?)?;
+        // Without it, `lab start` could not bring this machine's nodes back after a power cut.
+        fs::File::open(Plan::path(dir))?.sync_all()?;
         write_key(&dir.root_key_path(), &root)?;
         write_key(&dir.operator_key_path(), &operator)?;
         for (name, key) in topology.names.iter().zip(&keys) {
