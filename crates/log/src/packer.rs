@@ -85,6 +85,11 @@ impl Packer {
         self.next == self.head.end && self.next > 0 && now.ms_since(self.active) >= MAX_QUIET_MS
     }
 
+    /// Whether `close` would write a snapshot, which takes time in proportion to the whole state.
+    pub fn ends_in_snapshot(&self, closed: Time) -> bool {
+        self.next > self.head.end && self.snapshot_is_due(closed)
+    }
+
     /// An extension based at `head()`, to push later blocks on.
     pub fn extension(&self) -> Extension {
         Extension::at(self.peaks.clone())

@@ -45,6 +45,11 @@ fn own_log(hub: &Hub, page: &mut Page) {
     page.add("missing_copies", "How many witnesses the log is short of", missing);
     page.add("incoming_links", "Peers whose messages may stand", status.incoming_links);
     page.add("unacknowledged_messages", "Messages awaiting a peer's word", status.unacknowledged);
+    page.add(
+        "most_standing_bytes",
+        "The most that stands from one peer",
+        status.most_standing_bytes,
+    );
     page.add("link_resets_total", "Links reset, retracting their beliefs", counters.resets);
     page.add("rejected_batches_total", "Batches no correct peer sends", counters.batches_rejected);
     page.add("journal_syncs_total", "Syncs of the journal", counters.journal_syncs);

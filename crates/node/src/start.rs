@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use inquest_net::{Mesh, read_key, read_rosters};
-use inquest_proto::{self as proto, Conduct, Honest, Role};
+use inquest_proto::{self as proto, Conduct, Honest, Role, Tuning};
 use inquest_store::Folder;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
@@ -79,7 +79,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         cluster: cluster.clone(),
         seed,
         conduct,
-        snapshot_floor: None,
+        tuning: Tuning { aside, ..Tuning::default() },
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
     let hub = Arc::new(Hub {
@@ -229,4 +229,11 @@ pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// If no thread can start, the job is dropped, and the recorder starts over as after a failed write.
+fn aside(job: Box<dyn FnOnce() + Send>) {
+    if let Err(error) = thread::Builder::new().name("packing".into()).spawn(job) {
+        tracing::error!("cannot start a thread: {error}");
+    }
 }

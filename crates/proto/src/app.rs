@@ -85,6 +85,10 @@ pub struct Status {
     pub incoming_links: usize,
     /// Messages that wait for an acknowledgement.
     pub unacknowledged: usize,
+    /// What stands from the peer that has most, to compare with [`MAX_STANDING_BYTES`].
+    ///
+    /// [`MAX_STANDING_BYTES`]: crate::MAX_STANDING_BYTES
+    pub most_standing_bytes: usize,
     pub counters: Counters,
 }
 

@@ -32,6 +32,10 @@ impl<'a> Row<'a> {
         Unread { now: self.stem.get(1..).unwrap_or_default(), later: self.tail }
     }
 
+    pub fn len(&self) -> usize {
+        self.stem.len() + self.tail.len()
+    }
+
     pub fn value(&self) -> &'a [u8] {
         &self.tail[self.peer_len..]
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_proto::{Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status};
+use inquest_proto::{Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status, Tuning};
 use inquest_roster::{NodeId, SecretKey, Time};
 use inquest_store::MemoryDisk;
 
@@ -86,9 +86,9 @@ impl Host {
             lives.push(liar);
         }
         let folder = self.disk.folder();
-        let snapshot_floor = self.snapshot_floor;
+        let tuning = Tuning { snapshot_floor: self.snapshot_floor, ..Tuning::default() };
         let node = Node::start(
-            Config { me, key, cluster, seed, conduct, snapshot_floor },
+            Config { me, key, cluster, seed, conduct, tuning },
             &folder,
             self.clocks(truth),
         )?;

@@ -23,6 +23,9 @@ pub const MAX_BATCH_MESSAGES: usize = 2_048;
 pub const MAX_BATCH_BYTES: usize = 256 << 10;
 /// The most messages on their way to one peer.
 pub const WINDOW_MESSAGES: usize = 4 * MAX_BATCH_MESSAGES;
+/// The most that one peer may keep standing, by [`inquest_rules::Engine::weight_of_beliefs`]: about
+/// four million adverts.
+pub const MAX_STANDING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkMessage {

@@ -107,7 +107,10 @@ impl Sender {
         serial: u64,
         held: Option<Cursor>,
     ) -> bool {
-        if !(self.fresh_from..=self.serial).contains(&serial) {
+        // A receiver's cursor never goes back within a session, so an acknowledgement overtook this.
+        let overtaken = matches!((&self.state, held), (State::Open(session), Some(held))
+            if held.session == session.name && held.until < session.acknowledged);
+        if overtaken || !(self.fresh_from..=self.serial).contains(&serial) {
             return false;
         }
         self.fresh_from = self.serial + 1;
@@ -186,6 +189,12 @@ impl Sender {
     pub fn cut(&mut self, now: Time, end: Position) -> Option<Cut> {
         let State::Open(session) = &mut self.state else { return None };
         Some(session.cut(now, end))
+    }
+
+    /// A span that covers nothing new, if the peer has had a first one.
+    pub fn cut_nothing(&self) -> Option<Cut> {
+        let State::Open(session) = &self.state else { return None };
+        session.cut_nothing()
     }
 
     /// Notes that a span or a knock goes out, and numbers it.

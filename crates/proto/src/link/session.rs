@@ -90,6 +90,11 @@ impl Session {
         Cut { session: self.name, span, messages }
     }
 
+    pub fn cut_nothing(&self) -> Option<Cut> {
+        let (session, span) = (self.name, self.next..self.next);
+        (self.next > session).then(|| Cut { session, span, messages: Vec::new() })
+    }
+
     /// Whether `cursor` could be what the peer holds.
     pub fn covers(&self, cursor: Cursor) -> bool {
         cursor.session == self.name && (self.acknowledged..=self.signed).contains(&cursor.until)

@@ -10,7 +10,8 @@ use crate::copies::{Confirmed, Outbox, Replicator, Resume};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::{NEVER, Output, Phase, Status};
 
-const JOURNAL_FILE: &str = "journal";
+/// One is in use. The other takes over when records outlast the block that was being packed.
+const JOURNAL_FILES: [&str; 2] = ["journal", "journal-2"];
 
 pub(super) struct Life {
     pub recorder: Recorder,
@@ -28,6 +29,7 @@ pub(super) struct Keeper {
     pub signer: Signer,
     pub outbox: Outbox,
     journal: Journal,
+    spare: Journal,
     /// On the steady clock.
     now: Time,
 }
@@ -41,13 +43,18 @@ impl Life {
         resume: &Resume,
         now: Moment,
     ) -> io::Result<Self> {
-        let mut journal = Journal::open(data, JOURNAL_FILE)?;
-        let ticks = journal.replay(resume.head.root)?;
+        let [one, other] = JOURNAL_FILES.map(|name| {
+            let mut journal = Journal::open(data, name)?;
+            io::Result::Ok((journal.replay(resume.head.root)?, journal))
+        });
+        let mut both = [one?, other?];
+        both.sort_by_key(|(ticks, _)| ticks.is_empty());
+        let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
         let replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
-        let mut keeper = Keeper { replicator, signer, outbox, journal, now: now.steady };
+        let mut keeper = Keeper { replicator, signer, outbox, journal, spare, now: now.steady };
 
         let log = Log::new(&resume.head, &store);
         let past = if resume.lost {
@@ -129,10 +136,18 @@ impl Storage for Keeper {
         self.journal.sync()
     }
 
-    fn block(&mut self, block: Block) -> io::Result<()> {
+    fn block(&mut self, block: Block, after: &Encoded) -> io::Result<()> {
+        if !after.is_empty() {
+            self.spare.reset(block.head.root);
+            self.spare.append(after.bytes());
+            self.spare.sync()?;
+        }
         let head = self.signer.sign(block.head);
         self.replicator.append(self.now, head, block.pages, &mut self.outbox)?;
-        self.journal.reset(block.head.root);
+        match after.is_empty() {
+            true => self.journal.reset(block.head.root),
+            false => std::mem::swap(&mut self.journal, &mut self.spare),
+        }
         Ok(())
     }
 }

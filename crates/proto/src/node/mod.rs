@@ -23,7 +23,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::copies::{Audits, Witness};
-use crate::{Conduct, Input, Machine, Now, Output, Role};
+use crate::{Conduct, Input, Machine, Now, Output, Role, Tuning};
 use notary::NotaryMachine;
 use owner::Owner;
 
@@ -37,8 +37,7 @@ pub struct Config {
     /// Fresh at each start: incarnations are drawn from it.
     pub seed: [u8; 32],
     pub conduct: Arc<dyn Conduct>,
-    /// The fewest records between two snapshots, in place of the default. Short tests need few.
-    pub snapshot_floor: Option<u64>,
+    pub tuning: Tuning,
 }
 
 /// A node's machines, one for each [`Role`].
@@ -54,20 +53,15 @@ pub struct Node {
 impl Node {
     /// Each machine's first deadline is due at once.
     pub fn start(config: Config, data: &Folder, now: Now) -> io::Result<Self> {
-        let Config { me, key, cluster, seed, conduct, snapshot_floor } = config;
+        let Config { me, key, cluster, seed, conduct, tuning } = config;
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut credentials = || {
             let rng = ChaCha8Rng::from_seed(rng.random());
             Credentials { me, key: key.clone(), cluster: cluster.clone(), rng }
         };
         let shelf = Shelf::open(data)?;
-        let owner = Owner::new(
-            credentials(),
-            conduct.clone(),
-            data.clone(),
-            shelf.log(me)?,
-            snapshot_floor,
-        );
+        let owner =
+            Owner::new(credentials(), conduct.clone(), data.clone(), shelf.log(me)?, tuning);
         let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
         let notary = NotaryMachine::new(credentials(), data.subfolder("notary")?);
         Ok(Self {

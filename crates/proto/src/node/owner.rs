@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::copies::{Confirmed, CopyMessage, Outbox, Recovery};
 use crate::recorder::{Identity, Moment, Recorder};
 use crate::{
-    Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status,
+    Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status, Tuning,
 };
 
 pub(super) struct Owner {
@@ -28,7 +28,7 @@ pub(super) struct Owner {
     conduct: Arc<dyn Conduct>,
     data: Folder,
     store: LogStore,
-    snapshot_floor: Option<u64>,
+    tuning: Tuning,
     clock: Clock,
     reporter: Reporter,
     stage: Stage,
@@ -81,7 +81,7 @@ impl Owner {
         conduct: Arc<dyn Conduct>,
         data: Folder,
         store: LogStore,
-        snapshot_floor: Option<u64>,
+        tuning: Tuning,
     ) -> Self {
         let reporter =
             Reporter::new(credentials.fresh_signer(), credentials.cluster.rosters().clone());
@@ -90,7 +90,7 @@ impl Owner {
             conduct,
             data,
             store,
-            snapshot_floor,
+            tuning,
             clock: Clock::default(),
             reporter,
             stage: Stage::Resting { until: Time(0) },
@@ -183,8 +183,8 @@ impl Owner {
         {
             let (signer, cluster) =
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
-            let (conduct, snapshot_floor) = (self.conduct.clone(), self.snapshot_floor);
-            let identity = Identity { cluster, signer, conduct, snapshot_floor };
+            let (conduct, tuning) = (self.conduct.clone(), self.tuning);
+            let identity = Identity { cluster, signer, conduct, tuning };
             let life =
                 Life::begin(identity, &self.data, self.store.clone(), &resume, self.moment(now))?;
             self.stage = Stage::Writing(Box::new(life));

@@ -13,6 +13,8 @@ use crate::{Message, Output, Step};
 const MAX_DRAG_MS: u64 = 1_000;
 /// A batch dated further ahead than this comes from no correct node.
 const MAX_AHEAD_MS: u64 = 10_000;
+/// A peer that kept too much standing is ignored for this many hold times.
+const BARRED_HOLDS: u64 = 10;
 
 impl Recorder {
     pub fn receive(
@@ -158,6 +160,7 @@ impl Recorder {
         let timing = self.timing();
         let ack_at = now.steady.plus_ms(if is_blocked { 0 } else { heartbeat_ms(&timing) / 5 });
 
+        let is_barred = self.is_barred(now, from, &batch);
         let link = self.links.entry(from).or_default();
         link.fan_in = fan_in;
         let acknowledges = said
@@ -165,7 +168,7 @@ impl Recorder {
             .is_some_and(|cursor| link.sender.acknowledge(now.steady, &timing, cursor));
         self.hurried |= acknowledges && link.sender.has_full_batch();
         let sendable = link.sender.deadline(0).filter(|_| acknowledges);
-        let fit = link.receiver.fit(&batch.commitment);
+        let fit = link.receiver.fit(&batch.commitment).filter(|_| !is_barred);
         let accepted = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
             && expiry > self.scribe.time;
 
@@ -197,6 +200,24 @@ impl Recorder {
         let has_effects = self.scribe.engine.has_pending() || !self.scribe.changes.is_empty();
         let reasons = [ack_due, sendable, has_effects.then_some(now.steady)];
         self.want(reasons.into_iter().flatten().min().unwrap_or(NEVER));
+    }
+
+    /// Whether `from` is being ignored because it kept too much standing. That is like a cut link:
+    /// its hold time runs out, and nobody is convicted of anything.
+    fn is_barred(&mut self, now: Moment, from: NodeId, batch: &Batch) -> bool {
+        let (limit, hold_ms) = (self.limits.standing_bytes, self.hold_ms());
+        let link = self.links.entry(from).or_default();
+        if now.steady >= link.barred_until && batch.messages.iter().any(|it| it.present) {
+            let bytes = self.scribe.engine.weight_of_beliefs(from);
+            let peer = || self.scribe.cluster.roster().name(from);
+            if bytes > limit {
+                tracing::error!(peer = peer(), bytes, limit, "too much stands; cutting the link");
+                link.barred_until = now.steady.plus_ms(hold_ms.saturating_mul(BARRED_HOLDS));
+            } else if bytes > limit / 2 && !std::mem::replace(&mut link.was_reported, true) {
+                tracing::warn!(peer = peer(), bytes, limit, "much stands from one peer");
+            }
+        }
+        now.steady < link.barred_until
     }
 
     fn say_holding(&self, to: NodeId, serial: u64, out: &mut Vec<Output>) {

@@ -14,6 +14,7 @@
 mod inbound;
 mod outbound;
 mod pace;
+mod packing;
 mod restore;
 mod scribe;
 #[cfg(test)]
@@ -28,9 +29,10 @@ use inquest_check::Cluster;
 use inquest_log::{Block, Encoded, Entry, Head, ResetReason};
 use inquest_roster::{NodeId, Signer, Time, Timing};
 
-use crate::link::{Receiver, Sender};
+use crate::link::{MAX_STANDING_BYTES, Receiver, Sender};
 use crate::{Conduct, Counters, Invention, NEVER, Output, Status, Step};
 use pace::Pace;
+pub use packing::Aside;
 pub(crate) use restore::Past;
 use scribe::Scribe;
 use writes::Writes;
@@ -41,13 +43,22 @@ const EARLY_CLOSE_MS: u64 = 40;
 const MAX_TICK_RECORDS: usize = 32_768;
 /// Packing a block with more records than this would hold up the tick's messages.
 const QUICK_BLOCK_RECORDS: u64 = 4_096;
+/// A block with a snapshot, or with more records than this, is packed off the recorder's thread.
+const LARGE_BLOCK_RECORDS: u64 = 1 << 17;
+/// How often to look whether that is done.
+const PACKING_POLL_MS: u64 = 40;
+/// A flush with more records than this may take a good part of the hold time.
+const HEAVY_WORK: usize = 1 << 19;
+/// Before such work, the node spends this long on what its peers sent meanwhile.
+const BREATH_MS: u64 = 100;
 
 /// Where a recorder keeps its log. Each call returns once the data is durable.
 pub(crate) trait Storage {
     /// One tick's records, to be kept whole or not at all.
     fn journal(&mut self, records: &Encoded) -> io::Result<()>;
-    /// The next block, which holds everything in the journal.
-    fn block(&mut self, block: Block) -> io::Result<()>;
+    /// The next block. Of what is in the journal, it holds all but the records `after` it, which
+    /// are the journal from then on. A crash leaves either the old journal, or both of these.
+    fn block(&mut self, block: Block, after: &Encoded) -> io::Result<()>;
 }
 
 /// Who writes the log, and how.
@@ -55,7 +66,23 @@ pub(crate) struct Identity {
     pub cluster: Arc<Cluster>,
     pub signer: Signer,
     pub conduct: Arc<dyn Conduct>,
+    pub tuning: Tuning,
+}
+
+/// What differs between a real node and a simulated one.
+#[derive(Clone, Copy)]
+pub struct Tuning {
+    /// The fewest records between two snapshots, in place of the default. Short tests need few.
     pub snapshot_floor: Option<u64>,
+    /// Where snapshots and large blocks are packed.
+    pub aside: Aside,
+}
+
+/// Starts no thread, so that one seed gives one run.
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { snapshot_floor: None, aside: |job| job() }
+    }
 }
 
 /// The time, as a recorder needs it.
@@ -82,8 +109,22 @@ pub(crate) struct Recorder {
     next_close: Time,
     /// Whether the last tick left its block open so as to send first.
     close_deferred: bool,
+    /// When to look for the block that is being packed, if there is one.
+    next_poll: Option<Time>,
+    /// Set between the two halves of a heavy tick: when the second is due.
+    breath_until: Option<Time>,
+    limits: Limits,
     counters: Counters,
 }
+
+/// Constants, but that tests want them small.
+#[derive(Clone, Copy)]
+struct Limits {
+    heavy_work: usize,
+    standing_bytes: usize,
+}
+
+const LIMITS: Limits = Limits { heavy_work: HEAVY_WORK, standing_bytes: MAX_STANDING_BYTES };
 
 #[derive(Debug, Default)]
 struct Link {
@@ -91,15 +132,23 @@ struct Link {
     receiver: Receiver,
     /// The peer's own word on how many peers send to it.
     fan_in: u16,
+    /// The peer kept too much standing, and its spans are ignored until then.
+    barred_until: Time,
+    /// Whether the operator has been told that it comes close.
+    was_reported: bool,
 }
 
 impl Recorder {
     /// When [`Recorder::tick`] is next due, on the steady clock.
     pub fn next_deadline(&self) -> Time {
+        if let Some(until) = self.breath_until {
+            return until;
+        }
         if self.hurried || self.scribe.unsynced.len() >= MAX_TICK_RECORDS {
             return Time(0);
         }
-        self.next_close.min(self.wanted.max(self.pace.ready_at(self.timing().tick_ms)))
+        let close = self.next_poll.unwrap_or(self.next_close);
+        close.min(self.wanted.max(self.pace.ready_at(self.timing().tick_ms)))
     }
 
     /// After an error nothing more may be signed in this incarnation: drop the recorder.
@@ -116,21 +165,17 @@ impl Recorder {
             self.upgrade();
             self.advance(now.clock);
         }
+        let work = self.scribe.engine.pending() + self.scribe.unsynced.len();
+        if self.breath_until.take().is_none() && work > self.limits.heavy_work {
+            self.breath_until = Some(now.steady.plus_ms(BREATH_MS));
+            self.pulse(now, out);
+            return Ok(());
+        }
         self.unpark(now, out);
         self.invent(now);
         self.review_sessions(now);
         self.flush(now, false);
-
-        let open_records = self.scribe.position() - self.scribe.packer.head().end;
-        let closing = now.steady >= self.next_close;
-        self.close_deferred = closing && !self.close_deferred && open_records > QUICK_BLOCK_RECORDS;
-        if closing && !self.close_deferred {
-            self.close(now, storage)?;
-        } else if !self.scribe.unsynced.is_empty() {
-            storage.journal(&self.scribe.unsynced)?;
-            self.scribe.unsynced.clear();
-            self.counters.journal_syncs += 1;
-        }
+        self.save(now, storage)?;
 
         self.pace.spend(now.steady, self.timing().tick_ms);
         (self.wanted, self.hurried) = (NEVER, false);
@@ -144,10 +189,12 @@ impl Recorder {
     /// is sealed.
     pub fn close(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         self.advance(now.clock);
-        self.flush(now, self.scribe.packer.wants_record(self.scribe.time));
-        self.last_close = now.steady;
-        self.next_close = now.steady.plus_ms(self.timing().block_ms);
-        storage.block(self.scribe.close())
+        let time = self.scribe.time;
+        let wants_record = self.scribe.packer.here().is_some_and(|it| it.wants_record(time));
+        self.flush(now, wants_record);
+        self.store_packed(now, true, storage)?;
+        self.schedule_close(now);
+        storage.block(self.scribe.close(), &Encoded::default())
     }
 
     /// Takes a longer roster chain. The log moves to it at the next tick.
@@ -169,7 +216,54 @@ impl Recorder {
         (status.time, status.roster_version) = (self.scribe.time, self.scribe.version);
         status.incoming_links = self.fan_in();
         status.unacknowledged = self.links.values().map(|link| link.sender.unacknowledged()).sum();
+        let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));
+        status.most_standing_bytes = weights.max().unwrap_or(0);
         status.counters = self.counters;
+    }
+
+    /// Makes every record durable, in the journal or in a block. No send is pending.
+    fn save(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        let is_due = now.steady >= self.next_close;
+        if self.next_poll.is_some_and(|poll| now.steady >= poll) {
+            self.store_packed(now, false, storage)?;
+        } else if let Some(packer) = self.scribe.packer.here().filter(|_| is_due) {
+            let records = packer.next_position() - packer.head().end;
+            if records > LARGE_BLOCK_RECORDS || packer.ends_in_snapshot(self.scribe.time) {
+                self.schedule_close(now);
+                self.next_poll = Some(now.steady.plus_ms(PACKING_POLL_MS));
+                self.scribe.close_aside();
+            } else if records <= QUICK_BLOCK_RECORDS || self.close_deferred {
+                self.close(now, storage)?;
+            } else {
+                self.close_deferred = true;
+            }
+        }
+        if !self.scribe.unsynced.is_empty() {
+            storage.journal(&self.scribe.unsynced)?;
+            self.scribe.unsynced.clear();
+            self.counters.journal_syncs += 1;
+        }
+        Ok(())
+    }
+
+    /// Stores the block that was being packed, if it is ready. No send is pending.
+    fn store_packed(
+        &mut self,
+        now: Moment,
+        wait: bool,
+        storage: &mut dyn Storage,
+    ) -> io::Result<()> {
+        if let Some((block, after)) = self.scribe.packer.take_back(wait)? {
+            storage.block(block, &after)?;
+            self.scribe.unsynced.clear();
+        }
+        self.next_poll = self.scribe.packer.is_away().then(|| now.steady.plus_ms(PACKING_POLL_MS));
+        Ok(())
+    }
+
+    fn schedule_close(&mut self, now: Moment) {
+        (self.last_close, self.close_deferred) = (now.steady, false);
+        self.next_close = now.steady.plus_ms(self.timing().block_ms);
     }
 
     fn timing(&self) -> Timing {

@@ -1,5 +1,7 @@
 //! Sessions to peers: opening them, queueing sends, and signing spans.
 
+use std::collections::BTreeMap;
+
 use inquest_log::{Batch, Commitment, Entry, Message, Span};
 use inquest_roster::{NodeId, Time};
 
@@ -55,16 +57,9 @@ impl Recorder {
     /// Signs and sends what is due on each link. Everything logged so far is durable.
     pub(super) fn send(&mut self, now: Moment, out: &mut Vec<Output>) {
         let (timing, peers) = (self.timing(), self.links.len());
-        let fan_in = u16::try_from(self.fan_in()).unwrap_or(u16::MAX);
         let (mut wanted, mut parked) = (NEVER, NEVER);
-        let mut post = Post {
-            scribe: &mut self.scribe,
-            counters: &mut self.counters,
-            now: now.steady,
-            fan_in,
-            out,
-        };
-        for (&peer, link) in &mut self.links {
+        let (mut post, links) = self.post(now, out);
+        for (&peer, link) in links {
             if !post.scribe.cluster.roster().is_active(peer) {
                 continue;
             }
@@ -91,6 +86,28 @@ impl Recorder {
         }
         self.want(wanted);
         self.want_parked(now, parked);
+    }
+
+    /// Renews every session's hold time. This vouches only for the durable part of the log, so it
+    /// needs neither a flush nor a sync.
+    pub(super) fn pulse(&mut self, now: Moment, out: &mut Vec<Output>) {
+        let (mut post, links) = self.post(now, out);
+        for (&peer, link) in links {
+            let is_active = post.scribe.cluster.roster().is_active(peer);
+            if let Some(cut) = link.sender.cut_nothing().filter(|_| is_active) {
+                post.commit(peer, link, Some(cut));
+            }
+        }
+    }
+
+    fn post<'a>(
+        &'a mut self,
+        now: Moment,
+        out: &'a mut Vec<Output>,
+    ) -> (Post<'a>, &'a mut BTreeMap<NodeId, Link>) {
+        let fan_in = u16::try_from(self.fan_in()).unwrap_or(u16::MAX);
+        let Self { scribe, counters, links, .. } = self;
+        (Post { scribe, counters, now: now.steady, fan_in, out }, links)
     }
 
     /// Makes the next round of sends include a span to `peer`.
@@ -135,9 +152,10 @@ impl Post<'_> {
             let (count, hash) = (messages.len() as u32, Message::hash_all(&messages));
             Span { session, from: span.start, until: span.end, count, hash }
         });
-        let (time, position) = (self.scribe.time, self.scribe.position());
-        let mut commitment =
-            Commitment { to, time, position, sent, received: link.receiver.acknowledge() };
+        let (time, unsynced) = (self.scribe.time, self.scribe.unsynced.len() as u64);
+        let position = self.scribe.position() - unsynced;
+        let received = if unsynced == 0 { link.receiver.acknowledge() } else { None };
+        let mut commitment = Commitment { to, time, position, sent, received };
         self.scribe.seam(|conduct, scene, _| conduct.commitment(scene, &mut commitment));
         self.counters.commitments_signed += 1;
         self.counters.messages_sent += messages.len() as u64;

@@ -7,7 +7,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::Engine;
 
 use super::scribe::Scribe;
-use super::{Identity, Link, Moment, Pace, Recorder, Writes};
+use super::{Identity, LIMITS, Link, Moment, Pace, Recorder, Writes};
 use crate::Counters;
 use crate::link::Sender;
 
@@ -43,6 +43,9 @@ impl Recorder {
             last_close: now.steady,
             next_close: now.steady,
             close_deferred: false,
+            next_poll: None,
+            breath_until: None,
+            limits: LIMITS,
             counters: Counters::default(),
         };
         match past {
@@ -71,7 +74,7 @@ impl Recorder {
                 return Err(Unread::Malformed("the journal does not continue the log"));
             }
             self.recall(record);
-            self.scribe.packer.push(record);
+            self.scribe.packer.push(record, true);
             self.scribe.date(record.time);
         }
         self.scribe.engine.restore_flush();

@@ -7,6 +7,7 @@ use inquest_log::{Block, Encoded, Entry, Note, Packer, Record};
 use inquest_roster::{Position, Signer, Time};
 use inquest_rules::{Engine, Event, Refused, TableId};
 
+use super::packing::{Aside, Packing};
 use crate::{Change, Conduct, Scene, Step};
 
 /// After a step with more events than this, their memory is given back.
@@ -17,7 +18,8 @@ pub(super) struct Scribe {
     pub signer: Signer,
     pub conduct: Arc<dyn Conduct>,
     pub engine: Engine,
-    pub packer: Packer,
+    pub packer: Packing,
+    aside: Aside,
     /// The roster version of the open block, whose program the engine runs.
     pub version: u32,
     /// The date of the next step. It never decreases.
@@ -47,8 +49,8 @@ macro_rules! scene {
 
 impl Scribe {
     pub fn new(author: super::Identity, engine: Engine, packer: Packer, version: u32) -> Self {
-        let super::Identity { cluster, signer, conduct, snapshot_floor } = author;
-        let packer = match snapshot_floor {
+        let super::Identity { cluster, signer, conduct, tuning } = author;
+        let packer = match tuning.snapshot_floor {
             Some(records) => packer.with_snapshot_floor(records),
             None => packer,
         };
@@ -59,7 +61,8 @@ impl Scribe {
             conduct,
             engine,
             step: packer.next_position(),
-            packer,
+            packer: Packing::Here(Box::new(packer)),
+            aside: tuning.aside,
             version,
             time: closed,
             closed,
@@ -138,11 +141,8 @@ impl Scribe {
 
     fn log(&mut self, record: &mut Record) {
         self.conduct.record(scene!(self), record);
-        if self.conduct.indexes(scene!(self), record) {
-            self.packer.push(record);
-        } else {
-            self.packer.push_unindexed(record);
-        }
+        let indexed = self.conduct.indexes(scene!(self), record);
+        self.packer.push(record, indexed);
         self.unsynced.push(record);
     }
 
@@ -151,7 +151,15 @@ impl Scribe {
         self.date(self.time);
         self.closed = self.time;
         self.unsynced.clear();
-        self.packer.close(self.closed, self.signer.incarnation, self.version)
+        let packer = self.packer.here().expect("the caller has taken back the last block");
+        packer.close(self.closed, self.signer.incarnation, self.version)
+    }
+
+    /// As `close`, but the block comes later, from [`Packing::take_back`].
+    pub fn close_aside(&mut self) {
+        self.date(self.time);
+        self.closed = self.time;
+        self.packer.send_away(self.aside, self.closed, self.signer.incarnation, self.version);
     }
 }
 

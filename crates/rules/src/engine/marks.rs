@@ -52,6 +52,10 @@ impl Marks {
         self.marks.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.marks.len()
+    }
+
     pub fn push_began(&mut self, derivation: Derivation, change: u32) {
         self.push(derivation.tuple.key(), change, Seen::Began(self.derivations.len() as u32));
         self.derivations.push(Some(derivation));

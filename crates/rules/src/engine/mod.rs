@@ -222,6 +222,11 @@ impl Engine {
         !self.state.sends.is_empty()
     }
 
+    /// At least as many as the next flush will send.
+    pub fn pending(&self) -> usize {
+        self.state.sends.len()
+    }
+
     /// The peers that the next flush may send to, ascending. Changes may still cancel out.
     pub fn pending_peers(&self) -> Vec<NodeId> {
         self.state.sends.peers()
@@ -249,6 +254,12 @@ impl Engine {
 
     pub fn has_beliefs(&self, peer: NodeId) -> bool {
         self.has_messages(peer, Table::space)
+    }
+
+    /// The bytes of the tuples that stand from `peer`, and 48 more for each.
+    pub fn weight_of_beliefs(&self, peer: NodeId) -> usize {
+        let weight = |table: &Table| self.state.store.space(table.space()).weight_of(peer);
+        self.program.messages().map(weight).sum()
     }
 
     /// Whether anything that was sent to `peer` stands.

@@ -21,6 +21,11 @@ use crate::row::Row;
 use crate::solve::{Rows, Size, Source};
 use crate::{Kind, Pattern, Program, RuleId, Table, Tuple};
 
+/// About what a row takes besides its tuple.
+const ROW_BYTES: usize = 48;
+/// An emptied space with no more buckets than this keeps their memory for the next rows.
+const KEPT_BUCKETS: usize = 4_096;
+
 pub(super) struct Store {
     pub spaces: Vec<Space>,
     /// Buckets on their way into the cache, by space and number.
@@ -39,7 +44,7 @@ pub(super) struct Space {
     stem_mask: u32,
     peer_len: usize,
     /// By peer. A table of the node's own counts as peer 0.
-    rows_of_peer: Vec<u32>,
+    peers: Vec<Share>,
     rows: usize,
     entry: Vec<u8>,
     /// For [`Self::keys_of`], until the next row is added: peers and their buckets, sorted.
@@ -47,6 +52,14 @@ pub(super) struct Space {
     was_scanned: bool,
     /// The spaces in which a change here, or a new evaluation, looks up the same stem.
     companions: Vec<u8>,
+}
+
+/// What one peer has in a space.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    rows: usize,
+    /// The lengths of its tuples.
+    bytes: usize,
 }
 
 /// Where a key's row is or would go, until its space next changes.
@@ -209,6 +222,11 @@ impl Space {
         self.rows_of(peer.0) > 0
     }
 
+    /// See [`Engine::weight_of_beliefs`](super::Engine::weight_of_beliefs).
+    pub fn weight_of(&self, peer: NodeId) -> usize {
+        self.peers.get(peer.index()).map_or(0, |share| share.bytes + ROW_BYTES * share.rows)
+    }
+
     /// The keys of the messages to or from `peer`.
     ///
     /// There is no index by peer, which every change would pay for. But a restart asks for each peer
@@ -267,12 +285,16 @@ impl Space {
         if place.bucket.is_some() {
             self.indexes.iter_mut().filter(moves).for_each(|index| index.remove(&self.buckets, id));
         }
-        self.buckets[id as usize].put(place.row, place.peer, &self.entry);
+        let (bucket, peer) = (&mut self.buckets[id as usize], usize::from(place.peer));
+        let old_bytes = place.row.map_or(0, |row| bucket.row(row).len());
+        bucket.put(place.row, place.peer, &self.entry);
+        if self.peers.len() <= peer {
+            self.peers.resize(peer + 1, Share::default());
+        }
+        self.peers[peer].bytes = self.peers[peer].bytes + tuple.bytes().len() - old_bytes;
         self.indexes.iter_mut().filter(moves).for_each(|index| index.insert(&self.buckets, id));
         if place.row.is_err() {
-            let peer = usize::from(place.peer);
-            self.rows_of_peer.resize(self.rows_of_peer.len().max(peer + 1), 0);
-            self.rows_of_peer[peer] += 1;
+            self.peers[peer].rows += 1;
             self.rows += 1;
             if std::mem::take(&mut self.was_scanned) {
                 self.by_peer = Vec::new();
@@ -292,13 +314,14 @@ impl Space {
             }
             self.free.push(id);
         }
-        self.buckets[id as usize].remove(row);
-        self.rows_of_peer[usize::from(peer)] -= 1;
+        let (bucket, share) = (&mut self.buckets[id as usize], &mut self.peers[usize::from(peer)]);
+        (share.rows, share.bytes) = (share.rows - 1, share.bytes - bucket.row(row).len());
+        bucket.remove(row);
         self.rows -= 1;
         if is_last {
             self.buckets[id as usize].release();
         }
-        if self.rows == 0 {
+        if self.rows == 0 && self.buckets.len() > KEPT_BUCKETS {
             release(&mut self.buckets);
             release(&mut self.free);
         }
@@ -352,7 +375,7 @@ impl Space {
     }
 
     fn rows_of(&self, peer: u16) -> usize {
-        self.rows_of_peer.get(usize::from(peer)).map_or(0, |&rows| rows as usize)
+        self.peers.get(usize::from(peer)).map_or(0, |share| share.rows)
     }
 }
 

@@ -1,5 +1,5 @@
 use inquest_log::{Entry, ResetReason};
-use inquest_roster::Timing;
+use inquest_roster::{NodeId, Timing};
 
 use super::wire::{Wire, originations, route};
 use crate::link::WINDOW_MESSAGES;
@@ -169,4 +169,42 @@ fn a_burst_to_a_very_slow_receiver_resets_nothing() {
     wire.run(50_000);
     assert!(wire.holds(0, &route(20_000)) && wire.holds(2, &route(19_900)));
     assert_eq!([0, 1, 2].map(|index| wire.resets(index).len()), [0; 3]);
+}
+
+#[test]
+fn a_heavy_tick_renews_the_hold_time_first() {
+    for (heavy_work, resets) in [(100, 0), (usize::MAX, 1)] {
+        let mut wire = converged(2);
+        wire.ends[0].recorder.limits.heavy_work = heavy_work;
+        // The step takes 4 s, and so does its flush, whose sends are dated at its start.
+        wire.write(0, originations(1..200), true);
+        wire.ends[0].paused_until = wire.now.plus_ms(4_000);
+        while wire.counters(0).messages_sent == 1 {
+            wire.run(1);
+        }
+        wire.delay_flying(4_000);
+        wire.ends[0].paused_until = wire.now.plus_ms(4_000);
+        wire.run(10_000);
+        assert!(wire.holds(1, &route(199)));
+        assert_eq!(wire.resets(1).len(), resets);
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_peer_that_keeps_too_much_standing_is_cut_off_until_it_stops() {
+    let mut wire = converged(3);
+    wire.ends[1].recorder.limits.standing_bytes = 10_000;
+    wire.write(2, originations(5_000..5_001), true);
+    for number in 0..100 {
+        wire.write(0, originations(1 + 10 * number..11 + 10 * number), true);
+        wire.run(100);
+        assert!(wire.ends[1].recorder.scribe.engine.weight_of_beliefs(NodeId(0)) < 11_000);
+    }
+    assert!(!wire.holds(1, &route(0)) && wire.holds(1, &route(5_000)));
+    wire.write(0, originations(1..1_001), false);
+    wire.run(70_000);
+    assert!(wire.holds(2, &route(0)));
+    assert_eq!(wire.resets(1).len(), 1);
+    wire.audit();
 }

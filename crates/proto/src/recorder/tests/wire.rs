@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::{Auditor, Counters, Honest, LinkMessage, Message, Output, Write};
+use crate::{Auditor, Counters, Honest, LinkMessage, Message, Output, Tuning, Write};
 
 const START: Time = Time(1_800_000_000_000);
 /// Few enough that short runs have snapshots.
@@ -59,11 +59,11 @@ impl Storage for Disk {
         Ok(())
     }
 
-    fn block(&mut self, block: Block) -> io::Result<()> {
+    fn block(&mut self, block: Block, after: &Encoded) -> io::Result<()> {
         self.check()?;
         self.head = block.head;
         self.pages.extend(block.pages);
-        self.journal.clear();
+        self.journal = decode_records(after.bytes()).unwrap();
         Ok(())
     }
 }
@@ -206,6 +206,11 @@ impl Wire {
         }
     }
 
+    pub fn delay_flying(&mut self, ms: u64) {
+        let flying = std::mem::take(&mut self.flying).into_iter();
+        self.flying = flying.map(|((at, order), it)| ((at.plus_ms(ms), order), it)).collect();
+    }
+
     pub fn tick(&mut self, index: usize) -> io::Result<()> {
         let (now, end, mut out) = (self.moment(index), &mut self.ends[index], Vec::new());
         if end.paused_until > self.now || end.recorder.next_deadline() > self.now {
@@ -245,7 +250,7 @@ impl Wire {
         let signer =
             Signer::new(key(index), self.cluster.rosters(), NodeId(index as u16), incarnation);
         let identity = Identity {
-            snapshot_floor: None,
+            tuning: Tuning { snapshot_floor: Some(SNAPSHOT_FLOOR), ..Tuning::default() },
             cluster: self.cluster.clone(),
             signer: signer.clone(),
             conduct: Arc::new(Honest),
@@ -258,7 +263,6 @@ impl Wire {
         };
         let mut recorder = Recorder::restore(identity, past, now).unwrap();
         drop(log);
-        recorder.scribe.packer = recorder.scribe.packer.clone().with_snapshot_floor(SNAPSHOT_FLOOR);
         recorder.close(now, &mut disk).unwrap();
         End { recorder, disk, paused_until: Time(0), clock_lead_ms: 0, cost_us: 0, signer }
     }
