@@ -64,6 +64,8 @@ struct Sweep<'a> {
     hindrances: BTreeSet<Hindrance>,
     /// The latest instance of each failed condition.
     conditions: BTreeMap<String, Support>,
+    /// The latest record that was the only obstacle.
+    blocker: Option<Position>,
 }
 
 impl Absence {
@@ -80,6 +82,7 @@ impl Absence {
             changes: BTreeSet::new(),
             hindrances: BTreeSet::new(),
             conditions: BTreeMap::new(),
+            blocker: None,
         };
         let mut absence = Self {
             pattern: pattern.clone(),
@@ -167,8 +170,11 @@ impl Sweep<'_> {
         if !self.has_rules() {
             return Ok(());
         }
-        for obstacle in scrutiny.program.obstacles(self.view.node(), self.pattern, scrutiny)? {
+        let obstacles = scrutiny.program.obstacles(self.view.node(), self.pattern, scrutiny)?;
+        let is_moot = self.follow_blocker(scrutiny, &obstacles)?;
+        for obstacle in obstacles {
             let hindrance = match obstacle {
+                Obstacle::Missing(_) if is_moot => continue,
                 Obstacle::Missing(pattern) => Hindrance::Missing(pattern),
                 Obstacle::Blocked { by, .. } => Hindrance::Blocked { by },
                 Obstacle::Condition { text, on, .. } => {
@@ -195,6 +201,21 @@ impl Sweep<'_> {
             self.hindrances.insert(hindrance);
         }
         self.retracted_inputs(scrutiny, at)
+    }
+
+    /// A filter that blocks the key whenever there is something to block explains the whole window.
+    /// That there was nothing yet, or nothing any more, is then beside the point, and following it
+    /// would take in every node upstream. Returns whether this instant is such a one.
+    fn follow_blocker(&mut self, scrutiny: &mut Scrutiny, obstacles: &[Obstacle]) -> Read<bool> {
+        if let [Obstacle::Blocked { by, .. }] = obstacles
+            && self.pattern.is_exact()
+        {
+            if self.blocker.replace(*by).is_none() {
+                self.hindrances.retain(|earlier| !matches!(earlier, Hindrance::Missing(_)));
+            }
+            return Ok(false);
+        }
+        self.blocker.map_or(Ok(false), |by| scrutiny.stood(by))
     }
 
     /// A rule that ranges over an input table cannot name the rows that are no longer there, such
