@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use inquest_roster::Time;
 
 use super::Bench;
@@ -72,12 +73,21 @@ impl Bench {
         Ok(())
     }
 
+    /// Each question has an asker of its own, or the asker's cache would spare the disks.
     async fn ask_cold(&self, cases: &[Case]) -> Result<Score> {
-        let way = Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?;
-        uncache_all(self.lab.dir.path())?;
+        let lab = warmed(&self.lab, self.options.round_trip_ms()).await?;
         let cases = cases.iter().cycle().take(self.options.questions());
-        let answers =
-            way.on_schedule(cases.clone(), Duration::from_secs(1) / self.options.qps).await;
+        let mut ways = Vec::new();
+        for case in cases.clone() {
+            ways.push((Way::fresh(&lab).await?, case));
+        }
+        uncache_all(self.lab.dir.path())?;
+        let gap = Duration::from_secs(1) / self.options.qps;
+        let asking = (0..).zip(ways).map(async |(index, (way, case))| {
+            tokio::time::sleep(gap * index).await;
+            way.on_schedule([case], gap).await
+        });
+        let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
         Ok(Score::of(&self.truth, cases, &answers))
     }
 }
