@@ -1,4 +1,4 @@
-//! An answer as clients see it. docs/answers.md describes each field.
+//! An answer as clients see it. docs/questions.md describes each field.
 
 use inquest_roster::{Hash, NodeId, Position, Roster};
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,9 @@ pub struct Vertex {
     /// The tuple in words, if its table has a template.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sentence: Option<String>,
+    /// The same for `before`, on the vertex that was asked about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sentence_before: Option<String>,
     /// Who gave an input and why, why a link was reset, or what stood in the way of an absence.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
@@ -126,6 +129,8 @@ pub struct Vertex {
 #[serde(deny_unknown_fields)]
 pub struct RunnerUp {
     pub tuple: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sentence: Option<String>,
     pub decided_by: String,
 }
 

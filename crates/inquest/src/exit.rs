@@ -5,7 +5,9 @@ use std::process::ExitCode;
 
 use inquest_check::{Answer, Refused};
 use inquest_gateway::{Cause, RemoteError};
+use inquest_net::{CallError, Refusal};
 use inquest_query::{AskError, BadQuery};
+use inquest_roster::UnknownNode;
 
 const ERROR: u8 = 1;
 const USAGE: u8 = 2;
@@ -22,20 +24,21 @@ pub fn of_answer(answer: &Answer) -> ExitCode {
     }
 }
 
-pub fn of_error(error: &anyhow::Error) -> ExitCode {
+pub fn of_error(error: &anyhow::Error) -> u8 {
     if let Some(RemoteError::Refused(problem)) = error.downcast_ref() {
-        return ExitCode::from(match problem.cause {
+        return match problem.cause {
             Cause::TooNew => TOO_NEW,
             Cause::TooOld => TOO_OLD,
             _ => ERROR,
-        });
+        };
     }
-    ExitCode::from(match error.downcast_ref() {
+    match error.downcast_ref() {
         Some(AskError::Refused { refused: Refused::TooNew { .. }, .. }) => TOO_NEW,
         Some(AskError::Refused { refused: Refused::TooOld { .. }, .. }) => TOO_OLD,
-        _ if error.is::<BadQuery>() => USAGE,
+        Some(AskError::Call { error: CallError::Refused(Refusal::Invalid(_)), .. }) => USAGE,
+        _ if error.is::<BadQuery>() || error.is::<UnknownNode>() => USAGE,
         _ => ERROR,
-    })
+    }
 }
 
 /// A reader that has gone, as `head` does, is no reason to fail.

@@ -71,7 +71,12 @@ fn main() -> ExitCode {
     let Cli { dir, json, command } = Cli::parse();
     run(command, &Dir::new(dir), json).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        exit::of_error(&error)
+        let code = exit::of_error(&error);
+        if json {
+            let report = serde_json::json!({ "error": format!("{error:#}"), "exit": code });
+            exit::print(&format!("{report}\n"));
+        }
+        code.into()
     })
 }
 

@@ -49,7 +49,7 @@ pub fn run(command: Command, json: bool) -> anyhow::Result<()> {
 
 fn load(path: &Path) -> anyhow::Result<Program> {
     let name = path.display().to_string();
-    let text = std::fs::read_to_string(path).with_context(|| format!("reading {name}"))?;
+    let text = inquest_net::read_text(path).with_context(|| format!("reading {name}"))?;
     Program::parse(&text).map_err(|error| anyhow!(error.render(&name, &text)))
 }
 

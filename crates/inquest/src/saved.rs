@@ -1,10 +1,11 @@
 //! `check` and `show`: saved files, offline.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use inquest_check::{Answer, Checked, Cluster, check_file};
+use inquest_lab::read_text;
 use inquest_net::{Dir, read_rosters};
 use inquest_query::export;
 use inquest_query::screen::{Screen, fault_in_full};
@@ -46,7 +47,7 @@ enum Format {
 pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let rosters = read_rosters(&args.roster.unwrap_or_else(|| dir.roster_path()))?;
     let (fingerprint, cluster) = (rosters.fingerprint().to_string(), Cluster::new(rosters)?);
-    let checked = check_file(&read(&args.file)?, &cluster);
+    let checked = check_file(read_text(&args.file)?.as_bytes(), &cluster);
     let checked = checked.with_context(|| format!("{} does not check", args.file.display()))?;
     let faults = match &checked {
         Checked::Answer(answer) => &answer.faults[..],
@@ -75,8 +76,7 @@ pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
 
 pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
     let name = args.file.display();
-    let text = String::from_utf8(read(&args.file)?)?;
-    let mut answer: Answer = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+    let mut answer: Answer = serde_json::from_str(&read_text(&args.file)?)
         .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
     (answer.proof, answer.signature) = (None, None);
     match (args.format, args.unfold.as_deref()) {
@@ -85,14 +85,18 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
         (None, None) => ask::report(&answer, json)?,
         (None, Some(id)) => {
             let id = answer.root.as_deref().filter(|_| id == "root").unwrap_or(id);
-            let tree = Screen::new(&answer, TimeZone::system()).unfolded(id, args.depth);
-            exit::print(&tree.with_context(|| format!("{name} has no vertex `{id}`"))?);
+            let screen = Screen::new(&answer, TimeZone::system());
+            let unknown = || format!("{name} has no vertex `{id}`; `--unfold root` lists the ids");
+            match json {
+                true => {
+                    let vertices =
+                        screen.unfolded_vertices(id, args.depth).with_context(unknown)?;
+                    exit::print_json(&json!({ "root": id, "vertices": vertices }))?
+                }
+                false => exit::print(&screen.unfolded(id, args.depth).with_context(unknown)?),
+            }
         }
     }
     eprintln!("This is what the file says. `inquest check {name}` checks it.");
     Ok(ExitCode::SUCCESS)
-}
-
-fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

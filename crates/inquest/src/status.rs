@@ -8,6 +8,7 @@ use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
 use inquest_query::{Asker, Fleet};
+use inquest_roster::Standing;
 
 use crate::exit;
 
@@ -35,13 +36,17 @@ pub async fn status(dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
 pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let fleet = asker.status().await?;
-    for (fault, evidence) in fleet.faults.iter().zip(&fleet.evidence) {
+    let current = fleet.faults.iter().zip(&fleet.evidence).map(|proven| (proven, false));
+    let former = fleet.former_faults.iter().zip(&fleet.former_evidence).map(|p| (p, true));
+    for ((fault, evidence), is_former) in current.chain(former) {
         if !json {
-            exit::print(&fault_in_full(fault));
+            let note = format!("FORMER  under a key that {} no longer has:\n", fault.node);
+            exit::print(&(if is_former { note } else { String::new() } + &fault_in_full(fault)));
         }
         let Some(folder) = &args.save else { continue };
         let kind = if fault.kind == FaultKind::Lied { "lied" } else { "lost_data" };
-        let path = folder.join(format!("{}.{kind}.json", fault.node.replace('/', "_")));
+        let (node, former) = (fault.node.replace('/', "_"), if is_former { ".former" } else { "" });
+        let path = folder.join(format!("{node}.{kind}{former}.json"));
         let text = save_evidence(evidence, &asker.cluster())?;
         std::fs::create_dir_all(folder)
             .and_then(|()| std::fs::write(&path, text))
@@ -49,9 +54,11 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
         eprintln!("saved {}", path.display());
     }
     if json {
-        exit::print_json(&serde_json::json!({ "faults": fleet.faults }))?;
+        let report =
+            serde_json::json!({ "faults": fleet.faults, "former_faults": fleet.former_faults });
+        exit::print_json(&report)?;
     } else if fleet.faults.is_empty() {
-        exit::print("no proven faults\n");
+        exit::print("no node has a proven fault\n");
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -69,6 +76,8 @@ fn summary(fleet: &Fleet) -> String {
     let Fleet { horizon, seal_height, roster_version, events, .. } = fleet;
     let lag = fleet.horizon_lag_ms as f64 / 1e3;
     let notaries = fleet.nodes.iter().filter(|node| node.notary).count();
+    let barred = fleet.nodes.iter().filter(|node| node.standing == Standing::Quarantined);
+    let barred: Vec<_> = barred.map(|node| node.name.clone()).collect();
     let lines = [
         format!("HORIZON {horizon}, {lag:.1} s behind now (seal {seal_height})"),
         format!(
@@ -80,6 +89,7 @@ fn summary(fleet: &Fleet) -> String {
         format!("LATE    {}", names(&fleet.late)),
         format!("LIARS   {}", at_fault(FaultKind::Lied)),
         format!("LOST    {}", at_fault(FaultKind::LostData)),
+        format!("BARRED  {}", names(&barred)),
     ];
     let more = if fleet.faults.is_empty() { "" } else { "`inquest faults` gives the evidence\n" };
     lines.join("\n") + "\n" + more

@@ -22,10 +22,9 @@ use inquest_roster::Hash;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-/// Reads a text file in UTF-8, or in whatever its byte order mark names.
+/// Reads a user's text file, and names it in any error.
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+    inquest_net::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// A fresh seed, short enough to type and to pass through JSON.

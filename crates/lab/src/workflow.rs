@@ -68,6 +68,7 @@ impl Workflow {
         let mut tasks = Vec::new();
         for (entry, id) in entries.iter().zip(ids) {
             let context = || format!("in task `{id}`");
+            check_spelling(entry).with_context(context)?;
             let parents = parents(&entry["parents"], &places).with_context(context)?;
             let worker = worker(&entry["worker"], roster).with_context(context)?;
             let run_ms = run_ms.get(&id).copied().unwrap_or(0);
@@ -81,6 +82,18 @@ impl Workflow {
 pub fn check_name(name: &str) -> Result<()> {
     let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
     ensure!(fits, "`{name}` cannot be a name; use 1 to {MAX_NAME_BYTES} bytes");
+    Ok(())
+}
+
+/// Unknown fields are ignored, so a mistyped one would silently free the task.
+fn check_spelling(entry: &Value) -> Result<()> {
+    for wanted in ["parents", "worker"].into_iter().filter(|wanted| entry.get(wanted).is_none()) {
+        let mut fields = entry.as_object().into_iter().flat_map(|task| task.keys());
+        let near = |field: &&String| strsim::osa_distance(&field.to_lowercase(), wanted) <= 1;
+        if let Some(field) = fields.find(near) {
+            bail!("a task has no `{field}`; did you mean `{wanted}`?");
+        }
+    }
     Ok(())
 }
 
@@ -207,6 +220,7 @@ mod tests {
             (r#"{"id": "a"}, {"id": "a"}"#, "two tasks have the id `a`"),
             (r#"{"id": "z", "parents": ["a"]}, {"id": "a", "parents": ["a"]}"#, "`a` is its own"),
             (r#"{"parents": []}"#, "task number 1 needs an `id`"),
+            (r#"{"id": "a"}, {"id": "b", "parent": ["a"]}"#, "did you mean `parents`?"),
             ("", "it has 0 tasks"),
         ];
         for (tasks, expected) in cases {

@@ -115,8 +115,19 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), DirError> {
         .map_err(|error| DirError::Io(path.into(), error))
 }
 
+/// Reads text in UTF-8, or in whatever its byte order mark names, with lines that end in `\n`.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    let bytes = fs::read(path)?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    Ok(if text.contains('\r') {
+        text.replace("\r\n", "\n").replace('\r', "\n")
+    } else {
+        text.into()
+    })
+}
+
 fn read(path: &Path, absent: fn(PathBuf) -> DirError) -> Result<String, DirError> {
-    fs::read_to_string(path).map_err(|error| match error.kind() {
+    read_text(path).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => absent(path.into()),
         _ => DirError::Io(path.into(), error),
     })

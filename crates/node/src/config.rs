@@ -53,7 +53,7 @@ impl Config {
 
     /// Reads a TOML file. Relative paths in it start from the file's folder.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path)
+        let text = inquest_net::read_text(path)
             .with_context(|| format!("cannot read the config {}", path.display()))?;
         Self::parse(&text, path.parent().unwrap_or(path))
             .map_err(|error| anyhow!("{}: {error:#}", path.display()))

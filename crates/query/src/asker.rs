@@ -67,8 +67,8 @@ pub enum AskError {
 
 impl Asker {
     pub fn open(dir: &Dir) -> Result<Self, AskError> {
-        let key = dir.operator_key()?;
-        Self::with_client(Client::new(dir.rosters()?, key.clone()), key)
+        let (rosters, key) = (dir.rosters()?, dir.operator_key()?);
+        Self::with_client(Client::new(rosters, key.clone()), key)
     }
 
     /// `key` is the client's, and signs saved answers.

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_net::{Request, Response};
-use inquest_roster::{COPIES, NodeId, Standing, Time};
+use inquest_roster::{COPIES, NodeId, Roster, Standing, Time};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -34,11 +34,15 @@ pub struct Fleet {
     pub overdue: Vec<String>,
     /// The nodes that sealed something more than 10 s late in the last hour.
     pub late: Vec<String>,
-    /// One for each node and kind of fault.
+    /// One for each node and kind of fault, under the key that the node has now.
     pub faults: Vec<Accusation>,
     /// The evidence for each of `faults`.
     #[serde(skip)]
     pub evidence: Vec<Evidence>,
+    /// The same for keys that have been replaced, as when a rebuilt machine was readmitted.
+    pub former_faults: Vec<Accusation>,
+    #[serde(skip)]
+    pub former_evidence: Vec<Evidence>,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -57,15 +61,20 @@ impl Asker {
         let (seal, offered) = tokio::join!(self.seal(), self.offered_evidence());
         let (seal, cluster) = (seal?, self.cluster());
         let roster = cluster.roster();
-        let mut proven = BTreeMap::new();
+        let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
         for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode)
         {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
+                let key_in = |roster: &Roster| roster.member(fault.node).map(|member| member.key);
+                let signed_with =
+                    cluster.rosters().version(evidence.roster_version()).and_then(key_in);
+                let proven = if signed_with == key_in(roster) { &mut current } else { &mut former };
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
         }
-        let (faults, evidence) = proven.into_values().unzip();
+        let (faults, evidence) = current.into_values().unzip();
+        let (former_faults, former_evidence) = former.into_values().unzip();
         let nodes: Vec<_> =
             roster.members().map(|(node, _)| describe(&cluster, &seal, node)).collect();
         let hour_ago = seal.time().minus_ms(3_600_000);
@@ -84,6 +93,8 @@ impl Asker {
             late: late.map(|row| roster.name(row.head.signer)).collect(),
             faults,
             evidence,
+            former_faults,
+            former_evidence,
             nodes,
         })
     }

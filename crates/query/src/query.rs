@@ -116,6 +116,9 @@ impl Query {
 
     fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {
         let name = self.node.as_ref().ok_or(BadQuery::Usage("give a node and a tuple"))?;
+        if name.contains('(') {
+            return Err(BadQuery::Usage("the node comes first, and then the tuple"));
+        }
         Ok(cluster.roster().find(name.trim())?)
     }
 

@@ -100,6 +100,8 @@ impl Graph<'_> {
                 causes: causes.iter().unique().map(|&cause| ids[cause].clone()).collect(),
                 withdrawal: false,
                 sentence: None,
+                sentence_before: (vertex.before.filter(|_| self.root == Some(at)))
+                    .and_then(|tuple| self.program().sentence(tuple, self.roster())),
                 note: vertex.note.clone(),
                 runner_up: None,
                 live: vertex.live,
@@ -132,6 +134,7 @@ impl Graph<'_> {
         out.rule = step.rule.as_deref().map(str::to_owned);
         out.runner_up = step.runner_up.as_deref().map(|(tuple, decided_by)| RunnerUp {
             tuple: self.show(tuple),
+            sentence: self.program().sentence(tuple, self.roster()),
             decided_by: decided_by.clone(),
         });
         if let Entry::Event { event, note } = entry {

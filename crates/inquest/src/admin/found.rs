@@ -33,7 +33,7 @@ impl Init {
     pub fn run(self, dir: &Dir) -> Result<Outcome> {
         let path = dir.roster_path();
         ensure!(!path.exists(), "{} exists; give a new cluster another --dir", path.display());
-        let text = std::fs::read_to_string(&self.nodes)
+        let text = inquest_net::read_text(&self.nodes)
             .with_context(|| format!("cannot read the list of nodes {}", self.nodes.display()))?;
         let listed = parse(&text).with_context(|| self.nodes.display().to_string())?;
         let program = match &self.program {

@@ -178,7 +178,7 @@ fn address(text: &str) -> Result<String> {
 
 /// The text of a rule file that parses.
 fn rules(path: &std::path::Path) -> Result<(String, inquest_rules::Program)> {
-    let text = std::fs::read_to_string(path)
+    let text = inquest_net::read_text(path)
         .with_context(|| format!("cannot read the rules {}", path.display()))?;
     let program = inquest_rules::Program::parse(&text).map_err(|error| {
         let hint = error.hint.as_ref().map(|hint| format!("; {hint}")).unwrap_or_default();

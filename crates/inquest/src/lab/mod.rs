@@ -13,6 +13,7 @@ use inquest_lab::orders::Order;
 use inquest_lab::workflow::Workflow;
 use inquest_lab::{agent, bench, mrt};
 use inquest_net::Dir;
+use inquest_query::BadQuery;
 use serde_json::{Value, json};
 
 #[derive(clap::Subcommand)]
@@ -161,7 +162,10 @@ async fn lie(
     to: Option<String>,
 ) -> Result<Outcome> {
     let roster = lab.roster();
-    let about = about.map(|text| lab.program.parse_pattern(&text, roster)).transpose()?;
+    let parse = |text: String| {
+        lab.program.parse_pattern(&text, roster).map_err(|error| BadQuery::Tuple { text, error })
+    };
+    let about = about.map(parse).transpose()?;
     let to = to.map(|name| roster.find(&name)).transpose()?;
     lab.order(roster.find(node)?, &Order::Lie(Lie { about, to, ..kind.into() })).await?;
     Ok((

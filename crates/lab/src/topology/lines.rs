@@ -28,6 +28,16 @@ pub(super) fn parse(text: &str) -> Result<Draft> {
         let used = cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1);
         let fits = columns.is_none() || used <= width;
         ensure!(fits, "line {line}: there are {used} columns, and the header has {width}");
+        if let Some(ends @ [_, _]) = columns.as_deref() {
+            let mut others = cells.iter().enumerate().filter(|(column, _)| !ends.contains(column));
+            if let Some((column, _)) = others.find(|(_, cell)| cell.parse::<f64>().is_ok()) {
+                bail!(
+                    "line {line}: column {} has a number, and no column is named `cost`; name it \
+                     so, or add an empty `cost` column",
+                    column + 1
+                );
+            }
+        }
         let chosen = columns.iter().flatten().filter_map(|&column| cells.get(column));
         let cells: Vec<_> =
             if columns.is_some() { chosen.collect() } else { cells.iter().collect() };

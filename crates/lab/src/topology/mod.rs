@@ -205,6 +205,7 @@ mod tests {
         assert!(error("r-0 r-1 2.000").contains("thousands point"));
         assert!(error("r-0,r-1,#N/A").starts_with("line 1: `#n/a` is not a cost"));
         assert!(error("from,to,cost\nr-0,r-1,1,200").starts_with("line 2: there are 4 columns"));
+        assert!(error("from,to,latency\nr-0,r-1,9").starts_with("line 2: column 3 has a number"));
         assert!(error("r-0 r-1 1 2").starts_with("line 1: there are 4 columns"));
         assert!(error("graph [\nnode [ id 0 ]\nedge [ source 0 target 1 ] ]").contains("line 3"));
         assert!(error("graph [ node [ id 0 ]").contains("cut short"));

@@ -4,7 +4,7 @@ mod remote;
 
 use std::ops::Range;
 
-use inquest_check::{Cluster, Evidence, Fault, Row, Scope};
+use inquest_check::{Cluster, Evidence, Fault, Refused, Row, Scope};
 use inquest_log::{Log, Read, Unread};
 use inquest_proto::Auditor;
 use inquest_roster::{NodeId, Time};
@@ -32,6 +32,13 @@ impl Asker {
     /// Replays the blocks of `node`'s sealed log that overlap the window.
     pub async fn audit(&self, node: NodeId, scope: Scope) -> Result<Audit, AskError> {
         let seal = self.seal_for(scope.to).await?;
+        let oldest = seal.time().minus_ms(self.cluster().roster().timing.retention_ms);
+        let refuse = |refused| Err(AskError::Refused { refused, stalled: false });
+        if scope.from < oldest {
+            return refuse(Refused::TooOld { oldest });
+        } else if scope.from > seal.horizon() {
+            return refuse(Refused::TooNew { asked: scope.from, horizon: seal.horizon() });
+        }
         let Some(row) = seal.row(node).cloned() else {
             let missing = vec!["no head of its log has been sealed".to_owned()];
             return Ok(Audit { missing, ..Audit::default() });

@@ -3,6 +3,7 @@
 mod trail;
 mod words;
 
+use std::cmp::Reverse;
 use std::fmt::Write;
 
 use foldhash::HashMap;
@@ -15,6 +16,8 @@ pub use words::{deed, outcome, repeat_command};
 
 /// How many root causes, gaps, faults and other changes the verdict lists.
 const LISTED: usize = 3;
+/// How many nodes one line names.
+const NAMED: usize = 8;
 
 /// Lays out one answer, with times in one zone.
 pub struct Screen<'a> {
@@ -67,22 +70,32 @@ impl<'a> Screen<'a> {
             _ if root.before.is_some() => "FLIPPED",
             _ => "APPEARED",
         };
-        let before = root.before.as_ref().filter(|_| label == "FLIPPED");
-        let before = before.map(|before| format!("{before}  ->  ")).unwrap_or_default();
-        let time = self.time(&root.time, "%H:%M:%S%.3f %Z");
-        self.line(label, format!("{time}  {}  {before}{}", root.node, root.tuple));
+        let what = match root.before.as_ref().filter(|_| label == "FLIPPED") {
+            Some(before) => words::flip(root, before),
+            None => root.tuple.clone(),
+        };
+        let time = self.time(&root.time, "%F %T%.3f %Z");
+        self.line(label, format!("{time}  {}  {what}", root.node));
     }
 
     fn no_change(&mut self) {
         let question = &self.answer.question;
         let tuple = question.tuple.as_deref().or(question.event.as_deref()).unwrap_or_default();
         if !self.answer.complete && self.answer.nearest.is_empty() {
-            return self.line("UNKNOWN", format!("the changes to {tuple} could not be read"));
+            let what = if question.event.is_some() { "the event" } else { "the changes to" };
+            return self.line("UNKNOWN", format!("{what} {tuple} could not be read"));
         }
-        self.line("NONE", format!("no change to {tuple} {}", self.window()));
+        let none = match question.change {
+            None => "no change to",
+            Some(ChangeKind::Appear) => "no appearance of",
+            Some(ChangeKind::Flip) => "no flip of",
+            Some(ChangeKind::Disappear) => "no disappearance of",
+        };
+        self.line("NONE", format!("{none} {tuple} {}", self.window()));
         self.answer.nearest.iter().for_each(|change| self.point_to("NEAREST", change));
         if self.answer.nearest.is_empty() {
-            self.line("", "why-not says why it never appeared");
+            let gone = if question.change == Some(ChangeKind::Disappear) { " --gone" } else { "" };
+            self.line("", format!("`inquest why-not{gone}` says what kept it from happening"));
         }
     }
 
@@ -125,6 +138,18 @@ impl<'a> Screen<'a> {
         self.rows(
             changes.iter().map(|&vertex| (vertex, 0)).sorted_by_key(|(v, _)| &v.time).collect(),
         );
+        let live = changes.into_iter().filter(|vertex| vertex.live == Some(true));
+        let tables = live.into_group_map_by(|vertex| vertex.tuple.split('(').next());
+        let tables =
+            tables.into_iter().sorted_by_key(|(table, live)| (Reverse(live.len()), *table));
+        let lines = tables.map(|(table, live)| {
+            let nodes: Vec<_> = live.iter().map(|vertex| &vertex.node).unique().collect();
+            let more = nodes.len().checked_sub(NAMED).filter(|&more| more > 0);
+            let more = more.map(|more| format!(" and {more} more")).unwrap_or_default();
+            let (table, nodes) = (table.unwrap_or_default(), nodes.iter().take(NAMED).join(", "));
+            ("LIVE", format!("{} of {table}, on {nodes}{more}", live.len()))
+        });
+        self.some_of(lines.collect(), "tables");
     }
 
     fn history(&mut self) {
@@ -210,7 +235,10 @@ impl<'a> Screen<'a> {
         });
         self.some_of(gaps.collect(), "nodes with gaps");
         if !answer.late.is_empty() {
-            self.line("LATE", format!("sealed late: {}", answer.late.iter().take(8).join(", ")));
+            self.line(
+                "LATE",
+                format!("sealed late: {}", answer.late.iter().take(NAMED).join(", ")),
+            );
         }
     }
 
@@ -222,7 +250,7 @@ impl<'a> Screen<'a> {
     }
 
     fn point_to(&mut self, label: &str, change: &Change) {
-        let (did, time) = (changed(change.change), self.time(&change.time, "%F %T%.3f"));
+        let (did, time) = (changed(change.change), self.clock(&change.time, "%T%.3f"));
         self.line(label, format!("{did} at {time}: inquest why --event {}", change.id));
     }
 
@@ -243,6 +271,15 @@ impl<'a> Screen<'a> {
 
     fn root(&self) -> Option<&'a Vertex> {
         self.by_id.get(self.answer.root.as_deref()?).copied()
+    }
+
+    /// A time of day, with its date if that is not the question's.
+    fn clock(&self, time: &str, format: &str) -> String {
+        let date = self.time(time, "%F");
+        match date == self.time(&self.answer.question.to, "%F") {
+            true => self.time(time, format),
+            false => format!("{date} {}", self.time(time, format)),
+        }
     }
 
     fn time(&self, time: &str, format: &str) -> String {

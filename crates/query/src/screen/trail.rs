@@ -5,37 +5,55 @@ use std::fmt::Write;
 use foldhash::{HashMap, HashSet};
 use inquest_check::answer::{Kind, Status, Vertex};
 
-use super::{Screen, deed, printable};
+use super::{Screen, deed, printable, words};
 
 /// The most rows at each end of a trail. Those between are counted.
 const ROWS_AT_EACH_END: usize = 4;
 
+struct Branch<'a> {
+    vertex: &'a Vertex,
+    level: usize,
+    role: &'static str,
+    /// Whether the tree reaches the vertex here for the first time.
+    first: bool,
+}
+
 impl<'a> Screen<'a> {
     /// A vertex and its causes as a tree, `depth` levels deep. None if there is no such vertex.
     pub fn unfolded(mut self, id: &str, depth: usize) -> Option<String> {
-        let mut stack = vec![(*self.by_id.get(id)?, 0, "")];
-        let mut shown = HashSet::default();
-        while let Some((vertex, level, role)) = stack.pop() {
-            let first = shown.insert(&vertex.id);
+        for Branch { vertex, level, role, first } in self.tree(id, depth)? {
             let rest = match vertex.causes.len() {
                 0 => String::new(),
                 _ if !first => "  (see above)".to_owned(),
                 causes if level == depth => format!("  (+{causes} causes)"),
                 _ => String::new(),
             };
-            let (indent, row) = ("  ".repeat(level), self.row(vertex));
+            let (indent, row) = ("  ".repeat(level), self.row(vertex, deed(vertex)));
             let _ = writeln!(self.text, "{indent}{role}{}  {row}{rest}", printable(&vertex.id));
-            if first && level < depth {
-                let role = |id| if vertex.trigger.as_ref() == Some(id) { "* " } else { "- " };
-                let causes = vertex.causes.iter().rev();
-                stack.extend(
-                    causes.filter_map(|id| {
-                        Some((*self.by_id.get(id.as_str())?, level + 1, role(id)))
-                    }),
-                );
-            }
         }
         Some(self.text)
+    }
+
+    /// The vertices of [`Screen::unfolded`], each once.
+    pub fn unfolded_vertices(&self, id: &str, depth: usize) -> Option<Vec<&'a Vertex>> {
+        let branches = self.tree(id, depth)?.into_iter();
+        Some(branches.filter(|branch| branch.first).map(|branch| branch.vertex).collect())
+    }
+
+    fn tree(&self, id: &str, depth: usize) -> Option<Vec<Branch<'a>>> {
+        let mut stack = vec![(*self.by_id.get(id)?, 0, "")];
+        let (mut shown, mut tree) = (HashSet::default(), Vec::new());
+        while let Some((vertex, level, role)) = stack.pop() {
+            let first = shown.insert(&vertex.id);
+            tree.push(Branch { vertex, level, role, first });
+            if first && level < depth {
+                let role = |id| if vertex.trigger.as_ref() == Some(id) { "* " } else { "- " };
+                let cause =
+                    |id: &'a String| Some((*self.by_id.get(id.as_str())?, level + 1, role(id)));
+                stack.extend(vertex.causes.iter().rev().filter_map(cause));
+            }
+        }
+        Some(tree)
     }
 
     /// The trail in order of time. Sends and receives in good standing are left out.
@@ -69,7 +87,10 @@ impl<'a> Screen<'a> {
         let folded = ROWS_AT_EACH_END..rows.len().saturating_sub(ROWS_AT_EACH_END);
         for (index, (vertex, _)) in rows.iter().enumerate() {
             if folded.len() < 2 || !folded.contains(&index) {
-                let row = self.row(vertex);
+                // The line with the cause has said who gave it, and why.
+                let is_cause = self.answer.root_causes.first() == Some(&vertex.id);
+                let deed = if is_cause { words::bare_deed(vertex) } else { deed(vertex) };
+                let row = self.row(vertex, deed);
                 let _ = writeln!(self.text, "  {row}");
             } else if index == folded.start {
                 let hops: usize = rows[folded.clone()].iter().map(|(_, hops)| hops).sum();
@@ -79,15 +100,17 @@ impl<'a> Screen<'a> {
         }
     }
 
-    fn row(&self, vertex: &Vertex) -> String {
+    fn row(&self, vertex: &Vertex, deed: String) -> String {
         let time = if vertex.kind == Kind::Absent {
             String::new()
         } else {
-            self.time(&vertex.time, "%T%.3f")
+            self.clock(&vertex.time, "%T%.3f")
         };
-        let mut row = format!("{time:<12}  {:<7} {}", vertex.node, deed(vertex));
-        if let Some(runner_up) = &vertex.runner_up {
-            let _ = write!(row, "; won on {}, runner-up {}", runner_up.decided_by, runner_up.tuple);
+        let mut row = format!("{time:<12}  {:<7} {deed}", vertex.node);
+        match vertex.live {
+            None => row.extend(words::runner_up(vertex)),
+            Some(true) => row += "  (still live)",
+            Some(false) => {}
         }
         match (vertex.status, &vertex.reason) {
             (Status::Faulty, _) => row += "  [FAULTY]",

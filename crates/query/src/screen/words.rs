@@ -1,20 +1,30 @@
 //! Vertices, outcomes and questions in words.
 
 use inquest_check::ChangeKind;
-use inquest_check::answer::{Asked, Kind, Outcome, Vertex};
+use inquest_check::answer::{Asked, Kind, Outcome, RunnerUp, Vertex};
 
 const DEFAULT_LOOKBACK_MS: u64 = 7 * 86_400_000;
 
 /// What the node did, to follow its name.
 pub fn deed(vertex: &Vertex) -> String {
+    let is_given = vertex.self_reported && vertex.kind != Kind::Reset;
+    match &vertex.note {
+        Some(note) if is_given => format!("{} (by {note})", bare_deed(vertex)),
+        Some(note) => format!("{} ({note})", bare_deed(vertex)),
+        None => bare_deed(vertex),
+    }
+}
+
+/// The same, without its note.
+pub(super) fn bare_deed(vertex: &Vertex) -> String {
     let tuple = &vertex.tuple;
     let said = vertex.sentence.as_ref().unwrap_or(tuple);
     let is_send = vertex.rule.as_deref() == Some("send");
-    let deed = match (vertex.kind, vertex.withdrawal) {
+    match (vertex.kind, vertex.withdrawal) {
         (Kind::Input, _) => format!("put {tuple}"),
         (Kind::Retract, _) => format!("dropped {tuple}"),
         (Kind::Choice, _) => format!("chose {tuple}"),
-        (Kind::Appear, _) => format!("found that {said}"),
+        (Kind::Appear, _) => format!("found: {said}"),
         (Kind::Replace, _) => format!("changed: {said}"),
         (Kind::Disappear, _) => format!("lost {tuple}"),
         (Kind::Send, false) => format!("sent {tuple}"),
@@ -29,11 +39,31 @@ pub fn deed(vertex: &Vertex) -> String {
         (Kind::Standing, _) => format!("had {tuple} since before the lookback"),
         (Kind::InFlight, false) => format!("sent {tuple}, which had not arrived"),
         (Kind::InFlight, true) => format!("withdrew {tuple}, which had not arrived"),
-    };
-    match &vertex.note {
-        Some(note) => format!("{deed} ({note})"),
-        None => deed,
     }
+}
+
+/// The end of `other`, from one word before it first differs from `known`: "via r-9 at cost 23".
+pub(super) fn contrast<'a>(known: &str, other: &'a str) -> &'a str {
+    let words = || other.split_inclusive(' ');
+    let same = words().zip(known.split_inclusive(' ')).take_while(|(a, b)| a == b).count();
+    &other[words().take(same.saturating_sub(1)).map(str::len).sum()..]
+}
+
+/// A flip in words, or as tuples if the words do not show the difference.
+pub(super) fn flip(vertex: &Vertex, before: &str) -> String {
+    match (&vertex.sentence_before, &vertex.sentence) {
+        (Some(old), Some(new)) if old != new => format!("{old}  ->  {}", contrast(old, new)),
+        _ => format!("{before}  ->  {}", vertex.tuple),
+    }
+}
+
+pub(super) fn runner_up(vertex: &Vertex) -> Option<String> {
+    let RunnerUp { tuple, sentence, decided_by } = vertex.runner_up.as_ref()?;
+    let other = match (&vertex.sentence, sentence) {
+        (Some(winner), Some(other)) if winner != other => contrast(winner, other),
+        _ => tuple,
+    };
+    Some(format!("; won on {decided_by}, runner-up {other}"))
 }
 
 /// How a why-not ended.
@@ -77,4 +107,17 @@ pub fn repeat_command(question: &Asked) -> String {
         words.extend(["--lookback", &lookback]);
     }
     shlex::try_join(words).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_contrast_starts_one_word_before_the_difference() {
+        let known = "10.4.0.0/16 is reached via r-8 at cost 12";
+        assert_eq!(contrast(known, &known.replace("r-8", "r-88")), "via r-88 at cost 12");
+        assert_eq!(contrast(known, &known.replace("12", "19")), "cost 19");
+        assert_eq!(contrast(known, "nothing alike"), "nothing alike");
+    }
 }
