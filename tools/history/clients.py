@@ -9,6 +9,7 @@ import itertools
 import random
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -25,6 +26,8 @@ BEACONS = ("10.255.0.1/32", "10.255.0.2/32", "10.255.0.3/32")
 FLAP_PERIOD_S = 15
 CENSUS_PHASES_S = (7, 11)
 RETRY_AFTER_S = 15
+#: The last audit of every node covers the run, or this much of its end.
+LAST_AUDIT_S = 120
 
 Question = tuple[str, Json]
 
@@ -48,9 +51,11 @@ class Clients:
         self.writes: list[Write] = []
         self.standing: list[Write] = []
         self.asked: list[Question] = []
-        #: The questions without a complete answer, each with the time when it was last asked.
+        #: The questions that failed or lack a correct node's log, and when each was last asked.
         self.open: dict[str, tuple[float, Question]] = {}
         self.named: set[tuple[str, str]] = set()
+        #: The nodes that were lately overdue, which audits favour.
+        self.troubled: deque[str] = deque(maxlen=50)
         self.counted_until = int(time.time())
 
     def place_beacons(self) -> None:
@@ -84,6 +89,7 @@ class Clients:
         time.sleep(max(0, instant - time.time()))
         questions += _census(instant)
         jobs = [partial(self._ask, question) for question in questions]
+        window = {**window, "from": rfc3339(max(self.setup.started, end - LAST_AUDIT_S))}
         for node in self.setup.nodes:
             jobs.append(partial(self.product.call, "audit", {"node": node, **window}, save=True))
         with ThreadPoolExecutor(4) as pool:
@@ -130,6 +136,7 @@ class Clients:
             ("why", {**origin, **lately}),
             ("why-not", {"node": node, "tuple": route, **span}),
             ("why-not", {"node": node, "tuple": route, "gone": True, **span}),
+            ("why-not", {"node": node, "tuple": f"advert(_, {write.prefix})", **span}),
             ("effects", {**origin, **span}),
             ("history", {"node": node, "tuple": route, **span}),
             ("get", {"node": node, "tuple": route, **lately}),
@@ -160,14 +167,16 @@ class Clients:
             self._ask(question)
 
     def _audit(self) -> None:
-        now, node = time.time(), self.random.choice(self.setup.nodes)
+        nodes = self.random.choice((self.setup.nodes, [*self.troubled] or self.setup.nodes))
+        now, node = time.time(), self.random.choice(nodes)
         since = now - self.random.choice((5, 20, 60))
         window = {"from": rfc3339(since), "to": rfc3339(now - self.random.choice((0, 3)))}
         self.product.call("audit", {"node": node, **window}, save=True)
 
     def _watch(self) -> None:
-        faults = self.product.call("status", {}).reply.get("faults", [])
-        named = {(fault["node"], fault["kind"]) for fault in faults}
+        status = self.product.call("status", {}).reply
+        self.troubled.extend(status.get("overdue", []))
+        named = {(fault["node"], fault["kind"]) for fault in status.get("faults", [])}
         if not named <= self.named:
             self.named |= named
             self.product.call("faults", {}, save=True)
@@ -183,7 +192,7 @@ class Clients:
         else:
             call = self.product.call(*question, save=way > 0.7)
         with self.lock:
-            if call.complete:
+            if call.reply and all(gap["node"] in self.setup.liars for gap in call.reply["missing"]):
                 self.open.pop(call.question, None)
             else:
                 self.open[call.question] = (call.end, question)

@@ -28,6 +28,8 @@ CHECKS: list[Check] = [
     progress.gaps_fill_after_healing,
     answers.exit_codes_match,
     progress.service_goes_on,
+    progress.writes_go_on,
+    progress.the_past_stays_answerable,
     progress.nodes_come_back,
     progress.copies_return_to_three,
     progress.operations_work,

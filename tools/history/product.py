@@ -12,7 +12,7 @@ import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
-from .record import Call, Json, Recorder, Vertex
+from .record import QUESTIONS, Call, Json, Recorder, Vertex
 
 #: A command that takes longer has hung.
 PATIENCE_S = 120
@@ -59,7 +59,8 @@ class Product:
             code, output, error = self.run(*words, *(["--save", target] if save else []))
             call = Call(verb, args, self.machine, start, time.time(), code, _parse(output), error)
             call.checked = [self._check(path) for path in sorted(Path(scratch).iterdir())]
-        if save and not call.checked and call.reply.get("faults", verb not in ("audit", "faults")):
+        owed = call.reply if verb in QUESTIONS else call.reply.get("faults")
+        if save and owed and not call.checked:
             call.checked = [{"file": "", "code": None, "error": "nothing was saved"}]
         self.recorder.call(call)
         return call

@@ -64,16 +64,43 @@ def copies_return_to_three(history: History) -> Findings:
 
 
 def service_goes_on(history: History) -> Findings:
-    """With a quorum, questions are answered, and a correct node in reach confirms writes."""
+    """With a quorum in reach, every question gets an answer, even if a partial one."""
     timeline = Timeline(history)
-    for call in history.of(*QUESTIONS, *WRITES, "audit"):
+    for call in history.of(*QUESTIONS, "audit"):
         span = call.machine, call.start - RECOVERY_S, call.end
-        if not timeline.has_quorum(*span, _notaries(history, call)):
-            continue
-        node = call.args.get("node", "")
-        excused = node in timeline.out_of_reach(*span) or not history.is_correct(node)
-        if call.verb not in WRITES or not excused:
+        if timeline.has_quorum(*span, history.setup.notaries):
             yield None if call.reply else f"[{call}] failed: {call.error}"
+
+
+def writes_go_on(history: History) -> Findings:
+    """A correct node confirms writes while three others are in reach, with or without a quorum.
+
+    One that came back during an outage is excused until that ends, as it may be waiting for a seal.
+    """
+    timeline = Timeline(history)
+    for call in history.of(*WRITES):
+        faults = timeline.during(call.start - RECOVERY_S, call.end)
+        since = min([call.start, *(fault.start for fault in faults)]) - RECOVERY_S
+        lost = timeline.out_of_reach(call.machine, since, call.end)
+        working = set(filter(history.is_correct, history.setup.nodes)) - lost
+        if call.args["node"] in working and len(working) > COPIES:
+            yield None if call.reply else f"[{call}] failed: {call.error}"
+
+
+def the_past_stays_answerable(history: History) -> Findings:
+    """With one machine away, what a correct node had sealed is still served."""
+    timeline, sealed = Timeline(history), dict[str, float]()
+    for call in history.calls:
+        if call.verb == "status":
+            rows = call.reply.get("nodes", [])
+            sealed |= {row["name"]: seconds(row["sealed_until"]) for row in rows}
+        elif call.verb in QUESTIONS and call.reply:
+            lost = timeline.out_of_reach(call.machine, call.start - RECOVERY_S, call.end)
+            if len({history.setup.machines[node] for node in lost}) == 1:
+                needed = seconds(call.args["to"]) + HORIZON_S
+                gaps = [gap for gap in call.reply["missing"] if sealed.get(gap["node"], 0) > needed]
+                gaps = [gap for gap in gaps if history.is_correct(gap["node"]) and gap["retry"]]
+                yield f"[{call}] lacks {gaps[0]}" if gaps else None
 
 
 def the_sealed_past_is_not_refused(history: History) -> Findings:
@@ -117,5 +144,5 @@ def _with_quorum(history: History, for_s: float) -> list[Call]:
 
 def _notaries(history: History, call: Call) -> list[str]:
     """A roster change can move the seats, and `status` says where they are."""
-    rows = call.reply.get("nodes", []) if call.verb == "status" else []
+    rows = call.reply.get("nodes", [])
     return [row["name"] for row in rows if row["notary"]] or history.setup.notaries

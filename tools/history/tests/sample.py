@@ -1,6 +1,7 @@
 """A small record in which every promise holds, and every check meets a case.
 
 r-0 and r-1 are linked, r-7 lies, and r-3 is away from 100 to 140 s and loses its disk.
+Asking about 20 s then meets a gap at r-3, which had last been seen sealed up to 30 s.
 """
 
 from ..clients import LEDGER, LINKS
@@ -13,7 +14,7 @@ AT_ORIGIN = f"route({PREFIX}, r-0, 0, [r-0])"
 LEARNED = f"route({PREFIX}, r-0, 5, [r-1, r-0])"
 LIED = {"node": "r-7", "kind": "lied", "summary": "it left out a message"}
 LOST = {"node": "r-3", "kind": "lost_data", "summary": "it abandoned a tail"}
-GAP = {"node": "r-0", "under": "r-1@1", "reason": "silent", "retry": True}
+GAP = {"node": "r-3", "under": "r-1@1", "reason": "silent", "retry": True}
 
 
 def sample() -> tuple[History, dict[str, Call]]:
@@ -41,6 +42,7 @@ def sample() -> tuple[History, dict[str, Call]]:
         "outage": _status(130, [LIED]),
         "healed": _status(200, [LIED, LOST]),
     }
+    calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(30)
     calls["why"].checked = [{"file": "saved.json", "code": 0, "error": ""}]
     calls["lie"].code, calls["lie"].reply["faults"] = 4, [dict(LIED)]
     route, receive, link, *_ = _trail()

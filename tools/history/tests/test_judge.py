@@ -56,10 +56,10 @@ class JudgeTest(unittest.TestCase):
 
     def test_an_unconfirmed_write_may_be_there_or_not(self) -> None:
         self.calls["put"].code, self.calls["put"].reply = 1, {}
-        self.assertEqual(self.broken(), {"service_goes_on"})
+        self.assertEqual(self.broken(), {"writes_go_on"})
         self.calls["ledger"].reply |= {"changes": [], "change_count": 0}
         self.calls["get"].reply["tuples"] = []
-        self.assertEqual(self.broken(), {"service_goes_on"})
+        self.assertEqual(self.broken(), {"writes_go_on"})
 
     def test_a_lost_tuple(self) -> None:
         self.calls["get"].reply["tuples"] = []
@@ -179,6 +179,14 @@ class JudgeTest(unittest.TestCase):
     def test_a_crash(self) -> None:
         self.calls["partial"].code, self.calls["partial"].reply = 101, {}
         self.caught_by("exit_codes_match")
+
+    def test_a_question_that_fails_despite_a_quorum(self) -> None:
+        self.calls["partial"].code, self.calls["partial"].reply = 1, {}
+        self.caught_by("service_goes_on")
+
+    def test_a_sealed_log_that_goes_with_its_machine(self) -> None:
+        self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
+        self.caught_by("the_past_stays_answerable")
 
     def test_a_node_that_stays_overdue(self) -> None:
         self.calls["healed"].reply["nodes"][3]["sealed_until"] = rfc3339(100)
