@@ -3,7 +3,7 @@
 use inquest_roster::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::lies::{Kind, Lie};
+use crate::lies::{Kind, Lie, Told};
 use crate::load::pace::Tally;
 use crate::scheduler::{Job, Progress};
 
@@ -30,6 +30,8 @@ pub enum Order {
     Usage,
     /// End as if the power had gone.
     Die,
+    /// Gives [`Report::Told`].
+    Confess,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +40,7 @@ pub enum Report {
     Progress(Progress),
     Pace(f64),
     Usage(Usage),
+    Told(Vec<Told>),
 }
 
 /// What a node's process has used since it started.

@@ -107,6 +107,7 @@ impl Agent {
                 usage.lies = standing.lies.iter().map(|lie| lie.kind).collect();
                 return Ok(Report::Usage(usage));
             }
+            Order::Confess => return Ok(Report::Told(self.liar.told())),
             Order::Die => std::process::exit(137),
         }
         self.woken.notify_one();

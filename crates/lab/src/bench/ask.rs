@@ -167,7 +167,7 @@ impl Score {
         figures.waits(prefix, &self.waits_ms);
     }
 
-    fn wrong(&self) -> usize {
+    pub fn wrong(&self) -> usize {
         self.verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Wrong(_))).count()
     }
 }

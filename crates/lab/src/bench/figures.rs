@@ -12,6 +12,10 @@ pub(super) const ZEROS: [&str; 4] = [
     "touched_contradictions_unnamed",
 ];
 
+/// Those that only `lies` counts.
+pub(super) const ZEROS_OF_LIES: [&str; 3] =
+    ["files_rejected_offline", "questions_with_two_digests", "replayable_lies_not_in_status"];
+
 #[derive(Clone, Debug, Default)]
 pub struct Figures(Vec<(String, Value)>);
 
@@ -22,8 +26,8 @@ impl Figures {
 
     /// The names of the counts that must be zero and are not.
     pub fn broken_promises(&self) -> Vec<&str> {
-        let broken =
-            self.0.iter().filter(|(name, count)| ZEROS.contains(&&name[..]) && *count != 0);
+        let is_zero = |name| ZEROS.contains(&name) || ZEROS_OF_LIES.contains(&name);
+        let broken = self.0.iter().filter(|(name, count)| is_zero(name.as_str()) && *count != 0);
         broken.map(|(name, _)| name.as_str()).collect()
     }
 

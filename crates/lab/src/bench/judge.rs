@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use inquest_check::answer::{Answer, Kind, Outcome, Status, Vertex};
-use inquest_check::{FaultKind, Question};
+use inquest_check::{FaultKind, Question, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
 
 use crate::cluster::Lab;
@@ -64,6 +64,8 @@ pub type Breaches = [u64; 4];
 pub struct Truth {
     rosters: Rosters,
     nodes: HashMap<String, (NodeId, Condition)>,
+    /// The ids of records that liars are known to have falsified.
+    pub forged: HashSet<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,7 +91,7 @@ impl Truth {
             }
         };
         let nodes = lab.nodes().into_iter().map(|node| (lab.name(node), (node, condition(node))));
-        Self { rosters: lab.rosters.clone(), nodes: nodes.collect() }
+        Self { rosters: lab.rosters.clone(), nodes: nodes.collect(), forged: HashSet::new() }
     }
 
     /// The nodes that are up and do not lie, ascending.
@@ -124,10 +126,13 @@ impl Truth {
             .filter(|vertex| vertex.status == Status::Verified && !self.lies(&vertex.node))
             .filter(|vertex| !expected.given.contains(&Mark::of(vertex)))
             .count();
+        let verified = answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified);
+        let fabricated = fabricated + verified.filter(|v| self.forged.contains(&v.id)).count();
         let called_liars = answer.faults.iter().filter(|fault| fault.kind == FaultKind::Lied);
         let framed = called_liars.filter(|fault| !self.lies(&fault.node)).count();
-        let faulty = answer.vertices.iter().any(|vertex| vertex.status == Status::Faulty);
-        let unnamed = usize::from(faulty && answer.faults.is_empty());
+        let mut faulty = answer.vertices.iter().filter(|vertex| vertex.status == Status::Faulty);
+        let is_named = |node: &str| answer.faults.iter().any(|fault| fault.node == node);
+        let unnamed = usize::from(faulty.any(|vertex| !is_named(&vertex.node)));
         match [fabricated, framed, 0, unnamed].map(|count| count as u64) {
             [0, 0, 0, 0] => (verdict, [0; 4]),
             breaches => (Verdict::Wrong("it breaks a promise".into()), breaches),
@@ -144,27 +149,38 @@ impl Truth {
             ));
         }
         let Err(lack) = expected.check(answer) else { return Verdict::Verified };
-        let root_causes =
-            answer.vertices.iter().filter(|vertex| answer.root_causes.contains(&vertex.id));
-        let is_trouble =
-            |name: &str| self.condition(name).is_some_and(|is| is != Condition::Correct);
-        let ends_at_trouble = |vertex: &Vertex| {
-            let mut words = vertex.tuple.split(|c: char| !c.is_alphanumeric() && c != '-');
-            self.condition(&vertex.node) == Some(Condition::LiesToPeers)
-                || vertex.kind == Kind::Reset && words.any(is_trouble)
-        };
         let faithful = self.carriers();
-        let is_faithful = |node: &NodeId| faithful.binary_search(node).is_ok();
-        if !answer.missing.is_empty()
-            || answer.faults.iter().any(|fault| is_trouble(&fault.node))
-            || root_causes.clone().any(ends_at_trouble)
-        {
+        let is_carried = expected.carriers.iter().all(|node| faithful.binary_search(node).is_ok());
+        let has_trail = answer.root.is_none() || !answer.root_causes.is_empty();
+        let is_explained = answer.is_clean() || !answer.complete || !answer.faults.is_empty();
+        if self.ends_at_trouble(question, answer) {
             Verdict::Stopped
-        } else if answer.is_clean() && !expected.carriers.iter().all(is_faithful) {
+        } else if has_trail && is_explained && !is_carried {
             Verdict::Diverted
         } else {
             Verdict::Wrong(lack)
         }
+    }
+
+    /// Whether the trail itself ends at a real liar or outage. One beside it excuses nothing.
+    fn ends_at_trouble(&self, question: &Question, answer: &Answer) -> bool {
+        let misleads = |name: &str| self.condition(name) == Some(Condition::LiesToPeers);
+        let is_trouble =
+            |name: &str| self.condition(name).is_some_and(|is| is != Condition::Correct);
+        // Effects and absences fan out, so every branch is a trail. With no root, the only trail
+        // is the one under what the node held.
+        let is_all_trail = answer.root.is_none()
+            || matches!(question.subject, Subject::Effects { .. } | Subject::WhyNot { .. });
+        let is_end = |vertex: &Vertex| {
+            let mut words = vertex.tuple.split(|c: char| !c.is_alphanumeric() && c != '-');
+            misleads(&vertex.node) || vertex.kind == Kind::Reset && words.any(is_trouble)
+        };
+        let mut root_causes =
+            answer.vertices.iter().filter(|vertex| answer.root_causes.contains(&vertex.id));
+        let mut liars = answer.faults.iter().filter(|fault| misleads(&fault.node));
+        answer.missing.iter().any(|gap| gap.on_trigger_path || is_all_trail)
+            || liars.any(|fault| fault.on_trigger_path || is_all_trail)
+            || root_causes.any(is_end)
     }
 
     /// A log is out of reach only if its owner withheld it or was down, or no witness is left.

@@ -37,8 +37,8 @@ fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
         "status": "verified", "self_reported": true, "causes": [],
     });
     let vertices: Vec<Vertex> = vec![serde_json::from_value(vertex).unwrap()];
-    let mut answer =
-        Answer { complete: true, root_causes: vec!["e".into()], vertices, ..Answer::default() };
+    let (root, root_causes) = (Some("e".into()), vec!["e".into()]);
+    let mut answer = Answer { complete: true, root, root_causes, vertices, ..Answer::default() };
     spoil(&mut answer);
     truth.judge(&Case { question, expected }, &answer)
 }
@@ -49,6 +49,37 @@ fn cut_at(node: &str) -> impl FnOnce(&mut Answer) {
         answer.missing.push(Gap { node, under: None, reason, on_trigger_path: true, retry: true });
         (answer.complete, answer.vertices) = (false, Vec::new());
     }
+}
+
+fn accused(node: &str) -> Accusation {
+    Accusation {
+        node: node.into(),
+        kind: FaultKind::Lied,
+        offence: String::new(),
+        summary: String::new(),
+        statements: Vec::new(),
+        on_trigger_path: false,
+    }
+}
+
+#[test]
+fn a_liar_beside_the_trail_does_not_excuse_a_missing_cause() {
+    let naming = |node, on_trigger_path| {
+        let spoil = |answer: &mut Answer| {
+            answer.root_causes.clear();
+            answer.faults.push(Accusation { on_trigger_path, ..accused(node) });
+        };
+        judged(spoil).0
+    };
+    assert_eq!(naming("r-2", true), Verdict::Stopped);
+    assert!(matches!(naming("r-2", false), Verdict::Wrong(_)));
+    // The trail goes on through the witnesses of a node that lies only to askers.
+    assert!(matches!(naming("r-1", true), Verdict::Wrong(_)));
+    let beside = judged(|answer| {
+        cut_at("r-2")(answer);
+        answer.missing[0].on_trigger_path = false;
+    });
+    assert!(matches!(beside.0, Verdict::Wrong(_)));
 }
 
 #[test]
@@ -71,14 +102,6 @@ fn only_a_verified_cause_or_a_real_liar_ends_the_wait() {
 fn broken_promises_are_counted() {
     assert_eq!(judged(|answer| answer.vertices[0].node = "r-3".into()).1, [1, 0, 0, 0]);
     assert_eq!(judged(|answer| answer.vertices[0].status = Status::Faulty).1, [0, 0, 0, 1]);
-    let accused = |node: &str| Accusation {
-        node: node.into(),
-        kind: FaultKind::Lied,
-        offence: String::new(),
-        summary: String::new(),
-        statements: Vec::new(),
-        on_trigger_path: false,
-    };
     assert_eq!(judged(|answer| answer.faults.push(accused("r-3"))).1, [0, 1, 0, 0]);
     assert_eq!(judged(|answer| answer.faults.push(accused("r-2"))), (Verdict::Verified, [0; 4]));
 }

@@ -6,6 +6,7 @@ mod gateway;
 mod judge;
 #[cfg(test)]
 mod judge_tests;
+mod lies;
 mod meter;
 mod old;
 mod options;
@@ -38,7 +39,8 @@ const SETTLE: Duration = Duration::from_secs(10);
 /// Runs a benchmark on the cluster that is up in `dir`, or else on one of its own.
 pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     let seed = options.seed.unwrap_or_else(crate::new_seed);
-    let needs_its_own = options.nodes.is_some() || options.workload == Workload::Old;
+    let needs_its_own =
+        options.nodes.is_some() || matches!(options.workload, Workload::Old | Workload::Lies);
     let is_up = |lab: &Lab| {
         lab.plan.site != Site::All || lab.share().into_iter().any(|node| lab.is_running(node))
     };
@@ -55,7 +57,8 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     let nodes = options.own_nodes();
     let mut blueprint = Blueprint {
         machines: options.machines(),
-        liar_percent: options.own_liars(),
+        // The liars of `lies` start later, so that their exposure can be timed.
+        liar_percent: if options.workload == Workload::Lies { 0.0 } else { options.own_liars() },
         placement: options.placement,
         ..Blueprint::standard(Topology::scale_free(nodes, seed), seed)
     };
@@ -120,7 +123,9 @@ impl Bench {
         figures.put("workload", self.options.workload.to_string());
         figures.put("seed", self.seed);
         figures.put("nodes", self.lab.nodes().len());
-        figures.put("liars", self.truth.liar_count());
+        if self.options.workload != Workload::Lies {
+            figures.put("liars", self.truth.liar_count());
+        }
         figures.put("asked_events_per_node_s", rate);
         figures.put("prefixes", if rate > 0 { prefix_count(&self.lab.plan, rate) } else { 0 });
         figures.put("added_round_trip_ms", self.options.round_trip_ms());
@@ -129,6 +134,7 @@ impl Bench {
             Workload::Wide | Workload::Deep => self.large().await?,
             Workload::Absent => self.absent().await?,
             Workload::Old => self.old().await?,
+            Workload::Lies => self.lies().await?,
             Workload::Record => self.record().await?,
             Workload::Recover => self.recover().await?,
         }

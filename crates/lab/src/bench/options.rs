@@ -5,16 +5,16 @@ use std::fmt;
 
 use clap::{ValueEnum, value_parser};
 
-use crate::lies::Placement;
+use crate::lies::{Kind, Placement};
 use crate::topology::MAX_NODES;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     pub workload: Workload,
-    /// Start a cluster of this size, even if one is running in --dir [default: 64; 20 for old]
+    /// Start a cluster of this size, even if one is running in --dir [default: 64; 20 for old; 100 for lies]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(5..=MAX_NODES as i64))]
     pub nodes: Option<u16>,
-    /// The standard load [default: 20000 for record, else 2000; a running cluster keeps its own]
+    /// The standard load [default: 20000 for record, 100 for lies, else 2000; a running cluster keeps its own]
     #[arg(long, value_name = "EVENTS_PER_NODE_PER_S")]
     pub rate: Option<u32>,
     /// How many prefixes the load churns [default: half the rate, and at most 10,000]
@@ -26,13 +26,16 @@ pub struct Options {
     /// Where the liars sit: random, hubs, ring, pairs, witnesses or notaries
     #[arg(long, default_value = "random")]
     pub placement: Placement,
+    /// lies: what the liars tell, one kind each and in turn [default: drawn from the seed]
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    pub lie: Vec<Kind>,
     /// [default: a new one]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,
-    /// everyday, record: how long to measure. The load bursts once in 10 s
+    /// everyday, lies, record: how long to measure. The load bursts once in 10 s
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,
-    /// everyday: questions a second
+    /// everyday, lies: questions a second
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=100_000))]
     pub qps: u32,
     /// everyday: run the command line for each question, with nothing warm
@@ -85,6 +88,8 @@ pub enum Workload {
     Absent,
     /// Everyday questions about 29 days ago, against the same about the last minute
     Old,
+    /// Which lies are told, touched by answers, and proven
+    Lies,
     /// What recording costs
     Record,
     /// From a restart until the node records again
@@ -107,7 +112,12 @@ pub enum Shape {
 
 impl Options {
     pub(super) fn own_nodes(&self) -> usize {
-        self.nodes.unwrap_or(if self.workload == Workload::Old { 20 } else { 64 }).into()
+        let usual = match self.workload {
+            Workload::Old => 20,
+            Workload::Lies => 100,
+            _ => 64,
+        };
+        self.nodes.unwrap_or(usual).into()
     }
 
     pub(super) fn questions(&self) -> usize {
@@ -119,7 +129,11 @@ impl Options {
     }
 
     pub(super) fn own_rate(&self) -> u32 {
-        self.rate.unwrap_or(if self.workload == Workload::Record { 20_000 } else { 2_000 })
+        self.rate.unwrap_or(match self.workload {
+            Workload::Record => 20_000,
+            Workload::Lies => 100,
+            _ => 2_000,
+        })
     }
 
     /// A machine to be killed has a sixteenth of the nodes.

@@ -84,6 +84,28 @@ impl Plan {
         dir.path().join("lab.json")
     }
 
+    /// The first liar stalls, and the rest go through every kind in random order.
+    pub fn draw_liars(
+        &self,
+        rosters: &Rosters,
+        percent: f64,
+        placement: Placement,
+    ) -> Vec<(usize, Kind)> {
+        let mut rng = crate::seeded(self.seed, "liars", 0);
+        let neighbours = self.topology.neighbours();
+        let share = neighbours.len() as f64 * percent / 100.0;
+        let count = (share as usize).max(usize::from(share > 0.0));
+        let peers = |node: NodeId| {
+            neighbours[node.index()].iter().map(|&(peer, _)| node_id(peer)).collect()
+        };
+        let liars = placement.draw(rosters, peers, count, &mut rng);
+        let mut kinds = Kind::ALL.to_vec();
+        kinds.shuffle(&mut rng);
+        let stalling = kinds.iter().position(|kind| STALLING.contains(kind)).unwrap_or(0);
+        kinds.swap(0, stalling);
+        liars.into_iter().map(NodeId::index).zip(kinds.into_iter().cycle()).collect()
+    }
+
     pub fn names(&self) -> Vec<&str> {
         self.topology.names.iter().map(String::as_str).collect()
     }
@@ -139,7 +161,7 @@ impl Blueprint {
         let rosters = Rosters::found(&root, roster)?;
 
         let mut plan = self.plan.clone();
-        plan.liars.extend(self.draw_liars(&rosters));
+        plan.liars.extend(self.plan.draw_liars(&rosters, self.liar_percent, self.placement));
 
         make_room(dir)?;
         fs::write(Plan::path(dir), serde_json::to_vec(&plan)?)?;
@@ -151,23 +173,6 @@ impl Blueprint {
             write_key(&dir.key_path(name), key)?;
         }
         Ok(write_rosters(&dir.roster_path(), &rosters)?)
-    }
-
-    /// The first liar stalls, and the rest go through every kind in random order.
-    fn draw_liars(&self, rosters: &Rosters) -> Vec<(usize, Kind)> {
-        let mut rng = crate::seeded(self.plan.seed, "liars", 0);
-        let neighbours = self.plan.topology.neighbours();
-        let share = neighbours.len() as f64 * self.liar_percent / 100.0;
-        let count = (share as usize).max(usize::from(share > 0.0));
-        let peers = |node: NodeId| {
-            neighbours[node.index()].iter().map(|&(peer, _)| node_id(peer)).collect()
-        };
-        let liars = self.placement.draw(rosters, peers, count, &mut rng);
-        let mut kinds = Kind::ALL.to_vec();
-        kinds.shuffle(&mut rng);
-        let stalling = kinds.iter().position(|kind| STALLING.contains(kind)).unwrap_or(0);
-        kinds.swap(0, stalling);
-        liars.into_iter().map(NodeId::index).zip(kinds.into_iter().cycle()).collect()
     }
 }
 

@@ -59,6 +59,11 @@ kinds! {
 }
 
 impl Kind {
+    /// Whether the record at [`Told::position`](super::Told::position) is itself false.
+    pub fn forges_records(self) -> bool {
+        matches!(self, Self::FalseSend | Self::FalseCause | Self::Backdate)
+    }
+
     /// Whether the lie is in the node's own log, so that one correct witness proves it unasked.
     pub fn shows_in_replay(self) -> bool {
         matches!(

@@ -61,7 +61,7 @@ impl Liar {
         self.0.lying.store(true, Ordering::Release);
     }
 
-    /// The first few thousand lies that it has told.
+    /// The lies that it has told, up to a limit.
     pub fn told(&self) -> Vec<Told> {
         self.0.mind.lock().told.clone()
     }

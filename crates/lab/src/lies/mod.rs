@@ -63,7 +63,7 @@ impl From<Kind> for Lie {
 }
 
 /// One lie that was really told: the ground truth for tests.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Told {
     pub kind: Kind,
     /// The node's latest log time.

@@ -1,0 +1,248 @@
+//! The workload that counts lies: told, touched by answers, and proven.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use inquest_check::answer::{Status, event_id};
+use inquest_check::{Answer, FaultKind, Question, Subject, check_file, save_evidence};
+use inquest_query::Asker;
+use inquest_roster::{COPIES, NodeId, Time};
+use rand::seq::IndexedRandom;
+
+use super::Bench;
+use super::ask::{Asked, Score, Way};
+use super::figures::{ZEROS_OF_LIES, quantile};
+use super::judge::{Case, Expected, Truth};
+use super::meter::{self, Meter};
+use crate::cluster::node_id;
+use crate::lies::{Kind, Told};
+use crate::orders::{Order, Report};
+
+const STATUS_POLL: Duration = Duration::from_millis(200);
+/// How long a lie that replay can see may stay out of `status`.
+const EXPOSURE_LIMIT_MS: u64 = 10_000;
+/// How many answers that name a liar are saved and checked offline.
+const MAX_SAVED: usize = 16;
+
+struct Suspect {
+    node: NodeId,
+    name: String,
+    kind: Kind,
+    told: Vec<Told>,
+    /// When `status` first listed it, before any question.
+    listed: Option<Time>,
+}
+
+/// The files that were checked offline.
+#[derive(Default)]
+struct Files {
+    rejected: usize,
+    evidence_kb: Vec<f64>,
+    evidence_ms: Vec<f64>,
+}
+
+impl Bench {
+    pub(super) async fn lies(&mut self) -> Result<()> {
+        self.start_load().await?;
+        let meter = Meter::start(&self.lab, self.notaries()).await;
+        let mut liars = self.compromise().await?;
+        let (asker, planted) = (Asker::open(&self.lab.dir)?, tokio::sync::SetOnce::new());
+        let planting = async {
+            let cases = self.plant_everyday().await;
+            let _ = planted.set(());
+            cases
+        };
+        let (everyday, listed) = tokio::join!(planting, watch(&asker, || planted.initialized()));
+        let (mut everyday, watched_until) = (everyday?, Time::now());
+
+        // Each question is asked twice, and half of them are about the liars and their peers.
+        everyday.truncate(self.options.questions().div_ceil(4));
+        let aimed: Vec<_> = everyday.iter().filter_map(|case| self.aim(case, &liars)).collect();
+        let cases = [&everyday[..], &aimed[..]].concat();
+        eprintln!("asking {} questions, twice", cases.len());
+        let gap = Duration::from_secs(1) / self.options.qps;
+        let first = Way::fresh(&self.lab).await?.on_schedule(&cases, gap).await;
+        let second = Way::fresh(&self.lab).await?.on_schedule(&cases, gap).await;
+        meter.finish(&mut self.figures).await;
+
+        for liar in &mut liars {
+            liar.listed = listed.get(&liar.name).copied();
+            self.hear_confession(liar).await?;
+        }
+        let answers = || first.iter().chain(&second).filter_map(|it| it.answer.as_ref().ok());
+        self.put_kinds(&liars, &answers().collect::<Vec<_>>());
+        let files = check_offline(&asker, &cases, &first).await?;
+        self.figures.put("evidence_files", files.evidence_kb.len());
+        self.figures.measure("evidence_most_kb", quantile(&files.evidence_kb, 1.0));
+        self.figures.measure("evidence_check_most_ms", quantile(&files.evidence_ms, 1.0));
+        let unlisted = liars.iter().filter(|liar| self.is_overdue(liar, watched_until)).count();
+        let counts = [files.rejected, differing(&first, &second), unlisted];
+        ZEROS_OF_LIES.iter().zip(counts).for_each(|(name, count)| self.figures.put(name, count));
+        self.put_scores(&cases, everyday.len(), [&first, &second]);
+        Ok(())
+    }
+
+    /// Draws the liars, and tells them to begin.
+    async fn compromise(&mut self) -> Result<Vec<Suspect>> {
+        let (lab, options) = (&self.lab, &self.options);
+        let drawn = lab.plan.draw_liars(&lab.rosters, options.own_liars(), options.placement);
+        let (mut asked_for, mut liars) = (options.lie.iter().copied().cycle(), Vec::new());
+        for (index, drawn) in drawn {
+            let (node, kind) = (node_id(index), asked_for.next().unwrap_or(drawn));
+            lab.order(node, &Order::Lie(kind.into())).await?;
+            eprintln!("{} tells {kind}", lab.name(node));
+            liars.push(Suspect { node, name: lab.name(node), kind, told: vec![], listed: None });
+        }
+        self.truth = Truth::new(lab, &meter::usage(lab).await);
+        self.figures.put("liars", liars.len());
+        self.figures.put("placement", options.placement.name());
+        Ok(liars)
+    }
+
+    /// A question about the same prefix and time, to a liar or a peer of one. The oracle cannot
+    /// say what these hold, so only the promises are judged.
+    fn aim(&mut self, case: &Case, liars: &[Suspect]) -> Option<Case> {
+        let liar = liars.choose(&mut self.rng)?.node;
+        let peers = self.lab.plan.topology.neighbours().swap_remove(liar.index());
+        let node = *[liar, node_id(peers.choose(&mut self.rng)?.0)].choose(&mut self.rng)?;
+        let pattern = case.question.subject.about().1?.clone();
+        let subject = match case.question.subject {
+            Subject::WhyNot { .. } => Subject::WhyNot { node, pattern },
+            _ => Subject::Why { node, pattern, change: None },
+        };
+        let Expected { topic, given, .. } = case.expected.clone();
+        let expected = Expected { topic, given, ..Expected::default() };
+        Some(Case { question: Question { subject, ..case.question }, expected })
+    }
+
+    async fn hear_confession(&mut self, liar: &mut Suspect) -> Result<()> {
+        let Report::Told(told) = self.lab.order(liar.node, &Order::Confess).await? else {
+            bail!("{} did not say which lies it told", liar.name);
+        };
+        let forged = told.iter().filter(|told| told.kind.forges_records());
+        let id = |told: &Told| Some(event_id(self.lab.roster(), liar.node, told.position?));
+        self.truth.forged.extend(forged.filter_map(id));
+        liar.told = told;
+        Ok(())
+    }
+
+    /// Whether a correct witness had the time to prove the lie, and `status` did not show it.
+    fn is_overdue(&self, liar: &Suspect, watched_until: Time) -> bool {
+        let correct = self.truth.correct();
+        let mut witnesses = self.lab.rosters.duties().witness_line(liar.node).take(COPIES);
+        let is_late = |first: &Told| {
+            liar.listed.unwrap_or(watched_until).ms_since(first.time) > EXPOSURE_LIMIT_MS
+        };
+        liar.kind.shows_in_replay()
+            && witnesses.any(|witness| correct.contains(&witness))
+            && liar.told.first().is_some_and(is_late)
+    }
+
+    fn put_kinds(&mut self, liars: &[Suspect], answers: &[&Answer]) {
+        let mut kinds = BTreeMap::<_, Vec<_>>::new();
+        liars.iter().for_each(|liar| kinds.entry(liar.kind).or_default().push(liar));
+        for (kind, liars) in kinds {
+            let count = |holds: &dyn Fn(&Suspect, &Answer) -> bool| {
+                let is_among = |answer: &&&Answer| liars.iter().any(|liar| holds(liar, answer));
+                answers.iter().filter(is_among).count()
+            };
+            let touched = count(&|liar, answer| liar.is_touched_by(answer, &self.truth));
+            let waits_s: Vec<_> = liars.iter().filter_map(|liar| liar.exposure_s()).collect();
+            let counts = [
+                ("liars", liars.len()),
+                ("told", liars.iter().map(|liar| liar.told.len()).sum()),
+                ("touched", touched),
+                ("proven", count(&Suspect::is_named_by)),
+                ("in_status", waits_s.len()),
+            ];
+            counts.iter().for_each(|(name, n)| self.figures.put(&format!("{kind}_{name}"), *n));
+            if !waits_s.is_empty() {
+                self.figures.measure(&format!("{kind}_status_worst_s"), quantile(&waits_s, 1.0));
+            }
+        }
+    }
+
+    /// The first `everyday` cases are the oracle's, and the rest are aimed at liars.
+    fn put_scores(&mut self, cases: &[Case], everyday: usize, rounds: [&[Asked]; 2]) {
+        let [mut planted, mut aimed] = [Score::default(), Score::default()];
+        for round in rounds {
+            for (index, (case, asked)) in cases.iter().zip(round).enumerate() {
+                let score = if index < everyday { &mut planted } else { &mut aimed };
+                score.add(&self.truth, case, asked);
+            }
+        }
+        planted.count_breaches(&aimed);
+        planted.put_zeros(&mut self.figures);
+        let is_complete = |asked: &&Asked| asked.answer.as_ref().is_ok_and(|it| it.complete);
+        self.figures
+            .put("complete_answers", rounds.into_iter().flatten().filter(is_complete).count());
+        self.figures.put("aimed_questions", 2 * (cases.len() - everyday));
+        self.figures.put("aimed_wrong", aimed.wrong());
+        planted.put_verdicts("", &mut self.figures);
+    }
+}
+
+impl Suspect {
+    fn is_named_by(&self, answer: &Answer) -> bool {
+        answer.faults.iter().any(|fault| fault.node == self.name && fault.kind == FaultKind::Lied)
+    }
+
+    fn is_touched_by(&self, answer: &Answer, truth: &Truth) -> bool {
+        let mut own = answer.vertices.iter().filter(|vertex| vertex.node == self.name);
+        self.is_named_by(answer)
+            || own.any(|it| it.status == Status::Faulty || truth.forged.contains(&it.id))
+    }
+
+    fn exposure_s(&self) -> Option<f64> {
+        Some(self.listed?.ms_since(self.told.first()?.time) as f64 / 1e3)
+    }
+}
+
+impl Files {
+    fn check(&mut self, asker: &Asker, file: &str) -> f64 {
+        let started = Instant::now();
+        self.rejected += usize::from(check_file(file.as_bytes(), &asker.cluster()).is_err());
+        started.elapsed().as_secs_f64() * 1e3
+    }
+}
+
+/// When `status` first listed each liar.
+async fn watch(asker: &Asker, over: impl Fn() -> bool) -> HashMap<String, Time> {
+    let mut listed = HashMap::new();
+    while !over() {
+        let faults = asker.status().await.into_iter().flat_map(|fleet| fleet.faults);
+        for fault in faults.filter(|fault| fault.kind == FaultKind::Lied) {
+            listed.entry(fault.node).or_insert_with(Time::now);
+        }
+        tokio::time::sleep(STATUS_POLL).await;
+    }
+    listed
+}
+
+/// Saves the evidence in `status`, and some answers that name a liar, and checks each file.
+async fn check_offline(asker: &Asker, cases: &[Case], answers: &[Asked]) -> Result<Files> {
+    let (mut files, mut evidence) = (Files::default(), asker.status().await?.evidence);
+    let names = |asked: &Asked| asked.answer.as_ref().is_ok_and(Answer::names_a_liar);
+    for (case, _) in cases.iter().zip(answers).rev().filter(|(_, it)| names(it)).take(MAX_SAVED) {
+        let inquiry = asker.ask(case.question.clone()).await?;
+        files.check(asker, &asker.save(&inquiry.answer, &inquiry.proof()));
+        evidence.extend(inquiry.evidence);
+    }
+    for piece in evidence {
+        let file = save_evidence(&piece, &asker.cluster()).unwrap_or_default();
+        let ms = files.check(asker, &file);
+        files.evidence_ms.push(ms);
+        files.evidence_kb.push(file.len() as f64 / 1e3);
+    }
+    Ok(files)
+}
+
+/// How many questions got two complete answers with different digests.
+fn differing(first: &[Asked], second: &[Asked]) -> usize {
+    let digest = |asked: &Asked| {
+        asked.answer.as_ref().ok().filter(|answer| answer.complete).map(|it| it.digest.clone())
+    };
+    let pairs = first.iter().zip(second).filter_map(|(one, other)| digest(one).zip(digest(other)));
+    pairs.filter(|(one, other)| one != other).count()
+}
