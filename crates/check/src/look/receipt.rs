@@ -106,6 +106,12 @@ impl Receipt {
             if hidden.holds(view)? {
                 return Ok(Self::Offence(hidden));
             }
+            // A sender's index can hide a withdrawal that the node got before the lookback.
+            let (key, received) = (batch.messages[index].tuple.key(), receives[index]);
+            let last = view.log.last_change(key, before, received)?;
+            if let Some(later) = last.filter(|last| last.position > received) {
+                return Self::of(view, later.position);
+            }
         }
         Ok(Self::Signed { batch, sent_at })
     }

@@ -1,17 +1,25 @@
 //! Commits to a different history toward each peer. Its own log is clean, so no witness sees it.
 
+use std::collections::BTreeMap;
+
+use inquest_check::Remark;
 use inquest_log::Message;
+use inquest_net::Request;
+use inquest_node::Reply;
 use inquest_proto::Invention;
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Position};
 use inquest_rules::{Engine, Tuple};
 
-use super::forgery::{altered, standing_messages};
+use super::cover::MAX_REMEMBERED;
+use super::forgery::{altered, reword, standing_messages};
 use super::story::{Plot, Span, Story};
 
 #[derive(Default)]
 pub(super) struct Equivocate {
     /// Sends that stood when the lie began, and that a peer has yet to hear otherwise.
     retold: Option<Vec<Tuple>>,
+    /// What it told in place of the send at each position.
+    versions: BTreeMap<Position, Tuple>,
 }
 
 impl Story for Equivocate {
@@ -25,6 +33,18 @@ impl Story for Equivocate {
             .iter()
             .flat_map(|send| [Invention::Flush, Invention::Span { to: send.peer() }])
             .collect()
+    }
+
+    /// Its word is what each peer heard.
+    fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
+        reword(plot, reply, |_, _, remark| {
+            let Remark::Told(told) = remark else { return };
+            for message in told.settled.iter_mut().chain(&mut told.in_flight) {
+                if let Some(version) = self.versions.get(&message.sent_at) {
+                    message.tuple = version.clone();
+                }
+            }
+        });
     }
 
     fn messages(&mut self, plot: &mut Plot, to: NodeId, span: &Span, messages: &mut Vec<Message>) {
@@ -45,6 +65,10 @@ impl Story for Equivocate {
             let sent = message.tuple.mirrored(to);
             let other = altered(plot.program(), &message.tuple, 1 + u64::from(to.0 % 3));
             if let Some(other) = other.filter(|_| plot.concerns(&sent)) {
+                self.versions.insert(message.sent_at, other.clone());
+                if self.versions.len() > MAX_REMEMBERED {
+                    self.versions.pop_first();
+                }
                 message.tuple = other;
                 plot.told_at(message.sent_at, &sent);
             }

@@ -24,7 +24,7 @@ impl Story for FalseSnapshot {
         at: Position,
         event: &Event,
     ) -> bool {
-        let ignored = StaleBelief.ignores(plot, engine, at, event);
+        let ignored = StaleBelief::default().ignores(plot, engine, at, event);
         self.withdrawal = ignored.then_some(at);
         ignored
     }

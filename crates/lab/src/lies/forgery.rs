@@ -1,6 +1,6 @@
 //! Plausible tuples and replies that are not true.
 
-use inquest_check::Served;
+use inquest_check::{Remark, Served, Topic};
 use inquest_log::{Packed, Page, Record};
 use inquest_net::{Request, Response};
 use inquest_node::Reply;
@@ -144,6 +144,23 @@ pub(super) fn serve_edited(
     if edited {
         plot.told();
         sign_again(plot, reply);
+    }
+}
+
+/// Edits the remarks in the owner's word, and signs for the result.
+pub(super) fn reword(
+    plot: &mut Plot,
+    reply: &mut Reply,
+    mut edit: impl FnMut(&mut Plot, &Topic, &mut Remark),
+) {
+    if let Reply::Now(Response::Read(reply)) = reply
+        && let Some(word) = &mut reply.word
+    {
+        let mut body = word.body.clone();
+        body.remarks.iter_mut().for_each(|(topic, remark)| edit(plot, topic, remark));
+        if body != word.body {
+            *word = plot.signer.sign(body);
+        }
     }
 }
 

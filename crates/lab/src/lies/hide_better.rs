@@ -1,14 +1,26 @@
 //! Logs a better offer, and keeps to the worse one.
 
+use inquest_log::Record;
+use inquest_net::Request;
+use inquest_node::Reply;
 use inquest_roster::Position;
 use inquest_rules::{Cause, Engine, Event, Facts, Pattern, Tuple};
 
+use super::cover::Cover;
 use super::story::{Plot, Story};
 
 #[derive(Default)]
-pub(super) struct HideBetter;
+pub(super) struct HideBetter(Cover);
 
 impl Story for HideBetter {
+    fn record(&mut self, _: &mut Plot, record: &mut Record) {
+        self.0.note(record);
+    }
+
+    fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
+        self.0.reword(plot, reply);
+    }
+
     fn ignores(
         &mut self,
         plot: &mut Plot,
@@ -30,6 +42,7 @@ impl Story for HideBetter {
         let hidden = is_output || displaced(plot, engine, at, event).iter().any(outranks);
         if hidden {
             plot.told_at(at, &event.tuple);
+            self.0.ignore(engine, at, event);
         }
         hidden
     }

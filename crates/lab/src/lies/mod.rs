@@ -8,6 +8,7 @@ mod aim;
 mod backdate;
 mod bad_notary;
 mod bad_witness;
+mod cover;
 mod drip;
 mod drop_acked;
 mod equivocate;

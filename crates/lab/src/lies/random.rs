@@ -1,6 +1,7 @@
-//! Mutates its records, commitments, replies and proofs at random, so that tests are not limited
+//! Mutates its records, commitments, words and proofs at random, so that tests are not limited
 //! to the lies that somebody thought of.
 
+use inquest_check::Remark;
 use inquest_log::{Batch, Commitment, Entry, Message, Record};
 use inquest_net::{Request, Response};
 use inquest_node::Reply;
@@ -10,11 +11,12 @@ use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::forgery::{garbled, pages_in, sign_again};
+use super::forgery::{garbled, pages_in, reword, sign_again};
 use super::story::{Plot, Run, Span, Story};
 
 /// One chance in this many is taken.
 const ODDS: u32 = 24;
+const WORD_ODDS: u32 = 6;
 /// Most changes to the bytes of a value decode to nothing.
 const MAX_ATTEMPTS: usize = 16;
 
@@ -85,6 +87,18 @@ impl Story for Random {
         if let Reply::Now(Response::Seal(Some(seal))) = reply {
             return mutate(plot, seal);
         }
+        reword(plot, reply, |plot, _, remark| {
+            if plot.rng.random_ratio(1, WORD_ODDS) {
+                plot.told();
+                match remark {
+                    Remark::Beliefs(beliefs) if !beliefs.is_empty() => shuffle(plot, beliefs),
+                    Remark::Told(told) if !told.settled.is_empty() => {
+                        shuffle(plot, &mut told.settled)
+                    }
+                    _ => mutate(plot, remark),
+                }
+            }
+        });
         let Some((_, pages)) = pages_in(request, reply) else { return };
         for page in pages {
             if dares(plot) {

@@ -60,15 +60,16 @@ impl Truth {
             Cause::Rule { .. } => {
                 let follows =
                     self.program(node, position).follows(node, event, |at| self.event(node, at));
-                follows.is_err()
-                    || !self.rests_on(
-                        node,
-                        position,
-                        &self.base(node, self.step_end(node, position), Time(0)),
-                    )
+                follows.is_err() || !self.is_supported(node, position)
             }
             _ => false,
         }
+    }
+
+    /// Whether all that a derived record rests on stood at the end of its step.
+    pub fn is_supported(&self, node: NodeId, position: Position) -> bool {
+        let base = self.base(node, self.step_end(node, position), self.time(node, position));
+        self.rests_on(node, position, &base)
     }
 
     /// Whether a correct node, told the same, would have ended the step with something else there.
@@ -77,7 +78,7 @@ impl Truth {
         else {
             return false;
         };
-        let engine = self.state(node, self.step_end(node, position), Time(0));
+        let engine = self.state(node, self.step_end(node, position), self.time(node, position));
         engine.get(event.tuple.key()).map(|(_, tuple)| tuple)
             != event.present.then(|| event.tuple.clone())
     }
@@ -112,6 +113,10 @@ impl Truth {
                 tracing::debug!("r-{node}@{position} {time} {what}");
             }
         }
+    }
+
+    fn time(&self, node: NodeId, position: Position) -> Time {
+        self.logs[node.index()][position as usize].time
     }
 
     fn is_reliable(&self, peer: NodeId, position: Position) -> bool {
@@ -206,10 +211,9 @@ impl Truth {
     }
 
     /// How far into each peer's log the node shows that it had been told, before `end`. What
-    /// has expired by the last of those records, or by `time` if that is later, does not count.
+    /// has expired by `time` does not count.
     fn cursors(&self, node: NodeId, end: usize, time: Time) -> BTreeMap<NodeId, Position> {
         let (log, mut cursors) = (&self.logs[node.index()], BTreeMap::new());
-        let time = log[..end].last().map_or(time, |last| last.time.max(time));
         let oldest = time.minus_ms(self.cluster.roster().timing.hold_ms);
         for record in &log[..end] {
             match &record.entry {

@@ -50,6 +50,8 @@ enum Falsehood {
     None,
     /// Its causes are real, but a correct node would have logged something else.
     Departs,
+    /// A correct node would hold the same on the same support, but its other pointers are false.
+    Miscited,
     Fabricated,
 }
 
@@ -86,7 +88,10 @@ impl<'a> Case<'a> {
             let falsehood = if is_derived && case.hid_own_word(node) {
                 Falsehood::None
             } else if truth.is_fabricated(node, position) {
-                Falsehood::Fabricated
+                let is_right = is_derived
+                    && truth.is_supported(node, position)
+                    && !truth.departs(node, position);
+                if is_right { Falsehood::Miscited } else { Falsehood::Fabricated }
             } else if truth.departs(node, position) {
                 Falsehood::Departs
             } else {
@@ -167,10 +172,14 @@ impl<'a> Case<'a> {
         Some((self.node(name)?, position.parse().ok()?))
     }
 
-    /// A standing leaf says that a record stood, not that it was the best when it was made.
+    /// A standing leaf says that a record stood, not that it was the best when it was made. It
+    /// shows no rule and no trigger either. Any other vertex answers for all of its record.
     fn falsehood(&self, vertex: &Vertex) -> Falsehood {
         match self.record_of(vertex).and_then(|record| self.shown.get(&record)) {
-            Some(Falsehood::Departs) if vertex.kind == Kind::Standing => Falsehood::None,
+            Some(Falsehood::Departs | Falsehood::Miscited) if vertex.kind == Kind::Standing => {
+                Falsehood::None
+            }
+            Some(Falsehood::Miscited) => Falsehood::Fabricated,
             shown => shown.copied().unwrap_or(Falsehood::None),
         }
     }
