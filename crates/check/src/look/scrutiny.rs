@@ -10,6 +10,7 @@ use inquest_log::{Entry, Key, LinkKey, Message, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Derivation, Event, Facts, Kind, Pattern, Program, Support, Tuple};
 
+use super::told::IN_FLIGHT_MS;
 use super::{Look, Rigour, Window, first_that_holds};
 use crate::view::{message_in, tuples_matching};
 use crate::{Claim, Link, Remark, Topic, View};
@@ -18,7 +19,7 @@ use crate::{Claim, Link, Remark, Topic, View};
 const MAX_READS: usize = 1 << 20;
 
 /// A derived tuple younger than this was selected by a step that has just been confronted, so under
-/// a later step it only has to have stood.
+/// a later step it only has to be right by the node's own log.
 const JUST_SELECTED_MS: u64 = 100;
 
 pub(super) struct Scrutiny<'a> {
@@ -53,6 +54,8 @@ struct Lookup {
 enum Need {
     /// The tuples that the step rests on stood. Any others could only give the same key again.
     Stood,
+    /// None that the node logged was left out. Peers were asked a moment ago.
+    Logged,
     /// Nothing was left out either, because the step selects, counts or negates.
     Complete,
 }
@@ -148,7 +151,7 @@ impl<'a> Scrutiny<'a> {
 
     fn evaluate_for(&mut self, pattern: &Pattern, need: Need) -> Read<Vec<Derivation>> {
         let selects = self.program.table(pattern.table()).is_some_and(|table| table.selects());
-        self.joins_need = if selects { Need::Complete } else { need };
+        self.joins_need = if selects && need == Need::Stood { Need::Complete } else { need };
         self.program.evaluate(self.view.node(), pattern, self)
     }
 
@@ -168,10 +171,10 @@ impl<'a> Scrutiny<'a> {
         }
         let mut records = Vec::new();
         let by_word = self.rigour == Rigour::Quick && keys.is_message() && !keys.is_outgoing();
-        let live = if by_word {
-            self.said_to_believe(&keys, need)?
-        } else {
-            self.view.live(&keys, self.before)?
+        let said = by_word.then(|| self.said_to_believe(&keys, need)).transpose()?;
+        let live = match said {
+            Some(said) if self.agrees_with_latest(&keys, need, &said)? => said,
+            _ => self.view.live(&keys, self.before)?,
         };
         for (key, record) in live {
             if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
@@ -265,6 +268,41 @@ impl<'a> Scrutiny<'a> {
         Ok(beliefs.into_iter().map(dress).collect())
     }
 
+    /// A sender cannot tell whether its latest messages had arrived, so the receiver's log must
+    /// show what became of those. Otherwise a node could log one, and deny it by word.
+    fn agrees_with_latest(&self, keys: &Pattern, need: Need, said: &[(Key, Record)]) -> Read<bool> {
+        let since = self.time.minus_ms(IN_FLIGHT_MS);
+        let mut start = self.view.block_by_time(since)?.start.min(self.before);
+        if let [(key, cited)] = said
+            && (keys.is_exact() || need == Need::Stood)
+            && self.cited_beliefs.contains_key(key)
+        {
+            start = start.max(cited.position + 1);
+            return Ok(start >= self.before
+                || self.view.log.last_change(key, self.before, start)?.is_none());
+        }
+        let mut latest = self.view.log.last_changes(&keys.prefix(), self.before, start)?;
+        latest.retain(|version| keys.matches_key(&version.key));
+        for version in latest {
+            let found = said.binary_search_by(|(key, _)| key.cmp(&version.key)).ok();
+            let agrees = match found.map(|index| &said[index].1) {
+                None => !version.live || (need == Need::Stood && !said.is_empty()),
+                Some(belief) if belief.position != version.position => false,
+                Some(belief) => {
+                    let is_cited = self.cited_beliefs.get(&version.key) == Some(belief);
+                    is_cited
+                        || version.position < self.view.position_after(since)?
+                        || message_in(&self.view.log.record(version.position)?)
+                            == message_in(belief)
+                }
+            };
+            if !agrees {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// A belief that a record cites needs no remark: to cite it is to say that it stood.
     fn note_cited(&mut self, record: &Record) -> Read<()> {
         let support = record.entry.event().and_then(|event| support_of(&event.cause));
@@ -281,7 +319,7 @@ impl<'a> Scrutiny<'a> {
         let mut next = 0;
         while let Some(lookup) = self.reads.get(next) {
             let kind = self.program.table(lookup.keys.table()).map(|table| table.kind);
-            if kind == Some(Kind::Derived) && !self.just_selected_and_stood(next)? {
+            if kind == Some(Kind::Derived) {
                 self.check_derived(next)?;
             }
             next += 1;
@@ -307,8 +345,15 @@ impl<'a> Scrutiny<'a> {
     }
 
     fn check_derived(&mut self, index: usize) -> Read<()> {
+        let is_young = self.just_selected_and_stood(index)?;
         let Lookup { keys, need, live } = &self.reads[index];
-        let need = if keys.is_exact() && !live.is_empty() { Need::Stood } else { *need };
+        let need = match self.program.table(keys.table()).is_some_and(|table| table.selects()) {
+            true if is_young => Need::Logged,
+            false if is_young => return Ok(()),
+            true => Need::Complete,
+            false if keys.is_exact() && !live.is_empty() => Need::Stood,
+            false => *need,
+        };
         let mut winners = self.evaluate_for(&keys.clone(), need)?;
         winners.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
         let logged = self.reads[index].live.iter().filter_map(|record| record.entry.event());

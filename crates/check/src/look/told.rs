@@ -12,7 +12,7 @@ use crate::view::message_out;
 
 /// How long a message that was never acknowledged may be taken to be in flight. An older one is no
 /// offence, but then the receiver has to show its commitments.
-const IN_FLIGHT_MS: u64 = 500;
+pub(super) const IN_FLIGHT_MS: u64 = 500;
 /// How many of a link's latest records are searched for an acknowledgement.
 const RECENT_ACKS: usize = 4;
 

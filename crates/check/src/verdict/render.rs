@@ -35,7 +35,12 @@ impl Graph<'_> {
         let accusation = |(fault, _, under): &(crate::Fault, _, Option<usize>)| {
             let served_falsely =
                 || paths.iter().any(|&at| self.vertices[at].id.node() == fault.node);
-            let on_trigger_path = if under.is_some() { on_path(*under) } else { served_falsely() };
+            // The evidence may be from the background, although the trail ends at the same liar.
+            let ends_there = paths.iter().map(|&at| &self.vertices[at]).any(|vertex| {
+                vertex.id.node() == fault.node && matches!(vertex.trust, Trust::Faulty(_))
+            });
+            let on_trigger_path =
+                ends_there || if under.is_some() { on_path(*under) } else { served_falsely() };
             Accusation { on_trigger_path, ..Accusation::of(fault, roster) }
         };
         let changes =
