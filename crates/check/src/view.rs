@@ -31,6 +31,7 @@ pub struct View<'a> {
 /// Lookups that many looks of one question repeat.
 #[derive(Default)]
 pub struct Memo {
+    speakers: RwLock<HashMap<(Position, Position), Arc<[NodeId]>>>,
     positions: RwLock<HashMap<Time, Position>>,
     blocks: RwLock<HashMap<Time, Range<Position>>>,
     states: RwLock<HashMap<(Vec<u8>, Position), Arc<[Version]>>>,
@@ -157,7 +158,8 @@ impl<'a> View<'a> {
             return Ok(None);
         };
         let mut cursor = Cursor { session: span.session, until: span.until };
-        if span.count > 0 {
+        // Once a batch has ended, a message that is not logged has been dropped.
+        if span.count > 0 && self.batch_goes_on(peer, before)? {
             let step = self.log.record(before.saturating_sub(1))?.step;
             if step == position {
                 cursor.until = span.from;
@@ -169,6 +171,25 @@ impl<'a> View<'a> {
             }
         }
         Ok(Some(Link { position, commitment, cursor }))
+    }
+
+    /// Whether the next step receives from `peer`.
+    fn batch_goes_on(&self, peer: NodeId, before: Position) -> Read<bool> {
+        let next = self.step_end(before.saturating_sub(1))?;
+        let next = (next < self.head.body.end).then(|| self.log.record(next)).transpose()?;
+        Ok(next.as_ref().and_then(message_in).is_some_and(|next| next.tuple.peer() == peer))
+    }
+
+    /// The peers whose sessions moved in a span of positions.
+    pub fn spoke(&self, from: Position, before: Position) -> Read<Arc<[NodeId]>> {
+        remembered(&self.memo.speakers, (from, before), || {
+            let links = self.log.last_changes(&LinkKey::Incoming.prefix(), before, from)?;
+            let mut peers: Vec<_> = links.iter().map(|l| Tuple::new(&l.key, &[]).peer()).collect();
+            // The batch that was being logged at `from` may have gone on.
+            let opener = message_in(&self.log.record(self.log.record(from)?.step)?);
+            peers.extend(opener.map(|message| message.tuple.peer()));
+            Ok(peers.into())
+        })
     }
 
     /// The batch logged at `position`, with the position of each receive, if its sender signed

@@ -78,6 +78,8 @@ pub enum Look {
     Sends,
     /// Where a message sent at `time` was received.
     Arrival { message: Box<Message>, time: Time },
+    /// How far the node had logged the messages of `peer`.
+    Reached { peer: NodeId, before: Position },
 }
 
 /// How a node's beliefs are held against their senders. Either way the causes are proven.
@@ -99,6 +101,7 @@ pub enum Task {
 pub(crate) enum Finding {
     Step(Step),
     Dated(Option<Time>),
+    Reached(Option<Cursor>),
     Resolved(Pattern),
     Changes(Box<Changes>),
     State(Box<State>),
@@ -149,7 +152,7 @@ impl Frame {
     ) -> Vec<Task> {
         let run = |view: &View, task: &Task| {
             let found = task.run(view, self).map(Arc::new);
-            let leads = found.as_ref().map(|finding| finding.leads(view, self));
+            let leads = found.as_ref().map(|finding| finding.leads(task, view, self));
             (found.clone(), leads.unwrap_or_default())
         };
         let mut go_on = true;
@@ -176,7 +179,7 @@ impl Frame {
 impl Task {
     /// Whether it reads causes, and so needs [`Frame::focus`].
     pub(crate) fn needs_focus(&self) -> bool {
-        !matches!(self, Self::Look(Look::Told { .. }))
+        !matches!(self, Self::Look(Look::Told { .. } | Look::Reached { .. }))
     }
 
     fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
@@ -257,6 +260,9 @@ impl Look {
                 )?;
                 Finding::Later(later.map(Box::new))
             }
+            Self::Reached { peer, before } => {
+                Finding::Reached(view.link(*peer, *before)?.map(|link| link.cursor))
+            }
             Self::Kin(family) => Finding::Kin(kin::Kin::read(view, family)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
@@ -270,7 +276,7 @@ impl Look {
 impl Finding {
     /// The looks that the verdict is likely to need next. They only save round trips: the verdict
     /// asks for whatever else it needs, and ignores the rest.
-    fn leads(&self, view: &View, frame: &Frame) -> Vec<(NodeId, Look)> {
+    fn leads(&self, task: &Task, view: &View, frame: &Frame) -> Vec<(NodeId, Look)> {
         let node = view.node();
         let step = |position| (node, Look::step(position));
         match self {
@@ -283,6 +289,10 @@ impl Finding {
             Self::Absence(absence) => absence.leads(view),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
             Self::Position(Some(position)) => vec![step(*position)],
+            Self::Told(told) => match task {
+                Task::Look(Look::Told { window, .. }) => Vec::from_iter(told.lead(node, window)),
+                _ => Vec::new(),
+            },
             Self::Kin(kin) => kin.leads(node),
             _ => Vec::new(),
         }

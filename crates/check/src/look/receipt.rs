@@ -57,7 +57,10 @@ impl Receipt {
         let last = last.map(|version| view.log.record(version.position)).transpose()?;
         let mut suspicions = vec![
             Claim::Misindexed { key: key.clone(), before },
-            Claim::KeptAfterReset { key: key.clone(), before },
+            Claim::KeptAfterReset {
+                key: key.clone(),
+                before: view.step_end(before.saturating_sub(1))?,
+            },
         ];
         suspicions.extend(last.iter().map(|last| Claim::DoesNotFollow { position: last.position }));
         if let Some(claim) = first_that_holds(view, suspicions)? {

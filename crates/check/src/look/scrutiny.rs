@@ -3,6 +3,7 @@
 //! What the node's own log can settle is settled here. Each belief that was read, present or
 //! absent, is left as a [`Heard`] for the verdict to hold against the sender's log.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
@@ -10,7 +11,6 @@ use inquest_log::{Entry, Key, LinkKey, Message, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Derivation, Event, Facts, Kind, Pattern, Program, Support, Tuple};
 
-use super::told::IN_FLIGHT_MS;
 use super::{Look, Rigour, Window, first_that_holds};
 use crate::view::{message_in, tuples_matching};
 use crate::{Claim, Link, Remark, Topic, View};
@@ -19,7 +19,7 @@ use crate::{Claim, Link, Remark, Topic, View};
 const MAX_READS: usize = 1 << 20;
 
 /// A derived tuple younger than this was selected by a step that has just been confronted, so under
-/// a later step it only has to be right by the node's own log.
+/// a later step only the peers that have spoken since need asking again.
 const JUST_SELECTED_MS: u64 = 100;
 
 pub(super) struct Scrutiny<'a> {
@@ -54,8 +54,8 @@ struct Lookup {
 enum Need {
     /// The tuples that the step rests on stood. Any others could only give the same key again.
     Stood,
-    /// None that the node logged was left out. Peers were asked a moment ago.
-    Logged,
+    /// Nothing that came after this position was left out.
+    Since(Reverse<Position>),
     /// Nothing was left out either, because the step selects, counts or negates.
     Complete,
 }
@@ -171,10 +171,10 @@ impl<'a> Scrutiny<'a> {
         }
         let mut records = Vec::new();
         let by_word = self.rigour == Rigour::Quick && keys.is_message() && !keys.is_outgoing();
-        let said = by_word.then(|| self.said_to_believe(&keys, need)).transpose()?;
-        let live = match said {
-            Some(said) if self.agrees_with_latest(&keys, need, &said)? => said,
-            _ => self.view.live(&keys, self.before)?,
+        let live = if by_word {
+            self.said_to_believe(&keys, need)?
+        } else {
+            self.view.live(&keys, self.before)?
         };
         for (key, record) in live {
             if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
@@ -268,41 +268,6 @@ impl<'a> Scrutiny<'a> {
         Ok(beliefs.into_iter().map(dress).collect())
     }
 
-    /// A sender cannot tell whether its latest messages had arrived, so the receiver's log must
-    /// show what became of those. Otherwise a node could log one, and deny it by word.
-    fn agrees_with_latest(&self, keys: &Pattern, need: Need, said: &[(Key, Record)]) -> Read<bool> {
-        let since = self.time.minus_ms(IN_FLIGHT_MS);
-        let mut start = self.view.block_by_time(since)?.start.min(self.before);
-        if let [(key, cited)] = said
-            && (keys.is_exact() || need == Need::Stood)
-            && self.cited_beliefs.contains_key(key)
-        {
-            start = start.max(cited.position + 1);
-            return Ok(start >= self.before
-                || self.view.log.last_change(key, self.before, start)?.is_none());
-        }
-        let mut latest = self.view.log.last_changes(&keys.prefix(), self.before, start)?;
-        latest.retain(|version| keys.matches_key(&version.key));
-        for version in latest {
-            let found = said.binary_search_by(|(key, _)| key.cmp(&version.key)).ok();
-            let agrees = match found.map(|index| &said[index].1) {
-                None => !version.live || (need == Need::Stood && !said.is_empty()),
-                Some(belief) if belief.position != version.position => false,
-                Some(belief) => {
-                    let is_cited = self.cited_beliefs.get(&version.key) == Some(belief);
-                    is_cited
-                        || version.position < self.view.position_after(since)?
-                        || message_in(&self.view.log.record(version.position)?)
-                            == message_in(belief)
-                }
-            };
-            if !agrees {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// A belief that a record cites needs no remark: to cite it is to say that it stood.
     fn note_cited(&mut self, record: &Record) -> Read<()> {
         let support = record.entry.event().and_then(|event| support_of(&event.cause));
@@ -348,7 +313,7 @@ impl<'a> Scrutiny<'a> {
         let is_young = self.just_selected_and_stood(index)?;
         let Lookup { keys, need, live } = &self.reads[index];
         let need = match self.program.table(keys.table()).is_some_and(|table| table.selects()) {
-            true if is_young => Need::Logged,
+            true if is_young => Need::Since(Reverse(live[0].position)),
             false if is_young => return Ok(()),
             true => Need::Complete,
             false if keys.is_exact() && !live.is_empty() => Need::Stood,
@@ -394,6 +359,11 @@ impl<'a> Scrutiny<'a> {
             let links = self.view.log.state(&LinkKey::Incoming.prefix(), self.before)?;
             peers.extend(links.iter().map(|link| Tuple::new(&link.key, &[]).peer()));
         }
+        if let Need::Since(Reverse(since)) = lookup.need {
+            let spoke = self.view.spoke(since, self.before)?;
+            let asked = lookup.keys.peer();
+            peers.extend(spoke.iter().filter(|&&peer| asked.is_none_or(|asked| asked == peer)));
+        }
         peers.sort_unstable();
         peers.dedup();
         Ok(peers)
@@ -430,7 +400,8 @@ impl<'a> Scrutiny<'a> {
             }
             (None, None) => Ok(()),
             (None, Some(belief)) => {
-                let (key, before) = (Key::from_slice(belief.tuple.key()), self.before);
+                let key = Key::from_slice(belief.tuple.key());
+                let before = self.view.step_end(self.before.saturating_sub(1))?;
                 self.accuse([
                     Claim::KeptAfterReset { key: key.clone(), before },
                     Claim::Overheld { key, before },
@@ -505,6 +476,11 @@ impl Heard {
         self.beliefs.first().filter(|_| self.is_sole_cause)
     }
 
+    /// The send that the node believes, if it is just one.
+    pub fn believed(&self) -> Option<Position> {
+        if let [only] = &self.beliefs[..] { Some(only.sent_at) } else { None }
+    }
+
     /// What to ask the peer, about what it told `node`.
     pub fn question(&self, node: NodeId) -> Look {
         let (pattern, before, time) = (self.pattern.mirrored(node), self.before, self.time);
@@ -512,8 +488,7 @@ impl Heard {
             let cursor = self.link.as_ref().map(|link| link.cursor);
             return Look::Sent { pattern: Box::new(pattern), cursor, time };
         }
-        let believed = if let [only] = &self.beliefs[..] { Some(only.sent_at) } else { None };
-        let window = Box::new(Window { pattern, before, time, believed });
+        let window = Box::new(Window { pattern, before, time, believed: self.believed() });
         Look::Told { window, proven: self.relied_on.is_some() }
     }
 
@@ -532,7 +507,7 @@ fn support_of(cause: &Cause) -> Option<&Support> {
 }
 
 /// The keys at which two sequences in key order differ.
-pub(super) fn differences<'k, T: PartialEq + Copy>(
+fn differences<'k, T: PartialEq + Copy>(
     left: impl Iterator<Item = T>,
     right: impl Iterator<Item = T>,
     key: impl Fn(T) -> &'k [u8] + Copy,

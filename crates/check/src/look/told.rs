@@ -1,18 +1,20 @@
 //! A sender's side of a quick confrontation, which needs nothing from the receiver's links.
 
+use std::collections::BTreeMap;
+
 use inquest_log::{Entry, LinkKey, Message, Read};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
+use super::Look;
 use super::effects::all_versions;
-use super::scrutiny::differences;
 use crate::View;
 use crate::view::message_out;
 
 /// How long a message that was never acknowledged may be taken to be in flight. An older one is no
 /// offence, but then the receiver has to show its commitments.
-pub(super) const IN_FLIGHT_MS: u64 = 500;
+const IN_FLIGHT_MS: u64 = 500;
 /// How many of a link's latest records are searched for an acknowledgement.
 const RECENT_ACKS: usize = 4;
 
@@ -75,14 +77,27 @@ impl Told {
         Ok(told)
     }
 
-    /// Whether a correct receiver can have held `beliefs`, which are in key order.
-    pub(crate) fn allows(&self, beliefs: &[Message]) -> bool {
-        let mut differing = differences(beliefs.iter(), self.settled.iter(), |m| m.tuple.key());
-        differing.all(|key| {
-            let belief = beliefs.iter().find(|belief| belief.tuple.key() == key);
-            let mut later = self.in_flight.iter().filter(|message| message.tuple.key() == key);
-            later.any(|message| belief.map_or(!message.present, |belief| belief == message))
-        })
+    /// Whether what a receiver must believe depends on how far it had got. A receiver that
+    /// believes the last message has got past them all.
+    pub(crate) fn is_open(&self, believed: Option<Position>) -> bool {
+        self.in_flight.last().is_some_and(|last| Some(last.sent_at) != believed)
+    }
+
+    /// Whether `beliefs`, which are in key order, are what a receiver holds once it has logged the
+    /// messages that were sent before `until`.
+    pub(crate) fn gives(&self, beliefs: &[Message], until: Position) -> bool {
+        if self.in_flight.is_empty() {
+            return beliefs == self.settled;
+        }
+        let arrived = self.in_flight.iter().filter(|message| message.sent_at < until);
+        let last: BTreeMap<_, _> =
+            self.settled.iter().chain(arrived).map(|last| (last.tuple.key(), last)).collect();
+        last.into_values().filter(|last| last.present).eq(beliefs)
+    }
+
+    pub(super) fn lead(&self, sender: NodeId, window: &Window) -> Option<(NodeId, Look)> {
+        let receiver = window.pattern.peer().filter(|_| self.is_open(window.believed))?;
+        Some((receiver, Look::Reached { peer: sender, before: window.before }))
     }
 }
 

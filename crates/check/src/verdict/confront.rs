@@ -28,10 +28,7 @@ impl<'w> Graph<'w> {
                     continue;
                 }
             }
-            let told = self.find(heard.peer, &Task::Look(heard.question(node)));
-            let agrees =
-                |told| matches!(told, Ok(&Finding::Told(ref told)) if told.allows(&heard.beliefs));
-            passes = passes.zip(told).map(|(passes, told)| passes && agrees(told));
+            passes = passes.zip(self.agrees(node, heard)).map(|(passes, agrees)| passes && agrees);
         }
         passes
     }
@@ -139,6 +136,23 @@ impl<'w> Graph<'w> {
         let send = self.find(heard.peer, &Task::Look(Look::step(belief.sent_at)))?;
         let Ok(Finding::Step(send)) = send else { return Some(false) };
         Some(heard.time < send.stood_before && is_send_of(&send.record, heard.peer, belief, node))
+    }
+
+    /// Whether the beliefs are what the peer says that it had sent. Only the node's own log can
+    /// show that a message was still on its way: its word would also cover one that it ignored.
+    fn agrees(&mut self, node: NodeId, heard: &Heard) -> Option<bool> {
+        let Ok(Finding::Told(told)) = self.find(heard.peer, &Task::Look(heard.question(node)))?
+        else {
+            return Some(false);
+        };
+        if !told.is_open(heard.believed()) {
+            return Some(told.gives(&heard.beliefs, Position::MAX));
+        }
+        let reached = Look::Reached { peer: heard.peer, before: heard.before };
+        let Ok(Finding::Reached(cursor)) = self.find(node, &Task::Look(reached))? else {
+            return Some(false);
+        };
+        Some(told.gives(&heard.beliefs, cursor.map_or(0, |cursor| cursor.until)))
     }
 
     fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {

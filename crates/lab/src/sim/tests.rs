@@ -22,3 +22,20 @@ fn every_promise_holds_under_each_lie() {
         assert_eq!(report.violations, [], "seed {seed}, lie {kind}");
     }
 }
+
+/// A change to the plan or the lies moves these seeds off their cases. Sweeps then find new ones.
+#[test]
+fn every_promise_holds_where_one_once_broke() {
+    let cases = [
+        (99, Some(Kind::StaleBelief), "a logged withdrawal passed as still in flight"),
+        (18, Some(Kind::HideBetter), "a logged offer passed as still in flight"),
+        (14, Some(Kind::HideBetter), "a better route came between a selection and its send"),
+        (101_313, None, "a dropped message passed as still in flight"),
+        (102_134, None, "an unindexed withdrawal passed as still in flight"),
+        (101_577, None, "a batch with no receives passed as still being logged"),
+        (102_744, None, "a belief outlived its session, and the claim was made within a step"),
+    ];
+    for (seed, kind, case) in cases {
+        assert_eq!(run(seed, kind).violations, [], "{case}");
+    }
+}
