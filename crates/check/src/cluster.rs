@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use inquest_roster::{Roster, Rosters};
+use inquest_roster::{Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
@@ -53,10 +53,26 @@ impl Cluster {
         self.programs.get(version as usize)
     }
 
+    pub fn rules(&self, version: u32) -> Option<(&Program, Timing)> {
+        Some((self.program(version)?, self.rosters.version(version)?.timing))
+    }
+
     /// The hold time may change with the roster, so a node is held to the longest that it knew.
     pub fn longest_hold_ms(&self, version: u32) -> u64 {
         let known = self.rosters.versions().filter(|roster| roster.version <= version);
         known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX)
+    }
+
+    /// The longest that a correct node's send can take to be logged: it waits in a queue for the hold
+    /// time at most, and a batch older than that is refused.
+    pub fn longest_transit_ms(&self) -> u64 {
+        self.longest_hold_ms(u32::MAX).saturating_mul(2)
+    }
+
+    /// Whether the key of a statement had been replaced by `version`, so that a thief may hold it.
+    pub fn key_was_replaced<T>(&self, statement: &Signed<T>, version: u32) -> bool {
+        let key_in = |version| Some(self.rosters.version(version)?.member(statement.signer)?.key);
+        version > statement.roster_version && key_in(version) != key_in(statement.roster_version)
     }
 
     pub fn latest_program(&self) -> &Arc<Program> {

@@ -12,6 +12,8 @@ use smallvec::SmallVec;
 
 /// The most memory that the pages of one log may take once unpacked.
 const MAX_WEIGHT: usize = 1 << 30;
+/// The most pages in the proof of one log that may repeat an id.
+const MAX_TWINS: u16 = 1024;
 const PARALLEL_PAGES: usize = 256;
 
 /// Unpacked pages that outlive one walk. Whatever it returns is checked against a hash.
@@ -62,6 +64,17 @@ impl Fetched {
         listed
     }
 
+    /// Takes the pages of a proof. A liar's log can have several under one id, and each is needed.
+    pub fn restore(&mut self, used: &[Packed]) {
+        let runs = used.chunk_by(|one, next| one.id != next.id);
+        (0..MAX_TWINS).zip(runs).for_each(|(source, run)| _ = self.add(NodeId(source), run));
+    }
+
+    /// Keeps what it has borrowed, and borrows no more.
+    pub fn leave_cache(&mut self) {
+        self.cache = None;
+    }
+
     /// Frees the room that a source took with pages that proved to be of no use.
     pub fn forget_unused(&mut self, source: NodeId) {
         let keep = |held: &mut Held| held.source != source || held.is_used();
@@ -98,7 +111,7 @@ impl Fetched {
     }
 
     pub fn may_have_any(&self) -> bool {
-        self.cache.is_some() || !self.pages.is_empty()
+        self.cache.is_some() || !self.pages.is_empty() || !self.borrowed.read().is_empty()
     }
 
     fn held(&self) -> impl Iterator<Item = &Held> {
@@ -147,5 +160,25 @@ impl Pages for Fetched {
             self.cache.iter().for_each(|cache| cache.insert(self.log, held.page.clone()));
         }
         Ok(held.page.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_log::Packer;
+    use inquest_roster::{Incarnation, Time};
+
+    use super::*;
+
+    #[test]
+    fn a_proof_keeps_two_pages_under_one_id() {
+        let root =
+            |closed| Packer::new().close(Time(closed), Incarnation([0; 8]), 0).pages.remove(0);
+        let twins = [root(1), root(2)];
+        let mut fetched = Fetched::new(NodeId(0), None);
+        fetched.restore(&twins);
+        for packed in &twins {
+            assert!(fetched.page(&Page::unpack(packed).unwrap().reference()).is_ok());
+        }
     }
 }

@@ -29,6 +29,7 @@ pub struct Job {
     pub(crate) frame: Frame,
     pub(crate) pages: Fetched,
     pub(crate) heard: Listener,
+    takes_word: bool,
     pending: Vec<Task>,
     /// The pages at which pending tasks stopped.
     lacking: Vec<PageRef>,
@@ -73,6 +74,7 @@ impl Job {
             frame,
             pages: Fetched::new(row.head.signer, cache),
             heard: Listener::default(),
+            takes_word: true,
             pending: Vec::new(),
             lacking: Vec::new(),
             seen: HashSet::default(),
@@ -122,7 +124,13 @@ impl Job {
     pub fn request(&self, source: NodeId) -> Request {
         let tasks = self.pending.iter().take(MAX_REQUEST_TASKS).cloned().collect();
         let have = self.pages.known_to(source);
-        Request { head: self.head.clone(), frame: self.frame, tasks, have }
+        Request {
+            head: self.head.clone(),
+            frame: self.frame,
+            tasks,
+            have,
+            takes_word: self.takes_word,
+        }
     }
 
     /// Takes a reply, which moved `bytes` in all.
@@ -145,6 +153,9 @@ impl Job {
             || (sent > MAX_REPLY_BYTES && !listed.is_empty())
         {
             Progress::Partial
+        } else if source != self.node() && !self.heard.words.is_empty() {
+            self.forget_words();
+            Progress::Partial
         } else {
             self.pages.forget_unused(source);
             Progress::None
@@ -154,11 +165,13 @@ impl Job {
     /// Leaves all that cannot be read from the pages at hand as a gap, now and later in this walk.
     pub fn give_up(&mut self, reason: String) {
         self.unheard = Some(reason);
-        self.abandon();
+        // A page that another walk brings later would be in the proof, and fill this gap offline.
+        self.pages.leave_cache();
+        self.work();
     }
 
     pub(crate) fn hear(&mut self, word: &Signed<Word>) -> bool {
-        self.heard.hear(word, &self.head, self.cluster.rosters())
+        self.takes_word && self.heard.hear(word, &self.head, &self.cluster)
     }
 
     pub(crate) fn add(&mut self, task: Task) {
@@ -210,6 +223,13 @@ impl Job {
             }
             Err(error) => tasks.into_iter().for_each(|task| _ = report(task, Err(error), &[])),
         }
+    }
+
+    /// A false word can lead to pages that no witness sees a need for. So start over without any.
+    fn forget_words(&mut self) {
+        (self.heard, self.takes_word, self.counted) = (Listener::default(), false, 0);
+        self.pending.extend(self.found.drain().map(|(task, _)| task));
+        self.run_pending();
     }
 
     fn abandon(&mut self) {

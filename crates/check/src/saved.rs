@@ -130,7 +130,7 @@ impl Proof {
     fn supply(&self, job: &mut Job) {
         if job.unheard.is_none() {
             let excerpt = self.logs.get(&job.node());
-            job.pages.add(job.node(), excerpt.map_or(&[], |excerpt| &excerpt.pages));
+            job.pages.restore(excerpt.map_or(&[], |excerpt| &excerpt.pages));
             excerpt.iter().flat_map(|excerpt| &excerpt.words).for_each(|word| _ = job.hear(word));
             job.evidence = excerpt.and_then(|excerpt| excerpt.evidence.clone());
             let unheard = excerpt.and_then(|excerpt| excerpt.unheard.clone());

@@ -24,6 +24,8 @@ pub struct Request {
     pub tasks: Vec<Task>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
+    /// Whether the owner may give its word in place of proofs.
+    pub takes_word: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,12 +41,12 @@ pub struct Reply {
 
 /// The pages that the request's tasks read, and those of all that they lead to in the same log.
 pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Request) -> Reply {
-    let Request { head, frame, tasks, have } = request;
+    let Request { head, frame, tasks, have, takes_word } = request;
     let touched = Touched::new(pages);
     let mut view = View::new(cluster, head, &touched);
     let is_owner = signer.node == head.signer;
     let speaker = Speaker::new(View::new(cluster, head, pages));
-    view.hearsay = is_owner.then_some(&speaker);
+    view.hearsay = (is_owner && *takes_word).then_some(&speaker);
     if !tasks.iter().any(Task::needs_focus) || frame.focus(&mut view).is_ok() {
         let mut tasks = tasks.clone();
         tasks.truncate(MAX_REQUEST_TASKS);

@@ -77,8 +77,8 @@ impl<'a> View<'a> {
     /// shows that the node lacked it too. Only a node that lost its log can go back to an older one.
     pub fn rules_at(&self, position: Position) -> Read<(&'a Program, Timing)> {
         let version = self.log.block_at(position)?.roster_version;
-        match (self.cluster.program(version), self.cluster.rosters().version(version)) {
-            (Some(program), Some(roster)) => Ok((program, roster.timing)),
+        match self.cluster.rules(version) {
+            Some(rules) => Ok(rules),
             _ if version > self.head.roster_version
                 && position >= self.log.block_at(self.head.body.end - 1)?.origin =>
             {
@@ -137,7 +137,8 @@ impl<'a> View<'a> {
 
     /// Whether the records before a position are whole steps.
     pub fn ends_step(&self, before: Position) -> Read<bool> {
-        Ok(before == self.head.body.end || self.log.record(before)?.entry.opens_step())
+        let ends_block = self.log.block_at(before.saturating_sub(1))?.positions.end == before;
+        Ok(ends_block || self.log.record(before)?.entry.opens_step())
     }
 
     /// The state before a position, for the rules to read.

@@ -7,14 +7,14 @@
 
 use foldhash::HashMap;
 use inquest_log::{Head, Message, Read};
-use inquest_roster::{Hash, Position, Rosters, Signed, Signer, Statement};
+use inquest_roster::{Hash, Position, Signed, Signer, Statement};
 use inquest_rules::Pattern;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::View;
 use crate::look::{Told, Window};
 use crate::view::message_in;
+use crate::{Cluster, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Topic {
@@ -114,15 +114,21 @@ impl Hearsay for Speaker<'_> {
 
 impl Listener {
     /// Keeps a word if the log's owner signed it, and it goes against nothing known.
-    pub fn hear(&mut self, word: &Signed<Word>, head: &Signed<Head>, rosters: &Rosters) -> bool {
+    pub fn hear(&mut self, word: &Signed<Word>, head: &Signed<Head>, cluster: &Cluster) -> bool {
         let proven = self.proven.lock();
         let remarks = &word.body.remarks;
         let agrees = |(topic, remark): &(Topic, Remark)| {
             self.said.get(topic).or(proven.get(topic)).is_none_or(|known| known == remark)
         };
         let is_news = remarks.iter().any(|(topic, _)| !self.said.contains_key(topic));
-        let fits = word.signer == head.signer && word.body.root == head.body.root;
-        if !(fits && is_news && remarks.iter().all(agrees) && word.verify(rosters).is_ok()) {
+        let fits = word.signer == head.signer
+            && word.body.root == head.body.root
+            && !cluster.key_was_replaced(word, head.roster_version);
+        if !(fits
+            && is_news
+            && remarks.iter().all(agrees)
+            && word.verify(cluster.rosters()).is_ok())
+        {
             return false;
         }
         for (topic, remark) in remarks {

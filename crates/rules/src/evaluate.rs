@@ -50,6 +50,11 @@ impl Program {
         reader.finish(candidates)
     }
 
+    /// Whether `one` wins over `other`, a candidate for the same key.
+    pub fn outranks(&self, one: &Derivation, other: &Derivation) -> bool {
+        self.table(one.tuple.table()).is_some_and(|table| table.rank(one, other).is_lt())
+    }
+
     /// What made `winner` better than `runner_up`, such as "cost" or "path length".
     pub fn decided_by(&self, winner: &Derivation, runner_up: &Derivation) -> String {
         let preferred = self.table(winner.tuple.table()).and_then(|table| {

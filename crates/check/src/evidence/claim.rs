@@ -50,6 +50,8 @@ pub enum Claim {
     FalseAck { commitment: Box<Signed<Commitment>> },
     /// The node signed for a position that its log had not reached by the commitment's time.
     Unreached { commitment: Box<Signed<Commitment>> },
+    /// The record is a choice that no rule allows in the state before it.
+    Disallowed { position: Position },
 }
 
 /// One call of the log reader.
@@ -99,6 +101,7 @@ impl Claim {
             Self::SentOtherwise { .. } => "sent-otherwise",
             Self::FalseAck { .. } => "false-ack",
             Self::Unreached { .. } => "unreached",
+            Self::Disallowed { .. } => "disallowed",
         }
     }
 
@@ -134,6 +137,7 @@ impl Claim {
             Self::SentOtherwise { batch, position } => told::sent_otherwise(view, batch, *position),
             Self::FalseAck { commitment } => told::false_ack(view, commitment),
             Self::Unreached { commitment } => told::unreached(view, commitment),
+            Self::Disallowed { position } => state::disallowed(view, *position),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use inquest_log::{Entry, LinkKey, Read, Record};
 use inquest_roster::Position;
-use inquest_rules::{Cause, Derivation, Event, Kind, Tuple};
+use inquest_rules::{Cause, Derivation, Event, Kind, Obstacle, Tuple};
 
 use super::fault::{Finding, Found};
 use super::words::{self, Words};
@@ -58,6 +58,29 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
         format!("by the node's own index, {by_then}"),
     ];
     Ok(Some(Finding::lie(deed, statements).disproving(position)))
+}
+
+pub(super) fn disallowed(view: &View, position: Position) -> Found {
+    let record = view.log.record(position)?;
+    let Some(Event { tuple, present: true, cause: Cause::Choice { .. } }) = record.entry.event()
+    else {
+        return Ok(None);
+    };
+    let (program, _) = view.rules_at(position)?;
+    let Some(choice) = program.pattern_of(tuple) else { return Ok(None) };
+    let words = Words(view.cluster);
+    let unmet = match program.obstacles(view.node(), &choice, &mut view.facts(position))?.first() {
+        None => return Ok(None),
+        Some(Obstacle::Blocked { by, .. }) => {
+            format!(
+                "the rules forbid that while this stands: {}",
+                words.record(&view.log.standing(*by, position)?)
+            )
+        }
+        Some(_) => "on the state that it had logged by then, no rule allows that".to_owned(),
+    };
+    let deed = format!("{}, which the rules did not allow", words.deed(&record.entry));
+    Ok(Some(Finding::lie(deed, [words.record(&record), unmet]).disproving(position)))
 }
 
 pub(super) fn misreplaced(view: &View, position: Position) -> Found {

@@ -8,16 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashSet;
 use inquest_log::{Read, Record, Unread};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Kind, Obstacle, Pattern, Support};
+use inquest_rules::{Cause, Kind, Obstacle, Pattern, Support};
 
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions};
 use super::effects::all_versions;
 use super::scrutiny::{Scrutinised, Scrutiny};
 use super::{Look, Rigour, state};
-use crate::{Cluster, Scope, View};
+use crate::{Scope, View};
 
 /// The most instants that one window may need. Beyond that it must be narrowed.
 const MAX_INSTANTS: usize = 20_000;
+/// And the most lookups and records, over all of its instants.
+const MAX_COST: usize = 1 << 23;
 /// How many of the latest changes to an input table are searched for retractions.
 const MAX_RETRACTIONS: usize = 64;
 
@@ -29,6 +31,8 @@ pub(crate) struct Absence {
     pub ever_absent: bool,
     /// Whether it is the application's to give, as an input or a choice.
     pub is_given: bool,
+    /// For a belief, each peer that could have sent it, with the send as that peer has it.
+    pub senders: Vec<(NodeId, Pattern)>,
     pub hindrances: Vec<Hindrance>,
     pub checked: Scrutinised,
 }
@@ -89,6 +93,7 @@ impl Absence {
             held: held_during(view, pattern, start, end)?,
             ever_absent: false,
             is_given: matches!(sweep.kind, Kind::Input | Kind::Choice),
+            senders: senders(view, scope, pattern)?,
             hindrances: Vec::new(),
             checked: Scrutinised::default(),
         };
@@ -106,10 +111,9 @@ impl Absence {
     pub(super) fn leads(&self, view: &View) -> Vec<(NodeId, Look)> {
         let node = view.node();
         let absence = |pattern| Look::Absence(Box::new(pattern));
-        let mut leads = Vec::new();
+        let mut leads: Vec<_> = self.checked.leads(node).collect();
         if self.ever_absent {
-            let senders = senders(view.cluster, node, &self.pattern);
-            leads.extend(senders.into_iter().map(|(peer, sent)| (peer, absence(sent))));
+            leads.extend(self.senders.iter().map(|(peer, sent)| (*peer, absence(sent.clone()))));
             leads.extend(
                 self.is_given.then(|| (node, Look::Removal(Box::new(self.pattern.clone())))),
             );
@@ -123,52 +127,79 @@ impl Absence {
     }
 }
 
-/// For a belief of `node`, each peer that could have sent it, with the send as that peer has it.
-pub(crate) fn senders(cluster: &Cluster, node: NodeId, belief: &Pattern) -> Vec<(NodeId, Pattern)> {
+/// Goes by the rosters that the node had during the window, so that a later one changes no answer.
+fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pattern)>> {
     if !belief.is_message() || belief.is_outgoing() {
-        return Vec::new();
+        return Ok(Vec::new());
     }
-    let peers: Vec<_> = match belief.peer() {
-        Some(peer) => vec![peer],
-        None => cluster.roster().active().collect(),
-    };
-    let others = peers.into_iter().filter(|&peer| peer != node);
-    others.map(|peer| (peer, belief.with_peer(peer).mirrored(node))).collect()
+    let mut peers = BTreeSet::from_iter(belief.peer());
+    for time in [scope.from, scope.to].into_iter().filter(|_| belief.peer().is_none()) {
+        let version = view.log.block_by_time(time)?.roster_version;
+        peers.extend(view.cluster.rosters().version(version).ok_or(Unread::Unsealed)?.active());
+    }
+    let others = peers.into_iter().filter(|&peer| peer != view.node());
+    Ok(others.map(|peer| (peer, belief.with_peer(peer).mirrored(view.node()))).collect())
 }
 
 impl Sweep<'_> {
     fn run(&mut self, scope: &Scope, start: Position, absence: &mut Absence) -> Read<()> {
-        let mut at = start;
+        let (mut at, mut time, mut cost) = (start, scope.from, 0);
+        let mut has_confronted = false;
         for _ in 0..MAX_INSTANTS {
-            let mut scrutiny = Scrutiny::between_steps(self.view, at, scope.to, Rigour::Thorough)?;
-            let mut live = scrutiny.live(self.pattern)?.iter().filter_map(|r| r.entry.event());
-            if !live.any(|event| self.pattern.matches(&event.tuple)) {
-                absence.ever_absent = true;
-                self.obstacles(&mut scrutiny, at)?;
-            }
+            let mut scrutiny = Scrutiny::between_steps(self.view, at, time, Rigour::Thorough)?;
+            let matches =
+                |r: &&Record| r.entry.event().is_some_and(|e| self.pattern.matches(&e.tuple));
+            let held = scrutiny.live(self.pattern)?.iter().filter(matches);
+            // What is missing is an absence of its own. What stands in the way is checked here.
+            let relied = match held.map(|record| record.position).min() {
+                Some(held) => Vec::from_iter((held < self.view.floor).then_some(held)),
+                None => {
+                    absence.ever_absent = true;
+                    self.obstacles(&mut scrutiny, at)?
+                }
+            };
             for pattern in scrutiny.patterns_read() {
                 if self.watched.insert(pattern.clone()) {
                     let later = all_versions(self.view, pattern, at..self.end)?;
                     self.changes.extend(later.iter().map(|version| version.position));
                 }
             }
-            // All that was missing is an absence of its own, and is checked as one.
-            let checked = scrutiny.offences();
+            cost += scrutiny.cost();
+            let next = self.changes.range(at..).next().copied();
+            let confronts = (!has_confronted || next.is_none()) && self.any_but_inputs(&relied)?;
+            has_confronted |= confronts;
+            let checked = if confronts { scrutiny.finish(&relied)? } else { scrutiny.offences() };
+            absence.checked.heard.extend(checked.heard);
             absence.checked.offence = absence.checked.offence.take().or(checked.offence);
             absence.checked.doubtful |= checked.doubtful;
-            let Some(&change) = self.changes.range(at..).next() else { return Ok(()) };
-            at = self.view.step_end(change)?.min(self.end);
+            let Some(change) = next else { return Ok(()) };
+            if cost > MAX_COST {
+                break;
+            }
+            (at, time) =
+                (self.view.step_end(change)?.min(self.end), self.view.log.record(change)?.time);
         }
         Err(Unread::TooLarge)
+    }
+
+    fn any_but_inputs(&self, records: &[Position]) -> Read<bool> {
+        for &position in records {
+            if self.view.cause(position)?.entry.event().is_none_or(|e| e.cause != Cause::Input) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn has_rules(&self) -> bool {
         self.kind != Kind::Input && (self.kind != Kind::Message || self.pattern.is_outgoing())
     }
 
-    fn obstacles(&mut self, scrutiny: &mut Scrutiny, at: Position) -> Read<()> {
+    /// Notes the obstacles at one instant, and returns the records that they rest on.
+    fn obstacles(&mut self, scrutiny: &mut Scrutiny, at: Position) -> Read<Vec<Position>> {
+        let mut relied = Vec::new();
         if !self.has_rules() {
-            return Ok(());
+            return Ok(relied);
         }
         let obstacles = scrutiny.program.obstacles(self.view.node(), self.pattern, scrutiny)?;
         let is_moot = self.follow_blocker(scrutiny, &obstacles)?;
@@ -178,6 +209,7 @@ impl Sweep<'_> {
                 Obstacle::Missing(pattern) => Hindrance::Missing(pattern),
                 Obstacle::Blocked { by, .. } => Hindrance::Blocked { by },
                 Obstacle::Condition { text, on, .. } => {
+                    relied.extend(&on);
                     self.conditions.insert(text, on);
                     continue;
                 }
@@ -198,9 +230,12 @@ impl Sweep<'_> {
                     continue;
                 }
             };
+            if let Hindrance::Blocked { by } | Hindrance::Outranked { by, .. } = hindrance {
+                relied.push(by);
+            }
             self.hindrances.insert(hindrance);
         }
-        self.retracted_inputs(scrutiny, at)
+        self.retracted_inputs(scrutiny, at).map(|()| relied)
     }
 
     /// A filter that blocks the key whenever there is something to block explains the whole window.

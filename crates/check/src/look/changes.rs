@@ -81,6 +81,11 @@ impl Changes {
         // A record that only renews its support is explained if there is nothing else.
         let real = found.latest.iter().rfind(|change| change.is_real()).or(found.latest.last());
         found.lead = real.map(|change| change.position);
+        if let Some(position) =
+            found.lead.filter(|&lead| lead >= view.floor && found.offence.is_none())
+        {
+            found.offence = first_that_holds(view, [Claim::Misreplaced { position }])?;
+        }
         Ok(found)
     }
 }

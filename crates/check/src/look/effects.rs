@@ -74,8 +74,7 @@ pub(super) fn arrival(
     sent: Time,
 ) -> Read<Option<Position>> {
     let key = message.tuple.key();
-    // A batch that waits longer than the hold time is refused.
-    let latest = sent.plus_ms(2 * view.cluster.roster().timing.hold_ms).max(scope.cutoff());
+    let latest = sent.plus_ms(view.cluster.longest_transit_ms()).max(scope.cutoff());
     let end = view.position_after(latest.min(scope.to))?;
     let candidates = if sent <= scope.cutoff() {
         Vec::from_iter(view.log.version(key, end)?)

@@ -13,6 +13,7 @@ mod sent;
 mod state;
 mod step;
 mod told;
+mod trigger;
 
 use std::sync::Arc;
 
@@ -23,7 +24,7 @@ use inquest_rules::Pattern;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use absence::{Absence, Hindrance, senders};
+pub(crate) use absence::{Absence, Hindrance};
 pub(crate) use changes::{Changed, Changes};
 pub(crate) use effects::Effects;
 pub use kin::Family;

@@ -23,9 +23,8 @@ pub(crate) enum Receipt {
 impl Receipt {
     /// The batch of the receive at `position`.
     pub(super) fn of(view: &View, position: Position) -> Read<Self> {
-        let Some(message) = message_in(&view.log.record(position)?) else {
-            return Ok(Self::Unsettled);
-        };
+        let record = view.log.record(position)?;
+        let Some(message) = message_in(&record) else { return Ok(Self::Unsettled) };
         let unbatched = Claim::Unbatched { position };
         let link = LinkKey::Incoming.of(message.tuple.peer());
         let Some(link) = view.log.version(&link, position)? else {
@@ -34,6 +33,7 @@ impl Receipt {
         match view.batch(link.position)? {
             Some((batch, receives))
                 if receives.contains(&position)
+                    && batch.commitment.body.time <= record.time
                     && batch.commitment.signer == message.tuple.peer() =>
             {
                 Ok(Self::Signed { batch, sent_at: message.sent_at })

@@ -19,7 +19,7 @@ use crate::{Claim, Link, Remark, Topic, View};
 const MAX_READS: usize = 1 << 20;
 
 /// A derived tuple younger than this was selected by a step that has just been confronted, so under
-/// a later step only the peers that have spoken since need asking again.
+/// a later step that names it only the peers that have spoken since need asking again.
 const JUST_SELECTED_MS: u64 = 100;
 
 pub(super) struct Scrutiny<'a> {
@@ -39,6 +39,8 @@ pub(super) struct Scrutiny<'a> {
     joins_need: Need,
     /// The beliefs that the step cites, or that lie under what it has read, by key.
     cited_beliefs: BTreeMap<Key, Record>,
+    /// The records that the step names, and so has checked as steps of their own.
+    named: HashSet<Position>,
     links: HashMap<NodeId, Option<Link>>,
     result: Scrutinised,
 }
@@ -83,6 +85,8 @@ pub(crate) struct Heard {
     pub beliefs: Vec<Message>,
     /// Where the oldest of these beliefs that the step rests on was logged.
     pub relied_on: Option<Position>,
+    /// No session was open, so the peer need not be heard, unless it holds an acknowledgement.
+    pub is_optional: bool,
     is_sole_cause: bool,
 }
 
@@ -95,7 +99,13 @@ impl<'a> Scrutiny<'a> {
         time: Time,
         rigour: Rigour,
     ) -> Read<Self> {
-        let (program, timing) = view.rules_at(within)?;
+        let (program, timing) = if view.head.body.end > 0 {
+            view.rules_at(within)?
+        } else {
+            view.cluster
+                .rules(view.log.block_by_time(time)?.roster_version)
+                .ok_or(Unread::Unsealed)?
+        };
         Ok(Self {
             view,
             program,
@@ -109,6 +119,7 @@ impl<'a> Scrutiny<'a> {
             read_index: HashMap::default(),
             joins_need: Need::Complete,
             cited_beliefs: BTreeMap::new(),
+            named: HashSet::default(),
             links: HashMap::default(),
             result: Scrutinised::default(),
         })
@@ -129,6 +140,13 @@ impl<'a> Scrutiny<'a> {
         let mut scrutiny = Self::new(view, record.position, record.position, record.time, rigour)?;
         scrutiny.in_step = true;
         scrutiny.note_cited(record)?;
+        match record.entry.event().map(|event| &event.cause) {
+            Some(Cause::Rule { trigger, support, .. }) => {
+                scrutiny.named.extend(support.iter().chain([trigger]))
+            }
+            Some(Cause::Choice { support, .. }) => scrutiny.named.extend(support),
+            _ => {}
+        }
         Ok(scrutiny)
     }
 
@@ -147,6 +165,13 @@ impl<'a> Scrutiny<'a> {
     /// The candidates for a key, which the node says is `present` or not.
     pub fn evaluate(&mut self, key: &Pattern, present: bool) -> Read<Vec<Derivation>> {
         self.evaluate_for(key, if present { Need::Stood } else { Need::Complete })
+    }
+
+    /// Whether some rule allows a choice.
+    pub fn allows(&mut self, choice: &Tuple) -> Read<bool> {
+        let Some(choice) = self.program.pattern_of(choice) else { return Ok(false) };
+        self.joins_need = Need::Stood;
+        Ok(self.program.obstacles(self.view.node(), &choice, self)?.is_empty())
     }
 
     fn evaluate_for(&mut self, pattern: &Pattern, need: Need) -> Read<Vec<Derivation>> {
@@ -195,6 +220,11 @@ impl<'a> Scrutiny<'a> {
         self.reads.iter().map(|lookup| &lookup.keys)
     }
 
+    /// How many lookups it has made, and how many records they gave.
+    pub fn cost(&self) -> usize {
+        self.reads.iter().map(|lookup| 1 + lookup.live.len()).sum()
+    }
+
     /// Notes that the state is wrong, with the first claim that proves it.
     pub fn accuse(&mut self, claims: impl IntoIterator<Item = Claim>) -> Read<()> {
         if self.result.offence.is_none() {
@@ -219,10 +249,15 @@ impl<'a> Scrutiny<'a> {
     pub fn finish(mut self, cited: &[Position]) -> Read<Scrutinised> {
         self.check_all_derived()?;
         let relied = self.rested_on(cited);
-        for lookup in std::mem::take(&mut self.reads) {
+        let sender = |record: &Record| record.entry.event().map(|event| event.tuple.peer());
+        for mut lookup in std::mem::take(&mut self.reads) {
             if lookup.keys.is_message() && !lookup.keys.is_outgoing() {
+                lookup.live.sort_by_key(sender);
                 for peer in self.peers(&lookup, &relied)? {
-                    self.hear(peer, &lookup.keys, &lookup.live, &relied)?;
+                    let rest =
+                        &lookup.live[lookup.live.partition_point(|r| sender(r) < Some(peer))..];
+                    let from_peer = &rest[..rest.partition_point(|r| sender(r) == Some(peer))];
+                    self.hear(peer, &lookup.keys, from_peer, &relied)?;
                 }
             }
         }
@@ -296,11 +331,14 @@ impl<'a> Scrutiny<'a> {
         let (pattern, [record]) = (&self.reads[index].keys, &self.reads[index].live[..]) else {
             return Ok(false);
         };
-        let is_young = self.in_step && self.time.ms_since(record.time) <= JUST_SELECTED_MS;
+        let is_checked =
+            self.named.contains(&record.position) && record.position >= self.view.floor;
+        let is_young = is_checked && self.time.ms_since(record.time) <= JUST_SELECTED_MS;
         let support = record.entry.event().and_then(|event| support_of(&event.cause));
         let Some(support) = support.filter(|_| is_young && pattern.is_exact()) else {
             return Ok(false);
         };
+        self.named.extend(support);
         for cause in support.clone() {
             if cause >= self.before || !self.stood(cause)? {
                 return Ok(false);
@@ -376,12 +414,10 @@ impl<'a> Scrutiny<'a> {
         records: &[Record],
         relied: &HashSet<Position>,
     ) -> Read<()> {
-        let from_peer = |r: &&Record| r.entry.event().is_some_and(|e| e.tuple.peer() == peer);
-        let records: Vec<_> = records.iter().filter(from_peer).collect();
         if let Some(odd) = records.iter().find(|record| message_in(record).is_none()) {
             return self.accuse([Claim::DoesNotFollow { position: odd.position }]);
         }
-        let beliefs: Vec<_> = records.iter().filter_map(|record| message_in(record)).collect();
+        let beliefs: Vec<_> = records.iter().filter_map(message_in).collect();
         let rested_on = records.iter().filter(|record| relied.contains(&record.position));
         let relied_on = rested_on.clone().map(|record| record.position).min();
         if self.rigour == Rigour::Quick {
@@ -398,7 +434,10 @@ impl<'a> Scrutiny<'a> {
                 self.push_heard(peer, pattern, Some(link), beliefs, relied_on);
                 Ok(())
             }
-            (None, None) => Ok(()),
+            (None, None) => {
+                self.push_heard(peer, pattern, None, beliefs, None).is_optional = true;
+                Ok(())
+            }
             (None, Some(belief)) => {
                 let key = Key::from_slice(belief.tuple.key());
                 let before = self.view.step_end(self.before.saturating_sub(1))?;
@@ -417,12 +456,12 @@ impl<'a> Scrutiny<'a> {
         link: Option<Link>,
         beliefs: Vec<Message>,
         relied_on: Option<Position>,
-    ) {
+    ) -> &mut Heard {
         let (pattern, before, time) = (pattern.with_peer(peer), self.before, self.time);
         let rigour = self.rigour;
         let is_cause = self.causes_are_vertices && rigour == Rigour::Quick && relied_on.is_some();
         let is_sole_cause = is_cause && pattern.is_exact();
-        self.result.heard.push(Heard {
+        self.result.heard.push_mut(Heard {
             peer,
             pattern,
             before,
@@ -431,8 +470,9 @@ impl<'a> Scrutiny<'a> {
             link,
             beliefs,
             relied_on,
+            is_optional: false,
             is_sole_cause,
-        });
+        })
     }
 
     /// The session from `peer`, unless its last commitment is older than the hold time.

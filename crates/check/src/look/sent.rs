@@ -19,6 +19,8 @@ pub(crate) struct Sent {
     pub behind: bool,
     /// If so, the receiver's latest commitments, which say how far it had really got.
     pub acks: Vec<Signed<Commitment>>,
+    /// And the roster version that the sender was under by then.
+    pub roster_version: u32,
 }
 
 impl Sent {
@@ -42,6 +44,7 @@ impl Sent {
             sent.behind = !view.live(pattern, now)?.is_empty();
         }
         if let Some(peer) = pattern.peer().filter(|_| sent.behind) {
+            sent.roster_version = view.log.block_at(now.saturating_sub(1))?.roster_version;
             for key in [LinkKey::Incoming, LinkKey::Acks] {
                 let Some(version) = view.log.version(&key.of(peer), now)? else { continue };
                 if let Entry::Batch(ack) | Entry::Ack(ack) =

@@ -43,7 +43,7 @@ impl State {
         let mut held: Vec<_> = view.live(pattern, end)?.into_iter().map(|(_, r)| r).collect();
         // What is shown is proven, whatever the node says that it believed.
         let said = scrutiny.live(pattern)?.iter().map(|record| record.position);
-        let differs = !said.eq(held.iter().map(|record| record.position));
+        let mut differs = !said.eq(held.iter().map(|record| record.position));
         held.retain(|record| {
             record.entry.event().is_some_and(|e| e.present && pattern.matches(&e.tuple))
         });
@@ -55,6 +55,8 @@ impl State {
             let mut support = support.clone();
             if event.tuple.is_outgoing() {
                 support = owed_support(&mut scrutiny, view, &event.tuple, end)?;
+                // Nobody confirms a belief that a word leaves out, and this would shape the answer.
+                differs |= rigour == Rigour::Quick && support.is_empty();
                 cited.extend(&support);
             }
             for &cause in support.iter().take(MAX_FOLLOWED).filter(|&&cause| cause < end) {

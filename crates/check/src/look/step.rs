@@ -1,11 +1,11 @@
 //! One record, with every check that its own log can settle.
 
-use inquest_log::{Read, Record};
+use inquest_log::{Entry, Read, Record};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Tuple};
 
 use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Frame, Look, Rigour, changes, first_that_holds};
+use super::{Frame, Look, Rigour, changes, first_that_holds, trigger};
 use crate::view::message_in;
 use crate::{Claim, View};
 
@@ -44,18 +44,20 @@ impl Step {
             stood_before: Time(0),
             checked: Scrutinised::default(),
         };
-        // A send from just before the lookback may be the cause of a receive from within it.
-        let hold_ms = view.cluster.roster().timing.hold_ms;
         let is_send = step.record.entry.event().is_some_and(|event| event.tuple.is_outgoing());
         if is_send && !step.standing && !frame.forward {
             step.stood_before = stood_before(view, &step.record, frame.scope.to)?;
         }
-        if step.standing && !(is_send && frame.scope.cutoff().ms_since(step.record.time) <= hold_ms)
-        {
+        // A send from just before the lookback may be the cause of a receive from within it.
+        let grace_ms = if is_send { view.cluster.longest_transit_ms() } else { 0 };
+        if step.standing && step.record.time.plus_ms(grace_ms) < frame.scope.cutoff() {
             return Ok(step);
         }
         let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
         step.checked.offence = first_that_holds(view, claims)?.map(Box::new);
+        if let Entry::Upgrade { roster_version } = step.record.entry {
+            step.checked.doubtful = !trigger::is_upgrade(view, position, roster_version)?;
+        }
         let Some(event) = step.record.entry.event().cloned() else { return Ok(step) };
         if let Cause::Rule { rule, .. } | Cause::Choice { rule, .. } = event.cause {
             step.rule = view.rules_at(position)?.0.rule_name(rule).map(Box::from);
@@ -74,8 +76,8 @@ impl Step {
             Ok(scrutiny)
         };
         match &event.cause {
-            Cause::Rule { support, .. } => step.check_rule(scrutiny()?, &event, support)?,
-            Cause::Choice { support, .. } => step.check_choice(scrutiny()?, support)?,
+            Cause::Rule { support, .. } => step.check_rule(view, scrutiny()?, &event, support)?,
+            Cause::Choice { support, .. } => step.check_choice(scrutiny()?, &event, support)?,
             _ => {}
         }
         Ok(step)
@@ -121,6 +123,7 @@ impl Step {
     /// The record must be the best of all that the rules give, not just something that they allow.
     fn check_rule(
         &mut self,
+        view: &View,
         mut scrutiny: Scrutiny,
         event: &Event,
         support: &[Position],
@@ -142,17 +145,28 @@ impl Step {
             self.runner_up = Some(Box::new((other.tuple.clone(), decided_by)));
         }
         self.checked = scrutiny.finish(support)?;
+        if self.checked.offence.is_none() {
+            self.checked.offence = trigger::overdue(view, &self.record, &candidates)?.map(Box::new);
+        }
         Ok(())
     }
 
-    /// Each requirement must have stood when the choice was made.
-    fn check_choice(&mut self, mut scrutiny: Scrutiny, support: &[Position]) -> Read<()> {
+    /// Each requirement must have stood when the choice was made, and nothing that forbids it.
+    fn check_choice(
+        &mut self,
+        mut scrutiny: Scrutiny,
+        event: &Event,
+        support: &[Position],
+    ) -> Read<()> {
         let position = self.record.position;
         for &cause in support {
             if !scrutiny.stood(cause)? {
                 let hidden = Claim::Unindexed { position: cause, before: position };
                 scrutiny.accuse([Claim::Superseded { position, cause }, hidden])?;
             }
+        }
+        if event.present && !scrutiny.allows(&event.tuple)? {
+            scrutiny.accuse([Claim::Disallowed { position }])?;
         }
         self.checked = scrutiny.finish(support)?;
         Ok(())

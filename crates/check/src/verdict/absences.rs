@@ -8,7 +8,7 @@ use inquest_rules::{Kind, Pattern, Value};
 use super::confront::covers;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::answer::Outcome;
-use crate::look::{Absence, Finding, Hindrance, senders};
+use crate::look::{Absence, Finding, Hindrance};
 use crate::view::{message_in, message_out};
 use crate::{Look, Task};
 
@@ -22,7 +22,13 @@ impl<'w> Graph<'w> {
         let later = self.find(node, &Task::Look(Look::Later(Box::new(pattern.clone()))));
         let absence = self.absence(node, pattern, None)?;
         if let Some(held) = absence.held.first() {
-            return self.happened(node, held);
+            self.happened(node, held)?;
+            let root = self.root?;
+            if matches!(self.vertices[root].body, Body::Step(step) if step.standing) {
+                let trust = self.judge(node, &absence.checked, self.root);
+                self.vertices[root].trust.lower_to(trust);
+            }
+            return Some(());
         }
         if let Some(Ok(Finding::Later(Some(change)))) = later {
             self.nearest.push((node, change));
@@ -69,9 +75,9 @@ impl<'w> Graph<'w> {
                 }
             }
         }
-        for (peer, sent) in senders(self.cluster, node, pattern) {
-            self.absent_cause(at, peer, &sent);
-            self.unreceived(at, absence, peer, &sent);
+        for (peer, sent) in &absence.senders {
+            self.absent_cause(at, *peer, sent);
+            self.unreceived(at, absence, *peer, sent);
         }
         let given = absence.is_given;
         if (given || self.root == Some(at))

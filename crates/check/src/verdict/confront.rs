@@ -127,6 +127,13 @@ impl<'w> Graph<'w> {
         }
     }
 
+    pub fn old_key(&self, peer: NodeId) -> Trust {
+        Trust::unverified(format!(
+            "only a key that {} has replaced vouches for it",
+            self.name(peer)
+        ))
+    }
+
     pub fn name(&self, node: NodeId) -> String {
         self.cluster.roster().name(node)
     }
@@ -156,6 +163,17 @@ impl<'w> Graph<'w> {
     }
 
     fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {
+        // The cursor decides what the sender is asked, so it must be the sender's.
+        if let Some(link) = &heard.link
+            && (link.commitment.body.time > heard.time || !self.is_genuine(node, link))
+        {
+            return self.convict(node, &Claim::BadBatch { position: link.position }, under);
+        }
+        if heard.is_optional
+            && !matches!(self.find(heard.peer, &Task::Look(heard.question(node))), Some(Ok(_)))
+        {
+            return Trust::Verified;
+        }
         let Some(Finding::Sent(sent)) = self.look(heard.peer, heard.question(node), under) else {
             return self.unheard(node, heard, under);
         };
@@ -180,9 +198,6 @@ impl<'w> Graph<'w> {
     /// Without the sender, a belief is known to have stood only if it came in the latest batch.
     fn unheard(&mut self, node: NodeId, heard: &Heard, under: Option<usize>) -> Trust {
         let Some(link) = &heard.link else { return Trust::Verified };
-        if !self.is_genuine(node, link) {
-            return self.convict(node, &Claim::BadBatch { position: link.position }, under);
-        }
         match heard.relied_on {
             None => Trust::Verified,
             Some(position) if position > link.position => {
@@ -204,11 +219,12 @@ impl<'w> Graph<'w> {
         sent: &Sent,
         under: Option<usize>,
     ) -> Trust {
-        if let Some(link) = heard.link.as_ref().filter(|link| !self.is_genuine(node, link)) {
-            return self.convict(node, &Claim::BadBatch { position: link.position }, under);
+        let commitment = heard.link.as_ref().map(|link| &*link.commitment);
+        if commitment.is_some_and(|held| self.cluster.key_was_replaced(held, sent.roster_version)) {
+            return self.old_key(heard.peer);
         }
         // An acknowledgement covers a whole batch, while the link's cursor ends at its last message.
-        let span = heard.link.as_ref().and_then(|link| link.commitment.body.sent);
+        let span = commitment.and_then(|commitment| commitment.body.sent);
         let held = span.map(|span| Cursor { session: span.session, until: span.until });
         for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
             let Some(acked) = ack.body.received else { continue };

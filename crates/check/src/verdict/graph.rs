@@ -89,6 +89,8 @@ pub(super) struct Graph<'w> {
     pub gaps: Vec<Gap>,
     /// Each with the vertex that it was found under.
     pub faults: Vec<(Fault, &'w Evidence, Option<usize>)>,
+    /// The records that admitted evidence shows to be false.
+    disproved: Vec<(NodeId, Position, Trust)>,
     /// Whether the commitment logged at a position verifies.
     pub genuine: HashMap<(NodeId, Position), bool>,
     /// What stood in the way in a why-not, the most direct first.
@@ -147,6 +149,7 @@ impl<'w> Graph<'w> {
             starts: Vec::new(),
             gaps: Vec::new(),
             faults: Vec::new(),
+            disproved: Vec::new(),
             genuine: HashMap::default(),
             obstacles: Vec::new(),
             retracted: Vec::new(),
@@ -304,6 +307,17 @@ impl<'w> Graph<'w> {
         None
     }
 
+    /// Evidence that was found under one vertex may disprove another.
+    pub fn mark_disproved(&mut self) {
+        for (node, position, trust) in std::mem::take(&mut self.disproved) {
+            for id in [Id::Record(node, position), Id::InFlight(node, position)] {
+                if let Some(&at) = self.index.get(&id) {
+                    self.vertices[at].trust.lower_to(trust.clone());
+                }
+            }
+        }
+    }
+
     /// Names a node if, and only if, the evidence checks.
     pub fn admit(&mut self, evidence: &'w Evidence, under: Option<usize>) -> Option<Trust> {
         let fault = evidence.verify(self.cluster).ok()?;
@@ -311,6 +325,8 @@ impl<'w> Graph<'w> {
             FaultKind::Lied => Trust::Faulty(fault.summary.clone()),
             FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
         };
+        self.disproved
+            .extend(fault.disproves.clone().next().map(|at| (fault.node, at, trust.clone())));
         let sort = |fault: &Fault| (fault.node, fault.kind, fault.offence);
         if !self.faults.iter().any(|(known, ..)| sort(known) == sort(&fault)) {
             self.faults.push((fault, evidence, under));

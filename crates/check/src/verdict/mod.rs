@@ -59,6 +59,8 @@ pub(crate) fn reach(
     for evidence in jobs.values().filter_map(|job| job.evidence.as_ref()) {
         graph.admit(evidence, None);
     }
+    graph.mark_disproved();
+    graph.doubt_circles();
     graph.demand_connection();
     Ok(graph.into_verdict())
 }

@@ -1,6 +1,6 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
-use inquest_log::{Message, Unread};
+use inquest_log::{Batch, Message, Unread};
 use inquest_roster::NodeId;
 
 use super::confront::is_send_of;
@@ -21,6 +21,12 @@ impl<'w> Graph<'w> {
             self.vertices[at].trust.lower_to(trust);
         }
         if self.forward {
+            // Every other receive here was found from its send.
+            if self.root == Some(at) && !step.standing && message_in(&step.record).is_some() {
+                let batch = Look::Batch { position: step.record.position };
+                let lack = self.receipt(node, batch, Some(at)).err();
+                self.vertices[at].trust.lower_to(lack.unwrap_or(Trust::Verified));
+            }
             return self.follow_effects(at, node, step);
         }
         if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
@@ -85,20 +91,50 @@ impl<'w> Graph<'w> {
 
         let receipt = self.receipt(node, Look::Batch { position: receive.record.position }, under);
         let forged = matches!(receipt, Err(Trust::Faulty(_)));
+        // Once the sender has sealed past the receive, no send that it seals later can match.
+        let is_final =
+            self.seal.row(peer).is_none_or(|row| row.head.body.closed >= receive.record.time);
         if let Err(error) = logged
-            && !(forged && error == Unread::Unsealed)
+            && !(forged && is_final && error == Unread::Unsealed)
         {
             self.unread(peer, task, error, under);
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
-        if matching.is_some() || logged.is_err() {
-            return matching.and_then(|_| self.record(peer, sent_at, under));
+        if let Some(send) = matching {
+            let vertex = self.record(peer, sent_at, under)?;
+            let trust = self.judge_date(peer, send, batch, delay.unwrap_or(0), vertex);
+            self.vertices[vertex].trust.lower_to(trust);
+            return Some(vertex);
         }
+        if self.cluster.key_was_replaced(&batch.commitment, self.cluster.roster().version) {
+            let trust = self.old_key(peer);
+            self.vertices[at].trust.lower_to(trust);
+        }
+        logged.ok()?;
         let body = Body::Message { message, receiver: node, time: batch.commitment.body.time };
         let send = self.add(Id::Unlogged(peer, sent_at, node), body, under);
         let claim = Claim::SentOtherwise { batch: Box::new(batch.clone()), position: sent_at };
         self.vertices[send].trust = self.convict(peer, &claim, Some(send));
         Some(send)
+    }
+
+    /// The trust due to the date of a send that was not received promptly.
+    fn judge_date(
+        &mut self,
+        node: NodeId,
+        send: &Step,
+        batch: &Batch,
+        delay_ms: u64,
+        at: usize,
+    ) -> Trust {
+        if send.record.time > batch.commitment.body.time {
+            let commitment = Box::new(batch.commitment.clone());
+            self.convict(node, &Claim::Unreached { commitment }, Some(at))
+        } else if send.standing && delay_ms > self.cluster.longest_transit_ms() {
+            Trust::unverified("it is dated long before it was received, and too old to be checked")
+        } else {
+            Trust::Verified
+        }
     }
 
     fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {

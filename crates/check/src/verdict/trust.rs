@@ -24,6 +24,22 @@ impl Graph<'_> {
         }
     }
 
+    /// A liar can sign a message first, and later log the reaction to it as its cause.
+    pub fn doubt_circles(&mut self) {
+        let below = under_circles(self.vertices.len(), |at| &self.vertices[at].next);
+        if !below.contains(&true) {
+            return;
+        }
+        let mut cited_by = vec![Vec::new(); below.len()];
+        for (at, vertex) in self.vertices.iter().enumerate() {
+            vertex.next.iter().for_each(|&next| cited_by[next].push(at));
+        }
+        let above = under_circles(below.len(), |at| &cited_by[at]);
+        for at in (0..below.len()).filter(|&at| below[at] && above[at]) {
+            self.vertices[at].trust.lower_to(Trust::unverified("its causes lead back to itself"));
+        }
+    }
+
     /// The chains of triggers from the root and from each obstacle, the most direct first.
     pub fn trigger_paths(&self) -> Vec<usize> {
         if self.forward {
@@ -88,6 +104,20 @@ impl Graph<'_> {
     fn is_verified(&self, at: usize) -> bool {
         self.vertices[at].trust == Trust::Verified
     }
+}
+
+/// For each vertex, whether it is on a circle of `edges` or can be reached from one.
+fn under_circles<'a>(count: usize, edges: impl Fn(usize) -> &'a Vec<usize>) -> Vec<bool> {
+    let mut incoming = vec![0_usize; count];
+    (0..count).flat_map(&edges).for_each(|&to| incoming[to] += 1);
+    let mut free: Vec<_> = (0..count).filter(|&at| incoming[at] == 0).collect();
+    while let Some(at) = free.pop() {
+        for &to in edges(at) {
+            incoming[to] -= 1;
+            free.extend((incoming[to] == 0).then_some(to));
+        }
+    }
+    incoming.iter().map(|&left| left > 0).collect()
 }
 
 /// Whether the record is the node's own word, which nobody can check.

@@ -43,7 +43,11 @@ impl Departure<'_> {
         };
         let trigger = self.last_flush.map(|flush| Claim::StaleTrigger { position, flush });
         let superseded = support.iter().map(move |&cause| Claim::Superseded { position, cause });
-        [Claim::Misreplaced { position }].into_iter().chain(trigger).chain(superseded)
+        [Claim::Misreplaced { position }]
+            .into_iter()
+            .chain(trigger)
+            .chain(superseded)
+            .chain([Claim::Disallowed { position }])
     }
 }
 

@@ -65,7 +65,13 @@ impl Remote {
         })?;
         let tasks = vec![Task::Prove(Box::new(Claim::Malformed(Lookup::Record { position })))];
         let frame = Frame { scope, forward: false };
-        let request = inquest_check::Request { head: head.clone(), frame, tasks, have: Vec::new() };
+        let request = inquest_check::Request {
+            head: head.clone(),
+            frame,
+            tasks,
+            have: Vec::new(),
+            takes_word: false,
+        };
         let Response::Read(reply) = self.call(self.owner, &Request::Read(request.into()))? else {
             return None;
         };

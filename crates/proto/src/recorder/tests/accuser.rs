@@ -151,6 +151,7 @@ fn about_record(position: Position, others: impl Iterator<Item = Position>) -> V
         Claim::Misdated { position },
         Claim::DoesNotFollow { position },
         Claim::Misreplaced { position },
+        Claim::Disallowed { position },
         Claim::BadBatch { position },
         Claim::Unbatched { position },
         Claim::BrokenChain { position },

@@ -1,0 +1,105 @@
+//! Liars under a why-not.
+
+use inquest_check::answer::{Kind, Status};
+use inquest_check::{Remark, Scope, Subject};
+use inquest_log::{Entry, Message};
+
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+
+const LINE: [(usize, usize, u32); 3] = [(0, 1, 1), (1, 2, 1), (2, 3, 1)];
+
+#[test]
+fn a_forged_loop_does_not_excuse_a_missing_route() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(0, &format!("originate({PREFIX})"));
+    let batch = stage.tell(0, 1);
+    stage.admit(1, &batch);
+    let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 2, [r-0, r-1])"));
+    stage.receive(1, &Message { tuple, ..batch.messages[0].clone() });
+    stage.wait(2);
+    assert_eq!(stage.why_not(3, ROUTE).named(), ["r-1 bad-batch"]);
+}
+
+/// For one second `r-1` holds a route that has both of its peers on its path, and so owes them nothing.
+#[test]
+fn a_false_route_does_not_excuse_a_missing_offer_early_in_the_window() {
+    let mut stage = Stage::new(&LINE);
+    let link = stage.put(1, "link(r-2, 2)");
+    let text = format!("route({PREFIX}, r-2, 2, [r-1, r-2, r-0])");
+    stage.forge(1, stage.derived(1, "learn", &text, link, &[link]));
+    stage.close(1_000);
+    let from = stage.now;
+    stage.close(1_000);
+    let link = stage.put(1, "link(r-2, 3)");
+    stage.forge(1, stage.derived(1, "learn", &text, link, &[]));
+    stage.close(1_000);
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) });
+    question.scope = Scope { from, ..question.scope };
+    assert_eq!(stage.walk(question).1.answer.named(), ["r-1 inconsistent"]);
+}
+
+#[test]
+fn an_old_false_route_that_went_in_the_window_did_not_happen() {
+    let mut stage = Stage::new(&LINE);
+    let link = stage.put(1, "link(r-2, 2)");
+    let text = format!("route({PREFIX}, r-2, 2, [r-1, r-2])");
+    stage.forge(1, stage.derived(1, "learn", &text, link, &[link]));
+    stage.close(1_000);
+    stage.close(5_000);
+    let from = stage.now;
+    stage.close(1_000);
+    stage.forge(1, stage.derived(1, "learn", &text, link, &[]));
+    stage.close(1_000);
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope = Scope { from, lookback_ms: 1_000, ..question.scope };
+    assert_eq!(stage.walk(question).1.answer.root_status(), Status::Faulty);
+}
+
+#[test]
+fn a_send_that_was_kept_back_is_not_in_flight() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.nodes[0].outgoing[1].as_mut().unwrap().1.clear();
+    stage.wait(2);
+    let answer = stage.why_not(1, ROUTE);
+    assert_eq!(answer.named(), ["r-0 sent-otherwise"]);
+    assert_eq!(answer.vertex(0, Kind::InFlight).status, Status::Faulty);
+}
+
+#[test]
+fn an_honest_filter_and_an_honest_loop_are_verified() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(2, &format!("deny(r-3, {PREFIX})"));
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.log(1, Entry::Flush);
+    stage.wait(2);
+    assert!(stage.why_not(3, ROUTE).is_clean());
+    assert!(stage.why_not(1, &format!("advert(r-2, {PREFIX})")).is_clean());
+}
+
+#[test]
+fn a_word_that_leaves_out_a_belief_does_not_change_the_answer() {
+    let mut stage = Stage::new(&[]);
+    for text in
+        ["task(j, a)", "task(j, b)", "needs(j, b, a)", "place(j, a, r-1, 1)", "place(j, b, r-2, 1)"]
+    {
+        stage.put(0, text);
+    }
+    stage.wait(1);
+    stage.put(1, "finish(j, a, 1)");
+    stage.wait(2);
+    let still = Subject::WhyStill { node: id(1), pattern: stage.pattern("data(to r-2, j, a, b)") };
+    let truth = stage.ask(still.clone());
+    stage.reword(1, |_| Remark::Beliefs(Vec::new()));
+    let answer = stage.ask(still);
+    assert!(truth.is_clean() && answer.is_clean(), "{:?} {:?}", truth.missing, answer.missing);
+    assert_eq!(answer.digest, truth.digest);
+}
+
+#[test]
+fn a_node_that_has_logged_nothing_is_no_gap() {
+    assert!(Stage::new(&[]).why_not(0, ROUTE).is_clean());
+}

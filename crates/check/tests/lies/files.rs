@@ -1,0 +1,133 @@
+//! Saved answers and evidence, intact and altered.
+
+use inquest_check::{Answer, Checked, Subject, check_file, save_answer, save_evidence};
+use serde_json::{Value, json};
+
+use crate::stage::{PREFIX, ROUTE, Stage, id, key, operator};
+
+struct Files {
+    stage: Stage,
+    /// It has vertices, a gap and a fault.
+    answer: String,
+    evidence: String,
+    /// About another question.
+    other: String,
+}
+
+impl Files {
+    /// `r-1` leaves out an offer from `r-0`, and nobody serves the log of `r-2`.
+    fn new() -> Self {
+        let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 9), (1, 3, 1)]);
+        stage.put(0, &format!("originate({PREFIX})"));
+        let better = stage.tell(0, 1);
+        stage.admit(1, &better);
+        stage.close(1_000);
+        stage.put(2, &format!("originate({PREFIX})"));
+        stage.wait(1);
+        stage.meddle =
+            Box::new(|_, request, reply| (request.head.signer != id(2)).then_some(reply));
+        let save = |node| {
+            let subject =
+                Subject::Why { node: id(node), pattern: stage.pattern(ROUTE), change: None };
+            let (walk, verdict) = stage.walk(stage.question(subject));
+            (save_answer(&verdict.answer, &walk.proof(), &operator()), verdict.evidence)
+        };
+        let ((answer, evidence), (other, _)) = (save(3), save(0));
+        let evidence = save_evidence(&evidence[0], &stage.cluster).unwrap();
+        Self { stage, answer, evidence, other }
+    }
+
+    fn reason(&self, text: &str) -> String {
+        check_file(text.as_bytes(), &self.stage.cluster).unwrap_err().to_string()
+    }
+
+    fn reason_after(&self, text: &str, alter: impl FnOnce(&mut Value)) -> String {
+        let mut file: Value = serde_json::from_str(text).unwrap();
+        alter(&mut file);
+        self.reason(&file.to_string())
+    }
+}
+
+#[test]
+fn intact_files_check_under_a_later_roster_too() {
+    let Files { mut stage, answer, evidence, .. } = Files::new();
+    for _ in 0..2 {
+        let Ok(Checked::Answer(answer)) = check_file(answer.as_bytes(), &stage.cluster) else {
+            panic!()
+        };
+        assert!(!answer.complete && answer.names_a_liar() && answer.vertices.len() > 3);
+        assert!(matches!(
+            check_file(evidence.as_bytes(), &stage.cluster),
+            Ok(Checked::Evidence(_))
+        ));
+        stage.amend(|roster| roster.nodes[1].key = key(50).public());
+    }
+}
+
+#[test]
+fn an_empty_cut_unsigned_or_spliced_file_has_its_own_reason() {
+    let files = Files::new();
+    assert_eq!(files.reason(" \n"), "the file is empty");
+    for text in [&files.answer, &files.evidence] {
+        for length in [1, text.len() / 2, text.len() - 1] {
+            assert_eq!(files.reason(&text[..length]), "the file is cut short");
+        }
+    }
+    let other: Value = serde_json::from_str(&files.other).unwrap();
+    let after = |field: &str, value: &Value| {
+        files.reason_after(&files.answer, |file| file[field] = value.clone())
+    };
+    assert_eq!(after("signature", &Value::Null), "the answer is not signed");
+    assert!(after("proof", &Value::Null).starts_with("the answer has no proof"));
+    assert_eq!(after("proof", &json!("AAAA")), "the proof in the file is damaged");
+    assert!(after("proof", &other["proof"]).ends_with("the proof is for another question"));
+    assert!(after("signature", &other["signature"]).starts_with("the file was changed after"));
+}
+
+#[test]
+fn a_vertex_gap_or_fault_cannot_be_quietly_removed() {
+    let files = Files::new();
+    for (list, reason) in [
+        ("vertices", "a vertex was removed or added"),
+        ("missing", "a gap was removed or changed"),
+        ("faults", "a fault was removed or changed"),
+    ] {
+        let remove = |file: &mut Value| assert!(file[list].as_array_mut().unwrap().pop().is_some());
+        assert!(files.reason_after(&files.answer, remove).ends_with(reason), "{list}");
+    }
+    let recolour = |file: &mut Value| file["vertices"][0]["status"] = json!("faulty");
+    assert!(files.reason_after(&files.answer, recolour).ends_with("a vertex was changed"));
+    let complete = |file: &mut Value| file["complete"] = json!(true);
+    assert!(files.reason_after(&files.answer, complete).ends_with("its summary was changed"));
+}
+
+#[test]
+fn not_even_the_asker_can_sign_a_fault_away_and_no_node_can_sign_at_all() {
+    let Files { stage, .. } = Files::new();
+    let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
+    let (walk, verdict) = stage.walk(stage.question(subject));
+    let reason = |answer: &Answer, key| {
+        let text = save_answer(answer, &walk.proof(), &key);
+        check_file(text.as_bytes(), &stage.cluster).unwrap_err().to_string()
+    };
+    let cleared = Answer { faults: Vec::new(), ..verdict.answer.clone() };
+    assert!(reason(&cleared, operator()).ends_with("a fault was removed or changed"));
+    assert!(reason(&verdict.answer, key(1)).ends_with("not signed by an operator in the roster"));
+}
+
+#[test]
+fn evidence_cannot_be_turned_on_another_node() {
+    let files = Files::new();
+    let reason = files.reason_after(&files.evidence, |file| file["fault"]["node"] = json!("r-0"));
+    assert!(reason.ends_with("its fault is not the one that is proven"));
+}
+
+#[test]
+fn no_changed_byte_of_an_answer_passes() {
+    let files = Files::new();
+    for place in (0..files.answer.len()).step_by(files.answer.len() / 400) {
+        let mut bytes = files.answer.clone().into_bytes();
+        bytes[place] ^= 1;
+        assert!(check_file(&bytes, &files.stage.cluster).is_err(), "byte {place}");
+    }
+}

@@ -1,0 +1,10 @@
+//! The checker against liars who write their logs by hand.
+
+mod absences;
+mod conditions;
+mod confrontation;
+mod files;
+mod rosters;
+mod stage;
+mod times;
+mod triggers;

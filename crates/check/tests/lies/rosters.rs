@@ -1,0 +1,103 @@
+//! Answers across changes of the roster.
+
+use inquest_check::answer::{Kind, Status};
+use inquest_check::{Remark, Subject};
+use inquest_log::Message;
+use inquest_roster::{Signer, Standing};
+
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key};
+
+#[test]
+fn quarantining_a_node_does_not_change_an_older_answer() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    let pattern = stage.pattern(&format!("advert(_, {PREFIX})"));
+    let question = stage.question(Subject::WhyNot { node: id(1), pattern });
+    let before = stage.walk(question.clone()).1.answer;
+    stage.amend(|roster| roster.nodes[4].standing = Standing::Quarantined);
+    let after = stage.walk(question).1.answer;
+    assert!(before.complete && after.complete);
+    assert_eq!(before.digest, after.digest);
+}
+
+/// Gives `r-0` a new key, and returns the old one.
+fn rotated(links: &[(usize, usize, u32)]) -> (Stage, Signer) {
+    let mut stage = Stage::new(links);
+    let stolen = stage.nodes[0].signer.clone();
+    stage.amend(|roster| roster.nodes[0].key = key(50).public());
+    stage.nodes[0].signer.key = key(50);
+    stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
+    stage.wait(1);
+    (stage, stolen)
+}
+
+#[test]
+fn a_replaced_key_does_not_frame_its_node() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+    stage.open(0, 1);
+    stage.flush(0);
+    let mut forged = stage.batch(0, 1);
+    let span = forged.commitment.body.sent.as_mut().unwrap();
+    let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 0, [r-0])"));
+    forged.messages = vec![Message { tuple, present: true, sent_at: span.until - 1 }];
+    (span.count, span.hash) = (1, Message::hash_all(&forged.messages));
+    forged.commitment = stolen.sign(forged.commitment.body);
+    stage.accept(1, &forged);
+    stage.close(1_000);
+    let answer = stage.why_event(1, stage.held(1, "advert(r-0)"));
+    assert!(answer.faults.is_empty(), "{:?}", answer.named());
+    assert_eq!(answer.vertex(1, Kind::Receive).status, Status::Unverified);
+}
+
+#[test]
+fn a_replaced_key_does_not_speak_for_its_node() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1), (1, 2, 9)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    let better = stage.tell(0, 1);
+    stage.admit(1, &better);
+    stage.close(1_000);
+    stage.put(2, &format!("originate({PREFIX})"));
+    let worse = stage.tell(2, 1);
+    stage.accept(1, &worse);
+    stage.close(1_000);
+    // The owner is slow, and the thief answers as one of its witnesses.
+    stage.meddle = Box::new(move |_, _, mut reply| {
+        if let Some(word) = reply.word.as_mut().filter(|word| word.signer == id(0)) {
+            word.body
+                .remarks
+                .iter_mut()
+                .for_each(|(_, said)| *said = Remark::Told(Default::default()));
+            *word = stolen.sign(word.body.clone());
+        }
+        Some(reply)
+    });
+    assert_eq!(stage.why_event(1, stage.held(1, ROUTE)).named(), ["r-1 bad-batch"]);
+}
+
+#[test]
+fn a_replaced_key_does_not_keep_a_withdrawn_belief_alive() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    let mut heartbeat = stage.batch(0, 1);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.close(60_000);
+    heartbeat.commitment.body.time = stage.now;
+    heartbeat.commitment = stolen.sign(heartbeat.commitment.body);
+    stage.admit(1, &heartbeat);
+    stage.put(1, "link(r-0, 2)");
+    stage.close(1_000);
+    assert_eq!(stage.why_event(1, stage.held(1, ROUTE)).root_status(), Status::Unverified);
+}
+
+#[test]
+fn a_true_upgrade_is_a_verified_cause() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let rules = "derived known(p: prefix). rule know: known(P) :- route(P, _, _, _).";
+    stage.amend(|roster| roster.program += rules);
+    stage.upgrade(1);
+    stage.wait(1);
+    let answer = stage.why(1, &format!("known({PREFIX})"));
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(answer.vertex(1, Kind::Input).tuple, "rules(1)");
+}

@@ -1,0 +1,436 @@
+//! A few nodes in memory, moved one record at a time. `r-0`, `r-1` and so on are correct until a
+//! test writes something else into their logs.
+
+use std::sync::Arc;
+
+use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_check::{
+    Answer, Cluster, Question, Remark, Reply, Request, Row, Scope, Seal, Subject, Verdict, Walk,
+    serve,
+};
+use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
+use inquest_roster::{
+    Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer, Standing,
+    Time, Timing,
+};
+use inquest_rules::{Cause, Engine, Event, Pattern, STANDARD, Support, Tuple};
+
+pub const PREFIX: &str = "10.0.0.0/8";
+pub const ROUTE: &str = "route(10.0.0.0/8)";
+const NODES: usize = 5;
+const START: Time = Time(1_800_000_000_000);
+
+type Meddling = dyn Fn(&Signer, &Request, Reply) -> Option<Reply>;
+
+pub struct Stage {
+    pub cluster: Arc<Cluster>,
+    pub nodes: Vec<Node>,
+    pub now: Time,
+    pub lookback_ms: u64,
+    /// Changes each reply on its way to the asker, or drops it.
+    pub meddle: Box<Meddling>,
+}
+
+pub struct Node {
+    pub signer: Signer,
+    pub engine: Engine,
+    pub packer: Packer,
+    pub pages: PageSet,
+    pub records: Vec<Record>,
+    /// How far ahead of the stage's clock it dates its records.
+    pub skew_ms: i64,
+    /// By peer: the session to it, with all that has not been delivered.
+    pub outgoing: Vec<Option<(Cursor, Vec<Message>)>>,
+    /// By peer: what it acknowledges.
+    pub incoming: Vec<Option<Cursor>>,
+}
+
+pub fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+pub fn operator() -> SecretKey {
+    key(100)
+}
+
+pub fn id(node: usize) -> NodeId {
+    NodeId(node as u16)
+}
+
+impl Stage {
+    /// Nodes joined by `(one, other, cost)`.
+    pub fn new(links: &[(usize, usize, u32)]) -> Self {
+        let member = |index: usize| Member {
+            name: format!("r-{index}"),
+            key: key(index as u8).public(),
+            address: format!("host-{index}:1"),
+            standing: Standing::Active,
+        };
+        let roster = Roster {
+            version: 0,
+            nodes: (0..NODES).map(member).collect(),
+            operators: vec![Operator {
+                name: "op".into(),
+                key: operator().public(),
+                may_write: true,
+            }],
+            program: STANDARD.to_owned(),
+            timing: Timing::default(),
+        };
+        let cluster = Cluster::new(Rosters::found(&key(200), roster).unwrap()).unwrap();
+        let node = |index: usize| Node {
+            signer: Signer::new(
+                key(index as u8),
+                cluster.rosters(),
+                id(index),
+                Incarnation([1; 8]),
+            ),
+            engine: Engine::new(cluster.latest_program().clone(), id(index)),
+            packer: Packer::new().with_snapshot_floor(4),
+            pages: PageSet::new(),
+            records: Vec::new(),
+            skew_ms: 0,
+            outgoing: vec![None; NODES],
+            incoming: vec![None; NODES],
+        };
+        let mut stage = Self {
+            nodes: (0..NODES).map(node).collect(),
+            lookback_ms: cluster.roster().timing.lookback_ms,
+            cluster: Arc::new(cluster),
+            now: START,
+            meddle: Box::new(|_, _, reply| Some(reply)),
+        };
+        for &(one, other, cost) in links {
+            stage.put(one, &format!("link(r-{other}, {cost})"));
+            stage.put(other, &format!("link(r-{one}, {cost})"));
+        }
+        stage.wait(1);
+        stage
+    }
+
+    /// `r-0` originates the prefix, and all that it leads to is a second old.
+    pub fn converged(links: &[(usize, usize, u32)]) -> Self {
+        let mut stage = Self::new(links);
+        stage.put(0, &format!("originate({PREFIX})"));
+        stage.settle();
+        stage.wait(1);
+        stage
+    }
+
+    /// A new roster version. No node moves to it by itself.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Roster)) {
+        let mut roster = self.cluster.roster().clone();
+        roster.version += 1;
+        change(&mut roster);
+        let rosters = self.cluster.rosters().extended(&key(200), roster).unwrap();
+        self.cluster = Arc::new(Cluster::new(rosters).unwrap());
+    }
+
+    /// Moves a node whose block has just ended to the latest roster.
+    pub fn upgrade(&mut self, node: usize) {
+        let (roster_version, program) =
+            (self.cluster.roster().version, self.cluster.latest_program().clone());
+        self.nodes[node].signer.roster_version = roster_version;
+        let upgrade = self.log(node, Entry::Upgrade { roster_version });
+        self.run(node, |engine, at, out| engine.upgrade(at, program, upgrade, out));
+    }
+
+    pub fn tuple(&self, text: &str) -> Tuple {
+        self.cluster.latest_program().parse_tuple(text, self.cluster.roster()).unwrap()
+    }
+
+    pub fn pattern(&self, text: &str) -> Pattern {
+        self.cluster.latest_program().parse_pattern(text, self.cluster.roster()).unwrap()
+    }
+
+    /// The position of the one tuple that a node holds under a pattern.
+    pub fn held(&self, node: usize, text: &str) -> Position {
+        let [(position, _)] = self.nodes[node].engine.select(&self.pattern(text))[..] else {
+            panic!("r-{node} does not hold exactly one {text}")
+        };
+        position
+    }
+
+    pub fn event(&self, node: usize, position: Position) -> Event {
+        self.nodes[node].records[position as usize].entry.event().unwrap().clone()
+    }
+
+    /// What the rule `name` is claimed to give. Without support, the tuple goes away.
+    pub fn derived(
+        &self,
+        node: usize,
+        name: &str,
+        text: &str,
+        trigger: Position,
+        support: &[Position],
+    ) -> Event {
+        let program = self.cluster.latest_program();
+        let mut rules = (0..).map(inquest_rules::RuleId);
+        let rule = rules.find(|&rule| program.rule_name(rule).unwrap() == name).unwrap();
+        let present = !support.is_empty();
+        let tuple = if present { self.tuple(text) } else { self.tuple(text).key_only() };
+        let replaces = self.nodes[node].engine.get(tuple.key()).map(|(position, _)| position);
+        let cause = Cause::Rule { rule, trigger, support: Support::from_slice(support), replaces };
+        Event { tuple, present, cause }
+    }
+
+    /// Gives an input or makes a choice.
+    pub fn put(&mut self, node: usize, text: &str) -> Position {
+        self.write(node, text, true)
+    }
+
+    pub fn retract(&mut self, node: usize, text: &str) -> Position {
+        self.write(node, text, false)
+    }
+
+    /// Logs a record, whatever it says.
+    pub fn log(&mut self, node: usize, entry: Entry) -> Position {
+        let (time, node) = (self.clock(node), &mut self.nodes[node]);
+        let position = node.packer.next_position();
+        let record = Record { position, time, step: position, entry };
+        node.packer.push(&record);
+        node.records.push(record);
+        position
+    }
+
+    /// Logs an event without its effects, and goes on as if it were true.
+    pub fn forge(&mut self, node: usize, event: Event) -> Position {
+        let position = self.nodes[node].packer.next_position();
+        self.nodes[node].engine.restore(position, &event);
+        self.log_events(node, vec![event])
+    }
+
+    /// Logs a message as received, without its effects.
+    pub fn forge_receive(&mut self, node: usize, message: &Message) -> Position {
+        let Message { tuple, present, sent_at } = message.clone();
+        self.forge(node, Event { tuple, present, cause: Cause::Receive { sent_at } })
+    }
+
+    /// Ends a tick.
+    pub fn flush(&mut self, node: usize) {
+        for peer in self.nodes[node].engine.pending_peers() {
+            self.open(node, peer.index());
+        }
+        self.log(node, Entry::Flush);
+        self.run(node, |engine, at, out| engine.flush(at, out));
+    }
+
+    pub fn open(&mut self, node: usize, peer: usize) {
+        if self.nodes[node].outgoing[peer].is_none() {
+            let session = self.log(node, Entry::Open { peer: id(peer) });
+            self.nodes[node].outgoing[peer] =
+                Some((Cursor { session, until: session }, Vec::new()));
+        }
+    }
+
+    /// Signs for all that has been sent to a peer since the last batch.
+    pub fn batch(&mut self, from: usize, to: usize) -> Batch {
+        let (time, node) = (self.clock(from), &mut self.nodes[from]);
+        let position = node.packer.next_position();
+        let mut messages = Vec::new();
+        let sent = node.outgoing[to].as_mut().map(|(cursor, queue)| {
+            messages = std::mem::take(queue);
+            let from = std::mem::replace(&mut cursor.until, position);
+            let (count, hash) = (messages.len() as u32, Message::hash_all(&messages));
+            Span { session: cursor.session, from, until: position, count, hash }
+        });
+        let commitment =
+            Commitment { to: id(to), time, position, sent, received: node.incoming[to] };
+        Batch { commitment: node.signer.sign(commitment), messages }
+    }
+
+    /// Logs a batch's commitment alone.
+    pub fn admit(&mut self, to: usize, batch: &Batch) {
+        let commitment = Box::new(batch.commitment.clone());
+        let Some(Span { session, until, .. }) = commitment.body.sent else {
+            self.log(to, Entry::Ack(commitment));
+            return;
+        };
+        self.nodes[to].incoming[commitment.signer.index()] = Some(Cursor { session, until });
+        self.log(to, Entry::Batch(commitment));
+    }
+
+    pub fn accept(&mut self, to: usize, batch: &Batch) {
+        self.admit(to, batch);
+        batch.messages.iter().for_each(|message| self.receive(to, message));
+    }
+
+    pub fn receive(&mut self, node: usize, message: &Message) {
+        let Message { tuple, present, sent_at } = message.clone();
+        self.run(node, |engine, at, out| engine.receive(at, tuple, present, sent_at, out));
+    }
+
+    pub fn deliver(&mut self, from: usize, to: usize) {
+        let batch = self.batch(from, to);
+        self.accept(to, &batch);
+    }
+
+    /// Ends a tick, and signs its batch for a peer.
+    pub fn tell(&mut self, from: usize, to: usize) -> Batch {
+        self.flush(from);
+        self.batch(from, to)
+    }
+
+    /// Runs the network, a millisecond a hop, until nothing is left to send.
+    pub fn settle(&mut self) {
+        let is_queued = |stage: &Self, from: usize, to: usize| {
+            stage.nodes[from].outgoing[to].as_ref().is_some_and(|(_, queue)| !queue.is_empty())
+        };
+        loop {
+            for node in 0..NODES {
+                if self.nodes[node].engine.has_pending() {
+                    self.flush(node);
+                }
+            }
+            let due: Vec<_> = pairs().filter(|&(from, to)| is_queued(self, from, to)).collect();
+            self.now = self.now.plus_ms(1);
+            if due.is_empty() {
+                return;
+            }
+            due.into_iter().for_each(|(from, to)| self.deliver(from, to));
+        }
+    }
+
+    /// Each second has a heartbeat on every session, and ends a block.
+    pub fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.settle();
+            for (from, to) in pairs() {
+                if self.nodes[from].outgoing[to].is_some() {
+                    self.deliver(from, to);
+                }
+            }
+            self.close(1_000);
+        }
+    }
+
+    /// Lets time pass in silence, and ends a block at every node.
+    pub fn close(&mut self, ms: u64) {
+        self.now = self.now.plus_ms(ms);
+        (0..NODES).for_each(|node| self.close_block(node, self.now));
+        self.now = self.now.plus_ms(1);
+    }
+
+    pub fn close_block(&mut self, node: usize, closed: Time) {
+        let Node { packer, pages, signer, .. } = &mut self.nodes[node];
+        pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
+    }
+
+    /// From now on, `liar` says something else in place of each remark.
+    pub fn reword(&mut self, liar: usize, say: impl Fn(&Remark) -> Remark + 'static) {
+        self.meddle = Box::new(move |signer, _, mut reply| {
+            if let Some(word) = reply.word.as_mut().filter(|_| signer.node == id(liar)) {
+                word.body.remarks.iter_mut().for_each(|(_, remark)| *remark = say(remark));
+                *word = signer.sign(word.body.clone());
+            }
+            Some(reply)
+        });
+    }
+
+    pub fn why(&self, node: usize, text: &str) -> Answer {
+        self.ask(Subject::Why { node: id(node), pattern: self.pattern(text), change: None })
+    }
+
+    pub fn why_not(&self, node: usize, text: &str) -> Answer {
+        self.ask(Subject::WhyNot { node: id(node), pattern: self.pattern(text) })
+    }
+
+    /// Unlike `why`, this does not check the state at the end of the window as well.
+    pub fn why_event(&self, node: usize, position: Position) -> Answer {
+        self.ask(Subject::Event { node: id(node), position })
+    }
+
+    /// Asks about the moment at which the last block ended.
+    pub fn ask(&self, subject: Subject) -> Answer {
+        self.walk(self.question(subject)).1.answer
+    }
+
+    pub fn question(&self, subject: Subject) -> Question {
+        let at = self.now.minus_ms(1);
+        Question { subject, scope: Scope { from: at, to: at, lookback_ms: self.lookback_ms } }
+    }
+
+    /// Every answer must also check offline.
+    pub fn walk(&self, question: Question) -> (Walk, Verdict) {
+        let (rosters, signers) =
+            (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
+        let rows = (0..NODES).map(|node| Row::new(self.head(node), Vec::new()));
+        let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);
+        let mut walk =
+            Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap();
+        let verdict = walk.run(|source, request| {
+            let signer = &self.nodes[source.index()].signer;
+            let pages = &self.nodes[request.head.signer.index()].pages;
+            (self.meddle)(signer, request, serve(&self.cluster, signer, pages, request))
+        });
+        let offline = walk.proof().check(&self.cluster).unwrap().answer;
+        assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
+        (walk, verdict)
+    }
+
+    pub fn head(&self, node: usize) -> inquest_roster::Signed<Head> {
+        self.nodes[node].signer.sign(self.nodes[node].packer.head())
+    }
+
+    fn clock(&self, node: usize) -> Time {
+        Time(self.now.0.saturating_add_signed(self.nodes[node].skew_ms))
+    }
+
+    fn write(&mut self, node: usize, text: &str, present: bool) -> Position {
+        let tuple = self.tuple(text);
+        let kind = self.cluster.latest_program().table(tuple.table()).unwrap().kind;
+        let write =
+            if kind == inquest_rules::Kind::Choice { Engine::choose } else { Engine::input };
+        self.run(node, |engine, at, out| write(engine, at, tuple, present, out).unwrap())
+    }
+
+    fn run(
+        &mut self,
+        node: usize,
+        step: impl FnOnce(&mut Engine, Position, &mut Vec<Event>),
+    ) -> Position {
+        let (at, mut events) = (self.nodes[node].packer.next_position(), Vec::new());
+        step(&mut self.nodes[node].engine, at, &mut events);
+        self.log_events(node, events)
+    }
+
+    fn log_events(&mut self, node: usize, events: Vec<Event>) -> Position {
+        let first = self.nodes[node].packer.next_position();
+        for (sent_at, event) in (first..).zip(events) {
+            if event.tuple.is_outgoing() {
+                let tuple = event.tuple.mirrored(id(node));
+                let session = self.nodes[node].outgoing[event.tuple.peer().index()].as_mut();
+                session.unwrap().1.push(Message { tuple, present: event.present, sent_at });
+            }
+            self.log(node, Entry::Event { event, note: None });
+        }
+        first
+    }
+}
+
+/// What tests read off an answer.
+pub trait Reading {
+    /// Each fault as `node offence`.
+    fn named(&self) -> Vec<String>;
+    fn vertex(&self, node: usize, kind: Kind) -> &Vertex;
+    fn root_status(&self) -> Status;
+}
+
+impl Reading for Answer {
+    fn named(&self) -> Vec<String> {
+        self.faults.iter().map(|fault| format!("{} {}", fault.node, fault.offence)).collect()
+    }
+
+    fn vertex(&self, node: usize, kind: Kind) -> &Vertex {
+        let found = self.vertices.iter().find(|v| v.node == format!("r-{node}") && v.kind == kind);
+        found.unwrap_or_else(|| panic!("no {kind:?} at r-{node} in {self:#?}"))
+    }
+
+    fn root_status(&self) -> Status {
+        self.vertices[0].status
+    }
+}
+
+fn pairs() -> impl Iterator<Item = (usize, usize)> {
+    (0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to)))
+}

@@ -1,0 +1,116 @@
+//! Liars who pick their dates.
+
+use inquest_check::answer::{Kind, Status};
+use inquest_log::Entry;
+
+use crate::stage::{PREFIX, ROUTE, Reading, Stage};
+
+#[test]
+fn a_receive_dated_before_its_send_is_not_verified() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.now = stage.now.plus_ms(3_000);
+    stage.nodes[1].skew_ms = -2_000;
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    let answer = stage.why_event(1, stage.held(1, "advert(r-0)"));
+    assert_eq!(answer.root_status(), Status::Faulty);
+    assert_eq!(answer.named(), ["r-1 bad-batch"]);
+}
+
+#[test]
+fn a_send_dated_after_its_commitment_is_the_senders_fault() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.nodes[0].skew_ms = 500;
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.nodes[0].skew_ms = 0;
+    stage.deliver(0, 1);
+    stage.close(1_000);
+    let answer = stage.why_event(1, stage.held(1, "advert(r-0)"));
+    assert_eq!(answer.root_status(), Status::Verified);
+    assert_eq!(answer.vertex(0, Kind::Send).status, Status::Faulty);
+    assert_eq!(answer.named(), ["r-0 unreached"]);
+}
+
+/// `r-0` logs an offer that no route supports.
+fn baseless_offer(stage: &mut Stage) {
+    let link = stage.held(0, "link(r-1)");
+    stage.open(0, 1);
+    stage.log(0, Entry::Flush);
+    let text = format!("advert(to r-1, {PREFIX}, 0, [r-0])");
+    stage.forge(0, stage.derived(0, "export", &text, link, &[link, link]));
+}
+
+#[test]
+fn a_false_send_does_not_pass_by_waiting_out_the_lookback() {
+    for wait_ms in [8_000, 60_000] {
+        let mut stage = Stage::new(&[(0, 1, 1)]);
+        baseless_offer(&mut stage);
+        stage.close(wait_ms);
+        stage.deliver(0, 1);
+        stage.close(1_000);
+        stage.lookback_ms = 500;
+        let answer = stage.why_event(1, stage.held(1, "advert(r-0)"));
+        assert_eq!(answer.root_status(), Status::Verified);
+        assert_ne!(answer.vertex(0, Kind::Standing).status, Status::Verified, "{wait_ms} ms");
+    }
+}
+
+#[test]
+fn a_false_event_does_not_pass_by_a_date_far_ahead() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.nodes[0].skew_ms = 2 * stage.lookback_ms as i64;
+    let link = stage.put(0, "link(r-1, 2)");
+    let text = format!("route({PREFIX}, r-0, 0, [r-0])");
+    let route = stage.forge(0, stage.derived(0, "origin", &text, link, &[link]));
+    stage.close(1_000);
+    assert_eq!(stage.why_event(0, route).root_status(), Status::Faulty);
+}
+
+#[test]
+fn an_old_false_route_does_not_pass_as_just_selected() {
+    let mut stage = Stage::new(&[(0, 2, 1)]);
+    stage.nodes[0].skew_ms = 100_000;
+    let support = stage.put(0, "link(r-3, 1)");
+    let text = format!("route({PREFIX}, r-0, 0, [r-0])");
+    stage.forge(0, stage.derived(0, "origin", &text, support, &[support]));
+    stage.nodes[0].skew_ms = 0;
+    stage.close(1_000);
+    stage.close(20_000);
+    stage.put(0, "link(r-1, 1)");
+    stage.flush(0);
+    stage.close(1_000);
+    stage.lookback_ms = 10_000;
+    let answer = stage.why_event(0, stage.held(0, "advert(to r-1)"));
+    assert_eq!(answer.root_status(), Status::Faulty);
+}
+
+/// `r-1` signs a withdrawal before it has logged why, waits for the offer that `r-2` makes as a
+/// result, and logs that offer as the cause. All of it happens in one millisecond.
+#[test]
+fn a_circle_of_causes_is_not_verified() {
+    let start = || {
+        let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1), (2, 3, 5)]);
+        stage.put(3, &format!("originate({PREFIX})"));
+        stage.wait(1);
+        stage.put(0, &format!("originate({PREFIX})"));
+        stage.wait(1);
+        stage
+    };
+    // In a rehearsal r-1 withdraws because its link got dearer, and learns what r-2 will say.
+    let mut rehearsal = start();
+    rehearsal.put(1, "link(r-0, 20)");
+    let dearer = rehearsal.tell(1, 2);
+    rehearsal.accept(2, &dearer);
+    let offer = rehearsal.tell(2, 1);
+
+    let mut stage = start();
+    stage.put(1, "link(r-0, 20)");
+    stage.accept(1, &offer);
+    let withdrawal = stage.tell(1, 2);
+    stage.accept(2, &withdrawal);
+    assert_eq!(stage.tell(2, 1).messages, offer.messages);
+    stage.close(1_000);
+    let answer = stage.why_event(1, stage.held(1, ROUTE));
+    assert_eq!(answer.root_status(), Status::Unverified, "{answer:#?}");
+}
