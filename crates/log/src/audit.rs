@@ -12,6 +12,7 @@ use crate::header::{Digest, Part, Run};
 use crate::index::Index;
 use crate::probe::{Probe, Target};
 use crate::rows::{Row, Rows};
+use crate::tape::Tape;
 use crate::{Key, Log, Opened, Read, Record};
 
 /// Follows a log block by block, with the last version of every key in memory.
@@ -69,23 +70,25 @@ impl IndexAudit {
         } else {
             block.records.iter().for_each(|record| self.index.push(record));
             let own = self.index.close(positions.start, block.info.closed);
-            first_difference(&own, &block.own, true).map(|wrong| {
+            first_difference(own.iter(), &block.own, true).map(|wrong| {
                 let before = wrong.expected.max(wrong.found).map_or(0, |position| position + 1);
                 Discrepancy { before, ..wrong }
             })
         };
         let in_digest = match (header.digest, self.index.merged()) {
-            (Digest::Snapshot { .. }, _) => {
-                let run = self.index.snapshot(positions.end);
-                first_difference(&run, &block.digest, false).or_else(|| miscopied(&run, block))
-            }
+            (Digest::Snapshot { .. }, _) => self.index.snapshot(positions.end, |run| {
+                first_difference(run.iter(), &block.digest, false).or_else(|| miscopied(run, block))
+            }),
             (Digest::Merged { from, .. }, Some((due, rows))) if from == due => {
-                first_difference(rows, &block.digest, false)
+                first_difference(rows.iter(), &block.digest, false)
             }
             (Digest::Merged { from, .. }, _) => {
-                let rows =
-                    self.index.flattened().iter().filter(|row| row.position >= from).collect();
-                first_difference(&rows, &block.digest, false)
+                let all = self.index.flattened();
+                first_difference(
+                    all.iter().filter(|row| row.position >= from),
+                    &block.digest,
+                    false,
+                )
             }
             (Digest::None, _) => None,
         };
@@ -129,13 +132,17 @@ fn masked(block: &Opened) -> Option<Discrepancy> {
 }
 
 /// The first entry that only one of two runs has. In an own run, a key can have several.
-fn first_difference(expected: &Rows, found: &Rows, own: bool) -> Option<Discrepancy> {
-    fn entry(row: Row<'_>) -> (&[u8], Position, bool) {
-        (row.key, row.position, row.live)
-    }
-    let agreed =
-        expected.iter().zip(found.iter()).take_while(|&(a, b)| entry(a) == entry(b)).count();
-    let (expected, found) = (expected.get(agreed), found.get(agreed));
+fn first_difference<'a>(
+    expected: impl Iterator<Item = Row<'a>>,
+    found: &'a Rows,
+    own: bool,
+) -> Option<Discrepancy> {
+    let mut pairs =
+        std::iter::zip(expected.map(Some).chain([None]), found.iter().map(Some).chain([None]));
+    let (expected, found) = pairs.find(|pair| match pair {
+        (Some(a), Some(b)) => (a.position, a.live) != (b.position, b.live) || !same(a.key, b.key),
+        _ => true,
+    })?;
     let place = |row: Row| (Key::from_slice(row.key), if own { row.position } else { 0 });
     let first = expected.into_iter().chain(found).map(place).min()?;
     let position = |row: Option<Row>| row.filter(|&row| place(row) == first).map(|r| r.position);
@@ -144,12 +151,12 @@ fn first_difference(expected: &Rows, found: &Rows, own: bool) -> Option<Discrepa
 }
 
 /// A live record whose copy in the snapshot is wrong or missing.
-fn miscopied(run: &Rows, block: &Opened) -> Option<Discrepancy> {
+fn miscopied(run: &Tape, block: &Opened) -> Option<Discrepancy> {
     let mut copies = block.copies.iter().peekable();
     let row = run.live_by_position().find(|row| {
         while copies.next_if(|(position, _)| *position < row.position).is_some() {}
         let copy = copies.next_if(|(position, _)| *position == row.position);
-        copy.is_none_or(|(_, fingerprint)| fingerprint != row.payload())
+        copy.is_none_or(|(_, fingerprint)| fingerprint != row.payload)
     })?;
     Some(Discrepancy { found: Some(row.position), ..hidden(row, 0) })
 }

@@ -119,7 +119,9 @@ impl Log<'_> {
         let (info, previous) = (located.info.clone(), peaks.summary());
         let mut opened = Opened { info, records, previous, located, own, digest, copies };
         let expected = opened.info.positions.end - opened.info.positions.start;
-        opened.records.reserve(expected.min(1 << 16) as usize);
+        let expected = expected.min(1 << 17) as usize;
+        (opened.records, opened.own) =
+            (Vec::with_capacity(expected), Rows::with_capacity(expected, 16 * expected));
         let mut weight = 0;
         for part in [Part::Records, Part::Own, Part::Digest, Part::Copies] {
             let Some(tree) = opened.located.tree(part, self.pages) else { continue };

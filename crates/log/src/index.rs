@@ -3,9 +3,12 @@
 //! Blocks that have records are counted from the last snapshot. Block 8 of them carries a merged
 //! run over 8, block 64 over 64, and so on. In memory the runs merge as a binary counter carries.
 
+use std::mem::take;
+
 use inquest_roster::{Position, Time};
 
 use crate::rows::Rows;
+use crate::tape::Tape;
 use crate::{Entry, Log, Read, Record};
 
 /// A snapshot comes after at most this many blocks with records.
@@ -26,7 +29,7 @@ pub(crate) struct Index {
     pub age: u64,
     pub since: Time,
     /// The live keys at `epoch`.
-    base: Rows,
+    base: Tape,
     /// Oldest first.
     layers: Vec<Layer>,
     open: Rows,
@@ -36,7 +39,7 @@ pub(crate) struct Index {
 struct Layer {
     from: Position,
     blocks: u64,
-    rows: Rows,
+    rows: Tape,
 }
 
 impl Index {
@@ -54,7 +57,7 @@ impl Index {
             index.push(&record?);
         }
         index.open.sort_by_key();
-        index.base = std::mem::take(&mut index.open).lasts().collect();
+        index.base = take(&mut index.open).lasts().collect();
         let mut next = snapshot.end;
         while next < end {
             let block = log.block_at(next)?;
@@ -92,7 +95,9 @@ impl Index {
 
     /// Ends a block that has records, and gives its own run.
     pub fn close(&mut self, start: Position, closed: Time) -> Rows {
-        let next = Rows::with_capacity(self.open.len(), self.open.byte_len());
+        // The next block is likely to be of the same size, unless this one had a huge step.
+        let next =
+            Rows::with_capacity(self.open.len().min(1 << 16), self.open.byte_len().min(4 << 20));
         let mut own = std::mem::replace(&mut self.open, next);
         own.sort_by_key();
         self.add_layer(start, closed, own.lasts().collect());
@@ -101,19 +106,19 @@ impl Index {
 
     /// In place of `push` and `close`, for a block whose own run has been checked already.
     pub fn adopt(&mut self, own: &Rows, records: &[Record], start: Position, closed: Time) {
-        let mut last = Rows::default();
+        let (mut last, mut payload) = (Tape::default(), Vec::new());
         for row in own.lasts() {
-            last.push(row.key, row.position, row.live, |out| {
-                if row.live {
-                    (self.payload)(&records[(row.position - start) as usize], out);
-                }
-            });
+            payload.clear();
+            if row.live {
+                (self.payload)(&records[(row.position - start) as usize], &mut payload);
+            }
+            last.push(row.key, row.position, row.live, &payload);
         }
         self.add_layer(start, closed, last);
     }
 
     /// The merged run of the block just closed, with the position that it starts from.
-    pub fn merged(&self) -> Option<(Position, &Rows)> {
+    pub fn merged(&self) -> Option<(Position, &Tape)> {
         self.layers.last().filter(|top| top.blocks > 1).map(|top| (top.from, &top.rows))
     }
 
@@ -121,22 +126,30 @@ impl Index {
         self.base.len()
     }
 
+    /// At least as many rows as the next `close` will merge.
+    pub fn rows_to_merge(&self) -> usize {
+        let carried = self.age.max(1).trailing_zeros().max((self.age + 1).trailing_zeros());
+        let reached = |blocks: &mut u64, layer: &Layer| {
+            *blocks += layer.blocks;
+            (*blocks <= 1 << carried).then_some(layer.rows.len())
+        };
+        self.layers.iter().rev().scan(0, reached).sum()
+    }
+
     /// The live keys, and the tombstones since `epoch`.
-    pub fn flattened(&self) -> Rows {
-        let layers = self.layers.iter().rev().map(|layer| &layer.rows).chain([&self.base]);
-        layers.fold(Rows::default(), |newer, older| older.overlaid(&newer))
+    pub fn flattened(&self) -> Tape {
+        flatten(self.base.clone(), self.layers.clone())
     }
 
-    /// Starts a new epoch at `end`, and gives the snapshot's run.
-    pub fn snapshot(&mut self, end: Position) -> Rows {
-        let run = self.flattened();
-        (self.epoch, self.age, self.layers) = (end, 0, Vec::new());
-        self.base = run.iter().filter(|row| row.live).collect();
-        run
+    /// Starts a new epoch at `end`, and lends the snapshot's run to `read`.
+    pub fn snapshot<T>(&mut self, end: Position, read: impl FnOnce(&Tape) -> T) -> T {
+        let run = flatten(take(&mut self.base), take(&mut self.layers));
+        let result = read(&run);
+        (self.epoch, self.age, self.base) = (end, 0, run.without_tombstones());
+        result
     }
 
-    fn add_layer(&mut self, from: Position, closed: Time, mut rows: Rows) {
-        rows.shrink_to_fit();
+    fn add_layer(&mut self, from: Position, closed: Time, rows: Tape) {
         if self.age == 0 {
             self.since = closed;
         }
@@ -152,9 +165,14 @@ impl Index {
             && older.blocks == newer.blocks
             && newer.blocks < most
         {
-            older.rows = older.rows.overlaid(&newer.rows);
+            older.rows = take(&mut older.rows).overlaid(take(&mut newer.rows));
             older.blocks *= 2;
             self.layers.pop();
         }
     }
+}
+
+fn flatten(base: Tape, layers: Vec<Layer>) -> Tape {
+    let newest_first = layers.into_iter().rev().map(|layer| layer.rows).chain([base]);
+    newest_first.reduce(|newer, older| older.overlaid(newer)).unwrap_or_default()
 }

@@ -23,6 +23,7 @@ mod reader;
 mod record;
 mod rows;
 mod run;
+mod tape;
 mod tree;
 mod wire;
 mod writer;

@@ -7,7 +7,7 @@ use crate::header::{Contents, Digest, Header};
 use crate::history::{Peaks, Summary, peaks_of};
 use crate::index::{Index, MAX_AGE};
 use crate::page::{Kind, content_of, hash_of};
-use crate::rows::Rows;
+use crate::tape::Tape;
 use crate::writer::{ChunkTree, PageWriter};
 use crate::{Block, Extension, Head, Log, Packed, PageId, Read, Record};
 
@@ -85,9 +85,10 @@ impl Packer {
         self.next == self.head.end && self.next > 0 && now.ms_since(self.active) >= MAX_QUIET_MS
     }
 
-    /// Whether `close` would write a snapshot, which takes time in proportion to the whole state.
-    pub fn ends_in_snapshot(&self, closed: Time) -> bool {
-        self.next > self.head.end && self.snapshot_is_due(closed)
+    /// Whether `close` would write a snapshot, or sort and merge more than this many `rows`.
+    pub fn is_slow_to_close(&self, closed: Time, rows: usize) -> bool {
+        let records = (self.next - self.head.end) as usize;
+        records > 0 && (records + self.index.rows_to_merge() > rows || self.snapshot_is_due(closed))
     }
 
     /// An extension based at `head()`, to push later blocks on.
@@ -161,13 +162,12 @@ impl Packer {
 
     fn contents(&mut self, closed: Time) -> Option<Contents> {
         let records = self.chunks.finish(&mut self.out)?;
-        let own = self.out.run(&self.index.close(self.head.end, closed));
+        let own = self.out.run(self.index.close(self.head.end, closed).iter());
         let epoch = self.index.epoch;
         let digest = if self.snapshot_is_due(closed) {
-            let run = self.index.snapshot(self.next);
-            self.snapshot(&run)
+            self.index.snapshot(self.next, |run| write_snapshot(run, &mut self.out))
         } else if let Some((from, rows)) = self.index.merged() {
-            Digest::Merged { from, run: self.out.run(rows) }
+            Digest::Merged { from, run: self.out.run(rows.iter()) }
         } else {
             Digest::None
         };
@@ -182,13 +182,13 @@ impl Packer {
             || self.index.age >= MAX_AGE
             || closed.ms_since(self.index.since) >= MAX_EPOCH_MS
     }
+}
 
-    fn snapshot(&mut self, run: &Rows) -> Digest {
-        let mut tree = ChunkTree::new(Kind::Copies);
-        run.live_by_position().for_each(|row| tree.push(&row.record(), 0, &mut self.out));
-        let copies = tree.finish(&mut self.out);
-        Digest::Snapshot { run: self.out.run(run), copies }
-    }
+fn write_snapshot(run: &Tape, out: &mut PageWriter) -> Digest {
+    let mut tree = ChunkTree::new(Kind::Copies);
+    run.live_by_position().for_each(|row| tree.push(&row.record(), 0, out));
+    let copies = tree.finish(out);
+    Digest::Snapshot { run: out.run(run.iter()), copies }
 }
 
 /// For the block after `peaks`: its root, header and forks come first.

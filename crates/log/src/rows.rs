@@ -1,7 +1,5 @@
 //! Lists of keys, positions and payloads: runs and chunks as they are in memory.
 
-use std::cmp::Ordering;
-
 use inquest_roster::short::{self, same};
 use inquest_roster::{Position, Time};
 
@@ -30,23 +28,18 @@ pub(crate) struct Row<'a> {
     pub key: &'a [u8],
     pub position: Position,
     pub live: bool,
-    /// The key, then the payload.
-    bytes: &'a [u8],
+    pub payload: &'a [u8],
 }
 
-impl<'a> Row<'a> {
-    pub fn payload(&self) -> &'a [u8] {
-        &self.bytes[self.key.len()..]
-    }
-
+impl Row<'_> {
     /// The record's time, if the payload came from `put_body`.
     pub fn time(&self) -> Time {
-        Time(Input(&self.payload()[1..]).varint().expect("we wrote this row"))
+        Time(Input(&self.payload[1..]).varint().expect("we wrote this row"))
     }
 
     /// The record, if the payload came from `put_body`.
     pub fn record(&self) -> Record {
-        read_body(self.position, self.key, &mut Input(self.payload())).expect("we wrote this row")
+        read_body(self.position, self.key, &mut Input(self.payload)).expect("we wrote this row")
     }
 }
 
@@ -80,12 +73,6 @@ impl Rows {
         self.slots.iter().map(|slot| self.row(slot))
     }
 
-    pub fn live_by_position(&self) -> impl Iterator<Item = Row<'_>> {
-        let mut live: Vec<Slot> = self.slots.iter().filter(|slot| slot.live).copied().collect();
-        live.sort_unstable_by_key(|slot| slot.position);
-        live.into_iter().map(|slot| self.row(&slot))
-    }
-
     /// How many rows at the front satisfy `test`, which the later ones all fail.
     pub fn partition_point(&self, test: impl Fn(Row) -> bool) -> usize {
         self.slots.partition_point(|slot| test(self.row(slot)))
@@ -105,14 +92,6 @@ impl Rows {
         payload(&mut self.bytes);
         let (length, key_length) = ((self.bytes.len() - start) as u32, key.len() as u16);
         self.slots.push(Slot { position, start, length, key_length, live });
-    }
-
-    #[inline]
-    pub fn push_row(&mut self, row: Row) {
-        let Row { key, position, live, bytes } = row;
-        let (length, key_length) = (bytes.len() as u32, key.len() as u16);
-        self.slots.push(Slot { position, start: self.bytes.len(), length, key_length, live });
-        self.bytes.extend_from_slice(bytes);
     }
 
     pub fn shrink_to_fit(&mut self) {
@@ -141,37 +120,11 @@ impl Rows {
         keys.map(|slots| self.row(&slots[slots.len() - 1]))
     }
 
-    /// Merges two lists that are sorted by key. Where both have a key, `newer` wins.
-    pub fn overlaid(&self, newer: &Self) -> Self {
-        let bytes = self.bytes.len() + newer.bytes.len();
-        let mut merged = Self::with_capacity(self.len() + newer.len(), bytes);
-        let (mut old_index, mut new_index) = (0, 0);
-        while let (Some(old), Some(new)) = (self.get(old_index), newer.get(new_index)) {
-            let order = short::order(old.key, new.key);
-            merged.push_row(if order == Ordering::Less { old } else { new });
-            old_index += usize::from(order.is_le());
-            new_index += usize::from(order.is_ge());
-        }
-        let rest = self.iter().skip(old_index).chain(newer.iter().skip(new_index));
-        rest.for_each(|row| merged.push_row(row));
-        merged.shrink_to_fit();
-        merged
-    }
-
     #[inline]
     fn row(&self, slot: &Slot) -> Row<'_> {
         let bytes = &self.bytes[slot.start..][..slot.length as usize];
-        let key = &bytes[..usize::from(slot.key_length)];
-        Row { key, position: slot.position, live: slot.live, bytes }
-    }
-}
-
-impl<'a> FromIterator<Row<'a>> for Rows {
-    fn from_iter<I: IntoIterator<Item = Row<'a>>>(rows: I) -> Self {
-        let mut list = Self::default();
-        rows.into_iter().for_each(|row| list.push_row(row));
-        list.shrink_to_fit();
-        list
+        let (key, payload) = bytes.split_at(usize::from(slot.key_length));
+        Row { key, position: slot.position, live: slot.live, payload }
     }
 }
 

@@ -5,7 +5,7 @@ use inquest_roster::Position;
 use crate::chunk::ChunkWriter;
 use crate::header::Run;
 use crate::page::{Kind, content_of, hash_of};
-use crate::rows::Rows;
+use crate::rows::Row;
 use crate::tree::{Child, Link, Separator, Top};
 use crate::{Packed, PageId, Record, run};
 
@@ -19,9 +19,9 @@ pub(crate) struct PageWriter {
 }
 
 impl PageWriter {
-    pub fn run(&mut self, rows: &Rows) -> Option<Run> {
-        let spaces = rows.iter().fold(0, |spaces, row| spaces | Run::spaces_of(row.key));
-        let (mut rest, mut leaves) = (rows.iter(), Vec::new());
+    pub fn run<'a>(&mut self, rows: impl Iterator<Item = Row<'a>>) -> Option<Run> {
+        let (mut spaces, mut leaves) = (0, Vec::new());
+        let mut rest = rows.inspect(|row| spaces |= Run::spaces_of(row.key));
         while let Some(leaf) = run::encode(&mut rest) {
             leaves.push(self.child(leaf));
         }

@@ -24,7 +24,7 @@ pub use time::Time;
 
 /// The canonical bytes of a value, as signed, hashed and sent.
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types always serialize")
+    postcard::to_io(value, Vec::with_capacity(256)).expect("our types always serialize")
 }
 
 /// The inverse of [`encode`]. Trailing bytes are an error.

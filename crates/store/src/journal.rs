@@ -18,6 +18,7 @@ const ENTRY_HEADER_BYTES: usize = 8;
 
 /// After a burst, the file is cut back to this.
 const MAX_IDLE_BYTES: u64 = 16 << 20;
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 /// Call [`Journal::replay`] or [`Journal::reset`] before the first append.
 pub struct Journal {
@@ -80,6 +81,7 @@ impl Journal {
         synced.map_err(self.folder.failed("write", &self.name))?;
         self.durable_bytes += self.unsynced.len() as u64;
         self.unsynced.clear();
+        self.unsynced.shrink_to(KEPT_BUFFER_BYTES);
         Ok(())
     }
 

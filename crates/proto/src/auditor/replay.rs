@@ -127,6 +127,7 @@ impl Replay {
     fn end_block(&mut self, info: &BlockInfo, court: &mut Court) -> Read<()> {
         let end = info.positions.end;
         self.expected.clear();
+        self.expected.shrink_to(MAX_UNDONE_KEYS);
         if self.engine.has_pending() {
             self.engine.flush(end, &mut self.expected);
         }

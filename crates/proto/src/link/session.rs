@@ -104,6 +104,9 @@ impl Session {
     pub fn acknowledge(&mut self, now: Time, timing: &Timing, until: Position) -> bool {
         let count = self.count_before(until);
         self.queue.drain(..count);
+        if self.queue.is_empty() {
+            self.queue.shrink_to(MAX_BATCH_MESSAGES);
+        }
         while self.ages.pop_front_if(|(last, _)| *last < until).is_some() {}
         self.window.acknowledged(now, heartbeat_ms(timing), until);
         (self.acknowledged, self.next) = (until, self.next.max(until));

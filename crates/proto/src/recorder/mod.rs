@@ -43,8 +43,8 @@ const EARLY_CLOSE_MS: u64 = 40;
 const MAX_TICK_RECORDS: usize = 32_768;
 /// Packing a block with more records than this would hold up the tick's messages.
 const QUICK_BLOCK_RECORDS: u64 = 4_096;
-/// A block with a snapshot, or with more records than this, is packed off the recorder's thread.
-const LARGE_BLOCK_RECORDS: u64 = 1 << 17;
+/// A block with a snapshot, or with more rows to index than this, is packed on another thread.
+const LARGE_BLOCK_ROWS: usize = 1 << 17;
 /// How often to look whether that is done.
 const PACKING_POLL_MS: u64 = 40;
 /// A flush with more records than this may take a good part of the hold time.
@@ -228,7 +228,7 @@ impl Recorder {
             self.store_packed(now, false, storage)?;
         } else if let Some(packer) = self.scribe.packer.here().filter(|_| is_due) {
             let records = packer.next_position() - packer.head().end;
-            if records > LARGE_BLOCK_RECORDS || packer.ends_in_snapshot(self.scribe.time) {
+            if packer.is_slow_to_close(self.scribe.time, LARGE_BLOCK_ROWS) {
                 self.schedule_close(now);
                 self.next_poll = Some(now.steady.plus_ms(PACKING_POLL_MS));
                 self.scribe.close_aside();
