@@ -20,6 +20,10 @@ use crate::{
     Answer, Certified, Cluster, Evidence, Job, Question, Seal, Unproven, Verdict, Walk, Word,
 };
 
+/// A smaller proof is checked on the caller's thread. Each round waits for its slowest thread, so
+/// in a pool many small checks hold one another up.
+const PARALLEL_BYTES: usize = 1 << 20;
+
 /// The inputs of a walk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proof {
@@ -121,6 +125,10 @@ impl Proof {
         let then = cluster.up_to(version).ok_or(Rejected::OldRoster(version))?;
         let seal = self.seal.clone().certify(then.rosters())?;
         let mut walk = Walk::new(Arc::new(then), seal, self.question.clone())?;
+        let pages = self.logs.values().flat_map(|excerpt| &excerpt.pages);
+        if pages.map(|page| page.bytes.len()).sum::<usize>() < PARALLEL_BYTES {
+            return Ok(walk.drive(|jobs| jobs.iter_mut().for_each(|job| self.supply(job))));
+        }
         let verdict = walk.drive(|jobs| jobs.par_iter_mut().for_each(|job| self.supply(job)));
         // Freeing a large walk takes a while, and nobody need wait for that.
         rayon::spawn(move || drop(walk));
