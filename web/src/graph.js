@@ -73,6 +73,13 @@ export class Graph {
     return before.reverse().concat(vertex, after);
   }
 
+  /** Whether each step set off the next, or is why it never happened. @param {Vertex[]} path */
+  isTriggerPath(path) {
+    return path
+      .slice(1)
+      .every((next, at) => next.kind === "absent" || next.trigger === path[at]?.id);
+  }
+
   /**
    * The rows of a path: a vertex, or a run of vertices that is folded. Both ends are kept, and so
    * is each place where the status changes, something is missing, or the reader has asked to see.

@@ -15,6 +15,7 @@ const LANE_PX = 26;
 const WIDE_LANES = 12;
 const UNFOLD_STEPS = 20;
 const GAPS_IN_PLACE = 3;
+const TITLE = "Trigger path";
 
 /** @typedef {{element: HTMLElement, node?: string, vertex?: Vertex}} Row */
 
@@ -35,13 +36,17 @@ export class Lanes {
       this.#draw();
     });
     const option = el("label", "option", toggle, " Show verified sends and receives");
-    this.element = section("path", "Trigger path", option, this.#body);
+    this.element = section("path", TITLE, option, this.#body);
   }
 
   /** Marks `vertex`, and changes to its path if it is not on this one. @param {Vertex} vertex */
   show(vertex) {
     if (!this.#path.includes(vertex)) this.#path = this.graph.pathThrough(vertex);
     this.#wanted.selected = vertex;
+    const title = this.graph.isTriggerPath(this.#path)
+      ? TITLE
+      : "Path through a standing condition";
+    this.element.querySelector("h2")?.replaceChildren(title);
     this.#draw();
   }
 

@@ -81,6 +81,10 @@ test("the verdict comes first, and its permalink gives the same answer and step"
     [await text("#detail"), await text("#exports dd:nth-of-type(2)")],
     [step, digest],
   );
+
+  assert.equal(await text("#path h2"), "Trigger path");
+  await page.locator("#detail").getByRole("button", { name: "put link" }).click();
+  assert.equal(await text("#path h2"), "Path through a standing condition");
 });
 
 test("a user's text stays text, and the browser would refuse markup anyway", async () => {
