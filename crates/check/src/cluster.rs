@@ -63,10 +63,10 @@ impl Cluster {
         known.map(|roster| roster.timing.hold_ms).max().unwrap_or(u64::MAX)
     }
 
-    /// The longest that a correct node's send can take to be logged: it waits in a queue for the hold
-    /// time at most, and a batch older than that is refused.
+    /// The longest that a correct node's send can take to be logged: its wait in the queue, the age
+    /// at which its batch is refused, and as much again for a wrong clock.
     pub fn longest_transit_ms(&self) -> u64 {
-        self.longest_hold_ms(u32::MAX).saturating_mul(2)
+        self.longest_hold_ms(u32::MAX).saturating_mul(inquest_log::MAX_LAG_HOLDS + 2)
     }
 
     /// Whether the key of a statement had been replaced by `version`, so that a thief may hold it.

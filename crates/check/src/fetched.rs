@@ -30,6 +30,7 @@ pub(crate) struct Fetched {
     /// The pages that came from the cache.
     borrowed: RwLock<HashMap<PageId, Arc<Page>>>,
     weight: AtomicUsize,
+    max_weight: usize,
     used_bytes: AtomicUsize,
 }
 
@@ -43,11 +44,19 @@ struct Held {
 impl Fetched {
     pub fn new(log: NodeId, cache: Option<Arc<dyn PageCache>>) -> Self {
         let (pages, borrowed, weight, used_bytes) = Default::default();
-        Self { log, pages, cache, borrowed, weight, used_bytes }
+        Self { log, pages, cache, borrowed, weight, max_weight: MAX_WEIGHT, used_bytes }
     }
 
     /// Returns the id and hash of each page that unpacked, in order.
     pub fn add(&mut self, source: NodeId, packed: &[Packed]) -> Vec<(PageId, Hash)> {
+        // One source's junk must leave room for another's pages.
+        if *self.weight.get_mut() > self.max_weight / 2 {
+            self.keep(Held::is_used);
+        }
+        self.take(source, packed)
+    }
+
+    fn take(&mut self, source: NodeId, packed: &[Packed]) -> Vec<(PageId, Hash)> {
         let pages: Vec<_> = if packed.len() < PARALLEL_PAGES {
             packed.iter().filter_map(|packed| self.unpack(packed)).collect()
         } else {
@@ -67,7 +76,7 @@ impl Fetched {
     /// Takes the pages of a proof. A liar's log can have several under one id, and each is needed.
     pub fn restore(&mut self, used: &[Packed]) {
         let runs = used.chunk_by(|one, next| one.id != next.id);
-        (0..MAX_TWINS).zip(runs).for_each(|(source, run)| _ = self.add(NodeId(source), run));
+        (0..MAX_TWINS).zip(runs).for_each(|(source, run)| _ = self.take(NodeId(source), run));
     }
 
     /// Keeps what it has borrowed, and borrows no more.
@@ -77,9 +86,7 @@ impl Fetched {
 
     /// Frees the room that a source took with pages that proved to be of no use.
     pub fn forget_unused(&mut self, source: NodeId) {
-        let keep = |held: &mut Held| held.source != source || held.is_used();
-        self.pages.values_mut().for_each(|same_id| same_id.retain(keep));
-        self.weight = self.held().map(|held| held.page.weight()).sum::<usize>().into();
+        self.keep(|held| held.source != source || held.is_used());
     }
 
     /// What `source` need not send: genuine pages, and those that it has sent already.
@@ -114,12 +121,17 @@ impl Fetched {
         self.cache.is_some() || !self.pages.is_empty() || !self.borrowed.read().is_empty()
     }
 
+    fn keep(&mut self, wanted: impl Fn(&Held) -> bool) {
+        self.pages.values_mut().for_each(|same_id| same_id.retain(|held| wanted(held)));
+        self.weight = self.held().map(|held| held.page.weight()).sum::<usize>().into();
+    }
+
     fn held(&self) -> impl Iterator<Item = &Held> {
         self.pages.values().flatten()
     }
 
     fn unpack(&self, packed: &Packed) -> Option<Arc<Page>> {
-        if self.weight.load(Ordering::Relaxed) > MAX_WEIGHT {
+        if self.weight.load(Ordering::Relaxed) > self.max_weight {
             return None;
         }
         let cached = self.cached(packed.id).filter(|page| page.packed() == packed);
@@ -170,15 +182,28 @@ mod tests {
 
     use super::*;
 
+    /// The same id, with other content for each time.
+    fn root(closed: u64) -> Packed {
+        Packer::new().close(Time(closed), Incarnation([0; 8]), 0).pages.remove(0)
+    }
+
+    fn has(fetched: &Fetched, packed: &Packed) -> bool {
+        fetched.page(&Page::unpack(packed).unwrap().reference()).is_ok()
+    }
+
     #[test]
     fn a_proof_keeps_two_pages_under_one_id() {
-        let root =
-            |closed| Packer::new().close(Time(closed), Incarnation([0; 8]), 0).pages.remove(0);
-        let twins = [root(1), root(2)];
         let mut fetched = Fetched::new(NodeId(0), None);
-        fetched.restore(&twins);
-        for packed in &twins {
-            assert!(fetched.page(&Page::unpack(packed).unwrap().reference()).is_ok());
-        }
+        fetched.restore(&[root(1), root(2)]);
+        assert!(has(&fetched, &root(1)) && has(&fetched, &root(2)));
+    }
+
+    #[test]
+    fn junk_from_one_source_leaves_room_for_another() {
+        let mut fetched = Fetched { max_weight: 10_000, ..Fetched::new(NodeId(0), None) };
+        let junk: Vec<_> = (2..200).map(root).collect();
+        assert!(fetched.add(NodeId(1), &junk).len() < junk.len());
+        fetched.add(NodeId(2), &[root(1)]);
+        assert!(has(&fetched, &root(1)));
     }
 }

@@ -237,6 +237,10 @@ impl Facts for FactsAt<'_> {
         let live = self.view.live(pattern, self.before)?;
         Ok(tuples_matching(pattern, live.iter().map(|(_, record)| record)))
     }
+
+    fn too_costly(&self) -> Option<Unread> {
+        Some(Unread::TooLarge)
+    }
 }
 
 fn remembered<K: Eq + std::hash::Hash, V: Clone>(

@@ -8,6 +8,10 @@ use inquest_roster::{Hash, NodeId, Position, Signed, Statement, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
+/// A sender gives a session up when a message has waited this many hold times. Heartbeats keep older
+/// beliefs standing until then.
+pub const MAX_LAG_HOLDS: u64 = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commitment {
     pub to: NodeId,

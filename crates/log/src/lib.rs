@@ -31,7 +31,7 @@ mod writer;
 pub use audit::{Discrepancy, IndexAudit};
 pub use block::{Block, Opened, Outline};
 pub use codec::{Encoded, decode_records, encode_records};
-pub use commitment::{Batch, Commitment, Cursor, Message, Span};
+pub use commitment::{Batch, Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};
 pub use extension::{Abridged, Extension};
 pub use head::Head;
 pub use header::BlockInfo;

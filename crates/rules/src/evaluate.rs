@@ -1,6 +1,6 @@
 //! What the rules give on somebody else's state, found top-down.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -17,6 +17,10 @@ use crate::{Derivation, Kind, Pattern, Program, Tuple};
 /// When an `every` ranges over more rows than this, their partners are listed in one lookup.
 const FEW_LOOKUPS: usize = 16;
 
+/// One evaluation may pass over this many rows, and so many more for each that it has read.
+const FREE_ROWS: usize = 1 << 20;
+const PASSES_PER_ROW: usize = 8;
+
 /// A node's state at one instant.
 ///
 /// All that an evaluation reads comes through here, so an implementation bounds the work by
@@ -31,6 +35,11 @@ pub trait Facts {
     /// whereas one that is negated or counted can make a false one.
     fn joining(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Self::Error> {
         self.matching(pattern)
+    }
+
+    /// The error, if any, with which to end a join that grows much faster than what it reads.
+    fn too_costly(&self) -> Option<Self::Error> {
+        None
     }
 }
 
@@ -108,6 +117,7 @@ pub(crate) struct Reader<'a, F: Facts> {
     answers: RefCell<HashMap<(Pattern, bool), Listing>>,
     /// A listing that answers the exact lookups within its pattern.
     wide: RefCell<Option<(Pattern, Listing)>>,
+    rows_left: Cell<usize>,
 }
 
 type Listing = Rc<[(Position, Tuple)]>;
@@ -120,7 +130,13 @@ pub(crate) struct Listed {
 impl<'a, F: Facts> Reader<'a, F> {
     pub fn new(program: &'a Program, facts: &'a mut F) -> Self {
         let (answers, wide) = Default::default();
-        Self { program, facts: RefCell::new(Ok(facts)), answers, wide }
+        Self {
+            program,
+            facts: RefCell::new(Ok(facts)),
+            answers,
+            wide,
+            rows_left: Cell::new(FREE_ROWS),
+        }
     }
 
     pub fn finish<T>(self, result: T) -> Result<T, F::Error> {
@@ -146,7 +162,20 @@ impl<'a, F: Facts> Reader<'a, F> {
             Vec::new()
         });
         rows.retain(|(_, row)| pattern.matches(row) && self.program.validate(row, true).is_ok());
+        self.rows_left.update(|left| left.saturating_add(PASSES_PER_ROW * (1 + rows.len())));
         rows
+    }
+
+    /// Whether the solver may go on to pass over that many rows.
+    fn spend(&self, rows: usize) -> bool {
+        self.rows_left.update(|left| left.saturating_sub(rows));
+        let mut state = self.facts.borrow_mut();
+        if self.rows_left.get() == 0
+            && let Some(error) = state.as_ref().ok().and_then(|facts| facts.too_costly())
+        {
+            *state = Err(error);
+        }
+        state.is_ok()
     }
 
     fn pattern(&self, probe: &Probe, given: u32, env: &Env) -> Pattern {
@@ -173,7 +202,8 @@ impl<F: Facts> Source for Reader<'_, F> {
         let pattern = self.pattern(probe, probe.given, env);
         self.within_wide(&pattern).unwrap_or_else(|| {
             let listing = self.list_as(pattern, probe.place.is_some());
-            Listed { unread: 0..listing.len(), listing }
+            let end = if self.spend(listing.len()) { listing.len() } else { 0 };
+            Listed { unread: 0..end, listing }
         })
     }
 

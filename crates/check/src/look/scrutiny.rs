@@ -497,6 +497,10 @@ impl Facts for Scrutiny<'_> {
     fn joining(&mut self, pattern: &Pattern) -> Read<Vec<(Position, Tuple)>> {
         Ok(tuples_matching(pattern, self.read(pattern, self.joins_need)?))
     }
+
+    fn too_costly(&self) -> Option<Unread> {
+        Some(Unread::TooLarge)
+    }
 }
 
 impl Scrutinised {

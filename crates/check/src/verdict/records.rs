@@ -130,8 +130,8 @@ impl<'w> Graph<'w> {
         if send.record.time > batch.commitment.body.time {
             let commitment = Box::new(batch.commitment.clone());
             self.convict(node, &Claim::Unreached { commitment }, Some(at))
-        } else if send.standing && delay_ms > self.cluster.longest_transit_ms() {
-            Trust::unverified("it is dated long before it was received, and too old to be checked")
+        } else if delay_ms > self.cluster.longest_transit_ms() {
+            Trust::unverified("it is dated too long before it was received")
         } else {
             Trust::Verified
         }

@@ -4,6 +4,7 @@ mod absences;
 mod conditions;
 mod confrontation;
 mod files;
+mod limits;
 mod rosters;
 mod stage;
 mod times;

@@ -1,9 +1,10 @@
 //! Liars who pick their dates.
 
+use inquest_check::Subject;
 use inquest_check::answer::{Kind, Status};
 use inquest_log::Entry;
 
-use crate::stage::{PREFIX, ROUTE, Reading, Stage};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
 #[test]
 fn a_receive_dated_before_its_send_is_not_verified() {
@@ -43,7 +44,7 @@ fn baseless_offer(stage: &mut Stage) {
 
 #[test]
 fn a_false_send_does_not_pass_by_waiting_out_the_lookback() {
-    for wait_ms in [8_000, 60_000] {
+    for wait_ms in [8_000, 600_000] {
         let mut stage = Stage::new(&[(0, 1, 1)]);
         baseless_offer(&mut stage);
         stage.close(wait_ms);
@@ -54,6 +55,33 @@ fn a_false_send_does_not_pass_by_waiting_out_the_lookback() {
         assert_eq!(answer.root_status(), Status::Verified);
         assert_ne!(answer.vertex(0, Kind::Standing).status, Status::Verified, "{wait_ms} ms");
     }
+}
+
+/// `r-1` sends an offer after it was withdrawn, and dates it to when it still stood.
+#[test]
+fn a_send_cannot_be_dated_back_without_limit() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.put(1, "link(r-2, 1)");
+    stage.flush(1);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.close(600_000);
+    stage.deliver(1, 2);
+    stage.close(1_000);
+    let answer = stage.why_event(2, stage.held(2, "advert(r-1)"));
+    assert_eq!(answer.vertex(1, Kind::Send).status, Status::Unverified);
+    assert!(answer.root_causes.is_empty());
+}
+
+#[test]
+fn effects_follow_a_message_that_waited_in_a_long_queue() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.close(40_000);
+    stage.wait(1);
+    let answer = stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ROUTE)) });
+    assert_eq!(answer.vertex(1, Kind::Appear).status, Status::Verified);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use inquest_log::{Cursor, Message};
+use inquest_log::{Cursor, MAX_LAG_HOLDS, Message};
 use inquest_roster::{Position, Time, Timing};
 
 use super::session::{Cut, Session};
@@ -13,8 +13,6 @@ use super::{MAX_BATCH_MESSAGES, heartbeat_ms};
 const MAX_QUEUE_MESSAGES: usize = 1 << 18;
 /// Or when its peer has acknowledged nothing for this many hold times.
 const MAX_STALL_HOLDS: u64 = 2;
-/// Or when a message has waited this many. Heartbeats keep older beliefs standing until then.
-const MAX_LAG_HOLDS: u64 = 10;
 /// The wait before a new session doubles with each one that fails, up to this many heartbeats.
 const MAX_BACKOFF_HEARTBEATS: u64 = 8;
 
