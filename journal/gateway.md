@@ -11,7 +11,7 @@ average of 100 to 200. They show direction, and are no measure of the targets.
 | option | for one answer of 49,571 vertices | verdict |
 |---|---|---|
 | The answer as JSON | 16.6 MB, unchecked | For the page and scripts, which are told who checked it. |
-| A saved answer | 20.8 MB | It repeats what the proof gives, and rests on the gateway's signature for its question. |
+| A saved answer | 20.8 MB | Most of it repeats what the proof gives. |
 | Only the proof | About 3.1 MB, estimated from the difference less base64 | Chosen for `--gateway`. |
 | Relaying each request to the nodes | Not built | The client would pay every round trip, here 33. |
 
@@ -31,7 +31,7 @@ I guessed that the second check would be lost in the noise. `lab bench everyday 
 
 `Proof::check` ran each round of the walk on the shared thread pool and waited for its slowest job. That suits one large
 file. With fifty small checks a second on busy cores, I took those waits to be the queue, so proofs under 1 MiB now stay on
-the caller's thread. The comparison does not isolate this: the later build also gives smaller answers, and the load moved.
+the caller's thread. The comparison does not isolate this: the later runs also had smaller answers, the load moved, and the slowest run was being profiled.
 
 A gap remains. The client has no page cache, so it unpacks and hashes every page, and the benchmark is one client doing
 the checking of fifty. A cache there is the next thing to try.
