@@ -79,6 +79,7 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
     let mut answer: Answer = serde_json::from_str(&read_text(&args.file)?)
         .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
     (answer.proof, answer.signature) = (None, None);
+    eprintln!("This is what the file says. `inquest check {name}` checks it.");
     match (args.format, args.unfold.as_deref()) {
         (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),
         (Some(Format::Prov), _) => exit::print_json(&export::prov(&answer))?,
@@ -97,6 +98,5 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
             }
         }
     }
-    eprintln!("This is what the file says. `inquest check {name}` checks it.");
     Ok(ExitCode::SUCCESS)
 }

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use inquest_net::{Change, Dir};
 use inquest_query::{Asker, BadQuery};
+use inquest_rules::Kind;
 
 use crate::exit;
 
@@ -30,6 +31,10 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
                 program.parse_key(text, roster)
             };
             let tuple = tuple.map_err(|error| BadQuery::Tuple { text: text.clone(), error })?;
+            let kind = program.table(tuple.table()).map(|table| table.kind);
+            if matches!(kind, Some(Kind::Derived | Kind::Message)) {
+                return Err(BadQuery::Usage("only inputs can be given; the rules make the rest"));
+            }
             Ok(Change { tuple, present })
         };
         let changes: Result<Vec<_>, BadQuery> = args.tuples.iter().map(change).collect();

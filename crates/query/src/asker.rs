@@ -59,7 +59,7 @@ pub enum AskError {
     NoSeal,
     #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected" } else { "" })]
     Refused { refused: Refused, stalled: bool },
-    #[error("{node}: {error}")]
+    #[error("{node}: {error}{}", if matches!(.error, CallError::Unreachable(_)) { "; is that node running?" } else { "" })]
     Call { node: String, error: CallError },
     #[error("{0} did not confirm in time; the change may or may not be saved")]
     Unconfirmed(String),
@@ -183,6 +183,8 @@ impl Asker {
         let cluster = self.cluster();
         let notaries = cluster.rosters().duties().notaries();
         let chosen: Vec<_> = notaries.choose_multiple(&mut rand::rng(), PUBLISH_TO).collect();
+        // Notaries would hold these against the new key.
+        let evidence = evidence.iter().filter(|evidence| !evidence.is_inherited(&cluster));
         let calls = itertools::iproduct!(evidence, chosen).map(|(evidence, &notary)| async move {
             self.client().call(notary, &Request::Accuse(Box::new(evidence.clone()))).await
         });

@@ -23,7 +23,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use inquest_log::{
-    Commitment, Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Touched, Unread,
+    Commitment, Head, Log, Packed, Page, PageId, PageRef, PageSet, Pages, Read, Touched, Unread,
 };
 use inquest_roster::{Forged, Hash, NodeId, Position, Signed};
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,21 @@ impl Evidence {
             Self::TwoVotes(votes) => votes[0].roster_version,
             Self::Damage(damaged) => damaged.roster_version,
         }
+    }
+
+    /// Whether the blocks that it cites say that they were written under a key that the head's has
+    /// replaced. A readmitted machine signs heads over the lies of the one before it.
+    pub fn is_inherited(&self, cluster: &Cluster) -> bool {
+        let Self::Log { head, pages, .. } = self else { return false };
+        let key = |version| Some(cluster.rosters().version(version)?.member(head.signer)?.key);
+        let numbers: HashSet<_> = pages.iter().map(|page| page.id.block).collect();
+        let pages = Metered::new(pages);
+        let log = Log::new(&head.body, &pages);
+        let blocks = numbers.into_iter().filter_map(|number| log.block(number).ok());
+        let newest = blocks.map(|block| block.roster_version).max();
+        newest.is_some_and(|newest| {
+            newest < head.roster_version && key(newest) != key(head.roster_version)
+        })
     }
 
     /// Checks the evidence with nothing but the roster.

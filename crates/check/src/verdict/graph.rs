@@ -190,7 +190,16 @@ impl<'w> Graph<'w> {
                 let reason = self.jobs.get(&node).and_then(|job| job.unheard.as_deref());
                 self.gap(node, under, reason.unwrap_or("its log could not be fetched"), true);
             }
-            Unread::Unsealed => self.gap(node, under, "it has not sealed its log that far", true),
+            Unread::Unsealed => {
+                let closed = self.seal.row(node).map(|row| row.head.body.closed);
+                let is_active = self.cluster.roster().is_active(node);
+                let reason = match closed {
+                    None => "it has sealed nothing".to_owned(),
+                    Some(end) if is_active => format!("it has sealed its log only up to {end}"),
+                    Some(end) => format!("the roster excludes it, and its log ends at {end}"),
+                };
+                self.gap(node, under, &reason, is_active);
+            }
             Unread::TooLarge => {
                 self.gap(
                     node,

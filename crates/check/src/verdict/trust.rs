@@ -1,6 +1,7 @@
 //! What holds of the graph as a whole: connection, root causes and the outcome of a why-not.
 
 use inquest_log::Entry;
+use inquest_roster::NodeId;
 use inquest_rules::Cause;
 use itertools::Itertools;
 
@@ -90,8 +91,22 @@ impl Graph<'_> {
     /// Whatever kept back something that existed comes first. Inputs that were never given are
     /// everywhere in a why-not, so they count only if nothing did.
     fn ranked_obstacles(&self) -> impl Iterator<Item = (Outcome, usize)> {
-        let rank = |&(outcome, at): &(Outcome, usize)| match outcome {
+        // While a prefix flaps, the last route can go in the wake of the last announcement. Then
+        // the retraction of that announcement is what keeps it away.
+        let mut obstacles = self.obstacles.iter();
+        let removal =
+            obstacles.find(|&&(o, at)| o == Outcome::Withdrawn && self.vertices[at].depth <= 1);
+        let triggers =
+            std::iter::successors(removal.map(|&(_, at)| at), |&at| self.vertices[at].trigger);
+        let origin = triggers.take(self.vertices.len()).last();
+        let undoes_origin = move |at| {
+            origin.is_some_and(|origin| {
+                origin != at && self.key_of(origin).is_some_and(|key| Some(key) == self.key_of(at))
+            })
+        };
+        let rank = move |&(outcome, at): &(Outcome, usize)| match outcome {
             Outcome::NeverOriginated => 3,
+            Outcome::Withdrawn if undoes_origin(at) => 0,
             Outcome::Withdrawn if self.vertices[at].depth > 1 => 2,
             Outcome::Withdrawn => 1,
             _ => 0,
@@ -99,6 +114,11 @@ impl Graph<'_> {
         let kept_back = self.obstacles.iter().any(|obstacle| rank(obstacle) <= 1);
         let worst = if kept_back { 1 } else { 3 };
         self.obstacles.iter().copied().filter(move |o| rank(o) <= worst).sorted_by_key(rank)
+    }
+
+    fn key_of(&self, at: usize) -> Option<(NodeId, &[u8])> {
+        let Body::Step(step) = self.vertices[at].body else { return None };
+        Some((self.vertices[at].id.node(), step.record.entry.event()?.tuple.key()))
     }
 
     fn is_verified(&self, at: usize) -> bool {

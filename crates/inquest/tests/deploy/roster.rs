@@ -67,6 +67,22 @@ fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
 }
 
 #[test]
+fn a_node_moves_to_another_address_and_leaves_its_data_behind() {
+    let mut site = routed(5);
+    let before = site.sealed_now();
+    let (digest, address) = (explain(&site, "10.4.0.0/16", before), site.free_address());
+    site.run(&["roster", "move", "r-1", &address.to_string()]);
+    site.kill("r-1");
+    fs::remove_dir_all(site.dir.data_path("r-1")).unwrap();
+    fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
+    site.start("r-1");
+    site.await_ready("r-1");
+    site.put("r-0", "originate(10.5.0.0/16)");
+    site.await_holding("r-2", "route(10.5.0.0/16", true);
+    assert_eq!(explain(&site, "10.4.0.0/16", before), digest);
+}
+
+#[test]
 fn new_rules_reach_a_node_that_was_down_and_an_old_roster_file() {
     let mut site = routed(5);
     let old_roster = fs::read(site.dir.roster_path()).unwrap();

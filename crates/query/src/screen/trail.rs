@@ -9,6 +9,8 @@ use super::{Screen, deed, printable, words};
 
 /// The most rows at each end of a trail. Those between are counted.
 const ROWS_AT_EACH_END: usize = 4;
+/// The most causes of one vertex that a tree shows. The trigger comes first.
+const MAX_BRANCHES: usize = 6;
 
 struct Branch<'a> {
     vertex: &'a Vertex,
@@ -21,11 +23,12 @@ struct Branch<'a> {
 impl<'a> Screen<'a> {
     /// A vertex and its causes as a tree, `depth` levels deep. None if there is no such vertex.
     pub fn unfolded(mut self, id: &str, depth: usize) -> Option<String> {
-        for Branch { vertex, level, role, first } in self.tree(id, depth)? {
+        for Branch { vertex, level, role, first } in self.tree(id, depth, MAX_BRANCHES)? {
             let rest = match vertex.causes.len() {
                 0 => String::new(),
                 _ if !first => "  (see above)".to_owned(),
                 causes if level == depth => format!("  (+{causes} causes)"),
+                causes if causes > MAX_BRANCHES => format!("  ({MAX_BRANCHES} of {causes} causes)"),
                 _ => String::new(),
             };
             let (indent, row) = ("  ".repeat(level), self.row(vertex, deed(vertex)));
@@ -34,13 +37,13 @@ impl<'a> Screen<'a> {
         Some(self.text)
     }
 
-    /// The vertices of [`Screen::unfolded`], each once.
+    /// The vertices within `depth` levels of one, each once, however many they are.
     pub fn unfolded_vertices(&self, id: &str, depth: usize) -> Option<Vec<&'a Vertex>> {
-        let branches = self.tree(id, depth)?.into_iter();
+        let branches = self.tree(id, depth, usize::MAX)?.into_iter();
         Some(branches.filter(|branch| branch.first).map(|branch| branch.vertex).collect())
     }
 
-    fn tree(&self, id: &str, depth: usize) -> Option<Vec<Branch<'a>>> {
+    fn tree(&self, id: &str, depth: usize, width: usize) -> Option<Vec<Branch<'a>>> {
         let mut stack = vec![(*self.by_id.get(id)?, 0, "")];
         let (mut shown, mut tree) = (HashSet::default(), Vec::new());
         while let Some((vertex, level, role)) = stack.pop() {
@@ -50,7 +53,7 @@ impl<'a> Screen<'a> {
                 let role = |id| if vertex.trigger.as_ref() == Some(id) { "* " } else { "- " };
                 let cause =
                     |id: &'a String| Some((*self.by_id.get(id.as_str())?, level + 1, role(id)));
-                stack.extend(vertex.causes.iter().rev().filter_map(cause));
+                stack.extend(vertex.causes.iter().take(width).rev().filter_map(cause));
             }
         }
         Some(tree)

@@ -71,7 +71,7 @@ pub fn outcome(outcome: Outcome) -> &'static str {
     match outcome {
         Outcome::NeverOriginated => "never originated",
         Outcome::Withdrawn => "it was taken away earlier",
-        Outcome::Filtered => "filtered",
+        Outcome::Filtered => "filtered or blocked",
         Outcome::NeverSent => "never sent though owed",
         Outcome::SentNotReceived => "sent but not received",
         Outcome::LostSelection => "received but lost the selection",
