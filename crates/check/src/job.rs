@@ -113,6 +113,7 @@ impl Job {
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
+        self.heard.expects_word = self.takes_word && self.unheard.is_none();
         if self.pages.may_have_any() || !self.heard.words.is_empty() || self.unheard.is_some() {
             self.run_pending();
         }
@@ -135,6 +136,7 @@ impl Job {
 
     /// Takes a reply, which moved `bytes` in all.
     pub fn accept(&mut self, source: NodeId, reply: &Reply, bytes: usize) -> Progress {
+        self.heard.expects_word = false;
         self.round_trips += 1;
         self.bytes += bytes as u64;
         let (used, finished) = (self.pages.used_bytes(), self.found.len());
@@ -221,7 +223,11 @@ impl Job {
                 let cut = frame.explore(&view, tasks, seen, &mut report);
                 found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));
             }
-            Err(error) => tasks.into_iter().for_each(|task| _ = report(task, Err(error), &[])),
+            Err(error) => {
+                let (stuck, free): (Vec<_>, _) = tasks.into_iter().partition(Task::needs_focus);
+                stuck.into_iter().for_each(|task| _ = report(task, Err(error), &[]));
+                frame.explore(&view, free, seen, &mut report);
+            }
         }
     }
 
@@ -233,8 +239,8 @@ impl Job {
     }
 
     fn abandon(&mut self) {
-        let lost = PageRef { id: PageId { block: 0, index: 0 }, hash: Hash::default() };
-        self.found.extend(self.pending.drain(..).map(|task| (task, Err(Unread::Missing(lost)))));
+        self.found
+            .extend(self.pending.drain(..).map(|task| (task, Err(Unread::Missing(PageRef::NONE)))));
     }
 
     fn evidence_in(&self, reply: &Reply, listed: &[(PageId, Hash)]) -> Option<Evidence> {

@@ -6,7 +6,7 @@
 //! in any case. If they differ, the verdict reads both logs. No cause is ever taken on a word.
 
 use foldhash::HashMap;
-use inquest_log::{Head, Message, Read};
+use inquest_log::{Head, Message, PageRef, Read, Unread};
 use inquest_roster::{Hash, Position, Signed, Signer, Statement};
 use inquest_rules::Pattern;
 use parking_lot::Mutex;
@@ -57,6 +57,9 @@ pub(crate) struct Speaker<'a> {
 #[derive(Default)]
 pub(crate) struct Listener {
     pub words: Vec<Signed<Word>>,
+    /// While set, a topic that has not been spoken of waits for the next reply. Proving it from
+    /// cached pages costs far more than being told, and mostly ends at a page that is not there.
+    pub expects_word: bool,
     said: HashMap<Topic, Remark>,
     proven: Mutex<HashMap<Topic, Remark>>,
 }
@@ -144,6 +147,9 @@ impl Hearsay for Listener {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
         if let Some(remark) = self.said.get(&topic) {
             return Ok(remark.clone());
+        }
+        if self.expects_word {
+            return Err(Unread::Missing(PageRef::NONE));
         }
         let remark = prove(&topic)?;
         self.proven.lock().insert(topic, remark.clone());

@@ -18,6 +18,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use inquest_net::Dir;
 
+/// A question makes many small objects on many threads, which the system allocator is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// One question keeps about this many threads busy, and more only slow the start.
 const MAX_THREADS: usize = 8;
 

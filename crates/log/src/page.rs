@@ -81,6 +81,11 @@ pub(crate) enum Body {
     Leaf(Kind, Rows, Extent),
 }
 
+impl PageRef {
+    /// Stands for a page that is lacking before anyone knows which.
+    pub const NONE: Self = Self { id: PageId { block: u64::MAX, index: 0 }, hash: Hash([0; 32]) };
+}
+
 impl Packed {
     /// Compresses any content, whether or not it makes sense.
     pub fn new(id: PageId, content: &[u8]) -> Self {

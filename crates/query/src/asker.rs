@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use inquest_check::answer::Stats;
 use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
     Walk, save_answer,
@@ -194,7 +195,13 @@ impl Asker {
 
     /// The text of a saved answer, under this operator's signature.
     pub fn save(&self, answer: &Answer, proof: &Proof) -> String {
-        save_answer(answer, proof, &self.0.key)
+        // Pages that came after a log was given up may fill a gap, and the file must match its proof.
+        let fuller = (!answer.complete).then(|| proof.check(&self.cluster()).ok()).flatten();
+        let fuller = fuller.map(|mut fuller| {
+            fuller.answer.stats = Stats { nodes: fuller.answer.stats.nodes, ..answer.stats };
+            fuller.answer
+        });
+        save_answer(fuller.as_ref().unwrap_or(answer), proof, &self.0.key)
     }
 }
 

@@ -7,7 +7,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::Semaphore;
 
 /// A question with more findings than this is huge, and so is a reply with more pages.
-const HUGE_FINDINGS: usize = 20_000;
+const HUGE_FINDINGS: usize = 2_000;
 const HUGE_PAGES: usize = 400;
 const STACK_BYTES: usize = 32 << 20;
 const NICENESS: i32 = 5;

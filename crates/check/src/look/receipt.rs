@@ -105,9 +105,12 @@ impl Receipt {
             );
         };
         if let Some(index) = batch.messages.iter().position(|message| message.sent_at == sent_at) {
-            let hidden = Claim::Unindexed { position: receives[index], before };
-            if hidden.holds(view)? {
-                return Ok(Self::Offence(hidden));
+            let hidden = |before| Claim::Unindexed { position: receives[index], before };
+            let block_end = view.log.block_at(receives[index])?.positions.end;
+            if let Some(claim) =
+                first_that_holds(view, [before, receives[index] + 1, block_end].map(hidden))?
+            {
+                return Ok(Self::Offence(claim));
             }
             // A sender's index can hide a withdrawal that the node got before the lookback.
             let (key, received) = (batch.messages[index].tuple.key(), receives[index]);

@@ -104,7 +104,8 @@ impl<'w> Graph<'w> {
     ) -> Trust {
         let belief = Tuple::new(key, &[]);
         let (peer, send) = (belief.peer(), Key::from_slice(belief.mirrored(node).key()));
-        let unsettled = Trust::unverified(format!("{} disputes what it was told", self.name(peer)));
+        let unsettled =
+            Trust::unverified(format!("{} and it disagree on what was sent", self.name(peer)));
         let last_sent = Look::LastSent { key: Box::new(send.clone()), cursor };
         let Some(&Finding::Position(sent_at)) = self.look(peer, last_sent, under) else {
             return unsettled;
@@ -185,9 +186,11 @@ impl<'w> Graph<'w> {
         for (index, key) in heard.disagreements(&sent.standing).enumerate() {
             if index == MAX_DISPUTES || matches!(trust, Trust::Faulty(_)) {
                 let peer = self.name(heard.peer);
-                trust.lower_to(Trust::unverified(format!(
-                    "{peer} disputes much of what it was told"
-                )));
+                let reason = format!("{peer} and it disagree on more than can be settled");
+                if trust == Trust::Verified {
+                    self.gap(heard.peer, under, &reason, false);
+                }
+                trust.lower_to(Trust::Unverified(reason));
                 break;
             }
             trust.lower_to(self.dispute(node, key, (heard.before, link.cursor), under));
