@@ -44,6 +44,10 @@ pub struct Options {
     /// everyday: ask through an `inquest serve` process over HTTP, and check its proofs again here
     #[arg(long, conflicts_with_all = ["cold", "round_trip_ms"])]
     pub gateway: bool,
+    /// everyday: make routes disappear by filters nearby. The chase after a withdrawal, which is
+    /// the default, often makes an answer of thousands of vertices
+    #[arg(long)]
+    pub small: bool,
     /// everyday: kill every node of one machine during a burst
     #[arg(long)]
     pub kill_machine: bool,

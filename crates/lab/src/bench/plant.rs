@@ -93,11 +93,11 @@ impl Bench {
         let mut causes = Vec::new();
         for (index, plot) in plots.iter_mut().enumerate().take(2 * PLOTS) {
             let (flips, second_origin) = (index < PLOTS, self.any_correct());
-            causes.push(plot.originate(
-                self,
-                if flips { second_origin } else { origins[index] },
-                flips,
-            ));
+            causes.push(match (flips, self.options.small) {
+                (true, _) => vec![plot.originate(self, second_origin, true)],
+                (false, true) => self.cut_off(plot).1,
+                (false, false) => vec![plot.originate(self, origins[index], false)],
+            });
         }
         let changed = self.write(&mut plots).await?;
         let since_change = self.settled(changed).await?;
@@ -281,7 +281,7 @@ impl Bench {
         &mut self,
         plot: &Plot,
         before: &[Option<Route>],
-        cause: &Mark,
+        causes: &[Mark],
         scope: Scope,
     ) -> Result<Vec<Case>> {
         let (after, pattern) = (plot.routes(), self.pattern(&format!("route({})", plot.prefix))?);
@@ -289,10 +289,13 @@ impl Bench {
         nodes.shuffle(&mut self.rng);
         let case = |node: NodeId| {
             let (old, new) = (before[node.index()].as_ref()?, after[node.index()].as_ref());
+            if self.options.small && new.is_some() && causes.len() > 1 {
+                return None;
+            }
             let change = Some(if new.is_some() { ChangeKind::Flip } else { ChangeKind::Disappear });
             let subject = Subject::Why { node, pattern: pattern.clone(), change };
             let path = [&old.path[..], new.map_or(&[], |new| &new.path)].concat();
-            let expected = || plot.expect(vec![cause.clone()], &path, node);
+            let expected = || plot.expect(causes.to_vec(), &path, node);
             (Some(old) != new)
                 .then(|| Case { question: Question { subject, scope }, expected: expected() })
         };
