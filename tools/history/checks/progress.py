@@ -1,8 +1,9 @@
 """A failure may cost time, but only so much."""
 
+import re
 from itertools import pairwise
 
-from ..record import QUESTIONS, WRITES, Call, History, seconds
+from ..record import QUESTIONS, WRITES, Call, History, Json, seconds
 from ..timeline import SILENCING, Timeline
 from . import Findings
 
@@ -117,13 +118,16 @@ def the_sealed_past_is_not_refused(history: History) -> Findings:
 
 
 def gaps_fill_after_healing(history: History) -> Findings:
-    """Once all has been well for 20 s, only a liar's log or lost data can be missing."""
+    """Once all has been well for 20 s, a gap is at a liar, or is for good and has a culprit.
+
+    The culprit is a node that the gap names, and that did lie or have its disk hurt.
+    """
     timeline = Timeline(history)
     for call in history.of(*QUESTIONS, "audit"):
         if call.reply and not timeline.during(call.start - RECOVERY_S, call.end):
-            lost = {fault["node"] for fault in call.reply["faults"]}
+            culprits = timeline.hurt_disks(call.end) | set(history.setup.liars)
             gaps = [gap for gap in call.reply["missing"] if history.is_correct(gap["node"])]
-            gaps = [gap for gap in gaps if gap.get("retry", True) or gap["node"] not in lost]
+            gaps = [gap for gap in gaps if gap.get("retry", True) or not culprits & _named(gap)]
             yield f"[{call}] still lacks {gaps[0]}" if gaps else None
 
 
@@ -131,6 +135,10 @@ def operations_work(history: History) -> Findings:
     """Nodes start again, roster changes go through, and a second process on a folder exits."""
     for fault in history.faults:
         yield f"{fault.kind} of {fault.targets}: {fault.surprise}" if fault.surprise else None
+
+
+def _named(gap: Json) -> set[str]:
+    return {gap["node"], *re.findall(r"r-\d+", gap["reason"])}
 
 
 def _with_quorum(history: History, for_s: float) -> list[Call]:

@@ -167,6 +167,14 @@ class JudgeTest(unittest.TestCase):
         self.calls["partial"].start = self.calls["partial"].end = 161
         self.caught_by("gaps_fill_after_healing")
 
+    def test_a_gap_for_good_needs_a_culprit(self) -> None:
+        self.calls["partial"].start = self.calls["partial"].end = 161
+        gap = {**GAP, "node": "r-1", "retry": False, "reason": "r-3 may have lost its disk"}
+        self.calls["partial"].reply["missing"] = [gap]
+        self.assertEqual(self.broken(), set())
+        gap["reason"] = "r-4 may have lost its disk"
+        self.caught_by("gaps_fill_after_healing")
+
     def test_a_gap_at_a_liar_may_stay(self) -> None:
         self.calls["partial"].start = self.calls["partial"].end = 161
         self.calls["partial"].reply["missing"] = [{**GAP, "node": "r-7"}]
