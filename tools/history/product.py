@@ -114,6 +114,8 @@ def _parse(output: str) -> Json:
         reply: Json = json.loads(output)
     except ValueError:
         return {}
+    if "error" in reply:
+        return {}
     if "vertices" in reply:
         rows = reply["vertices"]
         reply["vertices"] = [Vertex._make(row[name] for name in Vertex._fields) for row in rows]
