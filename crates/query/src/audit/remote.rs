@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inquest_check::{Claim, Evidence, Frame, Lookup, Row, Scope, Task};
 use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Touched, Unread};
@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A source that takes longer loses its turn, or one that drips could drag an audit out for minutes.
+const SLOW: Duration = Duration::from_millis(150);
 /// The most packed bytes that stay in memory. Unpacked pages take several times as much.
 const MAX_KEPT_BYTES: usize = 64 << 20;
 const READ_AHEAD_BLOCKS: u64 = 64;
@@ -80,9 +82,9 @@ impl Remote {
         Evidence::false_reply(head, reply.served.as_ref()?, &listed, &truth.to_set(), &wrong)
     }
 
-    /// From the first source, which goes to the back if it has nothing.
+    /// From the first source, which goes to the back if it is slow or has nothing.
     fn fetch(&self, state: &mut State, Range { start: from, end: until }: Range<u64>) -> bool {
-        let source = state.sources[0];
+        let (source, asked) = (state.sources[0], Instant::now());
         let blocks = match self.call(source, &Request::Blocks { owner: self.owner, from, until }) {
             Some(Response::Blocks(blocks)) if !blocks.is_empty() => blocks,
             _ => {
@@ -90,6 +92,7 @@ impl Remote {
                 return false;
             }
         };
+        state.sources.rotate_left(usize::from(asked.elapsed() > SLOW));
         while state.kept_bytes > MAX_KEPT_BYTES
             && let Some((oldest, bytes)) = state.kept.pop_front()
         {
