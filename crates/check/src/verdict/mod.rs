@@ -21,7 +21,7 @@ mod trust;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Standing};
 use inquest_rules::Pattern;
 
 use self::graph::{Body, Graph, Id, Trust};
@@ -103,12 +103,13 @@ impl<'w> Graph<'w> {
             Subject::Get { node, pattern } => self.list_held(*node, pattern),
             Subject::Find { pattern } => {
                 let (seal, from) = (self.seal, self.question.scope.from);
-                let roster = self.cluster.roster();
-                // A node that left before the window held nothing in it.
+                // A node that retired before the window held nothing in it. A quarantined one may
+                // be readmitted, and then it did.
                 let lived = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= from);
-                for (node, _) in roster.members().filter(|&(n, _)| roster.is_active(n) || lived(n))
-                {
-                    self.list_held(node, pattern);
+                for (node, member) in self.cluster.roster().members() {
+                    if member.standing != Standing::Retired || lived(node) {
+                        self.list_held(node, pattern);
+                    }
                 }
                 Some(())
             }
