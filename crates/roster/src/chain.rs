@@ -145,7 +145,7 @@ impl Rosters {
     fn push(&mut self, roster: Roster, signature: Signature) -> Result<(), RosterError> {
         let version = roster.version;
         let fingerprint = self.fingerprint_with(&roster);
-        if !self.root.verifies(&fingerprint.0, &signature) {
+        if self.root.is_weak() || !self.root.verifies(&fingerprint.0, &signature) {
             return Err(RosterError::Unsigned(version));
         }
         self.admits(&roster).map_err(|reason| RosterError::Invalid { version, reason })?;
@@ -167,6 +167,9 @@ impl Rosters {
         for (name, key) in nodes.chain(operators) {
             if !names.insert(name) || !keys.insert(key) {
                 return Err(format!("the name or key of `{name}` is used twice"));
+            }
+            if key.is_weak() {
+                return Err(format!("anyone can sign for the key of `{name}`; make a real one"));
             }
         }
         let earlier = self.versions.last().map_or(&[][..], |version| &version.roster.nodes);

@@ -19,6 +19,13 @@ impl PublicKey {
             || batch_verifies(&[(*self, *signature, message.to_vec())])
     }
 
+    /// Whether it is a point of small order, for which ZIP 215 lets anyone sign anything.
+    pub(crate) fn is_weak(&self) -> bool {
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        SMALL_ORDER.contains(&hex::encode(y).as_str())
+    }
+
     /// The same as [`Self::verifies`] on each, at half the cost.
     pub(crate) fn all_verify(signed: &[(Self, Signature, Vec<u8>)]) -> bool {
         if signed.len() < MIN_BATCH {
@@ -29,6 +36,17 @@ impl PublicKey {
 }
 
 const MIN_BATCH: usize = 4;
+
+/// The y of each point of small order, and the two that can also be written as y + p.
+const SMALL_ORDER: [&str; 7] = [
+    "0000000000000000000000000000000000000000000000000000000000000000",
+    "0100000000000000000000000000000000000000000000000000000000000000",
+    "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+];
 
 fn batch_verifies(signed: &[(PublicKey, Signature, Vec<u8>)]) -> bool {
     let mut batch = ed25519_zebra::batch::Verifier::new();
@@ -118,5 +136,51 @@ mod tests {
         assert!(UnparsedPublicKey::new(&ED25519, &key.0).verify(b"", bent.as_bytes()).is_err());
         assert!(key.verifies(b"", &bent));
         assert!(PublicKey::all_verify(&[batch(), vec![(key, bent, Vec::new())]].concat()));
+    }
+
+    /// The 14 encodings of ZIP 215's test vectors.
+    fn weak_keys() -> impl Iterator<Item = PublicKey> {
+        SMALL_ORDER.into_iter().flat_map(|y| {
+            [0, 0x80].map(|sign| {
+                let mut key: [u8; 32] = hex::FromHex::from_hex(y).unwrap();
+                key[31] |= sign;
+                PublicKey(key)
+            })
+        })
+    }
+
+    #[test]
+    fn edge_cases_fare_the_same_alone_and_in_a_batch() {
+        let agreed = |one: (PublicKey, Signature, Vec<u8>)| {
+            let alone = one.0.verifies(&one.2, &one.1);
+            assert_eq!(alone, PublicKey::all_verify(&[batch(), vec![one]].concat()));
+            alone
+        };
+        for (key, r) in weak_keys().flat_map(|key| weak_keys().map(move |r| (key, r.0))) {
+            assert!(agreed((key, Signature([r, [0; 32]]), b"anything".to_vec())));
+        }
+        // Adding the group's order to S gives a signature that only a careless check takes.
+        let order = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
+        let (key, mut signature, message) = batch().remove(0);
+        let mut carry = 0;
+        for (byte, added) in signature.0[1].iter_mut().zip(hex::decode(order).unwrap()) {
+            let sum = u16::from(*byte) + u16::from(added) + carry;
+            (*byte, carry) = (sum as u8, sum >> 8);
+        }
+        assert!(!agreed((key, signature, message)));
+    }
+
+    #[test]
+    fn a_roster_lists_no_key_that_anyone_can_sign_for() {
+        use crate::{Member, Roster, Rosters, Standing, Timing};
+        let found = |key| {
+            let (name, address) = ("r-0".into(), "host:1".into());
+            let nodes = vec![Member { name, key, address, standing: Standing::Active }];
+            let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
+            let roster = Roster { version: 0, nodes, operators, program, timing };
+            Rosters::found(&SecretKey::from_seed([9; 32]), roster)
+        };
+        assert!(found(batch()[0].0).is_ok());
+        assert!(weak_keys().all(|key| found(key).unwrap_err().to_string().contains("anyone")));
     }
 }
