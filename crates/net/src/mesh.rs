@@ -256,10 +256,11 @@ impl Mesh {
         };
         tokio::select! {
             biased;
+            // First, since a busy peer spends the task's whole budget, and then no later branch runs.
+            () = self.revoked(key, Party::Node(node)) => {}
             Err(error) = write => tracing::debug!("node {}: {}", node.0, explain(&error)),
             Err(error) = read => tracing::debug!("node {}: {}", node.0, explain(&error)),
             Some(_) = async { Some(accepted.as_mut()?.changed().await) } => {}
-            () = self.revoked(key, Party::Node(node)) => {}
             () = idle => {}
         }
 
@@ -289,9 +290,9 @@ impl Mesh {
         );
         tokio::select! {
             biased;
+            () = self.revoked(operator.key, Party::Operator(operator.clone())) => {}
             _ = wire.write(writer, &outbox) => {}
             _ = read => {}
-            () = self.revoked(operator.key, Party::Operator(operator.clone())) => {}
         }
         outbox.close();
     }

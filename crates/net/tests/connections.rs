@@ -161,6 +161,21 @@ async fn a_removed_operator_loses_an_open_connection() {
 }
 
 #[tokio::test]
+async fn a_rotated_key_loses_a_connection_however_busy() {
+    let (rosters, first, mut second) = pair().await;
+    (0..50_000).for_each(|_| first.mesh.send(NodeId(1), Lane::Quick, "x".into()));
+    second.inbox.recv().await.unwrap();
+    let mut next = Roster { version: 1, ..rosters.latest().clone() };
+    next.nodes[0].key = key(STRANGER).public();
+    second.mesh.set_rosters(rosters.extended(&key(ROOT), next).unwrap());
+    let delivered = second.inbox.len();
+    while !second.mesh.connected_peers().is_empty() {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(second.inbox.len(), delivered);
+}
+
+#[tokio::test]
 async fn the_queue_for_a_stuck_peer_is_bounded() {
     let (rosters, [listener, _never_accepts]) = roster_of_two().await;
     let node = start(key(0), &rosters, listener);
