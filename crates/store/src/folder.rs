@@ -127,8 +127,16 @@ pub(crate) fn intact(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 fn make_durably(disk: &dyn Disk, path: &Path) -> io::Result<()> {
+    let changed = changed_by_making(disk, path);
     disk.make_directory(path)?;
-    path.parent().map_or(Ok(()), |parent| disk.sync_directory(parent))
+    changed.into_iter().try_for_each(|directory| disk.sync_directory(directory))
+}
+
+/// The parents of `path`, up to the first that exists.
+fn changed_by_making<'a>(disk: &dyn Disk, path: &'a Path) -> Vec<&'a Path> {
+    let is_missing = |it: &&Path| disk.list(it).is_err_and(|e| e.kind() == ErrorKind::NotFound);
+    let missing = path.ancestors().skip(1).take_while(is_missing).count();
+    path.ancestors().skip(1).take(missing + 1).collect()
 }
 
 fn described(error: io::Error, verb: &str, path: &Path) -> io::Error {
@@ -175,5 +183,15 @@ mod tests {
         disk.folder().save("note", b"content").unwrap();
         assert!(disk.flip_bit("note"));
         assert_eq!(disk.folder().load("note").unwrap(), None);
+    }
+
+    #[test]
+    fn every_parent_that_gains_an_entry_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (top, nodes) = (directory.path(), directory.path().join("nodes"));
+        let data = nodes.join("r-0");
+        assert_eq!(changed_by_making(&RealDisk, &data), [&*nodes, top]);
+        Folder::open(&data).unwrap();
+        assert_eq!(changed_by_making(&RealDisk, &data), [&*nodes]);
     }
 }
