@@ -126,6 +126,8 @@ impl Seals {
         }
         let mut known = self.known.lock();
         if let Ok(seal) = certified
+            && let Seal { header, certificate, .. } = seal.seal()
+            && certificate.has_correct_signer(header, known.cluster.rosters())
             && known.seal.as_ref().is_none_or(|old| old.height() < seal.height())
         {
             (known.seal, known.helpful) = (Some(seal), Some(from));

@@ -210,7 +210,8 @@ impl Reporter {
         if excerpt.node != self.signer.node || excerpt.header.height <= self.height {
             return;
         }
-        if excerpt.verify(&self.rosters).is_err() {
+        let vouched = excerpt.certificate.has_correct_signer(&excerpt.header, &self.rosters);
+        if !vouched || excerpt.verify(&self.rosters).is_err() {
             return;
         }
         (self.height, self.row) = (excerpt.header.height, excerpt.row.clone());
@@ -241,6 +242,7 @@ impl Reporter {
     fn seal(&mut self, seal: Arc<Seal>, out: &mut Vec<ReporterOutput>) {
         if self.fetch_at.is_some()
             && seal.header.height >= self.height
+            && seal.certificate.has_correct_signer(&seal.header, &self.rosters)
             && let Ok(certified) = Arc::unwrap_or_clone(seal).certify(&self.rosters)
         {
             self.fetch_at = None;

@@ -4,10 +4,12 @@
 mod fleet;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fleet::{Fleet, Lie};
-use inquest_roster::{NodeId, Standing};
-use inquest_seal::Saved;
+use inquest_check::seal::Seal;
+use inquest_roster::{Incarnation, NodeId, Signer, Standing};
+use inquest_seal::{Ledger, Message, Saved};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -253,6 +255,31 @@ fn the_committee_follows_the_roster() {
         assert!(fleet.run(10_000) < 10_000 && fleet.is_healthy());
         assert!(fleet.machine(wiped).latest().is_some_and(|seal| seal.header.roster_version == 2));
     }
+}
+
+/// Of 20 nodes one may lie, and that one was the whole of the first committee.
+#[test]
+fn notaries_that_have_handed_over_can_seal_no_more() {
+    let (mut fleet, founder) = (healthy(1, 1), NodeId(0));
+    let first = fleet.rosters.clone();
+    fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
+    fleet.start_all();
+    fleet.run_until(10_000, Fleet::is_healthy);
+    let signer = Signer::new(fleet::key(founder), &first, founder, Incarnation([1; 8]));
+    let forged = Seal::signed_by([&signer], &first, 1_000_000, fleet.now(), []);
+    let vouched = |seal: &Seal| seal.certificate.has_correct_signer(&seal.header, &fleet.rosters);
+    assert!(vouched(fleet.promises.latest()) && !vouched(&forged));
+
+    let (now, seal) = (fleet.now(), Arc::new(forged));
+    let ledger = Arc::new(Ledger { seal: seal.clone(), peaks: Default::default() });
+    for machine in &mut fleet.machines[1..] {
+        machine.fetch_seal(now);
+        machine.deliver(now.0 * 1_000, founder, Message::Seal(seal.clone()));
+        machine.deliver(now.0 * 1_000, founder, Message::Latest(ledger.clone()));
+    }
+    fleet.run(5_000);
+    assert!(fleet.is_healthy() && fleet.promises.height() < 100);
+    assert!(fleet.machines.iter().all(|machine| machine.fetched < Some(100)));
 }
 
 /// One notary runs twice, another keeps losing its disk, the rest crash, and the cuts keep moving.

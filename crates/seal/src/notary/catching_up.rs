@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use inquest_check::seal::Header;
 use inquest_roster::NodeId;
 
 use super::Notary;
@@ -18,7 +19,7 @@ impl Notary {
     pub(super) fn on_latest(&mut self, from: NodeId, ledger: Arc<Ledger>) {
         let header = &ledger.seal.header;
         let known = self.rosters.version(header.next_roster_version).is_some();
-        if header.height < self.height.number || !known {
+        if header.height < self.height.number || !known || self.is_usurped(header) {
             return;
         }
         match Tip::checked(ledger, &self.rosters) {
@@ -28,6 +29,13 @@ impl Notary {
             }
             None => self.shun(from),
         }
+    }
+
+    /// Whether the header is for other notaries to sign than those whose turn it can be.
+    pub(super) fn is_usurped(&self, header: &Header) -> bool {
+        let (height, version) = (self.height.number, self.height.roster_version);
+        (header.height == height && header.roster_version != version)
+            || (header.height > height && header.roster_version < version)
     }
 
     /// The notaries that this one knows may all have handed over, so it asks one of the newest.

@@ -73,10 +73,11 @@ impl Notary {
         self.serve_wants();
     }
 
-    /// Whether a quorum has signed it, under roster versions that this notary has.
+    /// Whether a quorum has signed it, under roster versions that this notary has. Notaries that
+    /// have handed over count no longer.
     pub(super) fn is_genuine(&mut self, from: NodeId, phase: Phase, quorum: &Quorum) -> bool {
         let Quorum { header, votes } = quorum;
-        if self.rosters.version(header.next_roster_version).is_none() {
+        if self.rosters.version(header.next_roster_version).is_none() || self.is_usurped(header) {
             return false;
         }
         let genuine = from == self.me() || votes.verify(header, phase, &self.rosters).is_ok();
