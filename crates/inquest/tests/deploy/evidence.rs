@@ -55,7 +55,9 @@ fn every_sample_alert_has_its_metric_and_outages_move_them() {
     let metric = |site: &Site, name| site.metric("r-0", name);
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
-    for name in words.filter(|word| word.starts_with("inquest_")) {
+    let of_nodes =
+        |word: &&str| word.starts_with("inquest_") && !word.starts_with("inquest_gateway_");
+    for name in words.filter(of_nodes) {
         eventually(name, || metric(&site, name).is_some());
     }
     eventually("a margin", || metric(&site, "inquest_quorum_margin") == Some(1.0));

@@ -135,11 +135,12 @@ impl<'a> Screen<'a> {
         let (changed, messages) = (changes.len(), messages.len());
         let summary = format!("{changed} changes on {nodes} nodes, {live} still live");
         self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
-        self.rows(
-            changes.iter().map(|&vertex| (vertex, 0)).sorted_by_key(|(v, _)| &v.time).collect(),
-        );
-        let live = changes.into_iter().filter(|vertex| vertex.live == Some(true));
-        let tables = live.into_group_map_by(|vertex| vertex.tuple.split('(').next());
+        let (live, undone): (Vec<_>, Vec<_>) =
+            changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
+        // What still stands is what an operator has to deal with.
+        let shown = if live.is_empty() { &undone } else { &live };
+        self.rows(shown.iter().map(|&vertex| (vertex, 0)).collect());
+        let tables = live.into_iter().into_group_map_by(|vertex| vertex.tuple.split('(').next());
         let tables =
             tables.into_iter().sorted_by_key(|(table, live)| (Reverse(live.len()), *table));
         let lines = tables.map(|(table, live)| {
@@ -201,7 +202,11 @@ impl<'a> Screen<'a> {
             self.line(if index == 0 { "CAUSE" } else { "" }, text);
         }
         if causes.is_empty() && !self.answer.is_clean() {
-            self.line("CAUSE", "not established: the trail ends at the fault or gap below");
+            let liar = self.answer.faults.iter().find(|fault| fault.on_trigger_path);
+            let end = liar.map_or("the gap or fault below".to_owned(), |fault| {
+                format!("a fault of {}", fault.node)
+            });
+            self.line("CAUSE", format!("not established: the trail ends at {end}"));
         }
     }
 

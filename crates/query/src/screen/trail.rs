@@ -70,6 +70,11 @@ impl<'a> Screen<'a> {
         {
             path.push(vertex);
         }
+        // What a false step cites is no cause.
+        let first_false = path.iter().position(|vertex| vertex.status == Status::Faulty);
+        path.truncate(
+            first_false.filter(|_| root.kind != Kind::Absent).map_or(path.len(), |at| at + 1),
+        );
         let is_end = |index| index == 0 || index + 1 == path.len();
         let is_message = |vertex: &Vertex| matches!(vertex.kind, Kind::Send | Kind::Receive);
         let mut rows: Vec<(&Vertex, usize)> = Vec::new();
@@ -110,13 +115,12 @@ impl<'a> Screen<'a> {
             self.clock(&vertex.time, "%T%.3f")
         };
         let mut row = format!("{time:<12}  {:<7} {deed}", vertex.node);
-        match vertex.live {
-            None => row.extend(words::runner_up(vertex)),
-            Some(true) => row += "  (still live)",
-            Some(false) => {}
-        }
+        row.extend(words::runner_up(vertex).filter(|_| vertex.live.is_none()));
         match (vertex.status, &vertex.reason) {
             (Status::Faulty, _) => row += "  [FAULTY]",
+            (Status::Unverified, Some(reason)) if self.text.contains(reason) => {
+                row += "  [UNVERIFIED]"
+            }
             (Status::Unverified, Some(reason)) => _ = write!(row, "  [UNVERIFIED: {reason}]"),
             _ => {}
         }
