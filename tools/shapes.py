@@ -39,7 +39,7 @@ class Cluster:
 
     def status(self):
         command = [self.binary, "--dir", self.folder, "--json", "status"]
-        return json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+        return json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
 
     def events(self):
         return {node["name"]: node["events"] for node in self.status()["nodes"]}
@@ -68,13 +68,14 @@ class Cluster:
 
     def measure(self, label, names, work):
         """Prints the means over the named nodes, while `work` runs."""
+
         def read():
             events = self.events()
             return time.time(), sum(events[n] for n in names), sum(map(self.cpu_s, names))
 
         before = read()
         work()
-        seconds, events, cpu_s = (after - was for after, was in zip(read(), before))
+        seconds, events, cpu_s = (after - was for after, was in zip(read(), before, strict=True))
         count, status = len(names), self.status()
         report(
             label,
@@ -116,7 +117,10 @@ def hub(cluster, peers=600):
 
 def coordinator(cluster, workers=256):
     cluster.run("lab", "up", "--nodes", workers + 1)
-    parents = lambda task: [f"t{task - workers + 1}"] if task >= workers else []
+
+    def parents(task):
+        return [f"t{task - workers + 1}"] if task >= workers else []
+
     tasks = [{"id": f"t{n}", "name": f"t{n}", "parents": parents(n)} for n in range(20 * workers)]
     file = cluster.folder / "job.json"
     file.write_text(json.dumps({"workflow": {"specification": {"tasks": tasks}}}))
@@ -135,10 +139,16 @@ def flap(cluster, prefixes=1_000_000):
     # r-3 prefers r-1, falls back on r-2, and tells r-4.
     cluster.up([(0, 1, 1), (0, 2, 1), (1, 3, 1), (2, 3, 2), (3, 4, 1)])
     for first in range(0, prefixes, TUPLES_A_WRITE):
-        cluster.run("put", "r-0", *originations(range(first, min(first + TUPLES_A_WRITE, prefixes))))
+        cluster.run(
+            "put", "r-0", *originations(range(first, min(first + TUPLES_A_WRITE, prefixes)))
+        )
     cluster.settle()
-    for label, write in [("down", ["drop", "r-3", "link(r-1)"]), ("up", ["put", "r-3", "link(r-1, 1)"])]:
-        def work():
+    for label, write in [
+        ("down", ["drop", "r-3", "link(r-1)"]),
+        ("up", ["put", "r-3", "link(r-1, 1)"]),
+    ]:
+
+        def work(label=label, write=write):
             started = time.time()
             try:
                 cluster.run(*write)

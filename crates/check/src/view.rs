@@ -31,11 +31,13 @@ pub struct View<'a> {
 /// Lookups that many looks of one question repeat.
 #[derive(Default)]
 pub struct Memo {
-    speakers: RwLock<HashMap<(Position, Position), Arc<[NodeId]>>>,
-    positions: RwLock<HashMap<Time, Position>>,
-    blocks: RwLock<HashMap<Time, Range<Position>>>,
-    states: RwLock<HashMap<(Vec<u8>, Position), Arc<[Version]>>>,
+    speakers: Remembered<(Position, Position), Arc<[NodeId]>>,
+    positions: Remembered<Time, Position>,
+    blocks: Remembered<Time, Range<Position>>,
+    states: Remembered<(Vec<u8>, Position), Arc<[Version]>>,
 }
+
+type Remembered<K, V> = RwLock<HashMap<K, V>>;
 
 /// An open session, as its receiver's log has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -244,7 +246,7 @@ impl Facts for FactsAt<'_> {
 }
 
 fn remembered<K: Eq + std::hash::Hash, V: Clone>(
-    memo: &RwLock<HashMap<K, V>>,
+    memo: &Remembered<K, V>,
     key: K,
     read: impl FnOnce() -> Read<V>,
 ) -> Read<V> {

@@ -49,7 +49,13 @@ pub trait Hearsay: Sync {
 /// The owner's side: reads remarks from a view whose pages are not sent.
 pub(crate) struct Speaker<'a> {
     view: View<'a>,
-    said: Mutex<(Vec<(Topic, Remark)>, HashMap<Topic, usize>)>,
+    said: Mutex<Said>,
+}
+
+#[derive(Default)]
+struct Said {
+    remarks: Vec<(Topic, Remark)>,
+    index: HashMap<Topic, usize>,
 }
 
 /// The asker's side. A topic has one remark for a whole walk, so that repeating the walk offline,
@@ -93,7 +99,7 @@ impl<'a> Speaker<'a> {
 
     /// The first `limit` remarks, if there are any.
     pub fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Word>> {
-        let mut remarks = std::mem::take(&mut self.said.lock().0);
+        let mut remarks = std::mem::take(&mut self.said.lock().remarks);
         remarks.truncate(limit);
         (!remarks.is_empty()).then(|| signer.sign(Word { root: self.view.head.body.root, remarks }))
     }
@@ -101,14 +107,14 @@ impl<'a> Speaker<'a> {
 
 impl Hearsay for Speaker<'_> {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
-        if let (remarks, index) = &*self.said.lock()
+        if let Said { remarks, index } = &*self.said.lock()
             && let Some(&known) = index.get(&topic)
         {
             return Ok(remarks[known].1.clone());
         }
         // The asker must see for itself why a lookup fails.
         let Ok(remark) = topic.read(&self.view) else { return prove(&topic) };
-        let (remarks, index) = &mut *self.said.lock();
+        let Said { remarks, index } = &mut *self.said.lock();
         index.insert(topic.clone(), remarks.len());
         remarks.push((topic, remark.clone()));
         Ok(remark)

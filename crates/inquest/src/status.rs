@@ -66,7 +66,7 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
 fn summary(fleet: &Fleet) -> String {
     let names = |names: &[String]| match names.len() {
         0 => "none".to_owned(),
-        ..=LISTED => names.join(", "),
+        1..=LISTED => names.join(", "),
         all => format!("{} and {} more", names[..LISTED].join(", "), all - LISTED),
     };
     let at_fault = |kind| {

@@ -51,11 +51,6 @@ impl App {
         self.0.report()
     }
 
-    /// The recorder's own account of itself, as of its last block.
-    pub fn recorder_status(&self) -> proto::Status {
-        self.0.status.borrow().clone()
-    }
-
     /// Waits until the node records.
     pub async fn recording(&self) {
         let _ = self.0.status.subscribe().wait_for(|now| now.phase == Phase::Recording).await;

@@ -40,8 +40,6 @@ pub use value::{Type, Value};
 
 /// Path-vector routing.
 pub const ROUTING: &str = include_str!("../../../programs/routing.rules");
-/// Batch jobs.
-pub const JOBS: &str = include_str!("../../../programs/jobs.rules");
 /// Routing and jobs in one program.
 pub const STANDARD: &str = concat!(
     include_str!("../../../programs/routing.rules"),
