@@ -144,6 +144,8 @@ impl Proof {
             let unheard = excerpt.and_then(|excerpt| excerpt.unheard.clone());
             job.unheard = Some(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
         }
+        // Counted so that a deep walk prefetches here too, and has work for every core.
+        job.round_trips += 1;
         job.work();
     }
 }

@@ -284,7 +284,10 @@ fn describe_link(entry: &Entry, roster: &Roster) -> (Kind, String, String) {
             );
         }
         Entry::Lost => (String::new(), "it lost its whole log".to_owned()),
-        _ => (String::new(), "a link record, which causes nothing".to_owned()),
+        _ => {
+            let note = "bookkeeping, which cannot be a cause".to_owned();
+            return (Kind::Reset, "a tick or a peer's commitment".to_owned(), note);
+        }
     };
     (Kind::Reset, format!("reset({peer})"), note)
 }

@@ -12,6 +12,7 @@ mod old;
 mod options;
 mod plant;
 mod probes;
+mod published;
 mod shapes;
 mod workloads;
 

@@ -48,6 +48,9 @@ pub struct Options {
     /// the default, often makes an answer of thousands of vertices
     #[arg(long)]
     pub small: bool,
+    /// wide, deep: also estimate the published approach, which replays a log for each vertex
+    #[arg(long)]
+    pub published: bool,
     /// everyday: kill every node of one machine during a burst
     #[arg(long)]
     pub kill_machine: bool,

@@ -138,6 +138,9 @@ impl Bench {
         let ms = checked.map_or(f64::INFINITY, |_| started.elapsed().as_secs_f64() * 1e3);
         self.figures.measure("saved_answer_mb", file.len() as f64 / 1e6);
         self.figures.measure("offline_check_ms", ms);
+        if self.options.published {
+            self.estimate_published(&inquiry.answer).await?;
+        }
         Ok(())
     }
 
