@@ -12,6 +12,10 @@ use smallvec::SmallVec;
 
 /// The most memory that the pages of one log may take once unpacked.
 const MAX_WEIGHT: usize = 1 << 30;
+/// What one reply may add to that.
+const MAX_REPLY_WEIGHT: usize = 256 << 20;
+/// What a finished job keeps of one source's pages that no lookup has reached.
+const MAX_IDLE_WEIGHT: usize = 16 << 20;
 /// The most pages in the proof of one log that may repeat an id.
 const MAX_TWINS: u16 = 1024;
 const PARALLEL_PAGES: usize = 256;
@@ -53,14 +57,15 @@ impl Fetched {
         if *self.weight.get_mut() > self.max_weight / 2 {
             self.keep(Held::is_used);
         }
-        self.take(source, packed)
+        let limit = self.max_weight.min(*self.weight.get_mut() + MAX_REPLY_WEIGHT);
+        self.take(source, packed, limit)
     }
 
-    fn take(&mut self, source: NodeId, packed: &[Packed]) -> Vec<(PageId, Hash)> {
+    fn take(&mut self, source: NodeId, packed: &[Packed], limit: usize) -> Vec<(PageId, Hash)> {
         let pages: Vec<_> = if packed.len() < PARALLEL_PAGES {
-            packed.iter().filter_map(|packed| self.unpack(packed)).collect()
+            packed.iter().filter_map(|packed| self.unpack(packed, limit)).collect()
         } else {
-            packed.par_iter().filter_map(|packed| self.unpack(packed)).collect()
+            packed.par_iter().filter_map(|packed| self.unpack(packed, limit)).collect()
         };
         let listed = pages.iter().map(|page| (page.id(), page.hash())).collect();
         for page in pages {
@@ -76,7 +81,9 @@ impl Fetched {
     /// Takes the pages of a proof. A liar's log can have several under one id, and each is needed.
     pub fn restore(&mut self, used: &[Packed]) {
         let runs = used.chunk_by(|one, next| one.id != next.id);
-        (0..MAX_TWINS).zip(runs).for_each(|(source, run)| _ = self.take(NodeId(source), run));
+        (0..MAX_TWINS)
+            .zip(runs)
+            .for_each(|(source, run)| _ = self.take(NodeId(source), run, MAX_WEIGHT));
     }
 
     /// Keeps what it has borrowed, and borrows no more.
@@ -87,6 +94,14 @@ impl Fetched {
     /// Frees the room that a source took with pages that proved to be of no use.
     pub fn forget_unused(&mut self, source: NodeId) {
         self.keep(|held| held.source != source || held.is_used());
+    }
+
+    /// Drops junk that came along with the pages that were needed.
+    pub fn tidy(&mut self, source: NodeId) {
+        let unused = self.held().filter(|held| held.source == source && !held.is_used());
+        if unused.map(|held| held.page.weight()).sum::<usize>() > MAX_IDLE_WEIGHT {
+            self.forget_unused(source);
+        }
     }
 
     /// What `source` need not send: genuine pages, and those that it has sent already.
@@ -130,8 +145,8 @@ impl Fetched {
         self.pages.values().flatten()
     }
 
-    fn unpack(&self, packed: &Packed) -> Option<Arc<Page>> {
-        if self.weight.load(Ordering::Relaxed) > self.max_weight {
+    fn unpack(&self, packed: &Packed, limit: usize) -> Option<Arc<Page>> {
+        if self.weight.load(Ordering::Relaxed) > limit {
             return None;
         }
         let cached = self.cached(packed.id).filter(|page| page.packed() == packed);
@@ -196,6 +211,17 @@ mod tests {
         let mut fetched = Fetched::new(NodeId(0), None);
         fetched.restore(&[root(1), root(2)]);
         assert!(has(&fetched, &root(1)) && has(&fetched, &root(2)));
+    }
+
+    #[test]
+    fn a_reply_of_bombs_is_cut_short_and_then_dropped() {
+        let bytes = Packed::new(root(1).id, &[4; 32 << 10]).bytes;
+        let bomb = |index| Packed { id: PageId { block: 1, index }, bytes: bytes.clone() };
+        let mut fetched = Fetched::new(NodeId(0), None);
+        let taken = fetched.add(NodeId(1), &(0..20_000).map(bomb).collect::<Vec<_>>());
+        assert!(taken.len() * (32 << 10) < MAX_REPLY_WEIGHT);
+        fetched.tidy(NodeId(1));
+        assert_eq!(fetched.held().count(), 0);
     }
 
     #[test]

@@ -146,6 +146,9 @@ impl Job {
         if source == self.node() && self.evidence.is_none() {
             self.evidence = self.evidence_in(reply, &listed);
         }
+        if self.is_done() {
+            self.pages.tidy(source);
+        }
         let (used, finished) = (self.pages.used_bytes() - used, self.found.len() - finished);
         let sent: usize = reply.pages.iter().map(|page| page.bytes.len()).sum();
         if self.is_done() || used > MAX_REPLY_BYTES / 4 || finished > MAX_REQUEST_TASKS / 4 {

@@ -13,8 +13,10 @@ use crate::rows::Rows;
 use crate::tree::{Leaf, Tree};
 use crate::{BlockInfo, Head, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
 
-/// The most memory that an opened block may take: about 25 million records.
-const MAX_OPENED_BYTES: u64 = 4 << 30;
+/// The most that a block's pages may unpack to.
+const MAX_CONTENT_BYTES: usize = 512 << 20;
+/// The most memory that an opened block may take: about 5 million records.
+const MAX_OPENED_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
@@ -67,6 +69,9 @@ impl Block {
 
     /// As `outline`, for a caller that wants to keep this block's `pages` once they are unpacked.
     pub fn outline_from(&self, pages: &PageSet) -> Read<Outline> {
+        if self.pages.iter().map(Packed::content_bytes).sum::<usize>() > MAX_CONTENT_BYTES {
+            return Err(Unread::TooLarge);
+        }
         let root = self.head.root_page().filter(|root| root.id.block == self.number);
         let mut reached = vec![None::<Hash>; self.pages.len()];
         let mut pending = vec![root.ok_or(Unread::Unsealed)?];
@@ -143,11 +148,12 @@ impl Log<'_> {
 impl Opened {
     /// Takes in a leaf, and says roughly how much memory that took.
     fn absorb(&mut self, tree: &Tree, leaf: &Leaf, at: &Place) -> Read<usize> {
+        let content = leaf.page.content().len();
         if tree.kind == Kind::Run {
             let run = if at.part == Part::Own { &mut self.own } else { &mut self.digest };
             let before = run.weight();
             let extent = leaf.page.stream_run(run)?;
-            return tree.check(leaf, &extent).map(|()| run.weight() - before);
+            return tree.check(leaf, &extent).map(|()| run.weight() - before + content);
         }
         let (mut scratch, mut tuple_bytes) = (Vec::new(), 0);
         let extent = leaf.page.stream(tree.kind, |record| {
@@ -163,8 +169,8 @@ impl Opened {
         tree.check(leaf, &extent)?;
         at.check_start(tree, extent.least)?;
         Ok(match at.part {
-            Part::Copies => 16 * extent.count,
-            _ => size_of::<Record>() * extent.count + tuple_bytes + 8 * leaf.page.content().len(),
+            Part::Copies => 16 * extent.count + content,
+            _ => size_of::<Record>() * extent.count + tuple_bytes + 8 * content,
         })
     }
 }

@@ -100,6 +100,12 @@ impl Packed {
         bytes.extend_from_slice(stored);
         Self { id, bytes: bytes.into() }
     }
+
+    /// The most that unpacking it gives. Known without doing so.
+    pub fn content_bytes(&self) -> usize {
+        let stated = Input(&self.bytes).number().unwrap_or(0);
+        self.bytes.len().max(stated.min(MAX_PAGE_BYTES))
+    }
 }
 
 impl Page {

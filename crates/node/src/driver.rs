@@ -90,7 +90,7 @@ impl Job {
         match self {
             Self::Input(input) => Some(input),
             Self::Message { from, framed } => {
-                let message: Message = inquest_roster::decode(framed.get(1..)?).ok()?;
+                let message: Message = crate::thrifty::decode(framed.get(1..)?)?;
                 message.roles().contains(&role).then_some(Input::Message { from, message })
             }
         }

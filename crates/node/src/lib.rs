@@ -25,6 +25,7 @@ mod serving;
 mod start;
 mod stream;
 mod subscription;
+mod thrifty;
 
 pub use app::{App, Applied, Ticket};
 pub use config::Config;

@@ -42,6 +42,10 @@ impl SignedBlock {
         self.pages.iter().map(|page| page.bytes.len()).sum()
     }
 
+    pub fn content_bytes(&self) -> usize {
+        self.pages.iter().map(Packed::content_bytes).sum()
+    }
+
     pub fn is_signed_by(&self, rosters: &Rosters, owner: NodeId) -> bool {
         self.label.head.signer == owner && self.label.head.verify(rosters).is_ok()
     }

@@ -60,8 +60,9 @@ pub enum Look {
     Told { window: Box<Window>, proven: bool },
     /// The sends that a peer at `cursor` must believe, and whether there were more by `time`.
     Sent { pattern: Box<Pattern>, cursor: Option<Cursor>, time: Time },
-    /// The last send or withdrawal of a key that `cursor` covers.
-    LastSent { key: Box<Key>, cursor: Cursor },
+    /// The last send or withdrawal of a key that `cursor` covers, within the lookback or else
+    /// `since` a position.
+    LastSent { key: Box<Key>, cursor: Cursor, since: Option<Position> },
     /// The signed batch in which a receive came.
     Batch { position: Position },
     /// The signed batch that settles a disagreement about the belief `key`, given the sender's
@@ -237,9 +238,9 @@ impl Look {
             Self::Sent { pattern, cursor, time } => {
                 Finding::Sent(Sent::read(view, pattern, *cursor, *time)?)
             }
-            Self::LastSent { key, cursor } => {
+            Self::LastSent { key, cursor, since } => {
                 // A session can be older than the logs that are kept.
-                let recent = cursor.session.max(view.floor.min(cursor.until));
+                let recent = cursor.session.max(since.unwrap_or(view.floor).min(cursor.until));
                 let last = match view.log.version(key, cursor.until)? {
                     Some(live) if live.position >= cursor.session => Some(live),
                     _ => view.log.last_change(key, cursor.until, recent)?,

@@ -106,14 +106,19 @@ impl<'w> Graph<'w> {
         let (peer, send) = (belief.peer(), Key::from_slice(belief.mirrored(node).key()));
         let unsettled =
             Trust::unverified(format!("{} and it disagree on what was sent", self.name(peer)));
-        let last_sent = Look::LastSent { key: Box::new(send.clone()), cursor };
-        let Some(&Finding::Position(sent_at)) = self.look(peer, last_sent, under) else {
-            return unsettled;
-        };
-        let settle = Look::Settle { key: Box::new(Key::from_slice(key)), before, cursor, sent_at };
-        let (batch, position) = match self.receipt(node, settle, under) {
-            Ok(signed) => signed,
-            Err(trust) => return trust,
+        let mut since = None;
+        let (batch, position) = loop {
+            let last_sent = Look::LastSent { key: Box::new(send.clone()), cursor, since };
+            let Some(&Finding::Position(sent_at)) = self.look(peer, last_sent, under) else {
+                return unsettled;
+            };
+            let key = Box::new(Key::from_slice(key));
+            match self.receipt(node, Look::Settle { key, before, cursor, sent_at }, under) {
+                // The belief is genuine, so its withdrawal may be older than the lookback.
+                Ok((_, signed)) if sent_at.is_none() && since.is_none() => since = Some(signed),
+                Ok(signed) => break signed,
+                Err(trust) => return trust,
+            }
         };
         let against_peer = [
             Claim::SentOtherwise { batch: Box::new(batch.clone()), position },

@@ -90,7 +90,7 @@ pub(super) fn ask(
     Some(Asked { number, question: question.clone(), verdict, calm, checks_offline })
 }
 
-fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
+pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {
     let host = world.hosts.get(source.index()).filter(|host| host.paused_until <= world.now)?;
     let process = host.process.as_ref()?;
     let signer =

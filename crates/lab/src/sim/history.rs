@@ -6,7 +6,7 @@ use inquest_check::{Certified, Evidence};
 use inquest_log::Batch;
 use inquest_net::Change;
 use inquest_proto::{LinkMessage, Message};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Time, encode};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -24,10 +24,16 @@ pub(super) struct History {
     pub damaged: BTreeSet<NodeId>,
     /// Progress that should have been made, and was not.
     pub stalls: Vec<String>,
+    /// If they are wanted: the latest message of each kind, encoded after its sender and receiver.
+    pub samples: Option<BTreeMap<[u8; 2], Vec<u8>>>,
 }
 
 impl History {
-    pub fn saw_message(&mut self, message: &Message) {
+    pub fn saw_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        if let Some(samples) = &mut self.samples {
+            let bytes = encode(&(from.0 as u8, to.0 as u8, message));
+            samples.insert([bytes[2], bytes[3]], bytes);
+        }
         if let Message::Link(LinkMessage::Batch(envelope)) = message
             && !envelope.batch.messages.is_empty()
         {

@@ -15,6 +15,7 @@ mod plan;
 mod promises;
 mod run;
 mod setup;
+mod specimen;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ use inquest_roster::Hash;
 use parking_lot::Mutex;
 pub use past::Past;
 use serde::Serialize;
+pub use specimen::{Specimen, Target};
 pub use summary::{Summary, Tally};
 
 use crate::lies::Kind;

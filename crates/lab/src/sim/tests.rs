@@ -34,6 +34,7 @@ fn every_promise_holds_where_one_once_broke() {
         (102_134, None, "an unindexed withdrawal passed as still in flight"),
         (101_577, None, "a batch with no receives passed as still being logged"),
         (102_744, None, "a belief outlived its session, and the claim was made within a step"),
+        (110_718, None, "a dropped withdrawal was older than the lookback"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, kind).violations, [], "{case}");

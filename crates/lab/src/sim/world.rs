@@ -227,7 +227,7 @@ impl World {
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         if !self.is_liar(from) {
-            self.history.saw_message(&message);
+            self.history.saw_message(from, to, &message);
         }
         for delay_ms in self
             .network

@@ -199,6 +199,15 @@ fn a_decompression_bomb_is_refused() {
 }
 
 #[test]
+fn a_block_of_many_small_bombs_is_refused_unread() {
+    let mut block = Model::grown(2, 1, 100).blocks.pop().unwrap();
+    let bomb = Packed::new(PageId { block: 0, index: 9 }, &[4; 32 << 10]);
+    assert!(bomb.bytes.len() < 64);
+    block.pages.extend(vec![bomb; 20_000]);
+    assert_eq!(block.outline(), Err(Unread::TooLarge));
+}
+
+#[test]
 fn damaged_journal_bytes_decode_to_stable_records_or_fail() {
     let mut model = Model::new(4, 1);
     model.block_of(40);

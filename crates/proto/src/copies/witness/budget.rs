@@ -10,6 +10,8 @@ pub(super) struct Budget {
     at: Time,
 }
 
+/// Blocks that unpack to more than this many times their size count for more.
+pub(super) const USUAL_COMPRESSION: usize = 4;
 /// The least that an operation counts for, since small ones cost a seek or a sync all the same.
 const MIN_COST_BYTES: usize = 256 << 10;
 

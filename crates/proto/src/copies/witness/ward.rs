@@ -6,7 +6,7 @@ use inquest_log::{Head, Log, PageSet};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, SignedBlock};
 
-use super::budget::Budget;
+use super::budget::{Budget, USUAL_COMPRESSION};
 use super::intake::{self, Refusal};
 use super::mender::{Mender, Scrubber};
 use super::orphan::{self, Orphan};
@@ -204,7 +204,8 @@ impl Ward {
     /// Stores what is genuine of `blocks`. Whether there was any.
     fn take(&mut self, fetch: Fetch, blocks: Vec<SignedBlock>, scene: &mut Scene) -> bool {
         let bytes = blocks.iter().map(SignedBlock::packed_bytes).sum();
-        self.budget.spend(bytes);
+        let content: usize = blocks.iter().map(SignedBlock::content_bytes).sum();
+        self.budget.spend((content / USUAL_COMPRESSION).max(bytes));
         self.probation_bytes = self.probation_bytes.saturating_add(bytes);
         let next = self.store.label(fetch.head.blocks);
         let overtaken = next.is_some_and(|next| next.previous.root == fetch.head.root);
