@@ -52,6 +52,9 @@ pub enum Claim {
     Unreached { commitment: Box<Signed<Commitment>> },
     /// The record is a choice that no rule allows in the state before it.
     Disallowed { position: Position },
+    /// As `Inconsistent`, with the rules' plain atoms reading only the keys `among` and those that
+    /// the key's record cites. A correct node's record is the best of any such set of candidates.
+    Outdone { key: Key, before: Position, among: Vec<Key> },
 }
 
 /// One call of the log reader.
@@ -87,7 +90,7 @@ impl Claim {
             Self::Malformed(_) | Self::Unreadable { .. } => MALFORMED,
             Self::Misdated { .. } => "misdated",
             Self::DoesNotFollow { .. } => "does-not-follow",
-            Self::Inconsistent { .. } => "inconsistent",
+            Self::Inconsistent { .. } | Self::Outdone { .. } => "inconsistent",
             Self::Superseded { .. } => "superseded",
             Self::Misreplaced { .. } => "misreplaced",
             Self::StaleTrigger { .. } => "stale-trigger",
@@ -123,7 +126,10 @@ impl Claim {
             }
             Self::Misdated { position } => steps::misdated(view, *position),
             Self::DoesNotFollow { position } => steps::does_not_follow(view, *position),
-            Self::Inconsistent { key, before } => state::inconsistent(view, key, *before),
+            Self::Inconsistent { key, before } => state::inconsistent(view, key, *before, None),
+            Self::Outdone { key, before, among } => {
+                state::inconsistent(view, key, *before, Some(among))
+            }
             Self::Superseded { position, cause } => state::superseded(view, *position, *cause),
             Self::Misreplaced { position } => state::misreplaced(view, *position),
             Self::StaleTrigger { position, flush } => steps::stale_trigger(view, *position, *flush),

@@ -6,6 +6,7 @@
 mod claim;
 mod fault;
 mod index;
+mod narrow;
 mod pairs;
 mod received;
 mod reply;
@@ -33,6 +34,8 @@ use crate::{Cluster, View};
 
 /// The most memory that the pages of one piece of evidence may take once unpacked.
 const MAX_UNPACKED_BYTES: usize = 256 << 20;
+/// Evidence with more pages than this is worth narrowing.
+const FEW_PAGES: usize = 32;
 
 /// An accusation. It means nothing until [`Evidence::verify`] passes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,9 +90,22 @@ impl Evidence {
 
     /// As [`Evidence::prove`], reading old causes from snapshots just as `view` does.
     pub fn prove_in(view: &View, claim: Claim) -> Read<Option<Self>> {
-        let (head, floor, touched) = (view.head, view.floor, Touched::new(view.pages));
-        let holds = claim.holds(&View { floor, ..View::new(view.cluster, head, &touched) })?;
-        Ok(holds.then(|| Self::Log { head: head.clone(), claim, floor, pages: touched.packed() }))
+        let (head, floor) = (view.head, view.floor);
+        let test = |claim: Claim| {
+            let touched = Touched::new(view.pages);
+            let holds = claim.holds(&View { floor, ..View::new(view.cluster, head, &touched) })?;
+            Read::Ok(holds.then(|| (claim, touched.packed())))
+        };
+        let Some(mut proof) = test(claim)? else { return Ok(None) };
+        if proof.1.len() > FEW_PAGES
+            && let Some(narrower) = narrow::narrowed(view, &proof.0)
+            && let Ok(Some(shorter)) = test(narrower)
+            && shorter.1.len() < proof.1.len()
+        {
+            proof = shorter;
+        }
+        let (claim, pages) = proof;
+        Ok(Some(Self::Log { head: head.clone(), claim, floor, pages }))
     }
 
     /// Evidence from an owner's reply, which listed other content for `wrong`. `pages` must hold

@@ -1,14 +1,20 @@
 //! Claims that compare a record with the node's whole state at that point.
 
-use inquest_log::{Entry, LinkKey, Read, Record};
+use inquest_log::{Entry, Key, LinkKey, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Derivation, Event, Kind, Obstacle, Tuple};
 
 use super::fault::{Finding, Found};
+use super::narrow::Few;
 use super::words::{self, Words};
 use crate::View;
 
-pub(super) fn inconsistent(view: &View, key: &[u8], before: Position) -> Found {
+pub(super) fn inconsistent(
+    view: &View,
+    key: &[u8],
+    before: Position,
+    among: Option<&[Key]>,
+) -> Found {
     let subject = Tuple::new(key, &[]);
     if !is_settled(view, &subject, before)? {
         return Ok(None);
@@ -21,8 +27,16 @@ pub(super) fn inconsistent(view: &View, key: &[u8], before: Position) -> Found {
         .pattern_of_key(key)
         .filter(|pattern| by_rule && pattern.exact_key().is_some_and(|exact| exact == key));
     let Some(pattern) = pattern else { return Ok(None) };
-    let owed = program.evaluate(view.node(), &pattern, &mut view.facts(before))?.into_iter().next();
     let held = view.standing(key, before)?;
+    let candidates = match among {
+        Some(keys) => program.evaluate(
+            view.node(),
+            &pattern,
+            &mut Few::of(view, before, keys, held.as_ref())?,
+        ),
+        None => program.evaluate(view.node(), &pattern, &mut view.facts(before)),
+    };
+    let owed = candidates?.into_iter().next();
     match (&owed, &held) {
         (None, None) => Ok(None),
         (Some(owed), Some(held)) if derives(held, owed) => not_sent_again(view, held, before),

@@ -1,9 +1,10 @@
 //! Logs that are built to cost a checker dear.
 
-use inquest_check::{Claim, Evidence, Frame, Look, Subject};
-use inquest_log::Unread;
+use inquest_check::{Claim, Evidence, Frame, Look, Subject, View};
+use inquest_log::{Key, Message, Touched, Unread};
+use inquest_roster::{Hash, Member, SecretKey};
 
-use crate::stage::Stage;
+use crate::stage::{PREFIX, ROUTE, Stage};
 
 /// Any node can send any other an accusation against itself, and so pick the look that is run.
 fn test_absence(stage: &Stage, text: &str, since_ms: u64) -> Result<(), Unread> {
@@ -41,4 +42,56 @@ fn a_cross_product_is_cut_off() {
 fn a_window_that_reads_a_large_state_at_each_of_many_instants_is_cut_off() {
     assert_eq!(test_absence(&inflated(20), "job(_)", 1_500), Ok(()));
     assert_eq!(test_absence(&inflated(4_200), "job(_)", 1_500), Err(Unread::TooLarge));
+}
+
+#[test]
+fn evidence_at_a_hub_does_not_grow_with_its_peers() {
+    let (mut stage, peers) = (Stage::new(&[]), 600);
+    stage.amend(|roster| {
+        let member = |index| Member {
+            name: format!("r-{index}"),
+            key: SecretKey::from_seed(Hash::of_value("peer", &index).0).public(),
+            ..roster.nodes[0].clone()
+        };
+        let more: Vec<_> = (roster.nodes.len()..=peers).map(member).collect();
+        roster.nodes.extend(more);
+    });
+    let offer = |stage: &Stage, peer: usize, prefix: &str, cost: usize| {
+        let tuple = stage.tuple(&format!("advert(r-{peer}, {prefix}, {cost}, [r-{peer}])"));
+        Message { tuple, present: true, sent_at: 1 }
+    };
+    (1..=peers).for_each(|peer| _ = stage.put(0, &format!("link(r-{peer}, 1)")));
+    // Each peer's offer is in a page of its own, among that peer's other prefixes.
+    let mut rng = 1_u32;
+    for peer in 1..peers {
+        stage.receive(0, &offer(&stage, peer, PREFIX, 9));
+        for _ in 0..512 {
+            rng = rng.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            let other = format!("{}/32", std::net::Ipv4Addr::from_bits(rng));
+            stage.forge_receive(0, &offer(&stage, peer, &other, peer));
+        }
+    }
+    let route = stage.held(0, ROUTE);
+    let key = Key::from_slice(stage.event(0, route).tuple.key());
+    let honest = stage.put(0, "job(pause)");
+    let before = stage.forge_receive(0, &offer(&stage, peers, PREFIX, 2)) + 1;
+    stage.close_block(0, stage.now);
+
+    let (head, pages) = (stage.head(0), &stage.nodes[0].pages);
+    let prove = |claim| Evidence::prove(&stage.cluster, &head, pages, claim).unwrap();
+    let evidence = prove(Claim::Inconsistent { key: key.clone(), before }).unwrap();
+    assert_eq!(evidence.verify(&stage.cluster).unwrap().offence, "inconsistent");
+    let bytes = inquest_roster::encode(&evidence).len();
+    let (read, claim) = (Touched::new(pages), Claim::Inconsistent { key: key.clone(), before });
+    assert_eq!(claim.holds(&View::new(&stage.cluster, &head, &read)), Ok(true));
+    let unnarrowed = inquest_roster::encode(&read.packed()).len();
+    assert!(bytes < 50_000 && unnarrowed > 1_000_000, "{bytes} and {unnarrowed}");
+
+    // No choice of rivals makes a correct record look outdone.
+    let rival = ["link(r-7, 1)".to_owned(), format!("advert(r-7, {PREFIX}, 9, [r-7])")];
+    let rival = rival.map(|text| Key::from_slice(stage.tuple(&text).key()));
+    for among in [&rival[..0], &rival[..1], &rival] {
+        let claim = Claim::Outdone { key: key.clone(), before: honest, among: among.to_vec() };
+        assert!(prove(claim).is_none());
+    }
 }
