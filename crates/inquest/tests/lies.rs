@@ -8,6 +8,17 @@ const ROUTE: &str = "route(10.1.0.0/16)";
 const ORIGIN: &str = "originate(10.1.0.0/16)";
 
 #[test]
+fn the_benchmark_of_lies_counts_what_is_told_touched_and_proven() {
+    let lies = ["--nodes", "10", "--placement", "hubs", "--lie", "false-send"];
+    let short = ["--rate", "0", "--seconds", "2", "--qps", "20"];
+    let ran = Cluster::empty().ask(&[&["lab", "bench", "lies"], &lies[..], &short].concat()).ok();
+    let count = |name: &str| ran.json()[name].as_u64().unwrap();
+    assert!(count("false-send_told") > 0 && count("false-send_touched") > 0, "{ran}");
+    assert_eq!(count("false-send_proven"), count("false-send_touched"), "{ran}");
+    assert_eq!((count("false-send_in_status"), count("wrong")), (1, 0), "{ran}");
+}
+
+#[test]
 fn a_witness_proves_a_lie_unasked_and_the_evidence_checks_offline() {
     let cluster = Cluster::line(5);
     cluster.write("put", "r-0", ORIGIN);

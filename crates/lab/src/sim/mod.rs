@@ -32,7 +32,7 @@ use serde::Serialize;
 pub use specimen::{Specimen, Target};
 pub use summary::{Summary, Tally};
 
-use crate::lies::Kind;
+use crate::lies::{Kind, Placement};
 
 /// What one run came to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -41,6 +41,7 @@ pub struct Report {
     pub nodes: usize,
     /// The lie that its liars tell, if it has any.
     pub kind: Option<Kind>,
+    pub placement: Option<Placement>,
     pub violations: Vec<Violation>,
     pub tally: Tally,
     /// Covers the last seal, and so every log, and every answer.

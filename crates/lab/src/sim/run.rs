@@ -35,7 +35,8 @@ struct Run {
 pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     let plan = Plan::draw(&mut seeded(seed, "plan", 0));
     let mut world = setup::world(seed, &plan);
-    let kind = setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0));
+    let (kind, placement) =
+        setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0)).unzip();
     let neighbours = plan.topology.neighbours();
     let liars = world.nodes().filter(|&node| world.is_liar(node));
     let around = |liar: NodeId| {
@@ -65,7 +66,7 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     let healed = run.world.now;
     run.settle(&plan, kind);
     run.ask_in_calm();
-    run.judge(seed, kind, healed)
+    Report { placement, ..run.judge(seed, kind, healed) }
 }
 
 impl Run {

@@ -69,7 +69,7 @@ pub(super) fn compromise(
     plan: &Plan,
     only: Option<Kind>,
     rng: &mut ChaCha8Rng,
-) -> Option<Kind> {
+) -> Option<(Kind, Placement)> {
     let drawn = (!rng.random_bool(HONEST_SHARE)).then(|| Kind::ALL.choose(rng).copied()).flatten();
     let kind = only.or(drawn)?;
     let rosters = world.cluster.rosters();
@@ -91,5 +91,5 @@ pub(super) fn compromise(
     for node in placement.draw(rosters, neighbours, count, rng) {
         world.host(node).liar = Some(Compromise { kind, has_begun: false, lives: Vec::new() });
     }
-    Some(kind)
+    Some((kind, placement))
 }

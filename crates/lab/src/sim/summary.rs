@@ -15,6 +15,8 @@ pub struct Summary {
     pub total: Tally,
     /// By the name of the lie; `none` for runs without liars.
     pub by_lie: BTreeMap<&'static str, Tally>,
+    /// How many runs had their liars in each placement.
+    pub by_placement: BTreeMap<&'static str, u64>,
     /// The runs that broke a promise, by seed.
     pub broken: Vec<Report>,
 }
@@ -42,6 +44,9 @@ impl Summary {
     pub(super) fn add(&mut self, report: Report) {
         self.total.add(&report.tally);
         self.by_lie.entry(lie_of(&report)).or_default().add(&report.tally);
+        if let Some(placement) = report.placement {
+            *self.by_placement.entry(placement.name()).or_default() += 1;
+        }
         if !report.violations.is_empty() {
             self.broken
                 .insert(self.broken.partition_point(|other| other.seed < report.seed), report);
@@ -74,6 +79,8 @@ impl fmt::Display for Summary {
                 [t.runs, t.lies, t.liars, t.touched, t.named, t.exposed, t.answers, t.complete];
             writeln!(f, "{lie:<17}{}", figures.map(|figure| format!("{figure:>10}")).concat())?;
         }
+        let placements = self.by_placement.iter().map(|(name, runs)| format!(" {name} {runs}"));
+        writeln!(f, "runs by placement:{}", placements.collect::<Vec<_>>().join(","))?;
         for report in self.broken.iter().take(MAX_LISTED) {
             for violation in
                 report.violations.iter().take(if self.broken.len() == 1 { MAX_LISTED } else { 1 })

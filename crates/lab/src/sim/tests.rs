@@ -1,5 +1,5 @@
 use super::{run, simulate};
-use crate::lies::Kind;
+use crate::lies::{Kind, Placement};
 
 #[test]
 fn one_seed_reproduces_a_run() {
@@ -12,6 +12,7 @@ fn one_seed_reproduces_a_run() {
 fn every_promise_holds_on_the_first_seeds() {
     let summary = simulate(0, 24, None, |_| {});
     assert!(summary.broken.is_empty(), "{summary}");
+    assert_eq!(summary.by_placement.len(), Placement::ALL.len(), "{summary}");
     assert!(summary.total.complete > 200 && summary.total.confirmed_writes > 500, "{summary}");
 }
 
