@@ -130,6 +130,9 @@ pub(super) fn open(
 ) -> Option<Opened> {
     let (log, number) = (Log::new(&head.body, pages), head.body.blocks.checked_sub(1)?);
     let opened = log.open(number);
+    if let Err(Unread::TooLarge) = opened {
+        tracing::warn!(owner = head.signer.0, number, "a block is too large to replay");
+    }
     if let Err(Unread::Malformed(_)) = opened {
         let claim = Claim::Malformed(Lookup::Page(log.find_flaw(number).ok()??));
         found.extend(Evidence::prove(cluster, head, pages, claim).ok()?);
