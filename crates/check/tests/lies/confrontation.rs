@@ -129,3 +129,14 @@ fn an_answer_waits_for_a_send_that_may_yet_be_sealed() {
     let later = stage.why_event(1, receive);
     assert!(later.complete && (!early.complete || early.digest == later.digest));
 }
+
+#[test]
+fn a_withdrawal_that_was_dropped_before_the_lookback_still_convicts() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    let withdrawal = stage.tell(0, 1);
+    stage.admit(1, &withdrawal);
+    stage.wait(5);
+    stage.lookback_ms = 1_500;
+    assert_eq!(stage.why(1, ROUTE).named(), ["r-1 bad-batch"]);
+}
