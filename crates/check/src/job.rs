@@ -202,7 +202,7 @@ impl Job {
         } = self;
         let node = head.signer;
         let mut view = View { hearsay: Some(heard), ..View::new(cluster, head, pages) };
-        let tasks = std::mem::take(pending);
+        let mut tasks = std::mem::take(pending);
         lacking.clear();
         let mut report = |task, result: Found, led_to: &[(NodeId, Look)]| {
             if let Err(Unread::Missing(page) | Unread::Wrong(page)) = result {
@@ -221,17 +221,12 @@ impl Job {
             found.len() < MAX_TASKS_PER_LOG
         };
         let needs_focus = tasks.iter().any(Task::needs_focus);
-        match if needs_focus { frame.focus(&mut view) } else { Ok(()) } {
-            Ok(()) => {
-                let cut = frame.explore(&view, tasks, seen, &mut report);
-                found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));
-            }
-            Err(error) => {
-                let (stuck, free): (Vec<_>, _) = tasks.into_iter().partition(Task::needs_focus);
-                stuck.into_iter().for_each(|task| _ = report(task, Err(error), &[]));
-                frame.explore(&view, free, seen, &mut report);
-            }
+        if needs_focus && let Err(error) = frame.focus(&mut view) {
+            let stuck = tasks.extract_if(.., |task| task.needs_focus());
+            stuck.for_each(|task| _ = report(task, Err(error), &[]));
         }
+        let cut = frame.explore(&view, tasks, seen, &mut report);
+        found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));
     }
 
     /// A false word can lead to pages that no witness sees a need for. So start over without any.

@@ -67,7 +67,8 @@ pub(crate) struct Listener {
     /// cached pages costs far more than being told, and mostly ends at a page that is not there.
     pub expects_word: bool,
     said: HashMap<Topic, Remark>,
-    proven: Mutex<HashMap<Topic, Remark>>,
+    /// What the pages gave, even where that is an error.
+    proven: Mutex<HashMap<Topic, Read<Remark>>>,
 }
 
 impl Topic {
@@ -127,7 +128,8 @@ impl Listener {
         let proven = self.proven.lock();
         let remarks = &word.body.remarks;
         let agrees = |(topic, remark): &(Topic, Remark)| {
-            self.said.get(topic).or(proven.get(topic)).is_none_or(|known| known == remark)
+            self.said.get(topic).is_none_or(|said| said == remark)
+                && proven.get(topic).is_none_or(|proven| proven.as_ref() == Ok(remark))
         };
         let is_news = remarks.iter().any(|(topic, _)| !self.said.contains_key(topic));
         let fits = word.signer == head.signer
@@ -141,8 +143,7 @@ impl Listener {
             return false;
         }
         for (topic, remark) in remarks {
-            let known = proven.get(topic).unwrap_or(remark);
-            self.said.entry(topic.clone()).or_insert_with(|| known.clone());
+            self.said.entry(topic.clone()).or_insert_with(|| remark.clone());
         }
         self.words.push(word.clone());
         true
@@ -157,8 +158,10 @@ impl Hearsay for Listener {
         if self.expects_word {
             return Err(Unread::Missing(PageRef::NONE));
         }
-        let remark = prove(&topic)?;
-        self.proven.lock().insert(topic, remark.clone());
-        Ok(remark)
+        let remark = prove(&topic);
+        if !matches!(remark, Err(Unread::Missing(_) | Unread::Wrong(_))) {
+            self.proven.lock().insert(topic, remark.clone());
+        }
+        remark
     }
 }
