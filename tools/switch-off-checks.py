@@ -1,0 +1,148 @@
+#!/usr/bin/env python3
+"""Shows that the checker's tests can fail.
+
+Switches off each condition of "verified" in turn, in a scratch copy of the working tree, and runs
+the test that must notice. Exits 1 if one stays green. Give names to run only those switches.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+class Switch(NamedTuple):
+    name: str
+    test: str
+    # Each is a file under crates/, some text that occurs once in it, and what takes its place.
+    patches: list[tuple[str, str, str]]
+
+
+SWITCHES = [
+    Switch(
+        "sealed-certificate",
+        "conditions::sealed_needs_the_notaries",
+        [("check/src/seal/certificate.rs", "if signed < quorum {", "if false {")],
+    ),
+    Switch(
+        "sealed-pages",
+        "conditions::sealed_needs_the_pages_that_were_sealed",
+        [
+            (
+                "check/src/fetched.rs",
+                "|held| held.page.hash() == reference.hash",
+                "|_| true",
+            ),
+            (
+                "log/src/pages.rs",
+                "Ok(page) if page.reference() == *reference",
+                "Ok(page) if true",
+            ),
+        ],
+    ),
+    Switch(
+        "follows",
+        "conditions::follows_needs_a_trigger_with_a_bearing",
+        [("check/src/look/step.rs", "[Claim::DoesNotFollow { position }, ", "[")],
+    ),
+    Switch(
+        "matches",
+        "conditions::matches_needs_the_send_or_its_signature",
+        [
+            (
+                "check/src/verdict/records.rs",
+                "if is_send_of(&send.record, peer, &message, node) =>",
+                "=>",
+            )
+        ],
+    ),
+    Switch(
+        "still-stood",
+        "conditions::still_stood_needs_the_latest_of_each_cause",
+        [("check/src/look/step.rs", "!= logged {", "!= logged && false {")],
+    ),
+    Switch(
+        "connected",
+        "conditions::connected_keeps_a_liar_from_framing_a_true_event",
+        [("check/src/verdict/mod.rs", "graph.demand_connection();", "")],
+    ),
+    Switch(
+        "confrontation",
+        "confrontation::confrontation_finds_an_offer_that_was_left_out",
+        [
+            (
+                "check/src/look/scrutiny.rs",
+                "for peer in self.peers(&lookup, &relied)? {",
+                "for peer in self.peers(&lookup, &relied)?.into_iter().take(0) {",
+            )
+        ],
+    ),
+]
+
+
+def copy_tree(scratch: Path) -> None:
+    for name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy(ROOT / name, scratch / name)
+    for name in [".cargo", "crates", "programs"]:
+        shutil.copytree(ROOT / name, scratch / name, copy_function=shutil.copy)
+
+
+def failing_tests(scratch: Path) -> set[str]:
+    command = ["cargo", "test", "--locked", "-p", "inquest-check", "--test", "lies"]
+    env = {**os.environ, "CARGO_TARGET_DIR": str(ROOT / "target" / "switched")}
+    run = subprocess.run(
+        command, check=False, cwd=scratch, env=env, capture_output=True, text=True
+    )
+    if "test result:" not in run.stdout:
+        sys.exit(f"the tests did not run:\n{run.stderr}")
+    lines = (
+        line.split() for line in run.stdout.splitlines() if line.endswith("... FAILED")
+    )
+    return {words[1] for words in lines}
+
+
+def failing_without(switch: Switch, scratch: Path) -> set[str]:
+    originals = {}
+    for name, text, replacement in switch.patches:
+        path = scratch / "crates" / name
+        originals[path] = path.read_text()
+        if originals[path].count(text) != 1:
+            sys.exit(
+                f"{switch.name}: `{text}` is not in {name} exactly once; update this script"
+            )
+        path.write_text(originals[path].replace(text, replacement))
+    failing = failing_tests(scratch)
+    for path, original in originals.items():
+        path.write_text(original)
+    return failing
+
+
+def main(names: list[str]) -> int:
+    if unknown := set(names) - {switch.name for switch in SWITCHES}:
+        sys.exit(f"no such switch: {', '.join(sorted(unknown))}")
+    noticed = True
+    with tempfile.TemporaryDirectory() as folder:
+        scratch = Path(folder)
+        copy_tree(scratch)
+        if failing := failing_tests(scratch):
+            sys.exit(f"red with nothing switched off: {', '.join(sorted(failing))}")
+        for switch in SWITCHES:
+            if names and switch.name not in names:
+                continue
+            failing = failing_without(switch, scratch)
+            noticed &= switch.test in failing
+            colour = "red" if switch.test in failing else "GREEN"
+            print(
+                f"{switch.name:19}{colour:6}{switch.test} ({len(failing)} red in all)",
+                flush=True,
+            )
+    return 0 if noticed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
