@@ -110,7 +110,7 @@ def idle(cluster, nodes=64):
 
 
 def hub(cluster, peers=600):
-    cluster.up(star(peers), "--rate", 100, "--prefixes", 200)
+    cluster.up(star(peers), "--rate", 200, "--prefixes", 64)
     time.sleep(20)
     cluster.measure("hub", ["r-0"], lambda: time.sleep(20))
 
