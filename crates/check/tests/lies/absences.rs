@@ -94,7 +94,20 @@ fn a_word_that_leaves_out_a_belief_does_not_change_the_answer() {
     let still = Subject::WhyStill { node: id(1), pattern: stage.pattern("data(to r-2, j, a, b)") };
     let truth = stage.ask(still.clone());
     stage.reword(1, |_| Remark::Beliefs(Vec::new()));
+    // It gets no further with the pages for its word than without them.
+    let without_pages = stage.ask(still.clone());
+    let (reword, pages) = (
+        std::mem::replace(&mut stage.meddle, Box::new(|_, _, _| None)),
+        stage.nodes[1].pages.packed(),
+    );
+    stage.meddle = Box::new(move |signer, request, mut reply| {
+        if request.head.signer == id(1) {
+            reply.pages.clone_from(&pages);
+        }
+        reword(signer, request, reply)
+    });
     let answer = stage.ask(still);
+    assert!(without_pages.is_clean() && without_pages.digest == truth.digest);
     assert!(truth.is_clean() && answer.is_clean(), "{:?} {:?}", truth.missing, answer.missing);
     assert_eq!(answer.digest, truth.digest);
 }

@@ -116,6 +116,8 @@ fn accuse(view: &View, told: &[Batch], rng: &mut ChaCha8Rng) -> usize {
         mangled.truncate(rng.random_range(0..12));
         mangled.extend(rng.random::<bool>().then(|| rng.random()));
         for key in near.into_iter().chain(keys.choose_multiple(rng, 2).cloned()).chain([mangled]) {
+            let among = keys.choose_multiple(rng, keys.len() / 2).cloned().collect();
+            claims.push(Claim::Outdone { key: key.clone(), before: position, among });
             claims.extend(about_key(key, position, rng.random_range(0..end + 2)));
         }
         let anywhere =
