@@ -95,14 +95,10 @@ def copy_tree(scratch: Path) -> None:
 def failing_tests(scratch: Path) -> set[str]:
     command = ["cargo", "test", "--locked", "-p", "inquest-check", "--test", "lies"]
     env = {**os.environ, "CARGO_TARGET_DIR": str(ROOT / "target" / "switched")}
-    run = subprocess.run(
-        command, check=False, cwd=scratch, env=env, capture_output=True, text=True
-    )
+    run = subprocess.run(command, check=False, cwd=scratch, env=env, capture_output=True, text=True)
     if "test result:" not in run.stdout:
         sys.exit(f"the tests did not run:\n{run.stderr}")
-    lines = (
-        line.split() for line in run.stdout.splitlines() if line.endswith("... FAILED")
-    )
+    lines = (line.split() for line in run.stdout.splitlines() if line.endswith("... FAILED"))
     return {words[1] for words in lines}
 
 
@@ -112,9 +108,7 @@ def failing_without(switch: Switch, scratch: Path) -> set[str]:
         path = scratch / "crates" / name
         originals[path] = path.read_text()
         if originals[path].count(text) != 1:
-            sys.exit(
-                f"{switch.name}: `{text}` is not in {name} exactly once; update this script"
-            )
+            sys.exit(f"{switch.name}: `{text}` is not in {name} exactly once; update this script")
         path.write_text(originals[path].replace(text, replacement))
     failing = failing_tests(scratch)
     for path, original in originals.items():
