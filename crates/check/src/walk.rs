@@ -17,6 +17,9 @@ const MAX_PARTIAL_REPLIES: usize = 16;
 /// After this many sequential round trips, a walk prefetches up to so many families of messages.
 const DEEP_ROUND_TRIPS: u32 = 10;
 const MAX_FAMILIES: usize = 4;
+/// After this many, confrontations wait until the causes have been followed to their end. A long
+/// chain meets the same peers at hop after hop, and each then gets one request in place of dozens.
+const PATIENT_ROUND_TRIPS: u32 = 4;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -28,9 +31,11 @@ pub struct Walk {
     jobs: BTreeMap<NodeId, Job>,
     /// Tasks that wait for their log's job, with the round trips that led to them.
     waiting: BTreeMap<NodeId, (Vec<Task>, u32)>,
+    deferred: Vec<(NodeId, Look)>,
     out: foldhash::HashSet<NodeId>,
     round_trips: u32,
     findings: usize,
+    bytes: u64,
     cache: Option<Arc<dyn PageCache>>,
     /// The message tables that the walk has met, and the families that it has prefetched.
     tables: BTreeSet<TableId>,
@@ -77,6 +82,8 @@ impl Walk {
             out,
             round_trips: 0,
             findings: 0,
+            bytes: 0,
+            deferred: Vec::new(),
             cache: None,
             tables,
             families,
@@ -90,6 +97,23 @@ impl Walk {
 
     /// The jobs that have something to do and are not out already.
     pub fn jobs(&mut self) -> Vec<Job> {
+        let jobs = self.ready_jobs();
+        if !self.out.is_empty() {
+            return jobs;
+        }
+        for (node, look) in std::mem::take(&mut self.deferred) {
+            self.queue(node, Task::Look(look), self.round_trips);
+        }
+        self.ready_jobs()
+    }
+
+    fn queue(&mut self, node: NodeId, task: Task, after_round_trips: u32) {
+        let (tasks, round_trips) = self.waiting.entry(node).or_default();
+        tasks.push(task);
+        *round_trips = after_round_trips.max(*round_trips);
+    }
+
+    fn ready_jobs(&mut self) -> Vec<Job> {
         let frame = self.frame();
         let ready = self.waiting.extract_if(.., |node, _| !self.out.contains(node));
         let mut jobs = Vec::new();
@@ -115,11 +139,15 @@ impl Walk {
         self.out.remove(&job.node());
         self.round_trips = self.round_trips.max(job.round_trips);
         self.findings += job.found.len() - std::mem::replace(&mut job.counted, job.found.len());
+        self.bytes += std::mem::take(&mut job.bytes);
         self.prefetch(&mut job);
         for (node, look) in job.leads.drain(..) {
-            let (tasks, round_trips) = self.waiting.entry(node).or_default();
-            tasks.push(Task::Look(look));
-            *round_trips = job.round_trips.max(*round_trips);
+            let is_confrontation = matches!(look, Look::Told { .. } | Look::Reached { .. });
+            if is_confrontation && job.round_trips >= PATIENT_ROUND_TRIPS {
+                self.deferred.push((node, look));
+            } else {
+                self.queue(node, Task::Look(look), job.round_trips);
+            }
         }
         self.jobs.insert(job.node(), job);
         if let Some(Ok(time)) = self.event_time() {
@@ -144,17 +172,22 @@ impl Walk {
         self.findings
     }
 
+    /// How many bytes they have moved.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn conclude(&mut self) -> Option<Verdict> {
         assert!(self.out.is_empty(), "a verdict needs every job back");
         match verdict::reach(&self.cluster, &self.seal, &self.question, &self.jobs) {
             Ok(mut verdict) => {
                 verdict.answer.stats.round_trips = self.round_trips;
-                verdict.answer.stats.bytes = self.jobs.values().map(|job| job.bytes).sum();
+                verdict.answer.stats.bytes = self.bytes;
                 Some(verdict)
             }
             Err(wanted) => {
                 for (node, task) in wanted {
-                    self.waiting.entry(node).or_insert((Vec::new(), self.round_trips)).0.push(task);
+                    self.queue(node, task, self.round_trips);
                 }
                 None
             }

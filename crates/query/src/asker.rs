@@ -9,6 +9,7 @@ use inquest_check::{
 use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
 use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::cache;
@@ -24,6 +25,11 @@ const WRITE_WAIT: Duration = Duration::from_secs(30);
 /// How long a write waits for a node that is starting or busy.
 const START_WAIT: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(100);
+/// Unpacked pages take about ten times the bytes moved. So only so many questions at a time go on
+/// past a modest size, and none past a limit.
+const ROOMS: usize = 4;
+const ROOMY_BYTES: u64 = 16 << 20;
+const MAX_BYTES: u64 = 1 << 30;
 const PUBLISH_WAIT: Duration = Duration::from_millis(500);
 const PUBLISH_TO: usize = 4;
 
@@ -37,6 +43,7 @@ struct Inner {
     seals: Seals,
     fetcher: Fetcher,
     pages: Arc<cache::Pages>,
+    rooms: Semaphore,
 }
 
 /// A finished question, which can still give its proof.
@@ -81,6 +88,7 @@ impl Asker {
             seals,
             fetcher: Fetcher::default(),
             pages: Arc::default(),
+            rooms: Semaphore::new(ROOMS),
         })))
     }
 
@@ -122,10 +130,17 @@ impl Asker {
         let mut walk = Walk::new(self.cluster(), seal, question)
             .map_err(|refused| AskError::Refused { refused, stalled })?
             .with_cache(self.0.pages.clone());
-        let mut out = JoinSet::new();
+        let (mut out, mut room) = (JoinSet::new(), None);
         loop {
+            if room.is_none() && walk.bytes() > ROOMY_BYTES {
+                room = Some(self.0.rooms.acquire().await);
+            }
+            let is_too_large = walk.bytes() > MAX_BYTES;
             let lane = Lane::for_findings(walk.progress());
-            for job in walk.jobs() {
+            for mut job in walk.jobs() {
+                if is_too_large {
+                    job.give_up("the question has moved 1 GiB; narrow it".to_owned());
+                }
                 let inner = self.0.clone();
                 out.spawn(async move { inner.fetcher.complete(&inner.client, job, lane).await });
             }
