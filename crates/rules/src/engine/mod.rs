@@ -3,6 +3,7 @@
 mod bucket;
 mod index;
 mod marks;
+mod space;
 mod step;
 mod store;
 
@@ -12,8 +13,8 @@ use std::sync::Arc;
 use inquest_roster::{NodeId, Position};
 
 use self::marks::{Change, Seen};
+use self::space::{Place, Space};
 use self::step::{Output, Phase, State};
-use self::store::{Place, Space};
 use crate::row::Row;
 use crate::rule::Role;
 use crate::solve::Source;

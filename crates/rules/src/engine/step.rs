@@ -11,7 +11,8 @@ use std::cmp::Ordering;
 use inquest_roster::{NodeId, Position, short};
 
 use super::marks::{Change, Mark, Marks, Seen, release};
-use super::store::{Place, Store};
+use super::space::Place;
+use super::store::Store;
 use crate::row::Row;
 use crate::rule::{Occurrence, Role};
 use crate::solve::{Scratch, Solver};
