@@ -65,12 +65,12 @@ impl Cluster {
 
     /// The longest that a correct node's send can take to be logged: its wait in the queue, the age
     /// at which its batch is refused, and as much again for a wrong clock.
-    pub fn longest_transit_ms(&self) -> u64 {
+    pub(crate) fn longest_transit_ms(&self) -> u64 {
         self.longest_hold_ms(u32::MAX).saturating_mul(inquest_log::MAX_LAG_HOLDS + 2)
     }
 
     /// Whether the key of a statement had been replaced by `version`, so that a thief may hold it.
-    pub fn key_was_replaced<T>(&self, statement: &Signed<T>, version: u32) -> bool {
+    pub(crate) fn key_was_replaced<T>(&self, statement: &Signed<T>, version: u32) -> bool {
         let key_in = |version| Some(self.rosters.version(version)?.member(statement.signer)?.key);
         version > statement.roster_version && key_in(version) != key_in(statement.roster_version)
     }

@@ -59,7 +59,7 @@ pub struct Scope {
 }
 
 impl Scope {
-    pub fn is_instant(&self) -> bool {
+    pub(crate) fn is_instant(&self) -> bool {
         self.from >= self.to
     }
 

@@ -77,7 +77,7 @@ impl<'a> View<'a> {
     ///
     /// A block under a roster version that the checker lacks cannot be judged yet, unless the head
     /// shows that the node lacked it too. Only a node that lost its log can go back to an older one.
-    pub fn rules_at(&self, position: Position) -> Read<(&'a Program, Timing)> {
+    pub(crate) fn rules_at(&self, position: Position) -> Read<(&'a Program, Timing)> {
         let version = self.log.block_at(position)?.roster_version;
         match self.cluster.rules(version) {
             Some(rules) => Ok(rules),
@@ -138,7 +138,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether the records before a position are whole steps.
-    pub fn ends_step(&self, before: Position) -> Read<bool> {
+    pub(crate) fn ends_step(&self, before: Position) -> Read<bool> {
         let ends_block = self.log.block_at(before.saturating_sub(1))?.positions.end == before;
         Ok(ends_block || self.log.record(before)?.entry.opens_step())
     }
@@ -184,7 +184,7 @@ impl<'a> View<'a> {
     }
 
     /// The peers whose sessions moved in a span of positions.
-    pub fn spoke(&self, from: Position, before: Position) -> Read<Arc<[NodeId]>> {
+    pub(crate) fn spoke(&self, from: Position, before: Position) -> Read<Arc<[NodeId]>> {
         remembered(&self.memo.speakers, (from, before), || {
             let links = self.log.last_changes(&LinkKey::Incoming.prefix(), before, from)?;
             let mut peers: Vec<_> = links.iter().map(|l| Tuple::new(&l.key, &[]).peer()).collect();

@@ -76,7 +76,7 @@ impl PageSet {
         self.add(Lazy { packed, page: OnceLock::new() })
     }
 
-    pub fn insert_page(&self, page: Arc<Page>) -> bool {
+    pub(crate) fn insert_page(&self, page: Arc<Page>) -> bool {
         self.add(Lazy { packed: page.packed().clone(), page: Some(page).into() })
     }
 

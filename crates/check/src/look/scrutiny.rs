@@ -3,24 +3,25 @@
 //! What the node's own log can settle is settled here. Each belief that was read, present or
 //! absent, is left as a [`Heard`] for the verdict to hold against the sender's log.
 
+mod beliefs;
+mod derived;
+mod heard;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use inquest_log::{Entry, Key, LinkKey, Message, Read, Record, Unread};
+use inquest_log::{Key, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Derivation, Event, Facts, Kind, Pattern, Program, Support, Tuple};
+use inquest_rules::{Cause, Derivation, Facts, Pattern, Program, Support, Tuple};
 
-use super::{Look, Rigour, Window, first_that_holds};
-use crate::view::{message_in, tuples_matching};
-use crate::{Claim, Link, Remark, Topic, View};
+pub(crate) use self::heard::{Heard, Scrutinised};
+use super::{Rigour, first_that_holds};
+use crate::view::tuples_matching;
+use crate::{Claim, Link, View};
 
 /// The most lookups that one step may need.
 const MAX_READS: usize = 1 << 20;
-
-/// A derived tuple younger than this was selected by a step that has just been confronted, so under
-/// a later step that names it only the peers that have spoken since need asking again.
-const JUST_SELECTED_MS: u64 = 100;
 
 pub(super) struct Scrutiny<'a> {
     view: &'a View<'a>,
@@ -60,34 +61,6 @@ enum Need {
     Since(Reverse<Position>),
     /// Nothing was left out either, because the step selects, counts or negates.
     Complete,
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct Scrutinised {
-    /// A claim that holds against this node.
-    pub offence: Option<Box<Claim>>,
-    /// The state contradicts the rules, though no claim proves it.
-    pub doubtful: bool,
-    pub heard: Vec<Heard>,
-}
-
-/// What a node believed of one peer, for some keys, at one position.
-#[derive(Debug)]
-pub(crate) struct Heard {
-    pub peer: NodeId,
-    pub pattern: Pattern,
-    pub before: Position,
-    pub time: Time,
-    pub rigour: Rigour,
-    /// Read only for a thorough look.
-    pub link: Option<Link>,
-    /// In key order.
-    pub beliefs: Vec<Message>,
-    /// Where the oldest of these beliefs that the step rests on was logged.
-    pub relied_on: Option<Position>,
-    /// No session was open, so the peer need not be heard, unless it holds an acknowledgement.
-    pub is_optional: bool,
-    is_sole_cause: bool,
 }
 
 impl<'a> Scrutiny<'a> {
@@ -269,106 +242,6 @@ impl<'a> Scrutiny<'a> {
         self.result
     }
 
-    /// Has a peer confronted although no session from it is open.
-    pub fn hear_silence(&mut self, peer: NodeId, pattern: &Pattern) -> Read<()> {
-        if self.fresh_link(peer)?.is_none() {
-            self.push_heard(peer, pattern, None, Vec::new(), None);
-        }
-        Ok(())
-    }
-
-    /// The beliefs on the node's own word, dressed as records. Their senders will confirm them.
-    fn said_to_believe(&self, keys: &Pattern, need: Need) -> Read<Vec<(Key, Record)>> {
-        let prefix = Key::from_vec(keys.prefix());
-        let cited = self
-            .cited_beliefs
-            .range(prefix.clone()..)
-            .take_while(|(key, _)| key.starts_with(&prefix));
-        let cited = cited.filter(|(key, _)| keys.matches_key(key));
-        let cited: Vec<_> = cited.map(|(key, record)| (key.clone(), record.clone())).collect();
-        if !cited.is_empty() && (keys.is_exact() || need == Need::Stood) {
-            return Ok(cited);
-        }
-        let topic = Topic::Beliefs { pattern: keys.clone(), before: self.before };
-        let Remark::Beliefs(mut beliefs) = self.view.remark(topic)? else { return Ok(Vec::new()) };
-        beliefs.retain(|(_, belief)| belief.present && keys.matches_key(belief.tuple.key()));
-        beliefs.sort_by(|(_, a), (_, b)| a.tuple.key().cmp(b.tuple.key()));
-        beliefs.dedup_by(|(_, a), (_, b)| a.tuple.key() == b.tuple.key());
-        let dress = |(position, Message { tuple, present, sent_at })| {
-            let key = Key::from_slice(tuple.key());
-            let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
-            let entry = Entry::Event { event, note: None };
-            (key, Record { position, time: self.time, step: position, entry })
-        };
-        Ok(beliefs.into_iter().map(dress).collect())
-    }
-
-    /// A belief that a record cites needs no remark: to cite it is to say that it stood.
-    fn note_cited(&mut self, record: &Record) -> Read<()> {
-        let support = record.entry.event().and_then(|event| support_of(&event.cause));
-        for &cause in support.filter(|_| self.rigour == Rigour::Quick).into_iter().flatten() {
-            let cause = self.view.cause(cause.min(record.position))?;
-            if let Some(belief) = message_in(&cause).filter(|belief| belief.present) {
-                self.cited_beliefs.insert(Key::from_slice(belief.tuple.key()), cause);
-            }
-        }
-        Ok(())
-    }
-
-    fn check_all_derived(&mut self) -> Read<()> {
-        let mut next = 0;
-        while let Some(lookup) = self.reads.get(next) {
-            let kind = self.program.table(lookup.keys.table()).map(|table| table.kind);
-            if kind == Some(Kind::Derived) {
-                self.check_derived(next)?;
-            }
-            next += 1;
-        }
-        Ok(())
-    }
-
-    fn just_selected_and_stood(&mut self, index: usize) -> Read<bool> {
-        let (pattern, [record]) = (&self.reads[index].keys, &self.reads[index].live[..]) else {
-            return Ok(false);
-        };
-        let is_checked =
-            self.named.contains(&record.position) && record.position >= self.view.floor;
-        let is_young = is_checked && self.time.ms_since(record.time) <= JUST_SELECTED_MS;
-        let support = record.entry.event().and_then(|event| support_of(&event.cause));
-        let Some(support) = support.filter(|_| is_young && pattern.is_exact()) else {
-            return Ok(false);
-        };
-        self.named.extend(support);
-        for cause in support.clone() {
-            if cause >= self.before || !self.stood(cause)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    fn check_derived(&mut self, index: usize) -> Read<()> {
-        let is_young = self.just_selected_and_stood(index)?;
-        let Lookup { keys, need, live } = &self.reads[index];
-        let need = match self.program.table(keys.table()).is_some_and(|table| table.selects()) {
-            true if is_young => Need::Since(Reverse(live[0].position)),
-            false if is_young => return Ok(()),
-            true => Need::Complete,
-            false if keys.is_exact() && !live.is_empty() => Need::Stood,
-            false => *need,
-        };
-        let mut winners = self.evaluate_for(&keys.clone(), need)?;
-        winners.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
-        let logged = self.reads[index].live.iter().filter_map(|record| record.entry.event());
-        let logged = logged.map(|event| (&event.tuple, support_of(&event.cause)));
-        let given = winners.iter().map(|winner| (&winner.tuple, Some(&winner.support)));
-        let wrong = differences(logged, given, |(tuple, _)| tuple.key()).next();
-        match wrong.map(Key::from_slice) {
-            Some(key) => self.accuse_key(&key, self.before.saturating_sub(1)),
-            None => Ok(()),
-        }
-    }
-
     /// `cited`, and all that lies under the derived tuples among them.
     fn rested_on(&self, cited: &[Position]) -> HashSet<Position> {
         let records = self.reads.iter().flat_map(|lookup| &lookup.live);
@@ -382,108 +255,6 @@ impl<'a> Scrutiny<'a> {
             }
         }
         relied
-    }
-
-    /// The senders of the beliefs that the step rests on and, if the lookup must be complete, every
-    /// other peer that could have contributed.
-    fn peers(&self, lookup: &Lookup, relied: &HashSet<Position>) -> Read<Vec<NodeId>> {
-        let is_complete = lookup.need == Need::Complete;
-        let beliefs = lookup.live.iter().filter(|r| is_complete || relied.contains(&r.position));
-        let mut peers: Vec<_> =
-            beliefs.filter_map(|r| Some(r.entry.event()?.tuple.peer())).collect();
-        if let Some(peer) = lookup.keys.peer().filter(|_| is_complete) {
-            peers.push(peer);
-        } else if is_complete {
-            let links = self.view.log.state(&LinkKey::Incoming.prefix(), self.before)?;
-            peers.extend(links.iter().map(|link| Tuple::new(&link.key, &[]).peer()));
-        }
-        if let Need::Since(Reverse(since)) = lookup.need {
-            let spoke = self.view.spoke(since, self.before)?;
-            let asked = lookup.keys.peer();
-            peers.extend(spoke.iter().filter(|&&peer| asked.is_none_or(|asked| asked == peer)));
-        }
-        peers.sort_unstable();
-        peers.dedup();
-        Ok(peers)
-    }
-
-    fn hear(
-        &mut self,
-        peer: NodeId,
-        pattern: &Pattern,
-        records: &[Record],
-        relied: &HashSet<Position>,
-    ) -> Read<()> {
-        if let Some(odd) = records.iter().find(|record| message_in(record).is_none()) {
-            return self.accuse([Claim::DoesNotFollow { position: odd.position }]);
-        }
-        let beliefs: Vec<_> = records.iter().filter_map(message_in).collect();
-        let rested_on = records.iter().filter(|record| relied.contains(&record.position));
-        let relied_on = rested_on.clone().map(|record| record.position).min();
-        if self.rigour == Rigour::Quick {
-            // A cause is never taken on the node's word.
-            for said in rested_on {
-                self.result.doubtful |= said.position >= self.before
-                    || message_in(&self.view.cause(said.position)?) != message_in(said);
-            }
-            self.push_heard(peer, pattern, None, beliefs, relied_on);
-            return Ok(());
-        }
-        match (self.fresh_link(peer)?, beliefs.first()) {
-            (Some(link), _) => {
-                self.push_heard(peer, pattern, Some(link), beliefs, relied_on);
-                Ok(())
-            }
-            (None, None) => {
-                self.push_heard(peer, pattern, None, beliefs, None).is_optional = true;
-                Ok(())
-            }
-            (None, Some(belief)) => {
-                let key = Key::from_slice(belief.tuple.key());
-                let before = self.view.step_end(self.before.saturating_sub(1))?;
-                self.accuse([
-                    Claim::KeptAfterReset { key: key.clone(), before },
-                    Claim::Overheld { key, before },
-                ])
-            }
-        }
-    }
-
-    fn push_heard(
-        &mut self,
-        peer: NodeId,
-        pattern: &Pattern,
-        link: Option<Link>,
-        beliefs: Vec<Message>,
-        relied_on: Option<Position>,
-    ) -> &mut Heard {
-        let (pattern, before, time) = (pattern.with_peer(peer), self.before, self.time);
-        let rigour = self.rigour;
-        let is_cause = self.causes_are_vertices && rigour == Rigour::Quick && relied_on.is_some();
-        let is_sole_cause = is_cause && pattern.is_exact();
-        self.result.heard.push_mut(Heard {
-            peer,
-            pattern,
-            before,
-            time,
-            rigour,
-            link,
-            beliefs,
-            relied_on,
-            is_optional: false,
-            is_sole_cause,
-        })
-    }
-
-    /// The session from `peer`, unless its last commitment is older than the hold time.
-    fn fresh_link(&mut self, peer: NodeId) -> Read<Option<Link>> {
-        if let Some(link) = self.links.get(&peer) {
-            return Ok(link.clone());
-        }
-        let fresh = |link: &Link| self.time.ms_since(link.commitment.body.time) <= self.hold_ms;
-        let link = self.view.link(peer, self.before)?.filter(fresh);
-        self.links.insert(peer, link.clone());
-        Ok(link)
     }
 }
 
@@ -500,45 +271,6 @@ impl Facts for Scrutiny<'_> {
 
     fn too_costly(&self) -> Option<Unread> {
         Some(Unread::TooLarge)
-    }
-}
-
-impl Scrutinised {
-    pub(super) fn leads(&self, node: NodeId) -> impl Iterator<Item = (NodeId, Look)> {
-        let look = move |heard: &Heard| match heard.sole_cause() {
-            Some(belief) => Look::step(belief.sent_at),
-            None => heard.question(node),
-        };
-        self.heard.iter().map(move |heard| (heard.peer, look(heard)))
-    }
-}
-
-impl Heard {
-    /// The belief, if a step read just that one key and rests on it. Its send is a vertex anyway,
-    /// and usually shows by itself that it stood.
-    pub fn sole_cause(&self) -> Option<&Message> {
-        self.beliefs.first().filter(|_| self.is_sole_cause)
-    }
-
-    /// The send that the node believes, if it is just one.
-    pub fn believed(&self) -> Option<Position> {
-        if let [only] = &self.beliefs[..] { Some(only.sent_at) } else { None }
-    }
-
-    /// What to ask the peer, about what it told `node`.
-    pub fn question(&self, node: NodeId) -> Look {
-        let (pattern, before, time) = (self.pattern.mirrored(node), self.before, self.time);
-        if self.rigour == Rigour::Thorough {
-            let cursor = self.link.as_ref().map(|link| link.cursor);
-            return Look::Sent { pattern: Box::new(pattern), cursor, time };
-        }
-        let window = Box::new(Window { pattern, before, time, believed: self.believed() });
-        Look::Told { window, proven: self.relied_on.is_some() }
-    }
-
-    /// The keys on which the beliefs are not the peer's `sent`.
-    pub fn disagreements<'a>(&'a self, sent: &'a [Message]) -> impl Iterator<Item = &'a [u8]> {
-        differences(self.beliefs.iter(), sent.iter(), |message| message.tuple.key())
     }
 }
 

@@ -3,36 +3,18 @@
 //! A disagreement is settled by the sender's signature. If the receiver holds one for what it
 //! logged, the sender's log is false; if not, the receiver's is.
 
-use inquest_log::{Batch, Cursor, Key, Message, Record};
+use inquest_log::{Batch, Cursor, Key, Message};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Pattern, Tuple};
 
 use super::graph::{Graph, Trust};
 use crate::look::{Finding, Heard, Receipt, Scrutinised, Sent, State};
-use crate::view::message_out;
 use crate::{Claim, Link, Look, Rigour, Task};
 
 /// How many keys of one lookup are settled, each by its own evidence.
 const MAX_DISPUTES: usize = 4;
 
 impl<'w> Graph<'w> {
-    /// Whether a quick look passes: nothing is amiss, and every peer agrees. None if a peer has
-    /// yet to be asked.
-    pub fn passes(&mut self, node: NodeId, checked: &'w Scrutinised) -> Option<bool> {
-        let mut passes = Some(checked.offence.is_none() && !checked.doubtful);
-        for heard in &checked.heard {
-            match heard.sole_cause().map_or(Some(false), |belief| self.stood(node, heard, belief)) {
-                Some(false) => {}
-                stood => {
-                    passes = passes.and_then(|passes| stood.map(|_| passes));
-                    continue;
-                }
-            }
-            passes = passes.zip(self.agrees(node, heard)).map(|(passes, agrees)| passes && agrees);
-        }
-        passes
-    }
-
     /// The trust due to what `node` held at the end of the window, with the state as best known.
     pub fn judge_state(
         &mut self,
@@ -144,30 +126,6 @@ impl<'w> Graph<'w> {
         self.cluster.roster().name(node)
     }
 
-    /// Whether the sender's own record of a belief shows that it stood.
-    fn stood(&mut self, node: NodeId, heard: &Heard, belief: &Message) -> Option<bool> {
-        let send = self.find(heard.peer, &Task::Look(Look::step(belief.sent_at)))?;
-        let Ok(Finding::Step(send)) = send else { return Some(false) };
-        Some(heard.time < send.stood_before && is_send_of(&send.record, heard.peer, belief, node))
-    }
-
-    /// Whether the beliefs are what the peer says that it had sent. Only the node's own log can
-    /// show that a message was still on its way: its word would also cover one that it ignored.
-    fn agrees(&mut self, node: NodeId, heard: &Heard) -> Option<bool> {
-        let Ok(Finding::Told(told)) = self.find(heard.peer, &Task::Look(heard.question(node)))?
-        else {
-            return Some(false);
-        };
-        if !told.is_open(heard.believed()) {
-            return Some(told.gives(&heard.beliefs, Position::MAX));
-        }
-        let reached = Look::Reached { peer: heard.peer, before: heard.before };
-        let Ok(Finding::Reached(cursor)) = self.find(node, &Task::Look(reached))? else {
-            return Some(false);
-        };
-        Some(told.gives(&heard.beliefs, cursor.map_or(0, |cursor| cursor.until)))
-    }
-
     fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {
         // The cursor decides what the sender is asked, so it must be the sender's.
         if let Some(link) = &heard.link
@@ -269,15 +227,4 @@ impl<'w> Graph<'w> {
 /// Whether `send`, in the receiver's form, is covered by a cursor.
 pub(super) fn covers(cursor: Cursor, send: &Message) -> bool {
     (cursor.session..cursor.until).contains(&send.sent_at)
-}
-
-/// Whether a record of `sender` is the send of a message to `receiver`.
-pub(super) fn is_send_of(
-    send: &Record,
-    sender: NodeId,
-    message: &Message,
-    receiver: NodeId,
-) -> bool {
-    send.entry.event().is_some_and(|event| event.tuple.peer() == receiver)
-        && message_out(sender, send).as_ref() == Some(message)
 }

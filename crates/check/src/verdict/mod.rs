@@ -4,15 +4,16 @@
 //! does not depend on when pages arrived. If it needs a finding that is not there yet, it says so
 //! instead of answering.
 //!
-//! | condition   | where it is checked                                              |
-//! |-------------|------------------------------------------------------------------|
-//! | sealed      | a look can only reach a page by hash, from a certified head      |
-//! | follows     | `look::step`                                                     |
-//! | matches     | `confront`, for each receive                                     |
-//! | still stood | `look::scrutiny` in the node's log, `confront` in the sender's   |
-//! | connected   | `trust`                                                          |
+//! | condition   | where it is checked                                                             |
+//! |-------------|---------------------------------------------------------------------------------|
+//! | sealed      | a look can only reach a page by hash, from a certified head                     |
+//! | follows     | `look::step`                                                                    |
+//! | matches     | `records`, for each receive                                                     |
+//! | still stood | `look::scrutiny` in the node's log; `agreement`, then `confront`, in its peers' |
+//! | connected   | `trust`                                                                         |
 
 mod absences;
+mod agreement;
 mod confront;
 mod graph;
 mod records;

@@ -3,7 +3,7 @@
 use inquest_log::{Batch, Message, Unread};
 use inquest_roster::NodeId;
 
-use super::confront::is_send_of;
+use super::agreement::is_send_of;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::look::{Finding, Step};
 use crate::view::{message_in, message_out};

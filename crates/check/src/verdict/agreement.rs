@@ -1,0 +1,65 @@
+//! The quick way to hold a step against its peers: do both ends of each link say the same?
+//!
+//! This can only pass a step. Anything else goes to `confront`, which reads both logs.
+
+use inquest_log::{Message, Record};
+use inquest_roster::{NodeId, Position};
+
+use super::graph::Graph;
+use crate::look::{Finding, Heard, Scrutinised};
+use crate::view::message_out;
+use crate::{Look, Task};
+
+impl<'w> Graph<'w> {
+    /// Whether a quick look passes: nothing is amiss, and every peer agrees. None if a peer has
+    /// yet to be asked.
+    pub fn passes(&mut self, node: NodeId, checked: &'w Scrutinised) -> Option<bool> {
+        let mut passes = Some(checked.offence.is_none() && !checked.doubtful);
+        for heard in &checked.heard {
+            match heard.sole_cause().map_or(Some(false), |belief| self.stood(node, heard, belief)) {
+                Some(false) => {}
+                stood => {
+                    passes = passes.and_then(|passes| stood.map(|_| passes));
+                    continue;
+                }
+            }
+            passes = passes.zip(self.agrees(node, heard)).map(|(passes, agrees)| passes && agrees);
+        }
+        passes
+    }
+
+    /// Whether the sender's own record of a belief shows that it stood.
+    fn stood(&mut self, node: NodeId, heard: &Heard, belief: &Message) -> Option<bool> {
+        let send = self.find(heard.peer, &Task::Look(Look::step(belief.sent_at)))?;
+        let Ok(Finding::Step(send)) = send else { return Some(false) };
+        Some(heard.time < send.stood_before && is_send_of(&send.record, heard.peer, belief, node))
+    }
+
+    /// Whether the beliefs are what the peer says that it had sent. Only the node's own log can
+    /// show that a message was still on its way: its word would also cover one that it ignored.
+    fn agrees(&mut self, node: NodeId, heard: &Heard) -> Option<bool> {
+        let Ok(Finding::Told(told)) = self.find(heard.peer, &Task::Look(heard.question(node)))?
+        else {
+            return Some(false);
+        };
+        if !told.is_open(heard.believed()) {
+            return Some(told.gives(&heard.beliefs, Position::MAX));
+        }
+        let reached = Look::Reached { peer: heard.peer, before: heard.before };
+        let Ok(Finding::Reached(cursor)) = self.find(node, &Task::Look(reached))? else {
+            return Some(false);
+        };
+        Some(told.gives(&heard.beliefs, cursor.map_or(0, |cursor| cursor.until)))
+    }
+}
+
+/// Whether a record of `sender` is the send of a message to `receiver`.
+pub(super) fn is_send_of(
+    send: &Record,
+    sender: NodeId,
+    message: &Message,
+    receiver: NodeId,
+) -> bool {
+    send.entry.event().is_some_and(|event| event.tuple.peer() == receiver)
+        && message_out(sender, send).as_ref() == Some(message)
+}
