@@ -78,6 +78,9 @@ No panic or endless loop was found. Left as it is: one accusation can still cost
 lookups (25 s in a debug build on a loaded machine), and two colluders can make a chain as deep as their
 logs, one round trip a hop.
 
+At 0884d38, 2,000 simulated runs from seed 20000 kept every promise, so the stricter checks doubt no
+correct node there. What they add to the cost of a question was not measured.
+
 ## What was not closed
 
 Running the rules before every step, and testing `misreplaced` on every vertex, would catch the
@@ -86,7 +89,7 @@ docs/trust.md lists what is left to a replay.
 
 ## The tests can fail
 
-`tools/switch-off-checks.py` at 8aa6300, out of 50 tests:
+`tools/switch-off-checks.py` at 0884d38, out of 53 tests:
 
 | switched off | the test that must notice | red in all |
 |---|---|---|
@@ -96,7 +99,7 @@ docs/trust.md lists what is left to a replay.
 | matches | `matches_needs_the_send_or_its_signature` | 2 |
 | still stood | `still_stood_needs_the_latest_of_each_cause` | 2 |
 | connected | `connected_keeps_a_liar_from_framing_a_true_event` | 2 |
-| confrontation | `confrontation_finds_an_offer_that_was_left_out` | 14 |
+| confrontation | `confrontation_finds_an_offer_that_was_left_out` | 16 |
 
 The conditions overlap, so most lies trip two of them. These tests ask about one event, so that the
 check of the state at the end of a window cannot stand in for the one that is switched off.
