@@ -6,8 +6,9 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::asking::{self, Asked};
+use super::host::Host;
 use super::plan::{Action, Plan};
-use super::promises::{self, Case};
+use super::promises::{self, Case, EXPOSURE_LIMIT_MS};
 use super::truth::Truth;
 use super::world::World;
 use super::{Report, convergence, setup};
@@ -158,12 +159,27 @@ impl Run {
         }
     }
 
-    fn judge(self, seed: u64, kind: Option<Kind>, healed: Time) -> Report {
+    /// Lets the time run out that witnesses have to prove the lies told so far.
+    fn await_witnesses(&mut self) {
+        let has_lied = |host: &&Host| {
+            host.liar.iter().flat_map(|liar| &liar.lives).any(|life| !life.told().is_empty())
+        };
+        let liars: Vec<_> = self.world.hosts.iter().filter(has_lied).map(|host| host.me).collect();
+        self.world.run_while_waiting(EXPOSURE_LIMIT_MS, |world| {
+            let published = &world.history.published;
+            liars.iter().all(|&liar| published.iter().any(|(.., it)| it.accused() == liar))
+        });
+    }
+
+    fn judge(mut self, seed: u64, kind: Option<Kind>, healed: Time) -> Report {
         let mut report = Report { seed, kind, nodes: self.world.hosts.len(), ..Report::default() };
         let Some(seal) = self.seal() else {
             report.violations.push(promises::no_seal());
             return report;
         };
+        if kind.is_some_and(Kind::shows_in_replay) {
+            self.await_witnesses();
+        }
         let truth = Truth::of(&self.world, &seal);
         if tracing::enabled!(tracing::Level::DEBUG) {
             truth.trace();

@@ -8,7 +8,7 @@ use super::{Case, Falsehood, each_answer};
 use crate::lies::Told;
 
 /// How long a lie that replay can see may go unproven.
-const EXPOSURE_LIMIT_MS: u64 = 10_000;
+pub const EXPOSURE_LIMIT_MS: u64 = 10_000;
 
 pub(super) fn check(case: &Case) -> Vec<String> {
     let mut broken = in_answers(case);

@@ -14,6 +14,7 @@ use inquest_log::Key;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Kind as TableKind, Tuple};
 
+pub(super) use self::lies_have_names::EXPOSURE_LIMIT_MS;
 use super::asking::Asked;
 use super::truth::Truth;
 use super::world::World;
