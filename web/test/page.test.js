@@ -8,7 +8,8 @@ import { after, afterEach, before, beforeEach, test } from "node:test";
 import { Lab, launchBrowser, PATIENCE_MS, screenshot } from "./lab.js";
 
 const ROUTE = "route(10.4.0.0/16)";
-const MARKUP = '<img src=x onerror="alert(1)"><script>alert(2)</script>';
+/** Without parentheses, which would have it taken for a tuple where it stands for a node. */
+const MARKUP = '<img src=x onerror="alert`1`"><script>alert`2`</script>';
 /** Two ways from r-0 to r-6, of which the first is cheaper, and a long tail. */
 const CORE = "r-0 r-1 2\nr-1 r-2 2\nr-2 r-3 2\nr-3 r-6 2\nr-0 r-4 5\nr-4 r-5 5\nr-5 r-6 5\n";
 const TAIL = [6, 7, 8, 9, 10, 11, 12].map((node) => `r-${node} r-${node + 1} 1\n`).join("");
