@@ -175,7 +175,12 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
     let submitted = timeout(WRITE_TIMEOUT, app.submit(changes, Some(author), true)).await;
     let mut ticket = submitted.map_err(|_| Refusal::Busy)?;
     timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;
-    let late = |_| Refusal::Unconfirmed(format!("too few witnesses took a copy in {seconds} s"));
+    let late = |_| {
+        Refusal::Unconfirmed(match &app.0.status.borrow().waiting_for {
+            Some(awaited) => format!("the node is waiting for {awaited}"),
+            None => format!("too few witnesses took a copy in {seconds} s"),
+        })
+    };
     let applied = timeout(WRITE_TIMEOUT, ticket.confirmed()).await.map_err(late)??;
     match applied.rejected.into_iter().next() {
         Some((index, reason)) => Err(Refusal::Rejected { index: index as u32, reason }),

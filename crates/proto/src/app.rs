@@ -59,7 +59,7 @@ pub struct Change {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub phase: Phase,
-    /// What keeps the node from recording, if anything does.
+    /// What keeps the node from recording or from confirming, if anything does.
     pub waiting_for: Option<String>,
     pub incarnation: Incarnation,
     pub roster_version: u32,

@@ -5,6 +5,10 @@ use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
+/// The largest block that can be copied. With the small ones before it in a reply, it has to fit
+/// the transport's 256 MiB.
+pub const MAX_COPIED_BYTES: usize = 250 << 20;
+
 /// Messages to send, and to whom.
 pub type Outbox = Vec<(NodeId, CopyMessage)>;
 
@@ -29,7 +33,10 @@ pub enum CopyMessage {
     Fetched(Fetch, Vec<SignedBlock>),
     /// "This node is gone, and you are in line to keep its log."
     Adopt(NodeId),
-    Adopted(NodeId),
+    /// "I keep it, and my copy ends here."
+    Adopted(NodeId, Option<Head>),
+    /// The next block of a log whose owner is gone. It may have been confirmed and never sealed.
+    Bequest(Box<SignedBlock>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +48,8 @@ pub struct Offer {
     pub base: u64,
     /// Who else is offered the log, and so may read it.
     pub keepers: Vec<NodeId>,
+    /// The owner has long found too few witnesses, and asks this one to give up an earlier tail.
+    pub insists: bool,
 }
 
 /// "I durably hold every block from `from` up to `head`."
@@ -75,6 +84,9 @@ impl CopyMessage {
 
     /// Whether it can be large. Reminders and releases count, so that they stay behind offers.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Offer(_) | Self::Release | Self::Fetched(..) | Self::Sample(_))
+        matches!(
+            self,
+            Self::Offer(_) | Self::Release | Self::Fetched(..) | Self::Sample(_) | Self::Bequest(_)
+        )
     }
 }

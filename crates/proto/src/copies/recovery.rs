@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use inquest_check::seal::Row;
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, Rosters, Time};
+use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_store::LogStore;
 
 use super::{CopyMessage, Outbox};
@@ -40,7 +40,7 @@ pub struct Recovery {
     store: LogStore,
     sealed: Option<Sealed>,
     /// Each answer so far: a head that this node once signed, or none.
-    tails: BTreeMap<NodeId, Option<Head>>,
+    tails: BTreeMap<NodeId, Option<Signed<Head>>>,
     next_ask: Time,
     /// The heads still to try after the current one, the best last.
     candidates: Vec<Head>,
@@ -65,6 +65,8 @@ pub struct Resume {
 
 struct Sealed {
     head: Head,
+    /// A head under an earlier roster may be signed with a key that has since been given up.
+    roster_version: u32,
     holders: Vec<NodeId>,
     since: Time,
 }
@@ -96,7 +98,8 @@ impl Recovery {
         let mut holders = row.map_or_else(|| self.line(COPIES), |row| row.holders.clone());
         holders.retain(|&node| self.rosters.latest().is_active(node));
         let since = self.sealed.as_ref().map_or(now, |known| known.since);
-        self.sealed = Some(Sealed { head, holders, since });
+        let roster_version = row.map_or(0, |row| row.head.roster_version);
+        self.sealed = Some(Sealed { head, roster_version, holders, since });
         (self.descent, self.resume, self.next_ask) = (None, None, now);
         self.tick(now, out);
     }
@@ -107,7 +110,7 @@ impl Recovery {
                 let me = self.store.owner();
                 let tail =
                     tail.filter(|head| head.signer == me && head.verify(&self.rosters).is_ok());
-                self.tails.insert(from, tail.map(|head| head.body));
+                self.tails.insert(from, tail);
             }
             (CopyMessage::Fetched(fetch, blocks), Some(descent)) => {
                 descent.fetched(&self.rosters, from, fetch, blocks);
@@ -197,7 +200,9 @@ impl Recovery {
     fn candidates(&self) -> Vec<Head> {
         let sealed = self.sealed.as_ref().map_or(Head::EMPTY, |sealed| sealed.head);
         let own = self.store.head().map(|head| head.body);
-        let mut heads: Vec<_> = self.tails.values().flatten().copied().chain(own).collect();
+        let oldest = self.sealed.as_ref().map_or(0, |sealed| sealed.roster_version);
+        let tails = self.tails.values().flatten().filter(|tail| tail.roster_version >= oldest);
+        let mut heads: Vec<_> = tails.map(|tail| tail.body).chain(own).collect();
         heads.retain(|head| head.blocks > sealed.blocks);
         heads.push(sealed);
         heads.sort_by_key(|&head| (head.blocks, Some(head) == own, head.closed, head.root));
@@ -207,7 +212,7 @@ impl Recovery {
 
     fn try_next(&mut self, now: Time) {
         let Some(sealed) = &self.sealed else { return };
-        let tails = self.tails.iter().filter_map(|(&node, &tail)| Some((node, tail?)));
+        let tails = self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?.body)));
         let mut sources: Vec<_> = tails.collect();
         sources.sort_by_key(|(_, tail)| Reverse(tail.blocks));
         let sources = sources.into_iter().map(|(node, _)| node);

@@ -1,5 +1,6 @@
 //! The owner's side of copying: stores each block, offers it, and says when it is safe.
 
+mod overload;
 mod seat;
 
 use std::io;
@@ -8,7 +9,7 @@ use inquest_log::{Head, Log, Packed, Page, Pages};
 use inquest_roster::{COPIES, Hash, NodeId, Rosters, Signed, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
-use super::{CopyMessage, Holding, Offer, Outbox, Resume};
+use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use seat::Seat;
 
 /// How often a slow witness is reminded, and the search for a spare is widened.
@@ -25,6 +26,8 @@ const MAX_ENLISTED: usize = 2 * COPIES;
 /// The most that one review widens the search, so that an owner that is cut off does not dial the
 /// whole fleet at once.
 const MAX_WIDENING: usize = 12;
+/// How long a new incarnation looks for other witnesses before it [insists](Offer::insists).
+const INSIST_MS: u64 = 10_000;
 
 /// Works down the owner's line of witnesses until three keep up.
 pub struct Replicator {
@@ -42,6 +45,12 @@ pub struct Replicator {
     next_review: Option<Time>,
     next_challenge: Time,
     challenges: usize,
+    /// When a spare may next be tried, if the witnesses all lag.
+    next_trial: Time,
+    began: Time,
+    block_limit: usize,
+    /// The size of a block that is too large to copy, if there is one.
+    oversize: Option<usize>,
 }
 
 /// A head whose blocks would survive the loss of the owner's disk.
@@ -67,9 +76,22 @@ impl Replicator {
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
             challenges: 0,
+            next_trial: now,
+            began: now,
+            block_limit: MAX_COPIED_BYTES,
+            oversize: None,
         };
         replicator.set_rosters(rosters);
+        for number in resume.sealed.blocks..resume.head.blocks {
+            let block = replicator.store.block(number);
+            replicator.weigh(block.map_or(0, |block| block.packed_bytes()));
+        }
         replicator
+    }
+
+    /// In place of [`MAX_COPIED_BYTES`], which is too much for a test.
+    pub fn limit_blocks(&mut self, bytes: usize) {
+        self.block_limit = bytes;
     }
 
     /// Stores the next block durably, and then offers it. After a failure nothing has left the
@@ -84,12 +106,16 @@ impl Replicator {
         let block = SignedBlock { label: Label { head, previous: self.head }, pages };
         self.store.append(&block)?;
         self.head = *block.head();
+        self.weigh(block.packed_bytes());
+        if self.oversize.is_some() {
+            return Ok(());
+        }
         if self.next_review.is_none() {
             self.seats.iter_mut().for_each(|seat| seat.answered(now));
         }
         self.staff(now, out);
         let arrival = now.plus_ms(block.packed_bytes() as u64 / SLOWEST_BYTES_PER_MS);
-        let offer = self.offer(Some(block));
+        let offer = self.offer(now, Some(block));
         for seat in self.seats.iter_mut().filter(|seat| seat.is_enlisted()) {
             seat.offered(arrival, self.head.blocks);
             out.push((seat.node, offer.clone()));
@@ -102,6 +128,12 @@ impl Replicator {
     /// The latest safe head. It only moves forward.
     pub fn confirmed(&self) -> Option<&Confirmed> {
         self.confirmed.as_ref()
+    }
+
+    /// Why nothing more can be confirmed, whatever the witnesses do.
+    pub fn obstacle(&self) -> Option<String> {
+        let (bytes, limit) = (self.oversize?, self.block_limit);
+        Some(format!("a block of its log has {bytes} bytes, and witnesses take {limit} at most"))
     }
 
     /// How many witnesses are keeping up.
@@ -156,19 +188,24 @@ impl Replicator {
         if self.next_review.is_none_or(|due| now < due) {
             return;
         }
+        if self.oversize.is_some() {
+            self.next_review = None;
+            return;
+        }
         // After a pause of this node, the acknowledgements may only be waiting in its queue.
         let late_ms = self.next_review.map_or(0, |due| now.ms_since(due));
         self.next_review = Some(now.plus_ms(REVIEW_MS));
         self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms));
+        self.cope_with_lag(now, out);
         self.staff(now, out);
-        let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted()).count();
-        if self.copies() < self.wanted() && enlisted < MAX_ENLISTED {
+        let enlisted = self.enlisted();
+        if self.copies() < self.wanted() && enlisted < MAX_ENLISTED && !self.is_busy(now) {
             if self.seats.len() == self.line_length {
                 self.seats.iter_mut().for_each(|seat| seat.forgive(now));
             }
             self.seat_up_to(self.seats.len() + self.seats.len().min(MAX_WIDENING));
         }
-        let reminder = self.offer(None);
+        let reminder = self.offer(now, None);
         let mut short = self.wanted();
         for (rank, seat) in self.seats.iter_mut().enumerate() {
             if seat.needs_reminder(now, self.head.blocks) {
@@ -203,6 +240,21 @@ impl Replicator {
         COPIES.min(self.line_length)
     }
 
+    fn enlisted(&self) -> usize {
+        self.seats.iter().filter(|seat| seat.is_enlisted()).count()
+    }
+
+    fn weigh(&mut self, bytes: usize) {
+        let limit = self.block_limit;
+        if bytes > limit && self.oversize.is_none() {
+            self.oversize = Some(bytes);
+            let obstacle = self.obstacle().unwrap_or_default();
+            tracing::error!("this node can confirm and seal nothing more: {obstacle}");
+        } else if (limit / 2..=limit).contains(&bytes) {
+            tracing::warn!("a block has {bytes} bytes; beyond {limit} this node cannot be copied");
+        }
+    }
+
     fn seat_up_to(&mut self, count: usize) {
         let line = self.rosters.duties().witness_line(self.store.owner());
         self.seats.extend(line.take(count).skip(self.seats.len()).map(Seat::new));
@@ -212,8 +264,9 @@ impl Replicator {
     /// first hold the whole log, so that a change of witness never leaves fewer copies.
     fn staff(&mut self, now: Time, out: &mut Outbox) {
         let (wanted, mut enlisted, mut counted, mut settled) = (self.wanted(), 0, 0, 0);
+        let busy = self.is_busy(now);
         for seat in &mut self.seats {
-            if counted < wanted && enlisted < MAX_ENLISTED {
+            if counted < wanted && enlisted < MAX_ENLISTED && !busy {
                 seat.enlist_if_ready(now, self.head.blocks);
             } else if settled >= wanted && seat.is_enlisted() {
                 seat.release();
@@ -227,9 +280,10 @@ impl Replicator {
         self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
     }
 
-    fn offer(&self, block: Option<SignedBlock>) -> CopyMessage {
+    fn offer(&self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
         let (head, base, keepers) = (self.head, self.needed_from(), self.store.keepers());
-        CopyMessage::Offer(Box::new(Offer { head, block, base, keepers }))
+        let insists = self.confirmed.is_none() && now.ms_since(self.began) >= INSIST_MS;
+        CopyMessage::Offer(Box::new(Offer { head, block, base, keepers, insists }))
     }
 
     /// A block that this disk has damaged may be nowhere else, and must not stall the log for good.

@@ -106,8 +106,15 @@ impl Witness {
                 });
             }
             CopyMessage::Adopt(owner) => self.adopt(now, from, owner, out),
-            CopyMessage::Adopted(owner) => {
-                return self.with_ward(owner, now, out, |ward, _| ward.adopted_by(from));
+            CopyMessage::Adopted(owner, tail) => {
+                return self.with_ward(owner, now, out, |ward, scene| {
+                    ward.adopted_by(from, tail, scene);
+                });
+            }
+            CopyMessage::Bequest(block) if self.shelf.has_room() => {
+                return self.with_ward(block.label.head.signer, now, out, |ward, scene| {
+                    ward.bequeathed(from, &block, scene);
+                });
             }
             _ => None,
         };
@@ -166,7 +173,10 @@ impl Witness {
         }
         (gone && self.admit(owner, now)).then(|| {
             self.with_ward(owner, now, out, |ward, scene| ward.adopt(from, scene));
-            CopyMessage::Adopted(owner)
+            CopyMessage::Adopted(
+                owner,
+                self.shelf.pages(owner).and_then(|log| Some(log.head()?.body)),
+            )
         })
     }
 

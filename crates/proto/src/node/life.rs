@@ -127,6 +127,9 @@ impl Life {
             let awaited = if confirmed.is_some() { "a seal" } else { "its witnesses" };
             status.waiting_for = Some(awaited.into());
         }
+        if let Some(obstacle) = self.keeper.replicator.obstacle() {
+            status.waiting_for = Some(format!("an operator: {obstacle}"));
+        }
     }
 }
 

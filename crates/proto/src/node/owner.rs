@@ -23,6 +23,9 @@ use crate::{
     Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status, Tuning,
 };
 
+/// A node whose log was taken over starts again once its row has stood still for this long.
+const STAND_BY_MS: u64 = 10_000;
+
 pub(super) struct Owner {
     credentials: Credentials,
     conduct: Arc<dyn Conduct>,
@@ -46,7 +49,15 @@ pub(super) struct Owner {
 }
 
 enum Stage {
-    Resting { until: Time },
+    Resting {
+        until: Time,
+    },
+    /// Another process with this key has got its log sealed. It was last seen to move the row in the
+    /// seal of this time, to this many blocks.
+    StandingBy {
+        moved: Time,
+        blocks: u64,
+    },
     CatchingUp(Box<Recovery>),
     Writing(Box<Life>),
 }
@@ -64,6 +75,7 @@ impl Machine for Owner {
     fn next_deadline(&self) -> Time {
         let stage = match &self.stage {
             Stage::Resting { until } => *until,
+            Stage::StandingBy { .. } => NEVER,
             Stage::CatchingUp(recovery) => recovery.next_deadline(),
             Stage::Writing(life) => life.next_deadline(),
         };
@@ -129,7 +141,7 @@ impl Owner {
             Input::Cluster(cluster) => {
                 self.reporter.set_rosters(cluster.rosters().clone());
                 match &mut self.stage {
-                    Stage::Resting { .. } => {}
+                    Stage::Resting { .. } | Stage::StandingBy { .. } => {}
                     Stage::CatchingUp(recovery) => recovery.set_rosters(cluster.rosters().clone()),
                     Stage::Writing(life) => {
                         life.keeper.signer.roster_version = cluster.roster().version;
@@ -149,6 +161,7 @@ impl Owner {
         self.reporter.tick(now.steady, &mut self.reporter_outputs);
         match &mut self.stage {
             Stage::Resting { until } if now.steady < *until => {}
+            Stage::StandingBy { .. } => {}
             Stage::Resting { .. } => {
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
@@ -165,7 +178,7 @@ impl Owner {
 
     fn copy_message(&mut self, now: Now, from: NodeId, message: CopyMessage) {
         match &mut self.stage {
-            Stage::Resting { .. } => {}
+            Stage::Resting { .. } | Stage::StandingBy { .. } => {}
             Stage::CatchingUp(recovery) => {
                 recovery.receive(now.steady, from, message, &mut self.outbox)
             }
@@ -214,26 +227,41 @@ impl Owner {
                 }
                 ReporterOutput::Sealed { header, row } => {
                     self.clock.observe_seal(now, header.time);
-                    self.sealed(now, row.as_ref(), out);
+                    self.sealed(now, header.time, row.as_ref(), out);
                     self.seal = Some((header, row));
                 }
             }
         }
     }
 
-    fn sealed(&mut self, now: Now, row: Option<&Row>, out: &mut Vec<Output>) {
-        if let Stage::CatchingUp(recovery) = &mut self.stage {
-            recovery.sealed(now.steady, row, &mut self.outbox);
-        } else if let (Stage::Writing(life), Some(row)) = (&mut self.stage, row)
-            && !life.sealed(&row.head.body)
-        {
-            self.end_incarnation(now, "another log of this node was sealed first".into(), out);
+    /// Takes the node's row in the seal of `time`.
+    fn sealed(&mut self, now: Now, time: Time, row: Option<&Row>, out: &mut Vec<Output>) {
+        let head = row.map_or(Head::EMPTY, |row| row.head.body);
+        let standing_by = Stage::StandingBy { moved: time, blocks: head.blocks };
+        match &mut self.stage {
+            Stage::Resting { .. } => {}
+            Stage::StandingBy { blocks, .. } if *blocks != head.blocks => self.stage = standing_by,
+            Stage::StandingBy { moved, .. } => {
+                // A gap between seals is no sign that the other has stopped.
+                let last = self.seal.as_ref().map_or(time, |(header, _)| header.time);
+                *moved = moved.plus_ms(time.ms_since(last).saturating_sub(STAND_BY_MS / 2));
+                if time.ms_since(*moved) >= STAND_BY_MS {
+                    self.stage = Stage::Resting { until: now.steady };
+                }
+            }
+            Stage::CatchingUp(recovery) => recovery.sealed(now.steady, row, &mut self.outbox),
+            Stage::Writing(life) => {
+                if row.is_some() && !life.sealed(&head) {
+                    self.end_incarnation(now, "another process with this key to stop".into(), out);
+                    self.stage = standing_by;
+                }
+            }
         }
     }
 
     fn end_incarnation(&mut self, now: Now, reason: String, out: &mut Vec<Output>) {
         if self.trouble.as_ref() != Some(&reason) {
-            tracing::error!(reason, "not recording; the node will catch up and start again");
+            tracing::error!("not recording; the node will start again after waiting for {reason}");
         }
         if let Some(recorder) = self.stage.recorder() {
             out.extend(
@@ -277,7 +305,7 @@ impl Owner {
                 (header.height, header.time, header.horizon);
         }
         match &self.stage {
-            Stage::Resting { .. } => {}
+            Stage::Resting { .. } | Stage::StandingBy { .. } => {}
             Stage::CatchingUp(recovery) => {
                 status.waiting_for.get_or_insert_with(|| recovery.waiting_for());
             }

@@ -1,8 +1,9 @@
 //! Correct nodes that crash, lose disks and go away.
 
+use inquest_check::Row;
 use inquest_log::Log;
 use inquest_proto::copies::CopyMessage;
-use inquest_roster::Timing;
+use inquest_roster::{NodeId, Timing};
 use inquest_store::{DiskFault, MemoryDisk, SEGMENT_BLOCKS};
 use rand::Rng;
 
@@ -181,6 +182,98 @@ fn a_witness_gives_up_a_tail_that_the_owner_has_abandoned() {
         fleet.run_until(20_000, |fleet| fleet.is_current(0) && fleet.whole_copies(0).len() == 4);
         assert!(fleet.evidence.is_empty());
     }
+}
+
+#[test]
+fn a_tail_stays_while_a_late_report_could_still_seal_it() {
+    let mut fleet = running(8, 11);
+    fleet.unheard = vec![0];
+    fleet.run(3_000);
+    let reported = fleet.replicator(0, |own| own.confirmed().unwrap().clone());
+
+    // The owner loses its disk, and comes back from a former witness without hearing these three.
+    let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));
+    let stale = inquest_store::Shelf::open(&old.folder()).unwrap().log(NodeId(0)).unwrap();
+    (0..fleet.sealed(0).blocks).for_each(|n| stale.append(&kept.block(n).unwrap()).unwrap());
+    fleet.meddler = Box::new(|from, to, message| {
+        (from.0 > 3 || !matches!(message, CopyMessage::Tail(_))).then_some((from, to, message))
+    });
+    fleet.restart_on(0, old);
+    fleet.run_until(6_000, |fleet| fleet.nodes[0].resumed.is_some());
+    assert_eq!(fleet.nodes[0].resumed.unwrap().head, fleet.sealed(0));
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    fleet.run(30_000);
+
+    fleet.rows.insert(NodeId(0), Row::new(reported.head, reported.holders));
+    fleet.run(2_000);
+    fleet.unheard.clear();
+    assert_comes_back(&mut fleet, 20_000);
+}
+
+#[test]
+fn an_owner_without_spares_gets_a_tail_dropped_by_insisting() {
+    let mut fleet = running(4, 12);
+    fleet.meddler = Box::new(|from, to, message| {
+        let withheld = from.0 == 0 && to.0 != 1 || to.0 == 0 && !message.is_for_owner();
+        (!withheld && !matches!(message, CopyMessage::Fetch(_))).then_some((from, to, message))
+    });
+    fleet.run(3_000);
+    fleet.kill(1);
+    fleet.restart_on(0, MemoryDisk::new(0));
+    fleet.meddler = Box::new(|from, to, message| {
+        let offered = from.0 == 0 && to.0 == 2 && matches!(message, CopyMessage::Offer(_));
+        (!offered).then_some((from, to, message))
+    });
+    fleet.run_until(5_000, |fleet| fleet.nodes[0].resumed.is_some());
+    fleet.start(1);
+    fleet.run(8_000);
+    assert!(!fleet.is_current(0));
+    assert_comes_back(&mut fleet, 20_000);
+}
+
+#[test]
+fn what_a_dead_owner_had_confirmed_outlives_its_witnesses_though_it_was_never_sealed() {
+    let mut fleet = running(12, 13);
+    fleet.unheard = vec![0];
+    fleet.run(3_000);
+    fleet.kill(0);
+    let promised = fleet.nodes[0].promised;
+    assert!(promised.blocks > fleet.sealed(0).blocks + 3);
+    for node in 1..=3 {
+        fleet.kill(node);
+        let has_it = |fleet: &Fleet| fleet.store(node + 3, 0).is_some_and(|it| it.has(&promised));
+        fleet.run_until(45_000, has_it);
+    }
+    fleet.unheard.clear();
+    fleet.restart_on(0, MemoryDisk::new(13));
+    assert_comes_back(&mut fleet, 36_000);
+}
+
+#[test]
+fn a_block_too_large_to_copy_is_reported_and_sets_off_no_search() {
+    let mut fleet = running(8, 14);
+    assert_eq!(fleet.replicator(0, |own| own.obstacle()), None);
+    fleet.replicator(0, |own| own.limit_blocks(100));
+    fleet.run(20_000);
+    let obstacle = fleet.replicator(0, |own| own.obstacle()).unwrap();
+    assert!(obstacle.ends_with("witnesses take 100 at most"), "{obstacle}");
+    assert!(fleet.store(4, 0).is_none());
+}
+
+/// For 50 s every witness is given a fifth more than it can do. Times are virtual.
+#[test]
+fn a_fleet_catches_up_after_overload_without_a_storm_of_copies() {
+    let mut fleet = running(12, 0);
+    fleet.load = (fleet.now..fleet.now.plus_ms(50_000), 200);
+    fleet.run(50_000);
+    assert!(!fleet.is_current(0));
+    fleet.run(80_000);
+    for _ in 0..20 {
+        fleet.run(1_000);
+        assert!((0..12).all(|node| fleet.now.ms_since(fleet.sealed(node).closed) <= 3_500));
+    }
+    let heavy_blocks = 12 * 100;
+    assert!(fleet.heavy_copies < 6 * heavy_blocks, "{}", fleet.heavy_copies);
 }
 
 #[test]

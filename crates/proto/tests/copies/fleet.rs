@@ -2,6 +2,7 @@
 //! block, and one trusted table stands in for the notaries.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, Evidence, Row, Seal};
@@ -12,12 +13,14 @@ use inquest_proto::copies::{
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signed, Signer, Standing, Time, Timing,
 };
-use inquest_store::{LogStore, MemoryDisk, Shelf};
+use inquest_store::{LogStore, MemoryDisk, Shelf, SignedBlock};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const START: Time = Time(1_800_000_000_000);
 const STEP_MS: u64 = 20;
+/// A node drops blocks when it has this much work waiting.
+const MAX_BACKLOG_MS: u64 = 10_000;
 
 /// Sees each message, with its sender and receiver. None drops it.
 type Meddler = Box<dyn FnMut(NodeId, NodeId, CopyMessage) -> Option<(NodeId, NodeId, CopyMessage)>>;
@@ -32,6 +35,13 @@ pub struct Fleet {
     pub sealing: bool,
     pub meddler: Meddler,
     pub random: ChaCha8Rng,
+    /// Blocks that close in this span each keep a node that copies them busy for this long.
+    pub load: (Range<Time>, u64),
+    /// How many of those have been sent.
+    pub heavy_copies: u64,
+    /// Owners whose reports do not reach the notaries.
+    pub unheard: Vec<u16>,
+    busy_until: BTreeMap<NodeId, Time>,
     flying: BTreeMap<(Time, u64), (NodeId, NodeId, CopyMessage)>,
     sent: u64,
     seal: Option<Certified>,
@@ -98,6 +108,10 @@ impl Fleet {
             sealing: true,
             meddler: Box::new(|from, to, message| Some((from, to, message))),
             random,
+            load: (START..START, 0),
+            heavy_copies: 0,
+            unheard: Vec::new(),
+            busy_until: BTreeMap::new(),
             flying: BTreeMap::new(),
             sent: 0,
             seal: None,
@@ -135,6 +149,14 @@ impl Fleet {
         self.nodes[usize::from(keeper)].process.as_ref()?.shelf.pages(NodeId(owner))
     }
 
+    /// Gives a recording node's replicator to `act`.
+    pub fn replicator<T>(&mut self, node: u16, act: impl FnOnce(&mut Replicator) -> T) -> T {
+        match &mut self.nodes[usize::from(node)].process {
+            Some(Process { owner: Owner::Recording(own), .. }) => act(&mut own.replicator),
+            _ => panic!("node {node} is not recording"),
+        }
+    }
+
     pub fn sealed(&self, owner: u16) -> Head {
         self.rows.get(&NodeId(owner)).map_or(Head::EMPTY, |row| row.head.body)
     }
@@ -165,12 +187,37 @@ impl Fleet {
 
     pub fn send(&mut self, from: NodeId, to: NodeId, message: CopyMessage) {
         let delay_ms = self.random.random_range(0..if self.loss > 0.0 { 150 } else { 2 });
-        if let Some(flight) =
+        if let Some(mut flight) =
             (self.meddler)(from, to, message).filter(|_| !self.random.random_bool(self.loss))
         {
             self.sent += 1;
-            self.flying.insert((self.now.plus_ms(delay_ms), self.sent), flight);
+            if let Some(arrival) = self.queue(self.now.plus_ms(delay_ms), flight.1, &mut flight.2) {
+                self.flying.insert((arrival, self.sent), flight);
+            }
         }
+    }
+
+    /// When a witness gets round to a message, if ever.
+    fn queue(&mut self, arrival: Time, to: NodeId, message: &mut CopyMessage) -> Option<Time> {
+        let is_heavy = |block: &SignedBlock| self.load.0.contains(&block.head().closed);
+        let blocks = match message {
+            _ if message.is_for_owner() || self.load.1 == 0 => return Some(arrival),
+            CopyMessage::Offer(offer) => offer.block.as_slice(),
+            CopyMessage::Fetched(_, blocks) => {
+                // One of them fills a reply.
+                blocks.truncate(blocks.iter().position(is_heavy).map_or(usize::MAX, |at| at + 1));
+                blocks
+            }
+            _ => &[],
+        };
+        let heavy = blocks.iter().filter(|block| is_heavy(block)).count();
+        let busy_until = self.busy_until.entry(to).or_default();
+        if heavy > 0 && busy_until.ms_since(arrival) > MAX_BACKLOG_MS {
+            return None;
+        }
+        self.heavy_copies += heavy as u64;
+        *busy_until = arrival.max(*busy_until).plus_ms(heavy as u64 * self.load.1);
+        Some(*busy_until)
     }
 
     pub fn run(&mut self, ms: u64) {
@@ -247,7 +294,8 @@ impl Fleet {
             let Some(Process { owner: Owner::Recording(own), .. }) = &node.process else {
                 continue;
             };
-            let Some(confirmed) = own.replicator.confirmed() else { continue };
+            let confirmed = own.replicator.confirmed().filter(|_| !self.unheard.contains(&index));
+            let Some(confirmed) = confirmed else { continue };
             let (old, store) = (self.sealed(index), self.store(index, index).unwrap());
             let next = store.label(old.blocks).filter(|_| confirmed.head.body.blocks > old.blocks);
             if next.map_or(store.has(&old) && confirmed.head.body.blocks > old.blocks, |next| {

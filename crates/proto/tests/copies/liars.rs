@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use inquest_check::FaultKind;
 use inquest_log::{Entry, Head, Log, Packer, Record};
-use inquest_proto::copies::{CopyMessage, Fetch, Holding, Offer};
+use inquest_proto::copies::{CopyMessage, Fetch, Holding, Offer, Recovery};
 use inquest_roster::{NodeId, Signer, Time};
 use inquest_store::{Label, MemoryDisk, SignedBlock};
 
@@ -27,7 +27,7 @@ fn fork(fleet: &Fleet, signer: &Signer, blocks: u64, count: u64) -> Vec<SignedBl
 
 fn offer(block: &SignedBlock) -> CopyMessage {
     let (head, block) = (*block.head(), Some(block.clone()));
-    CopyMessage::Offer(Box::new(Offer { head, block, base: 0, keepers: Vec::new() }))
+    CopyMessage::Offer(Box::new(Offer { head, block, base: 0, keepers: Vec::new(), insists: true }))
 }
 
 /// The part of `blocks` that answers a fetch.
@@ -131,7 +131,7 @@ fn an_owner_cannot_put_off_the_audit() {
         let block = packer.close(fleet.now, signer.incarnation, 0);
         let label = Label { head: signer.sign(block.head), previous };
         let (head, block) = (block.head, Some(SignedBlock { label, pages: block.pages }));
-        let offer = Offer { head, block, base: u64::MAX, keepers: Vec::new() };
+        let offer = Offer { head, block, base: u64::MAX, keepers: Vec::new(), insists: false };
         fleet.send(NodeId(0), NodeId(1), CopyMessage::Offer(Box::new(offer)));
         fleet.run(100);
     }
@@ -166,4 +166,39 @@ fn a_stranger_can_neither_read_a_log_nor_hand_one_over() {
         fleet.store(6, 1).and_then(|store| store.head()).map_or(Head::EMPTY, |h| h.body),
         Head::EMPTY
     );
+}
+
+#[test]
+fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() {
+    let mut fleet = running(8, 0);
+    let (stolen, sealed) = (fleet.signer(0), fleet.sealed(0));
+    let forged = fork(&fleet, &stolen, sealed.blocks, 9);
+    let mut row = fleet.rows[&NodeId(0)].clone();
+    row.head.roster_version = 1;
+
+    let (now, mut sends) = (fleet.now, Vec::new());
+    let mut recovery = Recovery::new(fleet.cluster.rosters().clone(), fleet.store(0, 0).unwrap());
+    recovery.sealed(now, Some(&row), &mut sends);
+    for witness in (1..=3).map(NodeId) {
+        let tail = CopyMessage::Tail(Some(forged[8].label.head.clone()));
+        recovery.receive(now, witness, tail, &mut sends);
+    }
+    assert_eq!(recovery.finish().unwrap().head, fleet.store(0, 0).unwrap().head().unwrap().body);
+}
+
+#[test]
+fn witnesses_that_dawdle_together_are_replaced() {
+    let mut fleet = running(12, 0);
+    let mut withheld: [Vec<CopyMessage>; 8] = Default::default();
+    fleet.meddler = Box::new(move |from, to, message| {
+        match (withheld.get_mut(from.index()), to.0, &message) {
+            // Seven in a row each acknowledge at a third of the pace.
+            (Some(all), 0, CopyMessage::Holding(_)) => {
+                all.push(message);
+                Some((from, to, all[all.len() / 3].clone()))
+            }
+            _ => Some((from, to, message)),
+        }
+    });
+    fleet.run_until(60_000, |fleet| fleet.holders(0).iter().all(|&node| node > 7));
 }

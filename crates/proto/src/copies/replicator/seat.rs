@@ -9,7 +9,7 @@ use crate::copies::Holding;
 const REMIND_MS: u64 = 400;
 /// After this long without an acknowledgement, a witness no longer counts and a spare is sought.
 const STALL_MS: u64 = 1_200;
-/// After this long it is offered nothing more.
+/// After this long without progress it is offered nothing more.
 const GIVE_UP_MS: u64 = 8_000;
 /// The longest that a new witness counts while it is still fetching back to the base.
 const CATCH_UP_MS: u64 = 20_000;
@@ -43,6 +43,10 @@ struct Post {
     owed: Option<(u64, Time)>,
     last_offer: Time,
     stalled: bool,
+    /// When it last said, while stalled, that it holds more than before.
+    advanced: Option<Time>,
+    /// The longest head that it has claimed.
+    most: u64,
     challenge: Option<PageId>,
     failed_challenges: u32,
 }
@@ -70,6 +74,18 @@ impl Seat {
         self.post.as_ref().is_some_and(|post| !post.stalled)
     }
 
+    /// Whether it has fallen behind, but is still getting on.
+    pub fn labours(&self, now: Time) -> bool {
+        let advanced = self.post.as_ref().filter(|post| post.stalled).and_then(|it| it.advanced);
+        advanced.is_some_and(|at| now.ms_since(at) < GIVE_UP_MS)
+    }
+
+    /// Whether it is so far behind that it is kept only for want of a better one.
+    pub fn is_far_behind(&self, now: Time) -> bool {
+        let owed = self.post.as_ref().and_then(|post| post.owed);
+        owed.is_some_and(|(_, since)| now.ms_since(since) >= GIVE_UP_MS)
+    }
+
     /// Whether it counts, and holds the whole log.
     pub fn is_settled(&self) -> bool {
         self.counts() && self.held > 0 && self.holding.is_some_and(|holding| holding.complete)
@@ -90,14 +106,29 @@ impl Seat {
         }
     }
 
+    pub fn enlisted_since(&self) -> Option<Time> {
+        self.post.as_ref().map(|post| post.since)
+    }
+
+    pub fn dismissals(&self) -> u32 {
+        self.dismissals
+    }
+
+    /// Whether it is up, and not enlisted.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.post.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS)
+    }
+
     pub fn enlist_if_ready(&mut self, now: Time, blocks: u64) {
-        if self.post.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS) {
+        if self.is_ready(now) {
             (self.holding, self.held) = (None, 0);
             self.post = Some(Post {
                 since: now,
                 owed: Some((blocks, now)),
                 last_offer: Time(0),
                 stalled: false,
+                advanced: None,
+                most: 0,
                 challenge: None,
                 failed_challenges: 0,
             });
@@ -129,17 +160,22 @@ impl Seat {
     pub fn acknowledged(&mut self, now: Time, holding: Option<Holding>, base: u64, blocks: u64) {
         let fetching = holding.is_some_and(|new| new.from > base && new.from < self.claimed_from());
         let Some(post) = &mut self.post else { return };
+        if holding.is_some_and(|new| new.head.blocks > post.most) || fetching {
+            post.advanced = Some(now);
+        }
+        post.most = post.most.max(holding.map_or(0, |new| new.head.blocks));
         self.holding = holding;
         self.held = holding.filter(|holding| holding.from <= base).map_or(0, |h| h.head.blocks);
-        if post.owed.is_some_and(|(owed, _)| self.held >= owed) {
+        if let Some((_, since)) = post.owed.filter(|&(owed, _)| self.held >= owed) {
             post.owed = (self.held < blocks).then_some((blocks, post.last_offer));
-            post.stalled &= post.owed.is_some_and(|(_, since)| now.ms_since(since) > REMIND_MS);
+            post.stalled &= post.owed.is_some() && now.ms_since(since) >= STALL_MS;
         } else if fetching && now.ms_since(post.since) < CATCH_UP_MS {
             post.owed = Some((blocks, now));
         } else if self.held < blocks {
             // It may have taken back its word, as after a restart.
             post.owed.get_or_insert((blocks, now));
         }
+        post.advanced = post.advanced.filter(|_| post.stalled);
     }
 
     /// The last `excused_ms` do not count against it.
@@ -147,7 +183,7 @@ impl Seat {
         let Some(Post { owed: Some((_, since)), stalled, .. }) = &mut self.post else { return };
         *since = since.plus_ms(excused_ms).min(now).max(*since);
         *stalled |= now.ms_since(*since) >= STALL_MS;
-        if now.ms_since(*since) >= GIVE_UP_MS {
+        if self.is_far_behind(now) && !self.labours(now) {
             self.dismiss(now);
         }
     }

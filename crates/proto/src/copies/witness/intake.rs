@@ -15,8 +15,7 @@ use crate::copies::{Fetch, audits};
 
 /// A seal is trusted to show what is unsealed for this long after it came.
 const FRESH_SEAL_MS: u64 = 1_000;
-/// A tail is dropped only if a seal this much later lacks it. A live owner's tail is never that
-/// old, and the last report of a dead one has had its chance.
+/// A tail goes at its owner's insistence only if a seal this much later lacks it.
 const SETTLED_MS: u64 = 2_000;
 
 pub(super) enum Refusal {
@@ -31,6 +30,7 @@ pub(super) fn append(
     store: &LogStore,
     fetch: Fetch,
     mut blocks: Vec<SignedBlock>,
+    insisted: bool,
     scene: &mut Scene,
 ) -> Result<PageSet, Refusal> {
     let earlier = blocks.split_off(blocks.len().min(1));
@@ -46,7 +46,7 @@ pub(super) fn append(
     let verified = fetch.verified(scene.cluster.rosters(), blocks, unpack).next();
     found.into_iter().for_each(|evidence| scene.accuse(evidence));
     let (block, pages) = verified.ok_or(Refusal::NotGenuine)?;
-    if !may_become_tail(store, &block.label, scene) {
+    if !may_become_tail(store, &block.label, insisted, scene) {
         return Err(Refusal::WouldDisplace);
     }
     store.append(&block).map_err(Refusal::Disk)?;
@@ -83,7 +83,9 @@ pub(super) fn fill(
     store.fill(&blocks).map_err(Refusal::Disk)
 }
 
-fn may_become_tail(store: &LogStore, label: &Label, scene: &mut Scene) -> bool {
+/// A report of the tail may still be on its way to the notaries, however old it is. So the tail
+/// stays until a seal rules it out, unless the owner cannot get sealed without this witness.
+fn may_become_tail(store: &LogStore, label: &Label, insisted: bool, scene: &mut Scene) -> bool {
     let (Some(first), Some(tail)) = (store.first_displaced(label), store.head()) else {
         return true;
     };
@@ -95,7 +97,8 @@ fn may_become_tail(store: &LogStore, label: &Label, scene: &mut Scene) -> bool {
         scene.accuse(Evidence::TwoHeads(Box::new([rival, label.head.clone()])));
     }
     let Some((sealed, time)) = sealed_head(store, scene) else { return false };
-    let abandoned = first >= sealed.blocks
+    let abandoned = insisted
+        && first >= sealed.blocks
         && tail.incarnation != label.head.incarnation
         && tail.body.closed.plus_ms(SETTLED_MS) <= time;
     abandoned || (first + 1 >= sealed.blocks && disagrees(store, &sealed))

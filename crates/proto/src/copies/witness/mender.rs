@@ -10,6 +10,8 @@ use crate::copies::{CopyMessage, Fetch};
 const FETCH_TIMEOUT_MS: u64 = 1_500;
 /// The pause between fetches that nobody is waiting for.
 const BACKFILL_PAUSE_MS: u64 = 20;
+/// How many fetches that have timed out may still be answered.
+const MAX_OVERDUE: usize = 4;
 /// The pause after a source has failed.
 const RETRY_MS: u64 = 100;
 /// How soon to try again the gaps that nobody could fill.
@@ -22,7 +24,11 @@ const SCRUB_REST_MS: u64 = 60_000;
 #[derive(Default)]
 pub(super) struct Mender {
     due: Option<Time>,
-    asked: Option<(NodeId, Fetch)>,
+    asked: Option<Asked>,
+    /// Under load every reply is late, and to discard it would only add to the load.
+    overdue: Vec<Asked>,
+    /// How long the last useful reply took.
+    latency_ms: u64,
     /// How many sources in a row have failed. It picks the next one.
     failures: usize,
     turn: usize,
@@ -30,6 +36,13 @@ pub(super) struct Mender {
     below: Option<u64>,
     given_up: bool,
     next_pass: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    source: NodeId,
+    fetch: Fetch,
+    at: Time,
 }
 
 /// Reads every block in turn, slowly, so that damage is found before a question needs the block.
@@ -67,17 +80,35 @@ impl Mender {
         (self.due, self.asked) = (None, None);
     }
 
-    /// A late reply to the same question is welcome only from the node last asked.
-    pub fn awaits(&self, from: NodeId, fetch: &Fetch) -> bool {
-        self.asked == Some((from, *fetch))
+    /// When this was asked of `from`, if it was and is still unanswered.
+    pub fn take_question(&mut self, from: NodeId, fetch: &Fetch) -> Option<Time> {
+        let is_it = |asked: &Asked| (asked.source, asked.fetch) == (from, *fetch);
+        match self.overdue.iter().position(is_it) {
+            Some(index) => Some(self.overdue.remove(index).at),
+            None => self.asked.take_if(|asked| is_it(asked)).map(|asked| asked.at),
+        }
     }
 
-    pub fn answered(&mut self, now: Time, stored: bool, urgent: bool) {
-        self.asked = None;
-        (self.failures, self.turn) =
-            if stored { (0, self.turn) } else { (self.failures + 1, self.turn + 1) };
-        let pause_ms = if urgent { 0 } else { BACKFILL_PAUSE_MS };
-        self.due = Some(now.plus_ms(if stored { pause_ms } else { RETRY_MS }));
+    /// A reply to what was asked at `asked_at` has been `stored`, or was of no use.
+    pub fn answered(&mut self, now: Time, asked_at: Time, stored: bool, urgent: bool) {
+        if stored {
+            self.put_aside();
+            (self.failures, self.latency_ms) = (0, now.ms_since(asked_at));
+            self.due = Some(now.plus_ms(if urgent { 0 } else { BACKFILL_PAUSE_MS }));
+        } else if self.asked.is_none() {
+            self.failed(now);
+        }
+    }
+
+    fn failed(&mut self, now: Time) {
+        self.put_aside();
+        (self.failures, self.turn) = (self.failures + 1, self.turn + 1);
+        self.due = Some(now.plus_ms(RETRY_MS));
+    }
+
+    fn put_aside(&mut self) {
+        self.overdue.extend(self.asked.take());
+        self.overdue.drain(..self.overdue.len().saturating_sub(MAX_OVERDUE));
     }
 
     /// Looks through one file, or sends one fetch.
@@ -89,7 +120,7 @@ impl Mender {
         scene: &mut Scene,
     ) {
         if self.asked.is_some() {
-            return self.answered(scene.now, false, true);
+            return self.failed(scene.now);
         }
         self.due = Some(scene.now);
         let head = match target {
@@ -107,8 +138,9 @@ impl Mender {
         let fetch = Fetch { owner: store.owner(), head, down_to, recovering: false };
         let source = sources[self.turn % sources.len()];
         scene.send(source, CopyMessage::Fetch(fetch));
-        self.asked = Some((source, fetch));
-        self.due = Some(scene.now.plus_ms(FETCH_TIMEOUT_MS << self.failures.min(2)));
+        self.asked = Some(Asked { source, fetch, at: scene.now });
+        let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
+        self.due = Some(scene.now.plus_ms(timeout_ms << self.failures.min(2)));
     }
 
     /// The head of the newest missing block, if the search has got to one.

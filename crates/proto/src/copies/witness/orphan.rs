@@ -2,12 +2,15 @@
 //!
 //! Each keeper asks the first three that answer, among the sealed holders and then the owner's
 //! line, to keep it. They all go through the same order, so they settle on the same three.
+//! A new keeper pulls the sealed log. Blocks beyond that are handed to it one by one, oldest first,
+//! so that they displace nothing and leave no gap.
 
 use std::collections::BTreeMap;
 
-use inquest_check::Certified;
+use inquest_check::{Certified, Row};
+use inquest_log::Head;
 use inquest_roster::{COPIES, NodeId, Time};
-use inquest_store::LogStore;
+use inquest_store::{LogStore, SignedBlock};
 
 use super::Scene;
 use crate::copies::CopyMessage;
@@ -17,12 +20,17 @@ pub(super) const ROUND_MS: u64 = 2_000;
 const GONE_MS: u64 = 20_000;
 /// A keeper that misses this many rounds in a row is passed over until it answers again.
 const SILENT_ROUNDS: u32 = 4;
+/// A keeper takes no more unsealed blocks once it has taken this much.
+const MAX_INHERITED_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct Orphan {
     /// The keeper that last asked this node.
     pub sponsor: Option<NodeId>,
     unanswered: BTreeMap<NodeId, u32>,
+    /// The last block that each keeper has been sent in this round.
+    bequeathed: BTreeMap<NodeId, u64>,
+    inherited_bytes: usize,
     next_round: Time,
 }
 
@@ -39,6 +47,7 @@ impl Orphan {
             return;
         };
         self.next_round = scene.now.plus_ms(ROUND_MS);
+        self.bequeathed.clear();
         let holders = &row.holders[..row.holders.len().min(COPIES)];
         let line = rosters.duties().witness_line(owner).filter(|node| !holders.contains(node));
         let active = holders.iter().copied().filter(|&node| rosters.latest().is_active(node));
@@ -59,7 +68,50 @@ impl Orphan {
         store.set_keepers(keepers);
     }
 
-    pub fn answered(&mut self, keeper: NodeId) {
+    /// Sends the keeper the block after its `tail`, if that is beyond the seal.
+    pub fn answered(
+        &mut self,
+        keeper: NodeId,
+        tail: Option<Head>,
+        store: &LogStore,
+        scene: &mut Scene,
+    ) {
         self.unanswered.entry(keeper).and_modify(|unanswered| *unanswered = 0);
+        let row = scene.last_seal().and_then(|seal| seal.row(store.owner()));
+        let Some((tail, row)) = tail.zip(row) else { return };
+        if tail.blocks >= row.head.body.blocks
+            && store.keepers().contains(&keeper)
+            && self.bequeathed.get(&keeper).is_none_or(|&sent| sent < tail.blocks)
+            && store.label(tail.blocks).is_some_and(|next| next.previous == tail)
+            && let Some(block) = store.block(tail.blocks)
+        {
+            self.bequeathed.insert(keeper, tail.blocks);
+            scene.send(keeper, CopyMessage::Bequest(Box::new(block)));
+        }
+    }
+
+    /// Stores a block that the next seal could have taken, and asks for the one after it.
+    pub fn inherit(
+        &mut self,
+        keeper: NodeId,
+        block: &SignedBlock,
+        store: &LogStore,
+        scene: &mut Scene,
+    ) {
+        let (owner, label) = (store.owner(), &block.label);
+        let row = scene.last_seal().and_then(|seal| seal.row(owner));
+        let follows_seal = |row: &Row| {
+            store.has(&row.head.body) && label.head.roster_version >= row.head.roster_version
+        };
+        if self.inherited_bytes < MAX_INHERITED_BYTES
+            && store.head().is_some_and(|tail| tail.body == label.previous)
+            && row.is_some_and(follows_seal)
+            && block.is_signed_by(scene.cluster.rosters(), owner)
+            && block.outline().is_some()
+            && store.append(block).inspect_err(|error| tracing::error!("{error}")).is_ok()
+        {
+            self.inherited_bytes += block.packed_bytes();
+            scene.send(keeper, CopyMessage::Adopted(owner, Some(*block.head())));
+        }
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct Ward {
     /// A head that the copy should reach, and has not.
     target: Option<Head>,
     base: u64,
+    /// See [`Offer::insists`].
+    insisted: bool,
     told: Option<Holding>,
     mender: Mender,
     scrubber: Scrubber,
@@ -63,6 +65,7 @@ impl Ward {
             budget: Budget::for_writing(now),
             target: None,
             base: 0,
+            insisted: false,
             told: None,
             mender: Mender::default(),
             scrubber: Scrubber::default(),
@@ -83,6 +86,7 @@ impl Ward {
         offer.keepers.truncate(4 * COPIES);
         self.store.set_keepers(offer.keepers);
         (self.heard, self.base, self.told) = (scene.now, offer.base, None);
+        self.insisted = offer.insists;
         if !self.holds(&offer.head) {
             self.target = Some(offer.head);
             let block = offer.block.filter(|_| self.budget.has_credit(scene.now));
@@ -109,9 +113,9 @@ impl Ward {
         blocks: Vec<SignedBlock>,
         scene: &mut Scene,
     ) {
-        if self.mender.awaits(from, &fetch) {
-            let stored = self.take(fetch, blocks, scene);
-            self.mender.answered(scene.now, stored, self.is_urgent());
+        if let Some(asked_at) = self.mender.take_question(from, &fetch) {
+            let stored = self.is_wanted(&fetch.head) && self.take(fetch, blocks, scene);
+            self.mender.answered(scene.now, asked_at, stored, self.is_urgent());
             self.store.survey();
             self.acknowledge(scene);
         }
@@ -127,9 +131,18 @@ impl Ward {
         }
     }
 
-    pub fn adopted_by(&mut self, keeper: NodeId) {
+    pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, scene: &mut Scene) {
         if let Duty::Orphan(orphan) = &mut self.duty {
-            orphan.answered(keeper);
+            orphan.answered(keeper, tail, &self.store, scene);
+        }
+    }
+
+    pub fn bequeathed(&mut self, keeper: NodeId, block: &SignedBlock, scene: &mut Scene) {
+        if let Duty::Orphan(orphan) = &mut self.duty
+            && self.budget.has_credit(scene.now)
+        {
+            self.budget.spend(block.packed_bytes());
+            orphan.inherit(keeper, block, &self.store, scene);
         }
     }
 
@@ -210,7 +223,7 @@ impl Ward {
         let next = self.store.label(fetch.head.blocks);
         let overtaken = next.is_some_and(|next| next.previous.root == fetch.head.root);
         let outcome = if self.target == Some(fetch.head) && !overtaken {
-            let pages = intake::append(&self.store, fetch, blocks, scene);
+            let pages = intake::append(&self.store, fetch, blocks, self.insisted, scene);
             pages.map(|pages| self.unpacked = Arc::new(pages))
         } else {
             intake::fill(&self.store, fetch, blocks, scene)
@@ -253,6 +266,14 @@ impl Ward {
 
     fn take_duty(&mut self, duty: Duty) {
         (self.duty, self.target, self.unpacked) = (duty, None, Arc::default());
+    }
+
+    /// Since it was asked for, another reply may have brought the block, or an offer a later one.
+    fn is_wanted(&self, head: &Head) -> bool {
+        let next = self.store.label(head.blocks).map(|next| next.previous);
+        let above = next.or(self.store.head().map(|tail| tail.body));
+        let lacking = self.store.whole_from() >= head.blocks;
+        self.target == Some(*head) || (lacking && above.is_some_and(|it| it.root == head.root))
     }
 
     fn holds(&self, head: &Head) -> bool {
