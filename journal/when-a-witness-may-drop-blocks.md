@@ -17,18 +17,22 @@ figures decide this one: it was settled by cases, which are tests in `crates/pro
 
 ## What we chose
 
-A tail goes only if a seal fetched in the last second does not cover it, that seal is dated at least 2 s after the tail,
-and the new block is from another incarnation. A live owner's tail is never that old. A stored block also goes if it
-disagrees with the blocks under the sealed head, which handles a witness that returns much later.
+A stored block goes if it disagrees with the blocks under the sealed head. Until a seal says so, the witness refuses the
+new block, and the owner gets it sealed through spares.
+
+An owner that has found too few witnesses for 10 s *insists*. Then a tail goes if a seal fetched in the last second does
+not cover it, that seal is dated at least 2 s after the tail, and the new block is from another incarnation.
+
+At first every owner could do that at once. But no age makes a tail safe to drop: a report can be sealed however late it
+comes. `a_tail_stays_while_a_late_report_could_still_seal_it` ended in a logged loss under that rule.
 
 We first guarded only the tail. But a liar can offer a block far ahead, which displaces nothing, and let the witness
 backfill a false history down over the true one. So the same rule applies to filling gaps.
 
 ## What is left
 
-If a report takes more than 2 s to be sealed, and the owner loses its disk, and none of the witnesses that it hears from
-has the reported block, a witness can still drop a block that is sealed afterwards. The owner then finds no copy and logs
-a loss. That needs the owner to miss all three holders of a confirmed block.
+The race needs an owner that insists: it lost its disk, missed all three holders of a confirmed block, and has no spares.
+Keeping dropped blocks aside until the next seal would close that too. We did not build it.
 
 ## Who may store
 
