@@ -14,7 +14,7 @@ use crate::tree::{Leaf, Tree};
 use crate::{BlockInfo, Head, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
 
 /// The most that a block's pages may unpack to.
-const MAX_CONTENT_BYTES: usize = 512 << 20;
+pub const MAX_CONTENT_BYTES: usize = 512 << 20;
 /// The most memory that an opened block may take: about 5 million records.
 const MAX_OPENED_BYTES: u64 = 1 << 30;
 

@@ -29,7 +29,7 @@ mod wire;
 mod writer;
 
 pub use audit::{Discrepancy, IndexAudit};
-pub use block::{Block, Opened, Outline};
+pub use block::{Block, MAX_CONTENT_BYTES, Opened, Outline};
 pub use codec::{Encoded, decode_records, encode_records};
 pub use commitment::{Batch, Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};
 pub use extension::{Abridged, Extension};

@@ -2,6 +2,7 @@
 
 mod overload;
 mod seat;
+mod size;
 
 use std::io;
 
@@ -49,8 +50,8 @@ pub struct Replicator {
     next_trial: Time,
     began: Time,
     block_limit: usize,
-    /// The size of a block that is too large to copy, if there is one.
-    oversize: Option<usize>,
+    /// Says which block is too large to copy, if one is.
+    oversize: Option<String>,
 }
 
 /// A head whose blocks would survive the loss of the owner's disk.
@@ -83,15 +84,9 @@ impl Replicator {
         };
         replicator.set_rosters(rosters);
         for number in resume.sealed.blocks..resume.head.blocks {
-            let block = replicator.store.block(number);
-            replicator.weigh(block.map_or(0, |block| block.packed_bytes()));
+            replicator.store.block(number).inspect(|block| replicator.weigh(block));
         }
         replicator
-    }
-
-    /// In place of [`MAX_COPIED_BYTES`], which is too much for a test.
-    pub fn limit_blocks(&mut self, bytes: usize) {
-        self.block_limit = bytes;
     }
 
     /// Stores the next block durably, and then offers it. After a failure nothing has left the
@@ -106,7 +101,7 @@ impl Replicator {
         let block = SignedBlock { label: Label { head, previous: self.head }, pages };
         self.store.append(&block)?;
         self.head = *block.head();
-        self.weigh(block.packed_bytes());
+        self.weigh(&block);
         if self.oversize.is_some() {
             return Ok(());
         }
@@ -128,12 +123,6 @@ impl Replicator {
     /// The latest safe head. It only moves forward.
     pub fn confirmed(&self) -> Option<&Confirmed> {
         self.confirmed.as_ref()
-    }
-
-    /// Why nothing more can be confirmed, whatever the witnesses do.
-    pub fn obstacle(&self) -> Option<String> {
-        let (bytes, limit) = (self.oversize?, self.block_limit);
-        Some(format!("a block of its log has {bytes} bytes, and witnesses take {limit} at most"))
     }
 
     /// How many witnesses are keeping up.
@@ -242,17 +231,6 @@ impl Replicator {
 
     fn enlisted(&self) -> usize {
         self.seats.iter().filter(|seat| seat.is_enlisted()).count()
-    }
-
-    fn weigh(&mut self, bytes: usize) {
-        let limit = self.block_limit;
-        if bytes > limit && self.oversize.is_none() {
-            self.oversize = Some(bytes);
-            let obstacle = self.obstacle().unwrap_or_default();
-            tracing::error!("this node can confirm and seal nothing more: {obstacle}");
-        } else if (limit / 2..=limit).contains(&bytes) {
-            tracing::warn!("a block has {bytes} bytes; beyond {limit} this node cannot be copied");
-        }
     }
 
     fn seat_up_to(&mut self, count: usize) {
