@@ -51,6 +51,9 @@ pub struct Options {
     /// wide, deep: also estimate the published approach, which replays a log for each vertex
     #[arg(long)]
     pub published: bool,
+    /// everyday: ask only about flips and filters
+    #[arg(long, conflicts_with = "small")]
+    pub no_disappearances: bool,
     /// everyday: kill every node of one machine during a burst
     #[arg(long)]
     pub kill_machine: bool,

@@ -91,7 +91,8 @@ impl Bench {
 
         let before: Vec<_> = plots.iter().map(Plot::routes).collect();
         let mut causes = Vec::new();
-        for (index, plot) in plots.iter_mut().enumerate().take(2 * PLOTS) {
+        let changing = if self.options.no_disappearances { PLOTS } else { 2 * PLOTS };
+        for (index, plot) in plots.iter_mut().enumerate().take(changing) {
             let (flips, second_origin) = (index < PLOTS, self.any_correct());
             causes.push(match (flips, self.options.small) {
                 (true, _) => vec![plot.originate(self, second_origin, true)],
@@ -103,12 +104,16 @@ impl Bench {
         let since_change = self.settled(changed).await?;
         let whole = Scope { from: announced, ..since_change };
 
-        let mut kinds = [Vec::new(), Vec::new(), Vec::new()];
+        let mut kinds = vec![Vec::new(); 3];
         for (index, plot) in plots.iter().enumerate() {
             kinds[index / PLOTS].extend(match index.checked_sub(2 * PLOTS) {
+                None if index >= changing => Vec::new(),
                 None => self.changes(plot, &before[index], &causes[index], since_change)?,
                 Some(cut) => self.filtered(plot, &cuts[cut], whole)?,
             });
+        }
+        if self.options.no_disappearances {
+            kinds.remove(1);
         }
         ensure!(kinds.iter().all(|cases| !cases.is_empty()), "too few nodes to plant causes on");
         kinds.iter_mut().for_each(|cases| cases.shuffle(&mut self.rng));
