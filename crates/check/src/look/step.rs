@@ -83,8 +83,13 @@ impl Step {
         Ok(step)
     }
 
-    /// The records of the same log that this one cites, its trigger first.
+    /// The records of the same log that this one cites, its trigger first. None if it does not
+    /// follow from them: a liar can cite anything, and so lead a walk through all of history.
     pub fn local_causes(&self) -> Vec<Position> {
+        let baseless = |claim: &Claim| matches!(claim, Claim::DoesNotFollow { .. });
+        if self.checked.offence.iter().any(|claim| baseless(claim)) {
+            return Vec::new();
+        }
         let (trigger, support) = match self.record.entry.event().map(|event| &event.cause) {
             _ if self.standing => return Vec::new(),
             Some(Cause::Rule { trigger, support, .. }) => (Some(*trigger), &support[..]),
