@@ -171,7 +171,7 @@ impl Bench {
         let pattern = self.pattern(&format!("partition({job}, {last})"))?;
         self.lab.submit(node, &job, workflow, false).await?;
         self.lab.finish(node, &job).await?;
-        let scope = self.scope(from, Time::now().plus_ms(500));
+        let scope = self.scope(from, Time::now().plus_ms(2_000));
         self.lab.sealed(node, scope.to).await?;
         let question = Question { subject: Subject::Why { node, pattern, change: None }, scope };
         Ok(Case { question, expected: Expected { vertices, ..Expected::default() } })
