@@ -102,7 +102,8 @@ impl Bench {
         }
         let changed = self.write(&mut plots).await?;
         let since_change = self.settled(changed).await?;
-        let whole = Scope { from: announced, ..since_change };
+        let from = if self.options.no_disappearances { changed } else { announced };
+        let whole = Scope { from, ..since_change };
 
         let mut kinds = vec![Vec::new(); 3];
         for (index, plot) in plots.iter().enumerate() {
