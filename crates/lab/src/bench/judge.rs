@@ -104,6 +104,10 @@ impl Truth {
         self.those(|condition| matches!(condition, Condition::Correct | Condition::LiesToAskers))
     }
 
+    pub fn is_down(&self, name: &str) -> bool {
+        matches!(self.condition(name), Some(Condition::DownSince(_)))
+    }
+
     pub fn liar_count(&self) -> usize {
         self.nodes.keys().filter(|name| self.lies(name)).count()
     }

@@ -315,6 +315,10 @@ impl Bench {
         scope: Scope,
     ) -> Result<Vec<Case>> {
         let ((inside, filters), routes) = (cut, plot.routes());
+        // A node that is out of reach was never given its filter, so the route does get through.
+        if filters.iter().any(|filter| self.truth.is_down(&filter.node)) {
+            return Ok(Vec::new());
+        }
         let pattern = self.pattern(&format!("route({})", plot.prefix))?;
         let asked = inside.iter().map(|&node| node_id(node));
         let correct = self.truth.correct();
