@@ -48,6 +48,9 @@ trail like that can meet the next.
 A step that does not follow from its causes now has none. The same question then took 0.8 s and gave 11 vertices. Of four
 later runs at 50 questions a second, three finished in 23 s. The fourth left 27 questions unanswered, which is not explained.
 
+That version broke the test that a framed event is shown as unverified. So a question about the false step itself still
+shows what it cites, as far as the next false step. This last change has not run on the fleet.
+
 ## Everyday questions are not small in a large fleet
 
 A disappearance is explained by the whole chase after the withdrawal: about 900 vertices at 64 nodes, and up to 11,570 and

@@ -83,13 +83,14 @@ impl Step {
         Ok(step)
     }
 
-    /// The records of the same log that this one cites, its trigger first. None if it does not
-    /// follow from them: a liar can cite anything, and so lead a walk through all of history.
+    /// Whether it does not follow from what it cites. Liars can cite anything, and so lead a walk
+    /// from one to the next through all of history.
+    pub fn is_baseless(&self) -> bool {
+        matches!(self.checked.offence.as_deref(), Some(Claim::DoesNotFollow { .. }))
+    }
+
+    /// The records of the same log that this one cites, its trigger first.
     pub fn local_causes(&self) -> Vec<Position> {
-        let baseless = |claim: &Claim| matches!(claim, Claim::DoesNotFollow { .. });
-        if self.checked.offence.iter().any(|claim| baseless(claim)) {
-            return Vec::new();
-        }
         let (trigger, support) = match self.record.entry.event().map(|event| &event.cause) {
             _ if self.standing => return Vec::new(),
             Some(Cause::Rule { trigger, support, .. }) => (Some(*trigger), &support[..]),
@@ -118,7 +119,9 @@ impl Step {
             return leads;
         }
         let step = |node, position| (node, Look::step(position));
-        leads.extend(self.local_causes().into_iter().map(|cause| step(node, cause)));
+        if !self.is_baseless() {
+            leads.extend(self.local_causes().into_iter().map(|cause| step(node, cause)));
+        }
         if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
             leads.push(step(message.tuple.peer(), message.sent_at));
         }

@@ -34,6 +34,9 @@ impl<'w> Graph<'w> {
             (self.vertices[at].next, self.vertices[at].trigger) = (Vec::from_iter(send), send);
             return;
         }
+        if step.is_baseless() && self.root != Some(at) {
+            return;
+        }
         for (index, position) in step.local_causes().into_iter().enumerate() {
             let cause = self.record(node, position, Some(at));
             self.vertices[at].next.extend(cause);

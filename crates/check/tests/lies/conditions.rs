@@ -49,6 +49,12 @@ fn sealed_needs_the_pages_that_were_sealed() {
 /// The route is the right one, but is blamed on an input that has nothing to do with it.
 fn blames_a_bystander() -> inquest_check::Answer {
     let mut stage = Stage::new(&LINE);
+    let route = forge_blame(&mut stage);
+    stage.close(1_000);
+    stage.why_event(1, route)
+}
+
+fn forge_blame(stage: &mut Stage) -> inquest_roster::Position {
     stage.put(0, &format!("originate({PREFIX})"));
     let batch = stage.tell(0, 1);
     stage.admit(1, &batch);
@@ -57,9 +63,7 @@ fn blames_a_bystander() -> inquest_check::Answer {
     let bystander = stage.forge(1, Event { tuple, present: true, cause: Cause::Input });
     let support = [advert, stage.held(1, "link(r-0)")];
     let text = format!("route({PREFIX}, r-0, 1, [r-1, r-0])");
-    let route = stage.forge(1, stage.derived(1, "learn", &text, bystander, &support));
-    stage.close(1_000);
-    stage.why_event(1, route)
+    stage.forge(1, stage.derived(1, "learn", &text, bystander, &support))
 }
 
 #[test]
@@ -74,6 +78,21 @@ fn connected_keeps_a_liar_from_framing_a_true_event() {
     let answer = blames_a_bystander();
     assert_eq!(answer.vertex(0, Kind::Input).status, Status::Unverified);
     assert!(answer.root_causes.is_empty());
+}
+
+#[test]
+fn a_false_step_on_the_way_leads_no_further() {
+    let mut stage = Stage::new(&LINE);
+    let route = forge_blame(&mut stage);
+    let link = stage.held(1, "link(r-2)");
+    stage.open(1, 2);
+    stage.log(1, Entry::Flush);
+    let text = format!("advert(to r-2, {PREFIX}, 1, [r-1, r-0])");
+    let send = stage.forge(1, stage.derived(1, "export", &text, route, &[route, link]));
+    stage.close(1_000);
+    let answer = stage.why_event(1, send);
+    assert_eq!(answer.vertex(1, Kind::Appear).status, Status::Faulty);
+    assert!(answer.vertices.iter().all(|vertex| vertex.node == "r-1"), "{answer:#?}");
 }
 
 #[test]
