@@ -66,6 +66,8 @@ pub struct Truth {
     nodes: HashMap<String, (NodeId, Condition)>,
     /// The ids of records that liars are known to have falsified.
     pub forged: HashSet<String>,
+    /// Whether a liar stalls its links, and so keeps withdrawn routes alive until they expire.
+    pub links_stall: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,7 +93,10 @@ impl Truth {
             }
         };
         let nodes = lab.nodes().into_iter().map(|node| (lab.name(node), (node, condition(node))));
-        Self { rosters: lab.rosters.clone(), nodes: nodes.collect(), forged: HashSet::new() }
+        let links_stall =
+            usage.iter().flatten().any(|it| it.lies.contains(&lies::Kind::WithholdAcks));
+        let (rosters, forged) = (lab.rosters.clone(), HashSet::new());
+        Self { rosters, nodes: nodes.collect(), forged, links_stall }
     }
 
     /// The nodes that are up and do not lie, ascending.

@@ -24,6 +24,8 @@ const PLOTS: usize = 16;
 const MAX_ASKED: usize = 64;
 /// How long an announcement gets to spread. A withdrawal is chased round for longer.
 const SPREAD: Duration = Duration::from_secs(3);
+/// For how many hold times a node that acknowledges nothing can keep a withdrawn belief.
+const STALL_HOLDS: u64 = 3;
 
 /// One planted prefix, and all that was done to it.
 pub struct Plot {
@@ -249,7 +251,9 @@ impl Bench {
     async fn settled(&mut self, from: Time) -> Result<Scope> {
         let rounds = self.lab.nodes().len().min(128) as u64;
         let chase = Duration::from_millis(2 * rounds * self.lab.roster().timing.tick_ms);
-        self.pause(SPREAD + chase).await;
+        let stall_ms = STALL_HOLDS * self.lab.roster().timing.hold_ms;
+        let stall = Duration::from_millis(if self.truth.links_stall { stall_ms } else { 0 });
+        self.pause(SPREAD + stall + chase).await;
         if let Some(past) = self.past.get_mut() {
             let to = past.now();
             return Ok(self.scope(from, to));
