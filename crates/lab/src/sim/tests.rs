@@ -36,6 +36,8 @@ fn every_promise_holds_where_one_once_broke() {
         (101_577, None, "a batch with no receives passed as still being logged"),
         (102_744, None, "a belief outlived its session, and the claim was made within a step"),
         (110_718, None, "a dropped withdrawal was older than the lookback"),
+        (500_582, Some(Kind::Random), "an ignored withdrawal was lost with its sender's disk"),
+        (500_157, Some(Kind::Random), "a restored disk went on while the whole fleet was down"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, kind).violations, [], "{case}");

@@ -98,7 +98,8 @@ impl Scrutiny<'_> {
             // A cause is never taken on the node's word.
             for said in rested_on {
                 self.result.doubtful |= said.position >= self.before
-                    || message_in(&self.view.cause(said.position)?) != message_in(said);
+                    || message_in(&self.view.cause(said.position)?) != message_in(said)
+                    || !self.is_latest(said)?;
             }
             self.push_heard(peer, pattern, None, beliefs, relied_on);
             return Ok(());
@@ -121,6 +122,17 @@ impl Scrutiny<'_> {
                 ])
             }
         }
+    }
+
+    /// Whether the node's own index has a belief as standing. The sender's word is not enough, as
+    /// it may have lost the withdrawal with its disk.
+    fn is_latest(&self, belief: &Record) -> Read<bool> {
+        let log = &self.view.log;
+        if self.in_step && log.record(self.before)?.step <= belief.position {
+            return Ok(true);
+        }
+        let Some((key, _)) = belief.entry.key() else { return Ok(false) };
+        Ok(log.version(&key, self.before)?.is_some_and(|last| last.position == belief.position))
     }
 
     fn push_heard(
