@@ -25,7 +25,8 @@ const MOST_ASKED: usize = 256;
 
 /// How long to wait for the last witness, once the others have answered.
 const LAST_WITNESS_MS: u64 = 1_000;
-/// How long to wait for witnesses, if the node's own disk has all that is sealed.
+/// How long to wait for witnesses, if the node's own disk has all that is sealed. Only time in
+/// which the fleet seals counts: in an outage even an old disk has that, and witnesses are down.
 const CURRENT_DISK_MS: u64 = 3_000;
 /// How long to wait for them otherwise.
 const STALE_DISK_MS: u64 = 30_000;
@@ -39,6 +40,8 @@ pub struct Recovery {
     rosters: Rosters,
     store: LogStore,
     sealed: Option<Sealed>,
+    /// When this node first saw one seal follow another.
+    sealing_since: Option<Time>,
     /// Each answer so far: a head that this node once signed, or none.
     tails: BTreeMap<NodeId, Option<Signed<Head>>>,
     next_ask: Time,
@@ -78,6 +81,7 @@ impl Recovery {
             rosters,
             store,
             sealed: None,
+            sealing_since: None,
             tails: BTreeMap::new(),
             next_ask: Time(0),
             candidates: Vec::new(),
@@ -102,6 +106,11 @@ impl Recovery {
         self.sealed = Some(Sealed { head, roster_version, holders, since });
         (self.descent, self.resume, self.next_ask) = (None, None, now);
         self.tick(now, out);
+    }
+
+    /// A seal has come that is newer than one which this run of the node had seen.
+    pub fn sealing_goes_on(&mut self, now: Time) {
+        self.sealing_since.get_or_insert(now);
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, out: &mut Outbox) {
@@ -188,10 +197,12 @@ impl Recovery {
     fn has_heard_enough(&self, now: Time) -> bool {
         let Some(sealed) = &self.sealed else { return false };
         let holders = sealed.holders.iter().take(COPIES);
+        let has_waited = self.sealing_since.is_some_and(|at| now.ms_since(at) >= CURRENT_DISK_MS);
         let patience_ms = match holders.filter(|node| !self.tails.contains_key(node)).count() {
             0 => 0,
             1 => LAST_WITNESS_MS,
-            _ if sealed.head.blocks == 0 || self.store.has(&sealed.head) => CURRENT_DISK_MS,
+            _ if sealed.head.blocks == 0 => CURRENT_DISK_MS,
+            _ if has_waited && self.store.has(&sealed.head) => 0,
             _ => STALE_DISK_MS,
         };
         now.ms_since(sealed.since) >= patience_ms

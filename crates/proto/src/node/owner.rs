@@ -249,7 +249,12 @@ impl Owner {
                     self.stage = Stage::Resting { until: now.steady };
                 }
             }
-            Stage::CatchingUp(recovery) => recovery.sealed(now.steady, row, &mut self.outbox),
+            Stage::CatchingUp(recovery) => {
+                if self.seal.as_ref().is_some_and(|(last, _)| last.time < time) {
+                    recovery.sealing_goes_on(now.steady);
+                }
+                recovery.sealed(now.steady, row, &mut self.outbox);
+            }
             Stage::Writing(life) => {
                 if row.is_some() && !life.sealed(&head) {
                     self.end_incarnation(now, "another process with this key to stop".into(), out);

@@ -333,6 +333,7 @@ impl Fleet {
         match owner {
             Owner::Recovering(recovery) => {
                 if sealed {
+                    recovery.sealing_goes_on(now);
                     recovery.sealed(now, row, &mut sends);
                 }
                 if recovery.next_deadline() <= now {
