@@ -29,6 +29,7 @@ struct Suspect {
     node: NodeId,
     name: String,
     kind: Kind,
+    ordered: Time,
     told: Vec<Told>,
     /// When `status` first listed it, before any question.
     listed: Option<Time>,
@@ -90,9 +91,10 @@ impl Bench {
         let (mut asked_for, mut liars) = (options.lie.iter().copied().cycle(), Vec::new());
         for (index, drawn) in drawn {
             let (node, kind) = (node_id(index), asked_for.next().unwrap_or(drawn));
+            let (name, ordered) = (lab.name(node), Time::now());
             lab.order(node, &Order::Lie(kind.into())).await?;
-            eprintln!("{} tells {kind}", lab.name(node));
-            liars.push(Suspect { node, name: lab.name(node), kind, told: vec![], listed: None });
+            eprintln!("{name} tells {kind}");
+            liars.push(Suspect { node, name, kind, ordered, told: vec![], listed: None });
         }
         self.truth = Truth::new(lab, &meter::usage(lab).await);
         self.figures.put("liars", liars.len());
@@ -195,7 +197,9 @@ impl Suspect {
     }
 
     fn exposure_s(&self) -> Option<f64> {
-        Some(self.listed?.ms_since(self.told.first()?.time) as f64 / 1e3)
+        // A lie outside the log has no time until the liar has logged something.
+        let first = self.told.first()?.time.max(self.ordered);
+        Some(self.listed?.ms_since(first) as f64 / 1e3)
     }
 }
 
