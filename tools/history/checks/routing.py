@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable
 
-from ..clients import LINKS
+from ..clients import BEACONS, LINKS
 from ..record import Call, History, seconds
 from ..timeline import SILENCING, Timeline
 from ..tuples import Link, Route
@@ -28,9 +28,13 @@ def routing_converges(history: History) -> Findings:
         if answer.reply and all(not history.is_correct(g["node"]) for g in answer.reply["missing"]):
             censuses[answer.args["to"]][answer.args["tuple"]] = answer
     timeline = Timeline(history)
+    beacons = {f"originate({prefix})" for prefix in BEACONS}
+    placed = max(
+        (put.end for put in history.of("put") if beacons & {*put.args["tuples"]}), default=0
+    )
     for instant, answers in censuses.items():
         side_of = _sides(timeline, seconds(instant))
-        if side_of is None or LINKS not in answers:
+        if side_of is None or LINKS not in answers or seconds(instant) < placed + CONVERGENCE_S:
             continue
         links: Links = defaultdict(dict)
         for node, text in _rows(answers.pop(LINKS)):
