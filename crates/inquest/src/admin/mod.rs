@@ -82,7 +82,9 @@ fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> 
 pub fn log_to_stderr() -> Result<()> {
     let level = std::env::var("INQUEST_LOG").unwrap_or_else(|_| "info".into());
     let level: tracing_subscriber::filter::LevelFilter = level.parse().context("INQUEST_LOG")?;
-    tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr).init();
+    // A failure to log would be reported with `eprintln!`, which panics if the disk is full.
+    let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
+    subscriber.with_max_level(level).with_writer(std::io::stderr).init();
     Ok(())
 }
 
