@@ -85,5 +85,5 @@ fn useless_batch(plot: &Plot, to: NodeId) -> Envelope {
     let sent = Some(Span { session: 0, from, until: from, count: 0, hash });
     let commitment = Commitment { to, time: plot.time, position: from, sent, received: None };
     let batch = Batch { commitment: plot.signer.sign(commitment), messages: Vec::new() };
-    Envelope { batch, serial: 0, wants_ack: true, is_blocked: true, fan_in: u16::MAX }
+    Envelope { batch, serial: 0, wants_ack: true, is_blocked: true, fan_in: u16::MAX, parks_ms: 0 }
 }

@@ -50,6 +50,8 @@ pub struct Envelope {
     pub is_blocked: bool,
     /// How many peers send to the sender.
     pub fan_in: u16,
+    /// How long the receiver's batches wait for the sender's clock to reach their time.
+    pub parks_ms: u16,
 }
 
 /// How often a quiet link carries an empty span.

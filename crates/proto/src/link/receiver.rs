@@ -19,6 +19,8 @@ pub(crate) struct Receiver {
     pub ack_due: Option<Time>,
     /// Messages logged since the last acknowledgement.
     pub unacknowledged: usize,
+    /// How long the latest batch had to wait for this node's clock.
+    pub parks_ms: u16,
     parked: VecDeque<Box<Envelope>>,
 }
 

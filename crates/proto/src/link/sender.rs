@@ -8,6 +8,7 @@ use inquest_roster::{Position, Time, Timing};
 use super::session::{Cut, Session};
 use super::window::Window;
 use super::{MAX_BATCH_MESSAGES, heartbeat_ms};
+use crate::clock::WALL_LEAD_MS;
 
 /// A session is given up when it queues more than this, plus twice the node's live keys.
 const MAX_QUEUE_MESSAGES: usize = 1 << 18;
@@ -27,6 +28,8 @@ pub(crate) struct Sender {
     last_opened: Time,
     /// Sessions in a row that ended soon after they were opened.
     failures: u32,
+    /// How much of a round trip is spent waiting for a clock, at either end.
+    parked_ms: u64,
 }
 
 #[derive(Debug, Default)]
@@ -93,8 +96,14 @@ impl Sender {
 
     /// Whether `cursor` acknowledges a message for the first time.
     pub fn acknowledge(&mut self, now: Time, timing: &Timing, cursor: Cursor) -> bool {
+        let target_ms = self.target_ms(timing);
         let State::Open(session) = &mut self.state else { return false };
-        session.covers(cursor) && session.acknowledge(now, timing, cursor.until)
+        session.covers(cursor) && session.acknowledge(now, target_ms, cursor.until)
+    }
+
+    /// A wait for a clock is no sign of overload, and a smaller window would not shorten it.
+    pub fn allow_for_parking(&mut self, parked_ms: u64) {
+        self.parked_ms = parked_ms.min(WALL_LEAD_MS);
     }
 
     /// Takes the peer's word on what it holds. Returns whether messages will be repeated.
@@ -127,9 +136,10 @@ impl Sender {
 
     /// Ends a session that has stalled or outgrown its bounds, or that nothing needs any more.
     pub fn review(&mut self, now: Time, timing: &Timing, stands: bool, live_keys: usize) {
+        let target_ms = self.target_ms(timing);
         match &mut self.state {
             State::Open(session) if !session.queue.is_empty() => {
-                session.window.review(now, heartbeat_ms(timing));
+                session.window.review(now, target_ms);
                 let stalled =
                     now.ms_since(session.progress) > timing.hold_ms.saturating_mul(MAX_STALL_HOLDS);
                 let behind = session.lag_ms(now) > timing.hold_ms.saturating_mul(MAX_LAG_HOLDS);
@@ -216,13 +226,18 @@ impl Sender {
 
     pub fn strain(&self, now: Time, timing: &Timing) -> Strain {
         let State::Open(session) = &self.state else { return Strain::Unknown };
-        if session.lag_ms(now) <= heartbeat_ms(timing) {
+        if session.lag_ms(now) <= self.target_ms(timing) {
             Strain::KeepingUp
         } else if now.ms_since(session.progress) < session.lag_ms(now).min(timing.hold_ms) {
             Strain::Lagging
         } else {
             Strain::Unknown
         }
+    }
+
+    /// How soon a peer that keeps up acknowledges a span.
+    fn target_ms(&self, timing: &Timing) -> u64 {
+        heartbeat_ms(timing) + self.parked_ms
     }
 
     /// Reopening resends all that stands, which an overloaded peer can least afford.

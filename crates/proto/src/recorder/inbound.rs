@@ -142,9 +142,12 @@ impl Recorder {
             self.counters.batches_rejected += 1;
             return;
         }
-        let receiver = &mut self.links.entry(from).or_default().receiver;
-        if dated > now.clock.plus_ms(MAX_DRAG_MS) || receiver.first_parked().is_some() {
-            receiver.park(envelope);
+        let link = self.links.entry(from).or_default();
+        let wait_ms = dated.ms_since(now.clock.plus_ms(MAX_DRAG_MS));
+        link.receiver.parks_ms = wait_ms.try_into().unwrap_or(u16::MAX);
+        link.sender.allow_for_parking(wait_ms + u64::from(envelope.parks_ms));
+        if wait_ms > 0 || link.receiver.first_parked().is_some() {
+            link.receiver.park(envelope);
             self.want_parked(now, dated);
         } else {
             self.take(now, from, *envelope, out);
@@ -153,7 +156,7 @@ impl Recorder {
 
     /// Logs what a genuine batch brings.
     fn take(&mut self, now: Moment, from: NodeId, envelope: Envelope, out: &mut Vec<Output>) {
-        let Envelope { mut batch, serial, wants_ack, is_blocked, fan_in } = envelope;
+        let Envelope { mut batch, serial, wants_ack, is_blocked, fan_in, .. } = envelope;
         let said = batch.commitment.body;
         self.advance(now.clock.max(said.time));
         let expiry = said.time.plus_ms(self.hold_ms());

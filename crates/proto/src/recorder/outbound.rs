@@ -162,7 +162,8 @@ impl Post<'_> {
         let batch = Batch { commitment: self.scribe.signer.sign(commitment), messages };
         let wants_ack = sent.is_some() && link.sender.unacknowledged() > 0;
         let is_blocked = link.sender.is_blocked();
-        let envelope = Envelope { batch, serial, wants_ack, is_blocked, fan_in: self.fan_in };
+        let (fan_in, parks_ms) = (self.fan_in, link.receiver.parks_ms);
+        let envelope = Envelope { batch, serial, wants_ack, is_blocked, fan_in, parks_ms };
         self.link_message(to, LinkMessage::Batch(Box::new(envelope)));
     }
 

@@ -116,6 +116,21 @@ fn a_peer_drags_the_clock_by_a_second_at_most_and_is_still_heard() {
 }
 
 #[test]
+fn batches_that_wait_for_the_clock_do_not_throttle_a_link() {
+    for (ahead, lead_ms) in [(0, 2_000), (1, 2_000), (0, 3_000), (1, 3_000)] {
+        let mut wire = converged(2);
+        wire.ends[ahead].clock_lead_ms = lead_ms;
+        for round in 0..200 {
+            wire.write(0, originations(1 + 50 * round..51 + 50 * round), true);
+            wire.run(100);
+        }
+        wire.run(lead_ms);
+        assert!(wire.holds(1, &route(10_000)), "r-{ahead} is {lead_ms} ms ahead");
+        assert_eq!(wire.resets(1), []);
+    }
+}
+
+#[test]
 fn a_batch_dated_an_hour_ahead_is_rejected() {
     let mut wire = converged(2);
     wire.ends[0].clock_lead_ms = 3_600_000;
