@@ -21,7 +21,7 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn observe_seal(&mut self, now: Now, seal_time: Time) {
+    pub(crate) fn observe_seal(&mut self, now: Now, seal_time: Time) {
         if self.floor(now).is_none_or(|floor| seal_time > floor) {
             self.anchor = Some((seal_time, now.steady));
         }

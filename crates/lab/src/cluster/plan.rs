@@ -85,7 +85,7 @@ impl Plan {
     }
 
     /// The first liar stalls, and the rest go through every kind in random order.
-    pub fn draw_liars(
+    pub(crate) fn draw_liars(
         &self,
         rosters: &Rosters,
         percent: f64,

@@ -44,7 +44,7 @@ impl AddAssign for Tally {
 
 impl Tally {
     /// The pace to follow `pace`, if this is the whole fleet's tally.
-    pub fn adjust(&self, pace: f64, nodes: usize) -> f64 {
+    pub(crate) fn adjust(&self, pace: f64, nodes: usize) -> f64 {
         let shortfall = (self.wanted - self.recorded) / self.mean;
         // Asking more of an overloaded fleet gets less out of it.
         let futile = self.strained > self.wanted / 4.0;

@@ -53,7 +53,7 @@ impl Topology {
     }
 
     /// Each node's peers, with the cost of the link.
-    pub fn neighbours(&self) -> Vec<Vec<(usize, u32)>> {
+    pub(crate) fn neighbours(&self) -> Vec<Vec<(usize, u32)>> {
         let mut neighbours = vec![Vec::new(); self.names.len()];
         for &Link { a, b, cost } in &self.links {
             neighbours[a].push((b, cost));

@@ -81,7 +81,7 @@ impl Audits {
         self.audits.values().map(due).min()
     }
 
-    pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+    pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.cluster = cluster;
     }
 }

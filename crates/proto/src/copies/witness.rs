@@ -145,7 +145,7 @@ impl Witness {
         self.wards.values().filter_map(Ward::next_deadline).fold(self.next_chores, Time::min)
     }
 
-    pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+    pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.cluster = cluster;
     }
 
