@@ -1,0 +1,109 @@
+//! Files that an earlier version wrote, and that every later one must open.
+//!
+//! Each folder under `sets/` has one cluster's roster, its nodes' data folders, saved answers and
+//! evidence. Never change a set. A new format adds one, as `record.rs` describes.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod record;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use common::{Cluster, eventually, inquest};
+use inquest_check::Answer;
+use inquest_lab::cluster::Blueprint;
+use inquest_lab::topology::Topology;
+use inquest_net::{Dir, read_rosters, write_key, write_rosters};
+use inquest_roster::{Roster, SecretKey};
+
+const LINKS: &str = "r-0 r-1 1\nr-1 r-2 1\nr-0 r-2 5\n";
+
+/// These keys are public, and protect nothing. A node's seed is its number.
+const ROOT_SEED: [u8; 32] = [200; 32];
+const OPERATOR_SEED: [u8; 32] = [201; 32];
+
+#[test]
+fn saved_answers_and_evidence_still_check() {
+    for set in entries(&sets()) {
+        for file in [entries(&set.join("answers")), entries(&set.join("evidence"))].concat() {
+            let checked = inquest(&set, &["check", file.to_str().unwrap()]).ok();
+            assert!(checked.stdout.starts_with("VALID"), "{checked}");
+        }
+    }
+}
+
+#[test]
+fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
+    for set in entries(&sets()) {
+        let cluster = Cluster::empty();
+        let dir = Dir::new(cluster.dir());
+        let here = furnish(&cluster);
+        let old = read_rosters(&set.join("roster.json")).unwrap();
+        let moved = Roster { version: 1, nodes: here.nodes, ..old.latest().clone() };
+        let rosters = old.extended(&SecretKey::from_seed(ROOT_SEED), moved).unwrap();
+        write_rosters(&dir.roster_path(), &rosters).unwrap();
+        copy(&set.join("nodes"), &cluster.dir().join("nodes"));
+        cluster.run(&["lab", "start", "--all"]).ok();
+
+        // The old inputs still stand, and the old logs grow.
+        cluster.write("drop", "r-2", "link(r-0)");
+        cluster.await_tuples("r-2", "link(_)", &["link(r-1, 1)"]);
+        cluster.await_tuples("r-1", "route(_)", &["route(10.1.0.0/16, r-0, 1, [r-1, r-0])"]);
+
+        for file in entries(&set.join("answers")) {
+            let saved: Answer = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+            let asked = &saved.question;
+            let subject = asked.node.iter().chain(&asked.tuple).map(String::as_str);
+            let window = ["--from", &asked.from, "--to", &asked.to];
+            let args: Vec<_> = [&*asked.verb].into_iter().chain(subject).chain(window).collect();
+            let again = eventually(|| match cluster.ask(&args) {
+                ran if ran.code == 0 => Ok(ran.answer()),
+                ran => Err(ran.to_string()),
+            });
+            assert_eq!(again.digest, saved.digest, "{}", file.display());
+        }
+    }
+}
+
+fn sets() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/sets")
+}
+
+/// Makes a lab folder with the fixed keys. Returns a roster of them, at addresses that are free.
+fn furnish(cluster: &Cluster) -> Roster {
+    let dir = Dir::new(cluster.dir());
+    let topology = Topology::read(cluster.file("links.txt", LINKS).as_ref()).unwrap();
+    Blueprint::standard(topology, 1).write(&dir).unwrap();
+    let replace = |path: PathBuf, seed| {
+        let key = SecretKey::from_seed(seed);
+        fs::remove_file(&path).unwrap();
+        write_key(&path, &key).unwrap();
+        key.public()
+    };
+    let mut roster = dir.rosters().unwrap().latest().clone();
+    replace(dir.root_key_path(), ROOT_SEED);
+    roster.operators[0].key = replace(dir.operator_key_path(), OPERATOR_SEED);
+    for (number, node) in (0..).zip(&mut roster.nodes) {
+        node.key = replace(dir.key_path(&node.name), [number; 32]);
+    }
+    roster
+}
+
+/// What a folder holds, which must be something.
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    let paths: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty(), "{} is empty", folder.display());
+    paths
+}
+
+fn copy(from: &Path, to: &Path) {
+    if from.is_dir() {
+        fs::create_dir_all(to).unwrap();
+        for name in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().file_name()) {
+            copy(&from.join(&name), &to.join(&name));
+        }
+    } else {
+        fs::copy(from, to).unwrap();
+    }
+}
