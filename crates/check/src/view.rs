@@ -117,18 +117,19 @@ impl<'a> View<'a> {
         pattern: &Pattern,
         before: Position,
     ) -> Read<Vec<(inquest_log::Key, Record)>> {
-        let with_record = |v: &Version| Ok((v.key.clone(), self.log.standing(v.position, before)?));
+        let with_record = |v: Version| Ok((v.key, self.log.standing(v.position, before)?));
+        self.indexed(pattern, before)?.into_iter().map(with_record).collect()
+    }
+
+    /// The index entries of [`View::live`], which cost no page of records.
+    pub fn indexed(&self, pattern: &Pattern, before: Position) -> Read<Vec<Version>> {
         if let Some(key) = pattern.exact_key() {
-            return self.log.version(&key, before)?.iter().map(with_record).collect();
+            return Ok(Vec::from_iter(self.log.version(&key, before)?));
         }
         let prefix = pattern.prefix();
         let read = || self.log.state(&prefix, before).map(Arc::from);
         let versions = remembered(&self.memo.states, (prefix.clone(), before), read)?;
-        versions
-            .iter()
-            .filter(|version| pattern.matches_key(&version.key))
-            .map(with_record)
-            .collect()
+        Ok(versions.iter().filter(|version| pattern.matches_key(&version.key)).cloned().collect())
     }
 
     /// The record that the index has as live under one key.

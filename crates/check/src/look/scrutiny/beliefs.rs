@@ -37,6 +37,15 @@ impl Scrutiny<'_> {
         beliefs.retain(|(_, belief)| belief.present && keys.matches_key(belief.tuple.key()));
         beliefs.sort_by(|(_, a), (_, b)| a.tuple.key().cmp(b.tuple.key()));
         beliefs.dedup_by(|(_, a), (_, b)| a.tuple.key() == b.tuple.key());
+        // A sender would also confirm a later message than the node had by then. What a question
+        // reports as held is therefore compared with the node's index too.
+        if !self.in_step {
+            let indexed = self.view.indexed(keys, self.before)?;
+            let said = beliefs.iter().map(|(position, _)| *position);
+            if !said.eq(indexed.iter().map(|version| version.position)) {
+                return self.view.live(keys, self.before);
+            }
+        }
         let dress = |(position, Message { tuple, present, sent_at })| {
             let key = Key::from_slice(tuple.key());
             let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
