@@ -32,7 +32,10 @@ def main() -> int:
     if options.command == "clients":
         recorder = Recorder(options.record, f"{options.machine}-{options.index}")
         product = Product(options.binary, options.dir, recorder, options.machine)
-        _drive(product, _prepare(product, options, tell=options.index == 0), options, None)
+        known = (options.record / "setup.json").exists()
+        tell = options.index == 0
+        setup = Setup.read(options.record) if known else _prepare(product, options, tell=tell)
+        _drive(product, setup, options, None)
         return 0
     return 0 if judge(History.read(options.record), options.show) else 1
 

@@ -44,6 +44,10 @@ class Setup:
     liars: dict[str, list[str]]
     started: float
 
+    @staticmethod
+    def read(folder: Path) -> "Setup":
+        return Setup(**json.loads((folder / "setup.json").read_text()))
+
 
 @dataclass
 class Call:
@@ -106,12 +110,11 @@ class History:
 
     @staticmethod
     def read(folder: Path) -> "History":
-        setup = Setup(**json.loads((folder / "setup.json").read_text()))
         calls = [call for path in sorted(folder.glob("*.calls.gz")) for call in read_calls(path)]
         listed = folder / "faults.jsonl"
         lines = listed.read_text().splitlines() if listed.exists() else []
         faults = [Fault(**json.loads(line)) for line in lines if line.strip()]
-        return History(setup, sorted(calls, key=lambda call: call.start), faults)
+        return History(Setup.read(folder), sorted(calls, key=lambda call: call.start), faults)
 
     def of(self, *verbs: str) -> list[Call]:
         return [call for call in self.calls if call.verb in verbs]
