@@ -76,12 +76,14 @@ def service_goes_on(history: History) -> Findings:
 def writes_go_on(history: History) -> Findings:
     """A correct node confirms writes while three others are in reach, with or without a quorum.
 
-    One that came back during an outage is excused until that ends, as it may be waiting for a seal.
+    Without a quorum, one that came back during the outage is excused, as it waits for a seal.
     """
     timeline = Timeline(history)
     for call in history.of(*WRITES):
-        faults = timeline.during(call.start - RECOVERY_S, call.end)
-        since = min([call.start, *(fault.start for fault in faults)]) - RECOVERY_S
+        since = call.start - RECOVERY_S
+        if not timeline.has_quorum(call.machine, since, call.end, history.setup.notaries):
+            faults = timeline.during(since, call.end)
+            since = min([call.start, *(fault.start for fault in faults)]) - RECOVERY_S
         lost = timeline.out_of_reach(call.machine, since, call.end)
         working = set(filter(history.is_correct, history.setup.nodes)) - lost
         if call.args["node"] in working and len(working) > COPIES:
