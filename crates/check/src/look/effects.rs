@@ -79,7 +79,8 @@ pub(super) fn arrival(
     let candidates = if sent <= scope.cutoff() {
         Vec::from_iter(view.log.version(key, end)?)
     } else {
-        let start = view.position_after(sent.minus_ms(1))?;
+        // A liar's date may lie beyond all that the receiver will ever have sealed.
+        let start = view.position_after(sent.minus_ms(1).min(scope.to))?;
         view.log.changes(key, start.min(end)..end, MAX_VERSIONS)?
     };
     for version in candidates {
