@@ -57,7 +57,9 @@ pub(crate) fn reach(
     if !graph.wanted.is_empty() {
         return Err(graph.wanted);
     }
-    for evidence in jobs.values().filter_map(|job| job.evidence.as_ref()) {
+    // A log that was only prefetched is left out, because an offline check may never get to it.
+    let read: Vec<_> = jobs.values().filter(|job| graph.read.contains(&job.node())).collect();
+    for evidence in read.iter().filter_map(|job| job.evidence.as_ref()) {
         graph.admit(evidence, None);
     }
     graph.mark_disproved();
