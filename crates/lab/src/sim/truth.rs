@@ -184,17 +184,22 @@ impl Truth {
     /// The node's own inputs and choices, and what its peers had told it, before `end`.
     fn base(&self, node: NodeId, end: usize, time: Time) -> Base {
         let mut base = Base::new();
-        let events =
-            self.logs[node.index()][..end].iter().filter_map(|record| record.entry.event());
-        for event in events.filter(|event| !matches!(event.cause, Cause::Rule { .. })) {
-            hold(&mut base, event.clone());
+        for record in &self.logs[node.index()][..end] {
+            match &record.entry {
+                // A reset ends every belief from its peer, whichever the node goes on to retract.
+                Entry::Reset { peer, .. } => forget(&mut base, *peer),
+                Entry::Event { event, .. } if !matches!(event.cause, Cause::Rule { .. }) => {
+                    hold(&mut base, event.clone())
+                }
+                _ => {}
+            }
         }
         for (peer, until) in self
             .cursors(node, end, time)
             .into_iter()
             .filter(|&(peer, until)| self.is_reliable(peer, until))
         {
-            base.retain(|_, event| sent_at(event).is_none() || event.tuple.peer() != peer);
+            forget(&mut base, peer);
             for record in &self.logs[peer.index()][..until as usize] {
                 let is_send =
                     |event: &&Event| event.tuple.is_outgoing() && event.tuple.peer() == node;
@@ -261,6 +266,10 @@ fn sent_at(event: &Event) -> Option<Position> {
         Cause::Receive { sent_at } => Some(sent_at),
         _ => None,
     }
+}
+
+fn forget(base: &mut Base, peer: NodeId) {
+    base.retain(|_, event| sent_at(event).is_none() || event.tuple.peer() != peer);
 }
 
 fn hold(base: &mut Base, event: Event) {
