@@ -6,7 +6,7 @@
 idle         SIZE nodes (64) with nothing to do
 hub          one node with SIZE peers (600), under the standard load
 coordinator  one job of 20 tasks for each of SIZE workers (256)
-flap         the link that carries SIZE prefixes (1,000,000) goes down, and comes up
+flap         the link that carries SIZE prefixes (1,000,000) goes down and comes up; then its node restarts
 most         one node with SIZE peers (16) is given all that it will take
 overload     8 nodes at 20,000 events a second, then at SIZE (1,000,000), then at 20,000 again
 """
@@ -14,6 +14,7 @@ overload     8 nodes at 20,000 events a second, then at SIZE (1,000,000), then a
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -44,9 +45,11 @@ class Cluster:
     def events(self):
         return {node["name"]: node["events"] for node in self.status()["nodes"]}
 
+    def pid(self, name):
+        return int(re.match(r"\d+", (self.folder / "pids" / name).read_text())[0])
+
     def process(self, name, file):
-        pid = re.match(r"\d+", (self.folder / "pids" / name).read_text())[0]
-        return Path(f"/proc/{pid}/{file}").read_text()
+        return Path(f"/proc/{self.pid(name)}/{file}").read_text()
 
     def cpu_s(self, name):
         return sum(map(int, self.process(name, "stat").split()[13:15])) / os.sysconf("SC_CLK_TCK")
@@ -158,6 +161,16 @@ def flap(cluster, prefixes=1_000_000):
             cluster.settle()
 
         cluster.measure(f"flap {label}", ["r-3"], work)
+
+    os.kill(cluster.pid("r-3"), signal.SIGKILL)
+    time.sleep(1)
+    started = time.time()
+    cluster.run("lab", "start", "r-3")
+    while (cluster.folder / "logs/r-3.log").read_text().count(" recording\n") < 2:
+        if time.time() > started + 120:
+            sys.exit("r-3 does not record again")
+        time.sleep(0.1)
+    report("restart", recording_after_s=time.time() - started)
 
 
 def most(cluster, peers=16):
