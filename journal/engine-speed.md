@@ -47,4 +47,4 @@ The churn profile is flat, with `memcmp` and `memmove` of short columns on top a
 615 ns would use the whole CPU target; I have no figure from an idle machine. A tuple of more than 32
 bytes allocates, which is most job tuples. The flap spends 29% of its time in two hash lookups over
 tables far larger than the cache, and its 3 million events take about 5 s, close to the hold time of
-6 s. Prefetching keys in batches is the next thing to try; I did not build it.
+6 s. [Later work](recording-cost.md) added prefetching in batches, and inline copies of short columns.

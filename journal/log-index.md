@@ -51,9 +51,8 @@ about 105 ns (a98cfc9). The rebuild now runs only to name the key that differs.
 Comparing runs misses two lies: a header that names too early an epoch, which hides history, and a snapshot with a copy
 of a dead record. The audit answers each with a probe, a read of a few pages that shows the log to be malformed.
 
-## What is not solved
+## What a snapshot costs
 
-A snapshot is written in the call that closes its block. That took 90 to 140 ms on the standard load, 0.5 s for a
-million live keys and 4 s for 8 million, where memory peaked at 1.2 GB. Spreading it means storing a snapshot in a later
-block than the one that it describes, which changes retention, backfill and resume. Running the packer on a thread of its
-own would keep ticks going without a change of format.
+Writing one took 90 to 140 ms on the standard load, 0.5 s for a million live keys and 4 s for 8 million, where memory
+peaked at 1.2 GB. Spreading it means storing a snapshot in a later block than the one that it describes, which changes
+retention, backfill and resume. So it is written whole, [on a thread of its own](recording-cost.md).

@@ -1,0 +1,105 @@
+# What recording costs, and what we did about it
+
+The target is 2.5 µs of CPU an event. We began at 15, and this work barely moved that. It did cut memory by a third, and
+took snapshots out of ticks. The current figures are in [recording figures](../docs/recording-figures.md).
+
+Pairs below are clusters that ran at the same time with one seed, on a shared 32-core Xeon at a load average of 100 to 170.
+The same build measured from 10.1 to 11.8 µs within two minutes, so only a pair means anything. The machine has no
+hardware counters, and cache misses are inferred from where samples fall.
+
+## Where the time goes
+
+From `perf record -g` on 12 nodes at full rate, at `2a65b9b`:
+
+| share | of |
+|---|---|
+| 46% | replaying three logs: the engine about 26, decoding 8, the index 5, signatures 3 |
+| 39% | the node's own log: the engine about 15, packing 9, syncs 2 |
+| 10% | the network thread, with the lab's load |
+| 4% | storing three copies |
+
+Across those, the kernel has 14%, Ed25519 6% and zstd 4%. I expected signatures, syncs and wake-ups to dominate, and they
+do not. The engine does, at about 1 µs an event in a witness and nearly twice that in the owner, which wakes 200 times a second
+with a cold cache. Four engines exceed the target before anything is stored or sent.
+
+The one design that avoids much is fewer replays. One in place of three would save an estimated 31%. But a liar whose one
+replaying witness colludes would then go unnamed until somebody asked, and at 5% that is 6 of 120 liars. Sampling blocks
+fails in the same way. We kept three.
+
+## CPU
+
+| change | without | with | |
+|---|---|---|---|
+| Short keys copied and compared inline (`c1b025d`), engine alone | 624 ns | 570 ns | kept; jobs went from 1,084 to 1,147 |
+| That, rows prefetched in batches of 32, and the journal encoded as records come (`c6a82a5`) | 12.75 µs | 11.60 µs | kept; the pair also differed by the auditor's own thread |
+| Everything, against `baseline`, 12 nodes | 10.96, 12.65 | 10.05, 11.75 | |
+| Everything, against `baseline`, 64 nodes on an idle EPYC | 14.9, 15.1, 14.6 | 15.2, 14.7, 14.7 | no gain, at a rate 12% lower |
+
+`memcpy` and `memcmp` were 16% of the profile, and I expected to get most of that back. Much of it seems to have been
+cache misses that merely landed there.
+
+Four more ran beside `cf2fa44` on the idle EPYC, as five clusters of 16 nodes at once, three times. They were build flags or
+two-line patches, and are not committed.
+
+| | µs an event | message delay p99, ms |
+|---|---|---|
+| as it is | 14.7, 13.4, 12.0 | 80, 54, 56 |
+| fat LTO, one codegen unit | 14.8, 12.8, 12.0 | 70, 55, 54 |
+| mimalloc | 15.7, 13.4, 11.9 | 135, 57, 56 |
+| huge pages for glibc's heap | 14.5, 13.2, 12.1 | 86, 54, 54 |
+| the owner sleeps until 3 ms before its tick | 14.2, 12.4, 11.0 | 119, 78, 86 |
+
+Only the last gains anything, 3 to 8%, and it dates receives late enough to miss the delay target.
+
+## Memory
+
+With glibc told to give back every large buffer at once, a node took 131 MB instead of 240, and 20% more CPU. So nearly half
+was what the allocator kept after merges of the index, each of which made a new array of several megabytes.
+
+The index now lives in pieces of 16 KiB, which a merge frees as it reads them (`cf2fa44`). Rows lost their fixed 24-byte
+slots too. Five nodes after five minutes took 132 MB against 152.
+
+mimalloc came in for the asker's sake. By default it asks for huge pages, which we turned off (`2a65b9b`):
+
+| | idle, MB | loaded, MB | µs an event |
+|---|---|---|---|
+| glibc | 17 | 121 | 10.4 |
+| mimalloc | 41 | 165 | 10.2 |
+| **mimalloc without huge pages** | 19 | 120 | 10.1 |
+| and giving memory back after 20 ms | | 95 | 10.9 |
+
+## Snapshots inside a tick
+
+A snapshot held up the owner for 0.1 s on the standard load, and for seconds with a million prefixes. Packing it in slices
+would leave the merge and the sort whole. So the whole packer moves to a thread for that one block, and later records wait
+for it in memory and in the journal (`76b570c`). The simulator runs the same job inline and collects it 40 ms later.
+
+The catch is the journal, which a stored block used to empty. Now it can hold records past the block that peers have been
+promised, and rewriting it in place could lose them in a crash. They go to a second file first, and the two swap.
+
+A profile of a flap then showed the owner still closing a slow block: one with few records, whose merged run covered the
+flap. The test for a slow block now counts the rows to merge as well.
+
+## A flap over a million prefixes
+
+A step cannot be split without changing what a checker may assume, so it still holds up ticks. To keep links, the node
+stops for 100 ms between the step and its flush. It reads its peers' heartbeats, and sends each an empty span that vouches
+only for the durable part of its log. Syncing first and sending an ordinary heartbeat would have been simpler, but a
+restart takes a journal to end with no send pending.
+
+Four flaps over a million prefixes reset no link. The halves grow with the table, so a few million would still reset them.
+
+## What one peer may keep standing
+
+We wanted a limit that never harms a correct node, and found none. A correct router passes on what a liar originates, and its
+peers cannot tell the two apart. Whatever the limit, a flood just under it exceeds it one hop later, with the real table
+added. Dropping only the excess would break the chain of spans, which is a provable lie.
+
+So the limit of 256 MiB is a last guard against running out of memory, and acts as a cut link does. It convicts nobody, and
+a warning at half of it gives the operator time to quarantine the origin.
+
+## Not tried
+
+- Fewer bytes. [Larger pages](log-encoding.md) are the only known gain, and they slow every question.
+- Packing every block on another thread, which would raise the most that one node sustains.
+- Reading the log once at a restart, or on two threads.
