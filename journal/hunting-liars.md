@@ -28,6 +28,7 @@ The second was kept. Its cost in time was not measured, because the machine ran 
 | 5406, 5419, 110718 | A withdrawal from before the lookback left a dispute unsettled. | The search goes back to the signed belief. |
 | 500582 | A false green: the sender lost a withdrawal with its disk, and only its log was asked. | A cited belief must stand in the node's own index too. A chain and a shuffle moved the same bytes, within 2%. |
 | 601796 | A liar said that a withdrawal had arrived early, to hide the message before it. | At the end of a window the word is compared with the index. Within a step it is not, for speed, and trust.md says so. |
+| 1002566 | A prefetch met a liar that the offline check never reached, so the saved answer failed. | An answer names only liars whose logs it read. |
 | 500157 | No lie at all. A node restored from a backup went on after 3 s in a blackout, and lost confirmed writes. | The 3 s count only while the fleet seals. |
 
 ## Where the simulator was wrong
@@ -35,6 +36,7 @@ The second was kept. Its cost in time was not measured, because the machine ran 
 - It dated a step by its last record. A liar that misdated the next record made a true one look expired (5257, 5368).
 - It held a standing leaf to a rule and pointers that the leaf does not show (5208, 5228). Such a leaf now passes only
   if a correct node would hold the same tuple, and its support stood.
+- It kept beliefs past a reset if the liar had not retracted them, and so faulted a true route (1007584).
 - It could end a run soon after a witness came back, and blame it for a limit of 10 s (3058). The first
   guess was that the witness had replayed from too late a snapshot. A replay of earlier blocks was built, made no
   difference, and was dropped. That gap is real all the same, and evidence.md states it.
