@@ -53,3 +53,13 @@ fn a_refused_change_leaves_the_roster_and_keys_alone() {
     site.refuse(&["roster", "rotate", "r-1"], "takes the root key");
     assert!(files() == before);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_goes_on_when_its_messages_cannot_be_written() {
+    let mut site = Site::new(1);
+    std::os::unix::fs::symlink("/dev/full", site.path("r-0.log")).unwrap();
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.put("r-0", "originate(10.4.0.0/16)");
+}

@@ -1,0 +1,50 @@
+# What the history checker found
+
+The simulator runs the protocol's own code against its own idea of the truth. It has no real disk, no standard error, no
+gateway and no load worth the name. So a second checker was written from the promises alone, in another language, and sees
+only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, and has the current results.
+
+## Choices
+
+- **Record first, judge later.** The clients assert nothing. One record can then be judged while it grows, and again after
+  a check has changed, and the faults can come from any tool as a list of times.
+- **A ledger that the load does not touch.** Each write gives a `deny` along with its `originate`. The load never gives a
+  `deny`, so one `history` question reads back all of a node's writes with their times.
+- **Routing is judged hop by hop.** A liar may offer any route, so shortest paths are no oracle. Each correct node must
+  hold the best of what its correct neighbours hold, at an instant that is asked about after the partition has healed.
+  This check found the worst of the bugs below, which broke no other.
+- **A check counts its cases.** The first run reported no routing violation, from no cases. An essential check without a
+  case now fails.
+
+## Violations
+
+| what broke | where | cause | state |
+|---|---|---|---|
+| A full disk ended all five nodes of a machine | real machines | Standard error was on that disk. The logger reported its own failure with `eprintln!`, which panics. | fixed |
+| With one clock 2 s ahead, a route took 51 s to cross one link | real machines | Its batches waited 1 s for each peer's clock. The window took that for overload, and shrank to 32 messages a round trip. | fixed: each end says how long it parks batches |
+| A complete `find` changed | one machine | It left out a quarantined node, which was then readmitted. | fixed |
+| A complete `why-not` had 184 vertices, then 183, then 184 | one machine | Its possible senders came from the latest roster. | fixed |
+| 4 of 179 saved answers failed `check` | one machine, a liar that drips and withholds its log | A task failed along with others in its batch, and the offline check batches differently. | fixed |
+| A complete `why-not` doubted a liar's vertices and named nobody | one machine, a `random` liar | A dispute was left unsettled without a gap. | fixed |
+| A gap at a correct node never filled | one machine, a `random` liar | `effects` waited for the receiver to seal up to the liar's false date, in 2028. | fixed |
+| A permanent gap was filed under the innocent end of a link | one machine | The limit on disputes named the receiver. | fixed |
+| An audit of 20 s took 80 s | one machine, a liar that drips | The owner stayed the first source as long as it answered at all. | fixed. A liar that also withholds its log still took 61 s |
+| A partial `why-not` verified vertices that the complete one lacks | real machines, in 2 questions | An absent link is left out if the same absence shows at its other end, which cannot be known while that end is unreadable. | open |
+
+The last is harmless in that the vertices are true. Leaving such links out of every partial answer would be exact, but would
+hide "the link was dropped" just when a node is down.
+
+For the clock, two other fixes were considered and not built. Letting peers drag a node's time by 3 s would date the whole
+fleet by its fastest clock. Believing a clock only 1 s past the seal would misdate correct nodes that hear of seals late.
+
+No run lost a confirmed write, called a correct node a liar or verified a false step. Audits that exit with 3 under faults
+had been a worry. Those that were traced had a plain cause: a window that a stopped node had not sealed, or keepers that were
+killed during the audit. None was partial at a correct node once the faults were over.
+
+## Where the checker was wrong
+
+| it reported | because | now |
+|---|---|---|
+| Nothing was saved | The question had been refused, so there was no answer to save. | Only an answer owes a file. |
+| A gap that stays | It wanted the gap's own node named as faulty. A permanent gap may lie at the peer of a node that lied or lost its disk. | The gap must name a node that really did, by the list of faults. |
+| Routes that had not converged | The prefix had been originated 0.2 s before. | A new prefix has the same 10 s as a fault. |
