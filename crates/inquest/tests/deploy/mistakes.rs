@@ -60,6 +60,8 @@ fn a_node_goes_on_when_its_messages_cannot_be_written() {
     let mut site = Site::new(1);
     std::os::unix::fs::symlink("/dev/full", site.path("r-0.log")).unwrap();
     site.start("r-0");
+    // A failing test prints the log, and this one would have no end.
+    fs::remove_file(site.path("r-0.log")).unwrap();
     site.await_ready("r-0");
     site.put("r-0", "originate(10.4.0.0/16)");
 }
