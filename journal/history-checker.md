@@ -39,7 +39,7 @@ fleet by its fastest clock. Believing a clock only 1 s past the seal would misda
 
 No run lost a confirmed write, called a correct node a liar or verified a false step. Audits that exit with 3 under faults
 had been a worry. Those that were traced had a plain cause: a window that a stopped node had not sealed, or keepers that were
-killed during the audit. None was partial at a correct node once the faults were over.
+killed during the audit. Once the faults were over, none was partial at a correct node that was running.
 
 ## Where the checker was wrong
 
