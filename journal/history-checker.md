@@ -29,6 +29,7 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
 | A gap at a correct node never filled | one machine, a `random` liar | `effects` waited for the receiver to seal up to the liar's false date, in 2028. | fixed |
 | A permanent gap was filed under the innocent end of a link | one machine | The limit on disputes named the receiver. | fixed |
 | An audit of 20 s took 80 s | one machine, a liar that drips | The owner stayed the first source as long as it answered at all. | fixed. A liar that also withholds its log still took 61 s |
+| A complete answer said that two correct nodes "disagree on what was sent", and named nobody | one machine, in 2 of 3 runs | One was readmitted with an empty disk and a new key. What it lost was signed with the old key, which is never held against a node. | The vertex now says so. It stays unverified, and no `lost_data` is named |
 | A partial `why-not` verified vertices that the complete one lacks | real machines, in 2 questions | An absent link is left out if the same absence shows at its other end, which cannot be known while that end is unreadable. | open |
 
 The last is harmless in that the vertices are true. Leaving such links out of every partial answer would be exact, but would
@@ -47,4 +48,5 @@ killed during the audit. Once the faults were over, none was partial at a correc
 |---|---|---|
 | Nothing was saved | The question had been refused, so there was no answer to save. | Only an answer owes a file. |
 | A gap that stays | It wanted the gap's own node named as faulty. A permanent gap may lie at the peer of a node that lied or lost its disk. | The gap must name a node that really did, by the list of faults. |
+| Distrust without a name | The manual says that a replaced key convicts nobody. | Passes only if a vertex says so, of a node that really lost both key and disk. |
 | Routes that had not converged | The prefix had been originated 0.2 s before. | A new prefix has the same 10 s as a fault. |

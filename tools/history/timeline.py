@@ -6,6 +6,7 @@ from .record import Fault, History
 
 #: The faults after which a node may admit that it lost data.
 HURT_THE_DISK = {"empty-disk", "old-copy", "flipped-bits", "quarantine", "replace"}
+CHANGE_THE_KEY = {"rotate", "quarantine"}
 #: The faults under which a node must work as if there were none.
 HARMLESS = {"clock", "second-process", "rules"}
 #: The faults that keep a node silent from start to end.
@@ -44,3 +45,8 @@ class Timeline:
     def hurt_disks(self, until: float) -> set[str]:
         faults = (f for f in self.outages if f.kind in HURT_THE_DISK and f.start <= until)
         return self.nodes_of(target for fault in faults for target in fault.targets)
+
+    def rebuilt(self, until: float) -> set[str]:
+        """The nodes that have both lost data and changed their key."""
+        faults = (f for f in self.outages if f.kind in CHANGE_THE_KEY and f.start <= until)
+        return self.nodes_of(node for f in faults for node in f.targets) & self.hurt_disks(until)

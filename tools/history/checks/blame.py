@@ -1,5 +1,7 @@
 """Lies have names, and nobody else is blamed."""
 
+import re
+
 from ..record import History
 from ..timeline import Timeline
 from . import Findings
@@ -11,6 +13,7 @@ SEEN_BY_WITNESSES = {
 }
 #: The lies that can keep a liar's log from its witnesses or from an asker.
 HIDING = {"withhold-log", "random"}
+REPLACED_KEY = re.compile(r"only a key that (\S+) has replaced")
 
 
 def no_correct_node_is_called_a_liar(history: History) -> Findings:
@@ -33,14 +36,21 @@ def only_hurt_disks_lose_data(history: History) -> Findings:
 
 
 def distrust_has_a_name(history: History) -> Findings:
-    """A faulty vertex names its node, and a complete answer distrusts only if it names one."""
+    """A faulty vertex names its node, and a complete answer distrusts only if it names one.
+
+    Nothing signed with a replaced key is held against a node. So if one also lost its disk, it is
+    enough that a vertex gives this as its reason.
+    """
+    timeline = Timeline(history)
     for answer in history.answers():
         named = {fault["node"] for fault in answer.reply["faults"]}
+        said = (REPLACED_KEY.match(vertex.reason) for vertex in answer.vertices if vertex.reason)
+        rebuilt = {match[1] for match in said if match} & timeline.rebuilt(answer.end)
         for vertex in answer.vertices:
             if vertex.status == "faulty":
                 yield None if vertex.node in named else f"[{answer}] names nobody for {vertex}"
             elif vertex.status == "unverified" and answer.complete:
-                yield None if named else f"[{answer}] names nobody for {vertex}"
+                yield None if named or rebuilt else f"[{answer}] names nobody for {vertex}"
 
 
 def liars_are_named(history: History) -> Findings:

@@ -106,6 +106,13 @@ class JudgeTest(unittest.TestCase):
         self.calls["lie"].reply["faults"] = []
         self.caught_by("distrust_has_a_name")
 
+    def test_a_replaced_key_explains_distrust_only_of_a_rebuilt_node(self) -> None:
+        self.edit("why", 2, status="unverified", reason="only a key that r-5 has replaced vouches")
+        self.history.faults.append(Fault("rotate", 1, 2, ["r-5"]))
+        self.assertIn("distrust_has_a_name", self.broken())
+        self.history.faults[-1].kind = "quarantine"
+        self.assertNotIn("distrust_has_a_name", self.broken())
+
     def test_a_liar_that_is_never_named(self) -> None:
         self.calls["outage"].reply["faults"] = self.calls["healed"].reply["faults"] = []
         self.caught_by("liars_are_named")

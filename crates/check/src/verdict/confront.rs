@@ -109,8 +109,10 @@ impl<'w> Graph<'w> {
         ];
         // The peer's fault clears the node only if the node kept to what the peer signed for it.
         let signed = batch.commitment.body.sent.is_some_and(|span| span.session == cursor.session);
+        let version = self.cluster.roster().version;
         match self.prove(peer, against_peer, under) {
             Some(_) if signed => Trust::Verified,
+            None if self.cluster.key_was_replaced(&batch.commitment, version) => self.old_key(peer),
             _ => unsettled,
         }
     }
