@@ -20,6 +20,7 @@ Bytes are exact. The machine was heavily shared, so CPU is only a guide.
 | A view of the log for each thread, and the last chunks remembered | `711274a` | The same answer from 7 to 9 s of CPU to 1.1 s. Threads had queued for one lock. |
 | A why-not stops at a filter that stood whenever it mattered | `02a0157` | A window that began before the prefix arrived no longer takes in the fleet. |
 | Do not prove a remark from cached pages before asking for it; mimalloc | `e273b94` | The first had been 39% of the asker's time, the allocator 25%. |
+| Confront each peer once, after a long chain has been followed | `f415ccd` | A withdrawal had taken an estimated 1,800 signed replies. Everyday p99 on a quiet machine went from 1.0 and 2.1 s to 0.34 to 0.60 s. |
 
 ## Why the shuffle blew up
 
