@@ -6,7 +6,7 @@
 idle         SIZE nodes (64) with nothing to do
 hub          one node with SIZE peers (600), under the standard load
 coordinator  one job of 20 tasks for each of SIZE workers (256)
-flap         the link that carries SIZE prefixes (1,000,000) goes down and comes up; then its node restarts
+flap         the link that carries SIZE prefixes (1,000,000) flaps; then its node restarts
 most         one node with SIZE peers (16) is given all that it will take
 overload     8 nodes at 20,000 events a second, then at SIZE (1,000,000), then at 20,000 again
 """
