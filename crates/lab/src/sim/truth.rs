@@ -58,12 +58,17 @@ impl Truth {
                 self.is_reliable(event.tuple.peer(), *sent_at) && !self.was_sent(node, event)
             }
             Cause::Rule { .. } => {
-                let follows =
-                    self.program(node, position).follows(node, event, |at| self.event(node, at));
-                follows.is_err() || !self.is_supported(node, position)
+                !self.follows(node, position) || !self.is_supported(node, position)
             }
             _ => false,
         }
+    }
+
+    /// Whether a derived record follows by its rule from the records that it cites.
+    pub fn follows(&self, node: NodeId, position: Position) -> bool {
+        self.event(node, position).is_some_and(|event| {
+            self.program(node, position).follows(node, event, |at| self.event(node, at)).is_ok()
+        })
     }
 
     /// Whether all that a derived record rests on stood at the end of its step.

@@ -87,7 +87,7 @@ impl<'a> Case<'a> {
                 .event(node, position)
                 .is_some_and(|event| matches!(event.cause, Cause::Rule { .. }));
             let falsehood = if is_derived && case.hid_own_word(node) {
-                Falsehood::None
+                if truth.follows(node, position) { Falsehood::None } else { Falsehood::Fabricated }
             } else if truth.is_fabricated(node, position) {
                 let is_right = is_derived
                     && truth.is_supported(node, position)

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use inquest_check::answer::Status;
-use inquest_roster::COPIES;
+use inquest_check::Answer;
+use inquest_check::answer::{Gap, Status};
+use inquest_roster::{COPIES, NodeId};
 
 use super::{Case, each_answer};
 use crate::sim::convergence::leaves_log_alone;
@@ -20,17 +21,12 @@ pub(super) fn check(case: &Case) -> Vec<String> {
         if let Some(vertex) = answer.vertices.iter().find(is_cut).filter(|_| answer.complete) {
             broken.push(format!("a cause of {} is left out, and no gap is listed", vertex.id));
         }
-        if !asked.calm || !answer.faults.iter().all(|fault| has_whole_log(case, &fault.node)) {
+        if !asked.calm {
             return;
         }
-        let is_about_a_loss = |reason: &str| {
-            case.world.history.damaged.iter().any(|node| reason.contains(&format!("r-{} ", node.0)))
-        };
-        for gap in answer
-            .missing
-            .iter()
-            .filter(|gap| has_whole_log(case, &gap.node) && !is_about_a_loss(&gap.reason))
-        {
+        let is_about_a_loss =
+            |reason: &str| case.world.history.damaged.iter().any(|&node| mentions(reason, node));
+        for gap in answer.missing.iter().filter(|gap| !is_justified(case, answer, gap)) {
             broken.push(format!("nothing justifies the gap at {}: {}", gap.node, gap.reason));
         }
         let doubted = answer
@@ -48,13 +44,26 @@ pub(super) fn check(case: &Case) -> Vec<String> {
     })
 }
 
-/// Whether the node's log is true and can be had. Any correct witness answers for a liar that only
-/// refuses to serve it.
-fn has_whole_log(case: &Case, name: &str) -> bool {
-    let Some(node) = case.node(name).filter(|node| !case.world.history.damaged.contains(node))
-    else {
-        return false;
-    };
+/// Whether the gap is at a node that explains it, or names one. Witnesses answer for a damaged
+/// disk, so a gap there must be one that asking again cannot fill.
+fn is_justified(case: &Case, answer: &Answer, gap: &Gap) -> bool {
+    let Some(at) = case.node(&gap.node) else { return false };
+    let is_damaged = |node| case.world.history.damaged.contains(&node);
+    let explains =
+        |node| is_damaged(node) || (case.names(answer, node) && !has_whole_log(case, node));
+    let mut others = case.world.nodes().filter(|&node| node != at);
+    !has_whole_log(case, at)
+        || (is_damaged(at) && !gap.retry)
+        || others.any(|node| mentions(&gap.reason, node) && explains(node))
+}
+
+fn mentions(reason: &str, node: NodeId) -> bool {
+    reason.contains(&format!("r-{} ", node.0))
+}
+
+/// Whether the node's log is true and can be had, damage aside. Any correct witness answers for a
+/// liar that only refuses to serve it.
+fn has_whole_log(case: &Case, node: NodeId) -> bool {
     let Some(liar) = &case.world.hosts[node.index()].liar else { return true };
     let mut witnesses = case.world.cluster.rosters().duties().witness_line(node).take(COPIES);
     let is_sealed = !case.seal.is_overdue(node);
