@@ -96,9 +96,8 @@ impl Sender {
 
     /// Whether `cursor` acknowledges a message for the first time.
     pub fn acknowledge(&mut self, now: Time, timing: &Timing, cursor: Cursor) -> bool {
-        let target_ms = self.target_ms(timing);
         let State::Open(session) = &mut self.state else { return false };
-        session.covers(cursor) && session.acknowledge(now, target_ms, cursor.until)
+        session.covers(cursor) && session.acknowledge(now, timing, self.parked_ms, cursor.until)
     }
 
     /// A wait for a clock is no sign of overload, and a smaller window would not shorten it.

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use inquest_log::{Cursor, Message};
-use inquest_roster::{Position, Time};
+use inquest_roster::{Position, Time, Timing};
 
 use super::window::Window;
-use super::{MAX_BATCH_BYTES, MAX_BATCH_MESSAGES};
+use super::{MAX_BATCH_BYTES, MAX_BATCH_MESSAGES, heartbeat_ms};
 
 /// The wait before a repeat grows by this much with each one that brings no acknowledgement.
 const REPEAT_BACKOFF_MS: u64 = 50;
@@ -101,14 +101,20 @@ impl Session {
     }
 
     /// Drops the messages before `until`, and says whether there were any.
-    pub fn acknowledge(&mut self, now: Time, target_ms: u64, until: Position) -> bool {
+    pub fn acknowledge(
+        &mut self,
+        now: Time,
+        timing: &Timing,
+        parked_ms: u64,
+        until: Position,
+    ) -> bool {
         let count = self.count_before(until);
         self.queue.drain(..count);
         if self.queue.is_empty() {
             self.queue.shrink_to(MAX_BATCH_MESSAGES);
         }
         while self.ages.pop_front_if(|(last, _)| *last < until).is_some() {}
-        self.window.acknowledged(now, target_ms, until);
+        self.window.acknowledged(now.minus_ms(parked_ms), heartbeat_ms(timing), until);
         (self.acknowledged, self.next) = (until, self.next.max(until));
         if count > 0 {
             (self.progress, self.repeats) = (now, 0);

@@ -131,6 +131,21 @@ fn batches_that_wait_for_the_clock_do_not_throttle_a_link() {
 }
 
 #[test]
+fn a_window_grows_while_batches_wait_for_the_clock() {
+    for ahead in [0, 1] {
+        let mut wire = converged(2);
+        wire.write(0, originations(1..5_001), true);
+        wire.run(3_000);
+        wire.ends[ahead].clock_lead_ms = 2_000;
+        wire.restart(1);
+        wire.ends[ahead].clock_lead_ms = 2_000;
+        wire.run(10_000);
+        assert!(wire.holds(1, &route(5_000)), "r-{ahead} is ahead");
+        assert_eq!(wire.ends[0].recorder.links[&NodeId(1)].sender.unacknowledged(), 0);
+    }
+}
+
+#[test]
 fn a_batch_dated_an_hour_ahead_is_rejected() {
     let mut wire = converged(2);
     wire.ends[0].clock_lead_ms = 3_600_000;
