@@ -22,6 +22,7 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
 |---|---|---|---|
 | A full disk ended all five nodes of a machine | real machines | Standard error was on that disk. The logger reported its own failure with `eprintln!`, which panics. | fixed |
 | With one clock 2 s ahead, a route took 51 s to cross one link | real machines | Its batches waited 1 s for each peer's clock. The window took that for overload, and shrank to 32 messages a round trip. | fixed: each end says how long it parks batches |
+| With that clock, after a cold start, a route took 34 s | real machines, after that fix | The window no longer shrank, but could not grow from the 128 messages of a reopened session. | fixed; shown by a test, not yet on real machines |
 | A complete `find` changed | one machine | It left out a quarantined node, which was then readmitted. | fixed |
 | A complete `why-not` had 184 vertices, then 183, then 184 | one machine | Its possible senders came from the latest roster. | fixed |
 | 4 of 179 saved answers failed `check` | one machine, a liar that drips and withholds its log | A task failed along with others in its batch, and the offline check batches differently. | fixed |
@@ -30,6 +31,8 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
 | A permanent gap was filed under the innocent end of a link | one machine | The limit on disputes named the receiver. | fixed |
 | An audit of 20 s took 80 s | one machine, a liar that drips | The owner stayed the first source as long as it answered at all. | fixed. A liar that also withholds its log still took 61 s |
 | A complete answer said that two correct nodes "disagree on what was sent", and named nobody | one machine, in 2 of 3 runs | One was readmitted with an empty disk and a new key. What it lost was signed with the old key, which is never held against a node. | The vertex now says so. It stays unverified, and no `lost_data` is named |
+| After `roster rotate` of a correct node, an answer about that second stays partial | one machine, 1 question | Its peer still held a commitment under the old key, which vouches for nothing. | open |
+| After a roster change, another asker's saved files failed `check` | real machines | An asker learns new versions but does not write them to `roster.json`. All 459 files that were kept passed after `roster pull`. For evidence the message says "forged", which misleads. | open |
 | A partial `why-not` verified vertices that the complete one lacks | real machines, in 2 questions | An absent link is left out if the same absence shows at its other end, which cannot be known while that end is unreadable. | open |
 
 The last is harmless in that the vertices are true. Leaving such links out of every partial answer would be exact, but would
@@ -49,4 +52,5 @@ killed during the audit. Once the faults were over, none was partial at a correc
 | Nothing was saved | The question had been refused, so there was no answer to save. | Only an answer owes a file. |
 | A gap that stays | It wanted the gap's own node named as faulty. A permanent gap may lie at the peer of a node that lied or lost its disk. | The gap must name a node that really did, by the list of faults. |
 | Distrust without a name | The manual says that a replaced key convicts nobody. | Passes only if a vertex says so, of a node that really lost both key and disk. |
+| A late horizon despite a quorum | It counted the notaries of a roster that had been in force for half a second. | Every committee of the last 10 s needs its quorum. |
 | Routes that had not converged | The prefix had been originated 0.2 s before. | A new prefix has the same 10 s as a fault. |

@@ -144,15 +144,16 @@ def _named(gap: Json) -> set[str]:
 
 
 def _with_quorum(history: History, for_s: float) -> list[Call]:
-    timeline = Timeline(history)
-    return [
-        call
-        for call in history.of("status")
-        if timeline.has_quorum(call.machine, call.start - for_s, call.end, _notaries(history, call))
-    ]
-
-
-def _notaries(history: History, call: Call) -> list[str]:
-    """A roster change can move the seats, and `status` says where they are."""
-    rows = call.reply.get("nodes", [])
-    return [row["name"] for row in rows if row["notary"]] or history.setup.notaries
+    """A roster change can move the seats, so every committee seen in the span needs its quorum."""
+    timeline, last_seen = Timeline(history), dict[tuple[str, ...], float]()
+    seats, found = tuple(history.setup.notaries), []
+    for call in history.of("status"):
+        last_seen[seats] = call.start
+        seats = tuple(row["name"] for row in call.reply.get("nodes", []) if row["notary"]) or seats
+        last_seen[seats] = call.start
+        span = call.machine, call.start - for_s, call.end
+        if all(
+            timeline.has_quorum(*span, [*one]) for one, at in last_seen.items() if at >= span[1]
+        ):
+            found.append(call)
+    return found
