@@ -1,7 +1,7 @@
 //! A sender's side of a confrontation.
 
 use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read};
-use inquest_roster::{Signed, Time};
+use inquest_roster::{Position, Signed, Time};
 use inquest_rules::Pattern;
 
 use super::changes::versions;
@@ -19,7 +19,8 @@ pub(crate) struct Sent {
     pub behind: bool,
     /// If so, the receiver's latest commitments, which say how far it had really got.
     pub acks: Vec<Signed<Commitment>>,
-    /// And the roster version that the sender was under by then.
+    /// And the roster version that the sender was under a hold time earlier. A key that it had
+    /// replaced by then cannot have signed a commitment that still holds.
     pub roster_version: u32,
 }
 
@@ -44,7 +45,7 @@ impl Sent {
             sent.behind = !view.live(pattern, now)?.is_empty();
         }
         if let Some(peer) = pattern.peer().filter(|_| sent.behind) {
-            sent.roster_version = view.log.block_at(now.saturating_sub(1))?.roster_version;
+            sent.roster_version = version_a_hold_before(view, time, now)?;
             for key in [LinkKey::Incoming, LinkKey::Acks] {
                 let Some(version) = view.log.version(&key.of(peer), now)? else { continue };
                 if let Entry::Batch(ack) | Entry::Ack(ack) =
@@ -56,4 +57,17 @@ impl Sent {
         }
         Ok(sent)
     }
+}
+
+/// The roster version of the last block that closed a hold time before `time`, where the log is at
+/// `now`. If that block may be lost, the version of `now` has to do.
+fn version_a_hold_before(view: &View, time: Time, now: Position) -> Read<u32> {
+    let version_before =
+        |end: Position| Ok(view.log.block_at(end.saturating_sub(1))?.roster_version);
+    let (version, time) = (version_before(now)?, time.min(view.head.body.closed));
+    let held_from = time.minus_ms(view.cluster.longest_hold_ms(version));
+    if version == 0 || view.log.loss_before(time)?.is_some_and(|loss| held_from <= loss) {
+        return Ok(version);
+    }
+    version_before(view.block_by_time(held_from)?.start)
 }

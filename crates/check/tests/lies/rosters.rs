@@ -91,6 +91,21 @@ fn a_replaced_key_does_not_keep_a_withdrawn_belief_alive() {
 }
 
 #[test]
+fn what_a_key_signed_before_it_was_replaced_stands_for_the_hold_time() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.amend(|roster| roster.nodes[0].key = key(50).public());
+    stage.nodes[0].signer.key = key(50);
+    stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.close(1_000);
+    stage.put(1, "link(r-0, 2)");
+    stage.close(1_000);
+    let answer = stage.why(1, ROUTE);
+    assert!(answer.is_clean(), "{answer:#?}");
+}
+
+#[test]
 fn a_true_upgrade_is_a_verified_cause() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let rules = "derived known(p: prefix). rule know: known(P) :- route(P, _, _, _).";
