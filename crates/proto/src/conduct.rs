@@ -41,6 +41,11 @@ pub trait Conduct: Send + Sync {
         true
     }
 
+    /// What `indexes` said of a record that a restart finds in the journal.
+    fn indexed(&self, record: &Record) -> bool {
+        true
+    }
+
     /// Sees the messages of a span before they are counted and hashed. `span` is `from..until`.
     fn messages(&self, scene: &Scene, to: NodeId, span: &Span, messages: &mut Vec<Message>) {}
 

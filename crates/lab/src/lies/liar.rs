@@ -1,5 +1,6 @@
 //! Puts the lies that a node has been told to tell into its seams.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 
 use super::aim::Aim;
-use super::story::{Plot, Run, Span, Story};
+use super::story::{MAX_TOLD, Plot, Run, Span, Story};
 use super::{Kind, Lie, Told};
 
 /// A node's conduct for one run of its process. Honest until it is told a lie. Clones are one liar.
@@ -36,6 +37,8 @@ struct Mind {
     closed: Time,
     stories: Vec<(Kind, Aim, Box<dyn Story>)>,
     told: Vec<Told>,
+    /// The latest records that it kept out of its index. The journal does not say which they are.
+    unindexed: BTreeSet<Position>,
 }
 
 impl Liar {
@@ -49,6 +52,7 @@ impl Liar {
             closed: Time(0),
             stories: Vec::new(),
             told: Vec::new(),
+            unindexed: BTreeSet::new(),
         };
         Self(Arc::new(Shared { lying: AtomicBool::new(false), mind: Mutex::new(mind) }))
     }
@@ -86,7 +90,7 @@ impl Liar {
         if !self.is_lying() {
             return;
         }
-        let Mind { cluster, signer, rng, time, position, closed, stories, told } =
+        let Mind { cluster, signer, rng, time, position, closed, stories, told, .. } =
             &mut *self.0.mind.lock();
         if let Some(scene) = scene {
             (*time, *position, *closed) = (scene.time, scene.position, scene.closed);
@@ -144,7 +148,20 @@ impl Conduct for Liar {
     fn indexes(&self, scene: &Scene, record: &Record) -> bool {
         let mut indexed = true;
         self.each(Some(scene), |story, plot| indexed &= story.indexes(plot, record));
+        if self.is_lying() {
+            let unindexed = &mut self.0.mind.lock().unindexed;
+            // A failed disk may have taken an earlier record at this position with it.
+            unindexed.remove(&record.position);
+            unindexed.extend((!indexed).then_some(record.position));
+            if unindexed.len() > MAX_TOLD {
+                unindexed.pop_first();
+            }
+        }
         indexed
+    }
+
+    fn indexed(&self, record: &Record) -> bool {
+        !self.0.mind.lock().unindexed.contains(&record.position)
     }
 
     fn messages(&self, scene: &Scene, to: NodeId, span: &Span, messages: &mut Vec<Message>) {

@@ -13,7 +13,7 @@ use super::aim::Aim;
 use super::{Kind, Told};
 
 /// How many lies a node remembers having told.
-const MAX_TOLD: usize = 65_536;
+pub(super) const MAX_TOLD: usize = 65_536;
 
 /// The seams of [`Conduct`](inquest_proto::Conduct) and [`Serving`](inquest_node::Serving). Every
 /// default leaves things as they are.

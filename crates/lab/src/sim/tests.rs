@@ -40,6 +40,7 @@ fn every_promise_holds_where_one_once_broke() {
         (500_157, Some(Kind::Random), "a restored disk went on while the whole fleet was down"),
         (601_796, None, "a liar's word had a withdrawal that was yet to arrive"),
         (1_002_566, None, "a prefetch met a liar that the offline check did not"),
+        (9_007_648, None, "a restart from the journal indexed a record that a liar had hidden"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, kind).violations, [], "{case}");

@@ -74,7 +74,7 @@ impl Recorder {
                 return Err(Unread::Malformed("the journal does not continue the log"));
             }
             self.recall(record);
-            self.scribe.packer.push(record, true);
+            self.scribe.packer.push(record, self.scribe.conduct.indexed(record));
             self.scribe.date(record.time);
         }
         self.scribe.engine.restore_flush();

@@ -1,7 +1,10 @@
-use inquest_log::ResetReason;
+use std::sync::Arc;
+
+use inquest_log::{Record, ResetReason};
 use inquest_roster::Standing;
 
 use super::wire::{Wire, originations, route};
+use crate::{Auditor, Conduct, Scene};
 
 #[test]
 fn a_restart_keeps_every_record_and_resets_every_link() {
@@ -115,4 +118,35 @@ fn a_node_goes_on_while_a_snapshot_is_packed_and_a_restart_then_loses_nothing() 
         assert!(wire.holds(1, &route(100)));
         wire.audit();
     }
+}
+
+#[test]
+fn a_witness_proves_a_hidden_record_whose_block_was_packed_after_a_restart() {
+    struct HidesWithdrawals;
+    impl Conduct for HidesWithdrawals {
+        fn indexes(&self, _: &Scene, record: &Record) -> bool {
+            self.indexed(record)
+        }
+
+        fn indexed(&self, record: &Record) -> bool {
+            record.entry.event().is_none_or(|event| event.present)
+        }
+    }
+
+    let mut wire = Wire::line(1, 0);
+    wire.conduct = Arc::new(HidesWithdrawals);
+    wire.restart(0);
+    wire.write(0, originations(0..1), true);
+    wire.run(1_200);
+    let packed = wire.view(0, |view| view.head.body.end);
+    wire.write(0, originations(0..1), false);
+    wire.run(20);
+    assert_eq!(wire.view(0, |view| view.head.body.end), packed, "only the journal has it");
+    wire.restart(0);
+    let proven = wire.view(0, |view| {
+        let mut auditor = Auditor::new(view.node());
+        let audit = |number| auditor.read_block(view.cluster, view.head, view.pages, number);
+        (0..view.head.body.blocks).flat_map(audit).flatten().count()
+    });
+    assert_eq!(proven, 1);
 }

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::{Auditor, Counters, Honest, LinkMessage, Message, Output, Tuning, Write};
+use crate::{Auditor, Conduct, Counters, Honest, LinkMessage, Message, Output, Tuning, Write};
 
 const START: Time = Time(1_800_000_000_000);
 /// Few enough that short runs have snapshots.
@@ -28,6 +28,8 @@ pub struct Wire {
     pub max_delay_ms: u64,
     /// Pairs `(from, to)` between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Of the nodes that start from now on.
+    pub conduct: Arc<dyn Conduct>,
     cluster: Arc<Cluster>,
     flying: BTreeMap<(Time, u64), (usize, usize, LinkMessage)>,
     sent: u64,
@@ -106,6 +108,7 @@ impl Wire {
             duplication,
             max_delay_ms: 1,
             cuts,
+            conduct: Arc::new(Honest),
             cluster,
             flying,
             sent: 0,
@@ -253,7 +256,7 @@ impl Wire {
             tuning: Tuning { snapshot_floor: Some(SNAPSHOT_FLOOR), ..Tuning::default() },
             cluster: self.cluster.clone(),
             signer: signer.clone(),
-            conduct: Arc::new(Honest),
+            conduct: self.conduct.clone(),
         };
         let (now, log) =
             (Moment { steady: self.now, clock: self.now }, Log::new(&disk.head, &disk.pages));
