@@ -68,6 +68,7 @@ export interface Answer {
   changes: Change[];
   change_count: number;
   more_changes: boolean;
+  searched_from?: string;
   nearest: Change[];
   vertices: Vertex[];
   missing: Gap[];

@@ -86,7 +86,8 @@ function isGone(vertex) {
 /** @param {Graph} graph @returns {[string, string]} */
 function headline({ answer, root, reply, isForward }) {
   const { verb, node, gone, event } = answer.question;
-  const [tuple, during] = [answer.question.tuple ?? event, span(answer.question)];
+  const searched = answer.searched_from ? `, searched back to ${dated(answer.searched_from)}` : "";
+  const [tuple, during] = [answer.question.tuple ?? event, span(answer.question) + searched];
   if (verb === "why-not" && answer.outcome !== "happened") {
     return [`${gone ? "Stayed" : "Absent"} at ${node}: ${reply.outcome}`, `${tuple} ${during}`];
   }

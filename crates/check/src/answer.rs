@@ -19,6 +19,10 @@ pub struct Answer {
     pub root_causes: Vec<String>,
     /// Why-not only.
     pub outcome: Option<Outcome>,
+    /// Set if the answer rests on finding no earlier change, and the search for one stopped at this
+    /// time, short of the lookback.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub searched_from: Option<String>,
     /// `get` and `find`: what was held.
     pub tuples: Vec<String>,
     /// `find`: who held each of `tuples`.
@@ -65,6 +69,8 @@ pub struct Asked {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     NeverOriginated,
+    /// Not since [`Answer::searched_from`]. It may have been withdrawn before that.
+    NotOriginated,
     /// It was there before the window, and went away.
     Withdrawn,
     Filtered,

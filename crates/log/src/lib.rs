@@ -35,7 +35,7 @@ pub use commitment::{Batch, Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};
 pub use extension::{Abridged, Extension};
 pub use head::Head;
 pub use header::BlockInfo;
-pub use lookup::{Reach, Version};
+pub use lookup::{Reach, Searched, Version};
 pub use packer::Packer;
 pub use page::{Damaged, MAX_PAGE_BYTES, Packed, Page, PageId, PageRef};
 pub use pages::{PageSet, Pages, Read, Touched, Unread};

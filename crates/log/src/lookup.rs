@@ -32,6 +32,14 @@ pub struct Reach {
     pub snapshots: usize,
 }
 
+/// What a search for changes found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Searched {
+    pub versions: Vec<Version>,
+    /// Set if the [`Reach`] ended the search: the positions before this were not looked at.
+    pub cut_at: Option<Position>,
+}
+
 impl Reach {
     pub const ALL: Self = Self { whole_key: false, snapshots: usize::MAX };
 }
@@ -80,7 +88,7 @@ impl Log<'_> {
         positions: Range<Position>,
         limit: usize,
     ) -> Read<Vec<Version>> {
-        self.changes_within(prefix, positions, limit, Reach::ALL)
+        Ok(self.changes_within(prefix, positions, limit, Reach::ALL)?.versions)
     }
 
     /// As `changes`. Without a `reach`, a quiet key costs a run for each snapshot in the span.
@@ -90,7 +98,7 @@ impl Log<'_> {
         positions: Range<Position>,
         limit: usize,
         mut reach: Reach,
-    ) -> Read<Vec<Version>> {
+    ) -> Read<Searched> {
         let mut walk = Walk::new(self, prefix, positions.end, Some(positions.start))?;
         let mut found = Vec::new();
         while walk.cursor > walk.floor && found.len() < limit && reach.snapshots > 0 {
@@ -111,9 +119,10 @@ impl Log<'_> {
             reach.snapshots -= usize::from(block.info.has_snapshot);
             walk.step(&block, next)?;
         }
+        let cut_at = (walk.cursor > walk.floor && found.len() < limit).then_some(walk.cursor);
         found.sort_by_key(|version| version.position);
         found.drain(..found.len().saturating_sub(limit));
-        Ok(found)
+        Ok(Searched { versions: found, cut_at })
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use inquest_log::{Read, Record, Unread};
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Kind, Obstacle, Pattern, Support};
 
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions};
@@ -34,7 +34,17 @@ pub(crate) struct Absence {
     /// For a belief, each peer that could have sent it, with the send as that peer has it.
     pub senders: Vec<(NodeId, Pattern)>,
     pub hindrances: Vec<Hindrance>,
+    /// Inputs that were taken back at or before this time may be missing from `hindrances`.
+    pub unsearched: Option<Time>,
     pub checked: Scrutinised,
+}
+
+/// The record that last took a match away, unless there has been one since.
+#[derive(Debug)]
+pub(crate) struct Removal {
+    pub position: Option<Position>,
+    /// Set if none was found, and the search stopped at this time, short of the lookback.
+    pub unsearched: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +80,7 @@ struct Sweep<'a> {
     conditions: BTreeMap<String, Support>,
     /// The latest record that was the only obstacle.
     blocker: Option<Position>,
+    unsearched: Option<Time>,
 }
 
 impl Absence {
@@ -87,6 +98,7 @@ impl Absence {
             hindrances: BTreeSet::new(),
             conditions: BTreeMap::new(),
             blocker: None,
+            unsearched: None,
         };
         let mut absence = Self {
             pattern: pattern.clone(),
@@ -95,6 +107,7 @@ impl Absence {
             is_given: matches!(sweep.kind, Kind::Input | Kind::Choice),
             senders: senders(view, scope, pattern)?,
             hindrances: Vec::new(),
+            unsearched: None,
             checked: Scrutinised::default(),
         };
         if absence.held.is_empty() && !sweep.has_rules() {
@@ -102,6 +115,7 @@ impl Absence {
         } else {
             sweep.run(scope, start, &mut absence)?;
         }
+        absence.unsearched = sweep.unsearched;
         let conditions = sweep.conditions.into_iter();
         let conditions = conditions.map(|(text, on)| Hindrance::Condition { text, on });
         absence.hindrances = sweep.hindrances.into_iter().chain(conditions).collect();
@@ -262,8 +276,9 @@ impl Sweep<'_> {
             if !is_input || pattern.exact_key().is_some() || self.watched.contains(pattern) {
                 continue;
             }
-            let latest =
+            let (latest, unsearched) =
                 recent_versions(self.view, pattern, at, MAX_RETRACTIONS, SNAPSHOTS_FOR_ALL)?;
+            self.unsearched = self.unsearched.max(unsearched);
             let last: BTreeMap<_, _> = latest.into_iter().map(|v| (v.key, v.live)).collect();
             let gone = last.iter().filter(|(_, live)| !**live);
             let gone = gone.filter_map(|(key, _)| program.pattern_of_key(key));
@@ -273,14 +288,15 @@ impl Sweep<'_> {
     }
 }
 
-pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Position>> {
+pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Removal> {
     let end = view.position_after(scope.to)?;
     // Every node that an absence reaches is asked about the inputs that it lacked.
     let table = view.cluster.latest_program().table(pattern.table());
     let is_given = table.is_none_or(|table| matches!(table.kind, Kind::Input | Kind::Choice));
     let snapshots = if is_given { SNAPSHOTS_FOR_ALL } else { SNAPSHOTS_FOR_ONE };
-    let last = recent_versions(view, pattern, end, 1, snapshots)?.pop();
-    Ok(last.filter(|last| !last.live).map(|last| last.position))
+    let (mut last, unsearched) = recent_versions(view, pattern, end, 1, snapshots)?;
+    let position = last.pop().filter(|last| !last.live).map(|last| last.position);
+    Ok(Removal { position, unsearched })
 }
 
 fn held_during(

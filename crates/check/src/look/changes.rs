@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use inquest_log::{Reach, Read, Record, Version};
+use inquest_log::{Reach, Read, Record, Searched, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
@@ -18,7 +18,9 @@ const NEAREST_MS: u64 = 3_600_000;
 /// The first stretch that is searched for it. Each further one is eight times as long.
 const FIRST_STRETCH_MS: u64 = 8_000;
 /// A key that is gone leaves no trace in later snapshots, so a search for its removal reads a run
-/// for each. These many are read for what was asked about, and for what a whole fleet is asked.
+/// for each. These many are read where that search is the whole question, for the tuple that a
+/// why-not is about, and for what a whole fleet is asked. The answer says where they ran out.
+const SNAPSHOTS_FOR_WHY: usize = 256;
 pub(super) const SNAPSHOTS_FOR_ONE: usize = 32;
 pub(super) const SNAPSHOTS_FOR_ALL: usize = 4;
 
@@ -29,6 +31,8 @@ pub(crate) struct Changes {
     pub count: u64,
     /// The search hit a limit, so `count` is a lower bound.
     pub more: bool,
+    /// For an instant: a change at or before this time may have been missed.
+    pub unsearched: Option<Time>,
     /// The changes on each side of an empty window.
     pub nearest: Vec<Changed>,
     /// The change to explain.
@@ -65,7 +69,7 @@ impl Changes {
         let end = view.position_after(scope.to)?;
         let mut search = Search { view, pattern, kind, found: Self::default() };
         if scope.is_instant() {
-            search.found.latest = Vec::from_iter(search.last_before(end, usize::MAX)?);
+            search.found.latest = Vec::from_iter(search.last_before(end, SNAPSHOTS_FOR_WHY)?);
             search.found.count = search.found.latest.len() as u64;
         } else {
             let start = view.position_after(scope.from.minus_ms(1))?;
@@ -74,7 +78,7 @@ impl Changes {
                 let earlier = search.last_before(start, SNAPSHOTS_FOR_ONE)?;
                 let later = first_after(view, pattern, scope.to, NEAREST_MS, kind)?;
                 search.found.nearest = earlier.into_iter().chain(later).collect();
-                search.found.more = false;
+                (search.found.more, search.found.unsearched) = (false, None);
             }
         }
         let mut found = search.found;
@@ -121,13 +125,15 @@ impl Search<'_> {
         let (mut until, mut limit, mut renewal) = (end, 1, None);
         loop {
             let positions = self.view.floor.min(until)..until;
-            let newest = under_prefix(self.view, self.pattern, positions, limit, snapshots)?;
+            let Searched { versions: newest, cut_at } =
+                under_prefix(self.view, self.pattern, positions, limit, snapshots)?;
             for version in newest.iter().rev().filter(|v| self.pattern.matches_key(&v.key)) {
                 match self.matching(version)? {
                     Some(change) if change.is_real() => return Ok(Some(change)),
                     other => renewal = renewal.or(other),
                 }
             }
+            self.found.unsearched = unsearched(self.view, cut_at)?;
             match newest.first() {
                 Some(oldest) if newest.len() == limit => until = oldest.position,
                 _ => break,
@@ -175,23 +181,28 @@ pub(super) fn versions(
     positions: Range<Position>,
     limit: usize,
 ) -> Read<(Vec<Version>, bool)> {
-    let mut versions = under_prefix(view, pattern, positions, limit, usize::MAX)?;
+    let mut versions = under_prefix(view, pattern, positions, limit, usize::MAX)?.versions;
     let cut = versions.len() >= limit;
     versions.retain(|version| pattern.matches_key(&version.key));
     Ok((versions, cut))
 }
 
 /// The latest versions before `end`, going back no further than the lookback and `snapshots`.
+/// If the snapshots ran out first, also the time up to which nothing was looked at.
 pub(super) fn recent_versions(
     view: &View,
     pattern: &Pattern,
     end: Position,
     limit: usize,
     snapshots: usize,
-) -> Read<Vec<Version>> {
-    let mut versions = under_prefix(view, pattern, view.floor..end, limit, snapshots)?;
-    versions.retain(|version| pattern.matches_key(&version.key));
-    Ok(versions)
+) -> Read<(Vec<Version>, Option<Time>)> {
+    let mut found = under_prefix(view, pattern, view.floor..end, limit, snapshots)?;
+    found.versions.retain(|version| pattern.matches_key(&version.key));
+    Ok((found.versions, unsearched(view, found.cut_at)?))
+}
+
+fn unsearched(view: &View, cut_at: Option<Position>) -> Read<Option<Time>> {
+    cut_at.map(|cut| Ok(view.log.block_at(cut - 1)?.closed)).transpose()
 }
 
 /// The first change within `within_ms` after `time` that is sealed so far.
@@ -224,31 +235,39 @@ fn under_prefix(
     positions: Range<Position>,
     limit: usize,
     snapshots: usize,
-) -> Read<Vec<Version>> {
+) -> Read<Searched> {
     if positions.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Searched::default());
     }
     let reach = Reach { whole_key: pattern.exact_key().is_some(), snapshots };
     view.log.changes_within(&pattern.prefix(), positions, limit, reach)
 }
 
 /// The longest prefix that is held at the end of the window, unless a longer one changed in it.
-pub(super) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Pattern> {
+/// If none was found, also the time up to which none was looked for.
+pub(super) fn resolve(
+    view: &View,
+    scope: &Scope,
+    pattern: &Pattern,
+) -> Read<(Pattern, Option<Time>)> {
     let start = view.position_after(scope.from.minus_ms(1))?;
     let end = view.position_after(scope.to)?;
     let covering = pattern.covering();
     for candidate in &covering {
         let changed = !versions(view, candidate, start..end, 1)?.0.is_empty();
         if changed || !view.live(candidate, end)?.is_empty() {
-            return Ok(candidate.clone());
+            return Ok((candidate.clone(), None));
         }
     }
+    let mut unsearched = None;
     for candidate in &covering {
-        if !recent_versions(view, candidate, end, 1, SNAPSHOTS_FOR_ALL)?.is_empty() {
-            return Ok(candidate.clone());
+        let (found, cut) = recent_versions(view, candidate, end, 1, SNAPSHOTS_FOR_ALL)?;
+        if !found.is_empty() {
+            return Ok((candidate.clone(), None));
         }
+        unsearched = unsearched.max(cut);
     }
-    Ok(covering.first().unwrap_or(pattern).clone())
+    Ok((covering.first().unwrap_or(pattern).clone(), unsearched))
 }
 
 /// The tuple that the event at `position` took the place of.

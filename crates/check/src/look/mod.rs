@@ -104,7 +104,8 @@ pub(crate) enum Finding {
     Step(Step),
     Dated(Option<Time>),
     Reached(Option<Cursor>),
-    Resolved(Pattern),
+    Resolved((Pattern, Option<Time>)),
+    Removal(absence::Removal),
     Changes(Box<Changes>),
     State(Box<State>),
     Absence(Box<Absence>),
@@ -251,7 +252,7 @@ impl Look {
             Self::Settle { key, before, cursor, sent_at } => {
                 Finding::Receipt(Box::new(Receipt::settle(view, key, *before, *cursor, *sent_at)?))
             }
-            Self::Removal(pattern) => Finding::Position(absence::removal(view, scope, pattern)?),
+            Self::Removal(pattern) => Finding::Removal(absence::removal(view, scope, pattern)?),
             Self::Later(pattern) => {
                 let later = changes::first_after(
                     view,
@@ -290,6 +291,7 @@ impl Finding {
             }
             Self::Absence(absence) => absence.leads(view),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
+            Self::Removal(removal) => Vec::from_iter(removal.position.map(step)),
             Self::Position(Some(position)) => vec![step(*position)],
             Self::Told(told) => match task {
                 Task::Look(Look::Told { window, .. }) => Vec::from_iter(told.lead(node, window)),

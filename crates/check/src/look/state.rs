@@ -76,7 +76,7 @@ impl State {
             let mut removal = versions(view, pattern, start..end, MAX_VERSIONS)?.0;
             removal.retain(|version| !version.live);
             if removal.is_empty() && held.is_empty() {
-                removal = recent_versions(view, pattern, end, 1, SNAPSHOTS_FOR_ALL)?;
+                removal = recent_versions(view, pattern, end, 1, SNAPSHOTS_FOR_ALL)?.0;
             }
             state.removal = removal.last().map(|last| view.cause(last.position)).transpose()?;
         }

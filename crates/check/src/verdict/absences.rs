@@ -52,6 +52,7 @@ impl<'w> Graph<'w> {
     pub fn expand_absent(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
         let Some(absence) = self.absence(node, pattern, Some(at)) else { return };
         self.vertices[at].trust = self.judge(node, &absence.checked, Some(at));
+        self.unsearched = self.unsearched.max(absence.unsearched);
         let mut notes = Vec::new();
         notes.extend((!absence.held.is_empty()).then(|| "for part of the window".to_owned()));
         if pattern.is_outgoing() && absence.checked.offence.is_some() {
@@ -151,7 +152,10 @@ impl<'w> Graph<'w> {
 
     fn removal(&mut self, node: NodeId, pattern: &Pattern, under: usize) -> Option<Position> {
         match self.look(node, Look::Removal(Box::new(pattern.clone())), Some(under))? {
-            Finding::Position(position) => *position,
+            Finding::Removal(removal) => {
+                self.unsearched = self.unsearched.max(removal.unsearched);
+                removal.position
+            }
             _ => None,
         }
     }

@@ -97,6 +97,8 @@ pub(super) struct Graph<'w> {
     pub obstacles: Vec<(Outcome, usize)>,
     /// Retracted inputs that may explain an absence, for [`Graph::follow_retracted`].
     pub retracted: Vec<(usize, &'w Pattern)>,
+    /// The latest time at which a search for earlier changes stopped short of the lookback.
+    pub unsearched: Option<Time>,
     pub changes: Option<(NodeId, &'w Changes)>,
     pub nearest: Vec<(NodeId, &'w Changed)>,
     pub held: Vec<(NodeId, &'w Tuple)>,
@@ -153,6 +155,7 @@ impl<'w> Graph<'w> {
             genuine: HashMap::default(),
             obstacles: Vec::new(),
             retracted: Vec::new(),
+            unsearched: None,
             changes: None,
             nearest: Vec::new(),
             held: Vec::new(),

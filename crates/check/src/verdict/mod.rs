@@ -153,6 +153,7 @@ impl<'w> Graph<'w> {
         if changes.more && changes.latest.is_empty() {
             self.gap(node, None, "too many changes to search; narrow the window", false);
         }
+        self.unsearched = self.unsearched.max(changes.unsearched);
         self.changes = Some((node, changes));
         self.nearest.extend(changes.nearest.iter().map(|change| (node, change)));
         Some(changes)
@@ -210,7 +211,10 @@ impl<'w> Graph<'w> {
             return Some(pattern);
         }
         match self.look(node, Look::Resolve(Box::new(pattern.clone())), None)? {
-            Finding::Resolved(pattern) => Some(pattern),
+            Finding::Resolved((pattern, unsearched)) => {
+                self.unsearched = self.unsearched.max(*unsearched);
+                Some(pattern)
+            }
             _ => None,
         }
     }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::graph::{Body, Graph, Id, Trust, Vertex};
 use super::trust::is_self_reported;
 use crate::answer::{
-    self, ANSWER_VERSION, Accusation, Asked, Kind, RunnerUp, SealUsed, Status, event_id,
+    self, ANSWER_VERSION, Accusation, Asked, Kind, Outcome, RunnerUp, SealUsed, Status, event_id,
 };
 use crate::look::{Changed, Step};
 use crate::{Answer, Subject, Verdict};
@@ -46,13 +46,17 @@ impl Graph<'_> {
         let changes =
             self.changes.iter().flat_map(|(node, found)| found.latest.iter().map(|c| (*node, c)));
         let finds = matches!(self.question.subject, Subject::Find { .. });
+        let outcome = self.outcome();
+        let rests_on_search = outcome == Some(Outcome::NotOriginated)
+            || (self.changes.is_some() && self.question.scope.is_instant());
         let mut answer = Answer {
             version: ANSWER_VERSION,
             question: self.asked(),
             complete: self.gaps.is_empty(),
             root: self.root.map(|at| ids[at].clone()),
             root_causes: self.root_causes(&paths).into_iter().map(|at| ids[at].clone()).collect(),
-            outcome: self.outcome(),
+            outcome,
+            searched_from: self.unsearched.filter(|_| rests_on_search).map(|time| time.to_string()),
             tuples: self.held.iter().map(|(_, tuple)| self.show(tuple)).collect(),
             nodes: self.held.iter().filter(|_| finds).map(|(node, _)| roster.name(*node)).collect(),
             changes: changes.map(|change| self.change(change)).collect(),

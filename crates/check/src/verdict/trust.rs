@@ -78,13 +78,16 @@ impl Graph<'_> {
         };
         let doubted =
             !self.gaps.is_empty() || (0..self.vertices.len()).any(|at| !self.is_verified(at));
+        let not_given =
+            self.unsearched.map_or(Outcome::NeverOriginated, |_| Outcome::NotOriginated);
         Some(match self.ranked_obstacles().find(trusted).map(|(outcome, _)| outcome) {
             Some(Outcome::SentNotReceived) if !self.nearest.is_empty() => Outcome::ArrivedLate,
             // That nobody originated it is known only if everybody was heard.
             None | Some(Outcome::NeverOriginated) if doubted => Outcome::Unknown,
+            Some(Outcome::NeverOriginated) => not_given,
             Some(outcome) => outcome,
             None if self.vertices.iter().any(|vertex| vertex.note.is_some()) => Outcome::Filtered,
-            None => Outcome::NeverOriginated,
+            None => not_given,
         })
     }
 

@@ -243,7 +243,10 @@ impl Expected {
         if self.root_tuple.as_ref().is_some_and(|tuple| Some(tuple) != root_tuple) {
             return Err(format!("the root is {root_tuple:?}, not {:?}", self.root_tuple));
         }
-        if self.outcome.is_some() && self.outcome != answer.outcome {
+        // On a long log, an answer says only as much as its search for a withdrawal covered.
+        let is_qualified = (self.outcome, answer.outcome)
+            == (Some(Outcome::NeverOriginated), Some(Outcome::NotOriginated));
+        if self.outcome.is_some() && self.outcome != answer.outcome && !is_qualified {
             return Err(format!("the outcome is {:?}, not {:?}", answer.outcome, self.outcome));
         }
         Ok(())

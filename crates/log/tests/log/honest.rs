@@ -27,9 +27,10 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     assert_eq!(log.changes(&prefix, from..before, limit), Ok(newest));
     let whole = inquest_log::Reach { whole_key: true, ..inquest_log::Reach::ALL };
     let all = model.changes(&key, from..before);
-    assert_eq!(log.changes_within(&key, from..before, usize::MAX, whole), Ok(all.clone()));
+    assert_eq!(log.changes_within(&key, from..before, usize::MAX, whole).unwrap().versions, all);
     let recent = inquest_log::Reach { snapshots: 2, ..whole };
-    assert!(all.ends_with(&log.changes_within(&key, from..before, usize::MAX, recent).unwrap()));
+    let recent = log.changes_within(&key, from..before, usize::MAX, recent).unwrap();
+    assert_eq!(recent.versions, model.changes(&key, recent.cut_at.unwrap_or(from)..before));
     for version in state.iter().take(3) {
         let record = &model.records[version.position as usize];
         assert_eq!(log.standing(version.position, before).as_ref(), Ok(record));

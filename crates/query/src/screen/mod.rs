@@ -41,6 +41,11 @@ impl<'a> Screen<'a> {
             "effects" => self.effects(),
             _ => self.why(),
         }
+        if let Some(from) = &self.answer.searched_from {
+            let from = self.time(from, "%F %T%.3f");
+            let hint = "`inquest history --from` goes further back";
+            self.line("OLDER", format!("changes before {from} were not searched; {hint}"));
+        }
         self.trust();
         self.line("ASKED", repeat_command(&self.answer.question));
         self.text

@@ -1,0 +1,51 @@
+//! A search for an earlier removal is bounded, and an answer claims only what it covered.
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Scope, Subject};
+use inquest_roster::Time;
+
+use crate::stage::{PREFIX, ROUTE, Stage, id};
+
+/// The route is withdrawn, and then both nodes take `snapshots` more. Also gives the time between.
+fn withdrawn(snapshots: usize) -> (Stage, Time) {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    let gone = stage.now;
+    for _ in 0..snapshots {
+        (0..100).for_each(|tick| stage.flush(tick % 2));
+        stage.wait(1);
+    }
+    (stage, gone)
+}
+
+#[test]
+fn why_not_finds_a_recent_withdrawal_and_does_not_deny_an_old_one() {
+    let recent = withdrawn(20).0.why_not(1, ROUTE);
+    assert_eq!((recent.outcome, recent.searched_from), (Some(Outcome::Withdrawn), None));
+
+    let (mut stage, gone) = withdrawn(40);
+    let old = stage.why_not(1, ROUTE);
+    assert!(old.is_clean() && old.searched_from > Some(gone.to_string()));
+    assert_eq!(old.outcome, Some(Outcome::NotOriginated));
+
+    stage.lookback_ms = 2_000;
+    let whole = stage.why_not(1, ROUTE);
+    assert_eq!((whole.outcome, whole.searched_from), (Some(Outcome::NeverOriginated), None));
+}
+
+#[test]
+fn why_at_an_instant_says_where_it_stopped_and_a_window_goes_further() {
+    let found = withdrawn(40).0.why(1, ROUTE);
+    assert!(found.root.is_some() && found.searched_from.is_none());
+
+    let (stage, gone) = withdrawn(300);
+    let cut = stage.why(1, ROUTE);
+    assert!(cut.root.is_none() && cut.searched_from > Some(gone.to_string()));
+
+    let why = Subject::Why { node: id(1), pattern: stage.pattern(ROUTE), change: None };
+    let mut question = stage.question(why);
+    question.scope = Scope { from: gone.minus_ms(1_500), ..question.scope };
+    let wide = stage.walk(question).1.answer;
+    assert_eq!((wide.root, wide.searched_from), (found.root, None));
+}
