@@ -29,10 +29,18 @@ comes. `a_tail_stays_while_a_late_report_could_still_seal_it` ended in a logged 
 We first guarded only the tail. But a liar can offer a block far ahead, which displaces nothing, and let the witness
 backfill a false history down over the true one. So the same rule applies to filling gaps.
 
-## What is left
+## Dropped blocks are kept aside
 
-The race needs an owner that insists: it lost its disk, missed all three holders of a confirmed block, and has no spares.
-Keeping dropped blocks aside until the next seal would close that too. We did not build it.
+That still left a race, and I first thought that it needed an unlucky owner. A liar can stage it at will: have a tail
+confirmed, replace it by insisting or from far ahead, and only then report the first tail to the notaries.
+
+So a block that the seal has not ruled out is never destroyed. Its frame stays in the file, a small list names it, and the
+witness serves it by hash until it holds what was sealed under that number. That is "keep both histories" after all, but
+only for reads by hash, where two blocks under one number do no harm. The list has a limit, and past it the witness refuses
+the new history, which hurts only the owner.
+
+Moving a sealed block back from the list by itself would need a fresh seal at the right moment. Instead it returns as any
+block does, by a fetch from the owner or another keeper.
 
 ## Who may store
 

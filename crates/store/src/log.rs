@@ -9,6 +9,7 @@
 //! | the last frames fail their checksums | a torn tail: dropped, and sent again by whoever has it |
 //! | an earlier frame fails, when it is read | damage: reported, and a gap from then on |
 
+mod aside;
 mod read;
 mod write;
 
@@ -46,6 +47,7 @@ struct State {
     damaged: BTreeSet<u64>,
     newly_damaged: Vec<u64>,
     keepers: Vec<NodeId>,
+    aside: aside::Aside,
 }
 
 impl LogStore {
@@ -54,7 +56,7 @@ impl LogStore {
         let names = folder.list()?;
         let segments = names.iter().filter_map(|name| name.strip_suffix(".blocks")?.parse().ok());
         let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
-        let state = State { segments, ..State::default() };
+        let state = State { segments, aside: aside::load(&folder)?, ..State::default() };
         let (writing, state) = (Mutex::new(()), Mutex::new(state));
         let store = Self(Arc::new(Shared { owner, folder, caches, writing, state }));
         store.find_tail()?;

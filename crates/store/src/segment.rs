@@ -48,16 +48,23 @@ impl Segment {
     }
 
     pub fn label(&self, number: u64) -> Option<Label> {
-        decode_label(&self.part(number, 0)?, number)
+        decode_label(&self.part(self.frame(number)?, 0)?, number)
     }
 
     /// Unchecked: the caller has the page's hash.
     pub fn page(&self, id: PageId) -> Option<Packed> {
-        Some(Packed { id, bytes: self.part(id.block, u64::from(id.index) + 1)?.into() })
+        self.page_at(self.frame(id.block)?, id)
+    }
+
+    pub fn page_at(&self, frame: u64, id: PageId) -> Option<Packed> {
+        Some(Packed { id, bytes: self.part(frame, u64::from(id.index) + 1)?.into() })
     }
 
     pub fn block(&self, number: u64) -> Option<SignedBlock> {
-        let frame = self.frame(number)?;
+        self.block_at(self.frame(number)?, number)
+    }
+
+    pub fn block_at(&self, frame: u64, number: u64) -> Option<SignedBlock> {
         let (checksum, parts) = self.pair(frame)?;
         let (_, size) = self.bounds(frame, parts.checked_sub(1)?)?;
         if size > MAX_BLOCK_BYTES as u64 || frame.checked_add(size)? > self.0.size().ok()? {
@@ -126,8 +133,7 @@ impl Segment {
         self.0.sync()
     }
 
-    fn part(&self, number: u64, part: u64) -> Option<Vec<u8>> {
-        let frame = self.frame(number)?;
+    fn part(&self, frame: u64, part: u64) -> Option<Vec<u8>> {
         let (start, end) = self.bounds(frame, part)?;
         let size = end.checked_sub(start).filter(|&size| size <= MAX_PAGE_BYTES as u64)?;
         self.read(frame.checked_add(start)?, size)

@@ -145,6 +145,24 @@ fn a_page_of_another_history_is_missing_rather_than_damaged() {
 }
 
 #[test]
+fn blocks_aside_outlast_a_power_loss_until_others_are_sealed_in_their_place() {
+    let (disk, old, new) = (MemoryDisk::new(0), blocks(6, 5, 99), blocks(5, 5, 3));
+    let store = filled(&disk.folder(), &old);
+    store.set_aside(3..6).unwrap();
+    new[3..].iter().for_each(|block| store.append(block).unwrap());
+    disk.lose_power();
+    let store = open(&disk.folder());
+    let kept = || old.iter().filter(|it| store.block_of(it.head()).as_ref() == Some(it)).count();
+    store.settle(old[5].head()).unwrap();
+    assert_eq!(kept(), 6);
+    store.settle(new[4].head()).unwrap();
+    assert_eq!((kept(), store.block_of(old[4].head())), (4, None));
+
+    let rewrite = |_| store.set_aside([4]).and_then(|()| store.append(&new[4]));
+    assert_eq!((0..20).map(rewrite).take_while(Result::is_ok).count(), 8);
+}
+
+#[test]
 fn neighbours_agree_after_power_loss_in_a_change_of_history() {
     let (old, new) = (blocks(10, 100, 99), blocks(14, 100, 4));
     for seed in 0..600 {

@@ -15,8 +15,7 @@ impl Fetch {
         let (mut blocks, mut bytes, mut wanted) = (Vec::new(), 0, self.head);
         while wanted.blocks > self.down_to && bytes < REPLY_BYTES && blocks.len() < MAX_REPLY_BLOCKS
         {
-            let block = store.block(wanted.blocks - 1);
-            let Some(block) = block.filter(|block| block.head().root == wanted.root) else { break };
+            let Some(block) = store.block_of(&wanted) else { break };
             bytes += block.packed_bytes();
             wanted = block.label.previous;
             blocks.push(block);

@@ -211,6 +211,40 @@ fn a_tail_stays_while_a_late_report_could_still_seal_it() {
 }
 
 #[test]
+fn a_tail_that_gave_way_to_an_insisting_owner_is_there_when_a_late_report_seals_it() {
+    let mut fleet = running(4, 11);
+    fleet.unheard = vec![0];
+    fleet.run(3_000);
+    let reported = fleet.replicator(0, |own| own.confirmed().unwrap().clone());
+
+    // The owner comes back on a disk that has only what is sealed, and hears of no tail.
+    let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));
+    let stale = inquest_store::Shelf::open(&old.folder()).unwrap().log(NodeId(0)).unwrap();
+    (0..fleet.sealed(0).blocks).for_each(|n| stale.append(&kept.block(n).unwrap()).unwrap());
+    drop(kept);
+    fleet.meddler = Box::new(|from, to, message| {
+        (to.0 != 0 || !matches!(message, CopyMessage::Tail(_))).then_some((from, to, message))
+    });
+    fleet.restart_on(0, old);
+    fleet.run_until(6_000, |fleet| fleet.nodes[0].resumed.is_some());
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    let gave_way = |fleet: &Fleet, node| !fleet.store(node, 0).unwrap().has(&reported.head.body);
+    fleet.run_until(40_000, |fleet| (1..=3).all(|node| gave_way(fleet, node)));
+
+    fleet.rows.insert(NodeId(0), Row::new(reported.head.clone(), reported.holders));
+    for node in 1..=3 {
+        fleet.kill(node);
+        fleet.start(node);
+        let (head, store) = (reported.head.body, fleet.store(node, 0).unwrap());
+        Log::new(&head, &store).open(head.blocks - 1).unwrap();
+    }
+    fleet.run(2_000);
+    fleet.unheard.clear();
+    assert_comes_back(&mut fleet, 20_000);
+    fleet.run_until(20_000, |fleet| fleet.whole_copies(0).len() == 4);
+}
+
+#[test]
 fn an_owner_without_spares_gets_a_tail_dropped_by_insisting() {
     let mut fleet = running(4, 12);
     fleet.meddler = Box::new(|from, to, message| {

@@ -103,6 +103,33 @@ fn an_owner_cannot_roll_back_what_is_sealed() {
 }
 
 #[test]
+fn an_owner_cannot_erase_a_tail_that_it_gets_sealed_afterwards() {
+    // The false history replaces the tail outright, or is filled in from far ahead.
+    for count in [1, 40] {
+        let mut fleet = running(8, count);
+        fleet.unheard = vec![0];
+        fleet.run(3_000);
+        let tail = fleet.store(1, 0).unwrap().head().unwrap().body;
+        fleet.kill(0);
+        let signer = fleet.signer(0);
+        let rewritten = fork(&fleet, &signer, fleet.sealed(0).blocks, count);
+        let last = offer(rewritten.last().unwrap());
+        fleet.meddler = Box::new(move |from, to, message| match message {
+            CopyMessage::Fetch(fetch) if to.0 == 0 => Some((to, from, reply(fetch, &rewritten))),
+            message => Some((from, to, message)),
+        });
+        for _ in 0..20 {
+            fleet.send(NodeId(0), NodeId(1), last.clone());
+            fleet.run(500);
+        }
+        let store = fleet.store(1, 0).unwrap();
+        assert!(!store.has(&tail));
+        let log = Log::new(&tail, &store);
+        assert!((0..tail.blocks).all(|number| log.open(number).is_ok()), "{count} blocks");
+    }
+}
+
+#[test]
 fn two_blocks_for_one_place_convict_their_owner() {
     let mut fleet = running(8, 0);
     fleet.kill(0);

@@ -16,8 +16,10 @@ const MAX_DAMAGED_BLOCKS: usize = 4096;
 impl Pages for LogStore {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
         let page = self.0.caches.page(self.owner(), reference, || {
-            let page = Page::unpack(&self.packed(reference.id)?).ok()?;
-            (page.reference() == *reference).then_some(page)
+            let stored = self.packed(reference.id).into_iter();
+            let rivals = stored.chain(self.pages_aside(reference.id));
+            let mut pages = rivals.filter_map(|packed| Page::unpack(&packed).ok());
+            pages.find(|page| page.reference() == *reference)
         });
         page.ok_or_else(|| match self.inspect(reference.id.block) {
             true => Unread::Wrong(*reference),

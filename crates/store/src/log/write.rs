@@ -76,6 +76,7 @@ impl LogStore {
 
     /// Removes the files that hold only blocks before `number`, and all files if that is past the tail.
     pub fn expire(&self, number: u64) -> io::Result<()> {
+        self.retain_aside(|aside| aside >= number)?;
         let _writing = self.0.writing.lock();
         let (old, first_kept) = {
             let mut state = self.0.state.lock();
@@ -111,8 +112,13 @@ impl LogStore {
     /// Drops the blocks from `first` on.
     fn truncate(&self, first: u64) -> io::Result<()> {
         let (index, segments) = (first / SEGMENT_BLOCKS, self.0.state.lock().segments.clone());
-        let dropped =
-            segments.range(index + 1..).rev().try_for_each(|&later| self.remove_segment(later));
+        let dropped = segments.range(index + 1..).rev().try_for_each(|&later| {
+            let (start, end) = (later * SEGMENT_BLOCKS, (later + 1) * SEGMENT_BLOCKS);
+            match self.frames_aside(start..=end - 1).is_empty() {
+                true => self.remove_segment(later),
+                false => self.write(start, |segment| segment.clear(start..end)),
+            }
+        });
         let dropped = dropped.and_then(|()| {
             self.write(first, |segment| segment.clear(first..(index + 1) * SEGMENT_BLOCKS))
         });

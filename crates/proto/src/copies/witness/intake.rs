@@ -1,9 +1,10 @@
 //! Decides whether blocks from a peer may be stored, above all when they would displace others.
 //!
 //! An owner that has lost its disk may rightly abandon an unsealed tail. No one may make a witness
-//! drop a block that is sealed.
+//! drop a block that is sealed, so one that a late report could still seal is only set aside.
 
 use std::io;
+use std::iter::successors;
 
 use inquest_check::Evidence;
 use inquest_log::{Head, PageSet};
@@ -46,9 +47,7 @@ pub(super) fn append(
     let verified = fetch.verified(scene.cluster.rosters(), blocks, unpack).next();
     found.into_iter().for_each(|evidence| scene.accuse(evidence));
     let (block, pages) = verified.ok_or(Refusal::NotGenuine)?;
-    if !may_become_tail(store, &block.label, insisted, scene) {
-        return Err(Refusal::WouldDisplace);
-    }
+    make_way(store, &block.label, insisted, scene)?;
     store.append(&block).map_err(Refusal::Disk)?;
     // If these fail, they are a gap like any other.
     let _ = fill(store, Fetch { head: block.label.previous, ..fetch }, earlier, scene);
@@ -67,7 +66,8 @@ pub(super) fn fill(
     let last = blocks.last().ok_or(Refusal::NotGenuine)?;
     let replaced = blocks.iter().filter(|block| disagrees(store, block.head()));
     let misfit = store.misfit(&last.label).map(|label| label.number());
-    if let Some(lowest) = replaced.map(SignedBlock::number).chain(misfit).min() {
+    let displaced: Vec<_> = replaced.map(SignedBlock::number).chain(misfit).collect();
+    if let Some(&lowest) = displaced.iter().min() {
         let sealed = sealed_head(store, scene).ok_or(Refusal::WouldDisplace)?.0;
         // What disagrees with the blocks under the sealed head is not sealed itself.
         let in_reply =
@@ -79,29 +79,45 @@ pub(super) fn fill(
         if lowest < sealed.blocks && !under_seal {
             return Err(Refusal::WouldDisplace);
         }
+        let unsealed = displaced.into_iter().filter(|&number| number >= sealed.blocks);
+        store.set_aside(unsealed).map_err(Refusal::Disk)?;
     }
     store.fill(&blocks).map_err(Refusal::Disk)
 }
 
 /// A report of the tail may still be on its way to the notaries, however old it is. So the tail
 /// stays until a seal rules it out, unless the owner cannot get sealed without this witness.
-fn may_become_tail(store: &LogStore, label: &Label, insisted: bool, scene: &mut Scene) -> bool {
+fn make_way(
+    store: &LogStore,
+    label: &Label,
+    insisted: bool,
+    scene: &mut Scene,
+) -> Result<(), Refusal> {
     let (Some(first), Some(tail)) = (store.first_displaced(label), store.head()) else {
-        return true;
+        return Ok(());
     };
     let rival = store.label(label.number()).map(|rival| rival.head);
     if let Some(rival) = rival.filter(|rival| rival.incarnation == label.head.incarnation) {
         if rival.body.root == label.head.body.root {
-            return false;
+            return Err(Refusal::WouldDisplace);
         }
         scene.accuse(Evidence::TwoHeads(Box::new([rival, label.head.clone()])));
     }
-    let Some((sealed, time)) = sealed_head(store, scene) else { return false };
+    let (sealed, time) = sealed_head(store, scene).ok_or(Refusal::WouldDisplace)?;
     let abandoned = insisted
         && first >= sealed.blocks
         && tail.incarnation != label.head.incarnation
         && tail.body.closed.plus_ms(SETTLED_MS) <= time;
-    abandoned || (first + 1 >= sealed.blocks && disagrees(store, &sealed))
+    let ruled_out = first + 1 >= sealed.blocks && disagrees(store, &sealed);
+    if !abandoned && !ruled_out {
+        return Err(Refusal::WouldDisplace);
+    }
+    if ruled_out && store.whole_from() < sealed.blocks {
+        return Ok(());
+    }
+    let stored = successors(store.last_before(tail.body.blocks), |&it| store.last_before(it));
+    let unsealed: Vec<_> = stored.take_while(|&it| it >= first.max(sealed.blocks)).collect();
+    store.set_aside(unsealed).map_err(Refusal::Disk)
 }
 
 /// Whether the store has another block where `head`'s belongs.

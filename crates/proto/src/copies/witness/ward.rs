@@ -167,6 +167,9 @@ impl Ward {
                 self.take_duty(if named { Duty::Unknown } else { Duty::Released });
             }
         }
+        if let Some(Err(error)) = seal.row(owner).map(|row| self.store.settle(&row.head.body)) {
+            tracing::error!("{error}");
+        }
         self.expire(seal.time(), scene);
     }
 

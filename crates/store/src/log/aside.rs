@@ -1,0 +1,94 @@
+//! Blocks that have given way to another history, but that a late report could still get sealed.
+//!
+//! Their frames stay where they were, and the file `aside` lists them. They are served like any
+//! other block, by hash, until the store holds what was sealed in their place.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+
+use inquest_log::{Head, Packed, PageId};
+
+use super::LogStore;
+use crate::{Folder, SignedBlock};
+
+const FILE: &str = "aside";
+/// About 18 hours of blocks.
+const MAX_BLOCKS: usize = 1 << 16;
+/// How many blocks may be aside under one number. A read may have to try them all.
+const MAX_RIVALS: usize = 8;
+
+/// The number of each block, and the offset of its frame.
+pub(super) type Aside = BTreeSet<(u64, u64)>;
+
+pub(super) fn load(folder: &Folder) -> io::Result<Aside> {
+    let saved = folder.load(FILE)?;
+    Ok(saved.and_then(|bytes| inquest_roster::decode(&bytes).ok()).unwrap_or_default())
+}
+
+impl LogStore {
+    /// Durably keeps what is stored under `numbers`, whatever takes its place. Fails with
+    /// [`ErrorKind::QuotaExceeded`] if too much is aside already.
+    pub fn set_aside(&self, numbers: impl IntoIterator<Item = u64>) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        let mut aside = self.0.state.lock().aside.clone();
+        let before = aside.len();
+        for number in numbers {
+            aside.extend(self.segment(number)?.and_then(|it| Some((number, it.frame(number)?))));
+            if aside.len() > MAX_BLOCKS || aside.range(within(number..=number)).count() > MAX_RIVALS
+            {
+                let text = "a log has abandoned too many blocks since it was last sealed";
+                return Err(io::Error::new(ErrorKind::QuotaExceeded, text));
+            }
+        }
+        if aside.len() == before { Ok(()) } else { self.save_aside(aside) }
+    }
+
+    /// Lets go of what is aside wherever the store has the block that is under `sealed`.
+    pub fn settle(&self, sealed: &Head) -> io::Result<()> {
+        if self.0.state.lock().aside.is_empty() || !self.has(sealed) {
+            return Ok(());
+        }
+        let settled = self.whole_from()..sealed.blocks;
+        self.retain_aside(|number| !settled.contains(&number))
+    }
+
+    /// The block that ends in `head`, be it stored or aside.
+    pub fn block_of(&self, head: &Head) -> Option<SignedBlock> {
+        let number = head.blocks.checked_sub(1)?;
+        let aside = self.frames_aside(number..=number).into_iter();
+        let aside = aside.filter_map(|frame| self.read(number, |it| it.block_at(frame, number)));
+        self.block(number).into_iter().chain(aside).find(|block| block.head().root == head.root)
+    }
+
+    /// Unchecked.
+    pub(super) fn pages_aside(&self, id: PageId) -> impl Iterator<Item = Packed> {
+        let frames = self.frames_aside(id.block..=id.block).into_iter();
+        frames.filter_map(move |frame| self.read(id.block, |it| it.page_at(frame, id)))
+    }
+
+    pub(super) fn frames_aside(&self, numbers: RangeInclusive<u64>) -> Vec<u64> {
+        self.0.state.lock().aside.range(within(numbers)).map(|&(_, frame)| frame).collect()
+    }
+
+    pub(super) fn retain_aside(&self, keep: impl Fn(u64) -> bool) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        let mut aside = self.0.state.lock().aside.clone();
+        let before = aside.len();
+        aside.retain(|&(number, _)| keep(number));
+        if aside.len() == before { Ok(()) } else { self.save_aside(aside) }
+    }
+
+    fn save_aside(&self, aside: Aside) -> io::Result<()> {
+        match aside.is_empty() {
+            true => self.0.folder.remove(FILE)?,
+            false => self.0.folder.save(FILE, &inquest_roster::encode(&aside))?,
+        }
+        self.0.state.lock().aside = aside;
+        Ok(())
+    }
+}
+
+fn within(numbers: RangeInclusive<u64>) -> RangeInclusive<(u64, u64)> {
+    (*numbers.start(), 0)..=(*numbers.end(), u64::MAX)
+}
