@@ -45,4 +45,7 @@ blocks is 3. A confirmed write closes its block early, so `put` still returns in
 
 - A retracted link was first offered as a cause of every absent route near it, so "never originated"
   came out as "withdrawn". It now counts only if the explanation does not show the same absence at
-  the link's other end.
+  the link's other end. At first it was left out of the graph in that case. But a gap can hide the
+  other end, so a partial answer showed a link that the complete one dropped. Holding the link back
+  whenever there is a gap would lose the usual reason for a missing route while any node is down. So
+  the link is always a vertex, and only its rank as an obstacle depends on the other end.

@@ -133,7 +133,9 @@ impl Absence {
             );
         }
         leads.extend(self.hindrances.iter().filter_map(|hindrance| match hindrance {
-            Hindrance::Missing(pattern) => Some((node, absence(pattern.clone()))),
+            Hindrance::Missing(pattern) | Hindrance::Retracted(pattern) => {
+                Some((node, absence(pattern.clone())))
+            }
             Hindrance::Blocked { by } => Some((node, Look::step(*by))),
             _ => None,
         }));

@@ -15,6 +15,9 @@ const MAX_LATER: usize = 256;
 pub(crate) struct Sent {
     /// What the receiver must believe at its cursor, in its form and in key order.
     pub standing: Vec<Message>,
+    /// The cursor lies beyond all that the sender had logged by then, as after a lost disk. This is
+    /// how far it had got, and `standing` is as of there.
+    pub fell_short_at: Option<Position>,
     /// Whether there was a send on these keys that the cursor does not cover.
     pub behind: bool,
     /// If so, the receiver's latest commitments, which say how far it had really got.
@@ -33,7 +36,10 @@ impl Sent {
     ) -> Read<Self> {
         let mut sent = Self::default();
         let now = view.position_after(time.min(view.head.body.closed))?;
-        if let Some(cursor) = cursor {
+        if let Some(mut cursor) = cursor {
+            if cursor.until > now && time <= view.head.body.closed {
+                (cursor.until, sent.fell_short_at) = (now, Some(now));
+            }
             for (_, record) in view.live(pattern, cursor.until)? {
                 let in_session = record.position >= cursor.session;
                 sent.standing.extend(message_out(view.node(), &record).filter(|_| in_session));

@@ -91,20 +91,34 @@ impl<'w> Graph<'w> {
         self.vertices[at].note = (!notes.is_empty()).then(|| notes.join("; "));
     }
 
-    /// A retracted input that names other nodes, as a link does, cannot be the reason if the
-    /// explanation shows the same absence there. So these wait until all else has been followed.
+    /// A retracted input that names another node, as a link does, is not the reason if the same
+    /// absence is shown there. A gap can hide that absence, so the input is a vertex either way,
+    /// and only its place among the obstacles depends on it.
     pub fn follow_retracted(&mut self) {
-        for (at, input) in std::mem::take(&mut self.retracted) {
-            let Id::Absent(node, absent) = self.vertices[at].id.clone() else { continue };
-            let values = self.cluster.latest_program().pattern_values(input);
-            let mut named = values.iter().flatten().filter_map(|value| match value {
-                Value::Node(other) => Some(Id::Absent(*other, absent.clone())),
-                _ => None,
-            });
-            if !named.any(|same_absence| self.has(&same_absence)) {
-                self.absent_cause(at, node, input);
-            }
+        let retracted = std::mem::take(&mut self.retracted).into_iter();
+        let (idle, telling): (Vec<_>, Vec<_>) =
+            retracted.partition(|&(at, input)| self.is_lacked_beyond(at, input));
+        self.follow_inputs(telling);
+        let obstacles = self.obstacles.len();
+        self.follow_inputs(idle);
+        self.obstacles.truncate(obstacles);
+    }
+
+    fn follow_inputs(&mut self, inputs: Vec<(usize, &Pattern)>) {
+        let first = self.vertices.len();
+        for (at, input) in inputs {
+            self.absent_cause(at, self.vertices[at].id.node(), input);
         }
+        self.expand_from(first);
+    }
+
+    /// Whether a node that `input` names is shown to lack what the vertex `at` lacks.
+    fn is_lacked_beyond(&self, at: usize, input: &Pattern) -> bool {
+        let Id::Absent(_, absent) = &self.vertices[at].id else { return false };
+        let values = self.cluster.latest_program().pattern_values(input);
+        values.iter().flatten().any(|value| {
+            matches!(value, Value::Node(other) if self.has(&Id::Absent(*other, absent.clone())))
+        })
     }
 
     pub fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {

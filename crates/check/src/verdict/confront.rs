@@ -103,6 +103,7 @@ impl<'w> Graph<'w> {
             }
         };
         let against_peer = [
+            Claim::Unreached { commitment: Box::new(batch.commitment.clone()) },
             Claim::SentOtherwise { batch: Box::new(batch.clone()), position },
             Claim::Unindexed { position, before: cursor.until },
             Claim::Misindexed { key: send, before: cursor.until },
@@ -148,6 +149,15 @@ impl<'w> Graph<'w> {
             trust = self.check_lag(node, heard, sent, under);
         }
         let Some(link) = &heard.link else { return trust };
+        let mut cursor = link.cursor;
+        if let Some(until) = sent.fell_short_at {
+            cursor.until = until;
+            self.prove(
+                heard.peer,
+                [Claim::Unreached { commitment: link.commitment.clone() }],
+                under,
+            );
+        }
         for (index, key) in heard.disagreements(&sent.standing).enumerate() {
             if index == MAX_DISPUTES || matches!(trust, Trust::Faulty(_)) {
                 let peer = self.name(heard.peer);
@@ -158,7 +168,7 @@ impl<'w> Graph<'w> {
                 trust.lower_to(Trust::Unverified(reason));
                 break;
             }
-            trust.lower_to(self.dispute(node, key, (heard.before, link.cursor), under));
+            trust.lower_to(self.dispute(node, key, (heard.before, cursor), under));
         }
         trust
     }

@@ -41,19 +41,8 @@ pub(crate) fn reach(
 ) -> Result<Verdict, Vec<(NodeId, Task)>> {
     let mut graph = Graph::new(cluster, seal, question, jobs);
     graph.start();
-    let mut next = 0;
-    while let Some(vertex) = graph.vertices.get(next) {
-        match vertex.id.clone() {
-            Id::Record(node, _) => graph.expand_record(next, node),
-            Id::Absent(node, pattern) => graph.expand_absent(next, node, &pattern),
-            Id::Still(node, pattern) => graph.expand_still(next, node, &pattern),
-            Id::Unlogged(..) | Id::InFlight(..) => {}
-        }
-        next += 1;
-        if next == graph.vertices.len() && graph.wanted.is_empty() {
-            graph.follow_retracted();
-        }
-    }
+    graph.expand_from(0);
+    graph.follow_retracted();
     if !graph.wanted.is_empty() {
         return Err(graph.wanted);
     }
@@ -69,6 +58,19 @@ pub(crate) fn reach(
 }
 
 impl<'w> Graph<'w> {
+    /// Gives edges to the vertices from `next` on, and to all that they lead to.
+    fn expand_from(&mut self, mut next: usize) {
+        while let Some(vertex) = self.vertices.get(next) {
+            match vertex.id.clone() {
+                Id::Record(node, _) => self.expand_record(next, node),
+                Id::Absent(node, pattern) => self.expand_absent(next, node, &pattern),
+                Id::Still(node, pattern) => self.expand_still(next, node, &pattern),
+                Id::Unlogged(..) | Id::InFlight(..) => {}
+            }
+            next += 1;
+        }
+    }
+
     /// Finds the vertices that the question starts from.
     fn start(&mut self) -> Option<()> {
         match &self.question.subject {

@@ -1,6 +1,6 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
-use inquest_log::{Batch, Message, Unread};
+use inquest_log::Message;
 use inquest_roster::NodeId;
 
 use super::agreement::is_send_of;
@@ -95,49 +95,40 @@ impl<'w> Graph<'w> {
         let receipt = self.receipt(node, Look::Batch { position: receive.record.position }, under);
         let forged = matches!(receipt, Err(Trust::Faulty(_)));
         // Once the sender has sealed past the receive, no send that it seals later can match.
-        let is_final =
-            self.seal.row(peer).is_none_or(|row| row.head.body.closed >= receive.record.time);
-        if let Err(error) = logged
-            && !(forged && is_final && error == Unread::Unsealed)
-        {
+        let head = self.seal.row(peer).map(|row| row.head.body);
+        let is_past_end =
+            head.map_or(forged, |head| head.closed >= receive.record.time && sent_at >= head.end);
+        if let Some(error) = logged.err().filter(|_| !is_past_end) {
             self.unread(peer, task, error, under);
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
-        if let Some(send) = matching {
+        let signed = batch.commitment.body.time;
+        let is_unreached = is_past_end
+            || matches!(logged, Ok(Finding::Step(logged)) if logged.record.time > signed);
+        if matching.is_some() && !is_unreached {
             let vertex = self.record(peer, sent_at, under)?;
-            let trust = self.judge_date(peer, send, batch, delay.unwrap_or(0), vertex);
-            self.vertices[vertex].trust.lower_to(trust);
+            if delay.is_some_and(|delay| delay > self.cluster.longest_transit_ms()) {
+                let trust = Trust::unverified("it is dated too long before it was received");
+                self.vertices[vertex].trust.lower_to(trust);
+            }
             return Some(vertex);
         }
         if self.cluster.key_was_replaced(&batch.commitment, self.cluster.roster().version) {
             let trust = self.old_key(peer);
             self.vertices[at].trust.lower_to(trust);
         }
-        logged.ok()?;
-        let body = Body::Message { message, receiver: node, time: batch.commitment.body.time };
+        if logged.is_err() && !is_past_end {
+            return None;
+        }
+        let body = Body::Message { message, receiver: node, time: signed };
         let send = self.add(Id::Unlogged(peer, sent_at, node), body, under);
-        let claim = Claim::SentOtherwise { batch: Box::new(batch.clone()), position: sent_at };
+        let claim = if is_unreached {
+            Claim::Unreached { commitment: Box::new(batch.commitment.clone()) }
+        } else {
+            Claim::SentOtherwise { batch: Box::new(batch.clone()), position: sent_at }
+        };
         self.vertices[send].trust = self.convict(peer, &claim, Some(send));
         Some(send)
-    }
-
-    /// The trust due to the date of a send that was not received promptly.
-    fn judge_date(
-        &mut self,
-        node: NodeId,
-        send: &Step,
-        batch: &Batch,
-        delay_ms: u64,
-        at: usize,
-    ) -> Trust {
-        if send.record.time > batch.commitment.body.time {
-            let commitment = Box::new(batch.commitment.clone());
-            self.convict(node, &Claim::Unreached { commitment }, Some(at))
-        } else if delay_ms > self.cluster.longest_transit_ms() {
-            Trust::unverified("it is dated too long before it was received")
-        } else {
-            Trust::Verified
-        }
     }
 
     fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {

@@ -1,6 +1,6 @@
 //! Liars under a why-not.
 
-use inquest_check::answer::{Kind, Status};
+use inquest_check::answer::{Kind, Outcome, Status};
 use inquest_check::{Remark, Scope, Subject};
 use inquest_log::{Entry, Message};
 
@@ -115,4 +115,35 @@ fn a_word_that_leaves_out_a_belief_does_not_change_the_answer() {
 #[test]
 fn a_node_that_has_logged_nothing_is_no_gap() {
     assert!(Stage::new(&[]).why_not(0, ROUTE).is_clean());
+}
+
+/// The ring `r-0`, `r-1`, `r-2`, `r-3`, cut between `r-0` and `r-3`.
+fn cut_ring() -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 0, 1)]);
+    stage.retract(0, "link(r-3, 1)");
+    stage.retract(3, "link(r-0, 1)");
+    stage.wait(1);
+    stage
+}
+
+#[test]
+fn a_lost_link_to_a_node_that_lacks_the_route_too_is_not_the_reason() {
+    let answer = cut_ring().why_not(0, ROUTE);
+    assert_eq!(answer.outcome, Some(Outcome::NeverOriginated));
+    let causes = answer.vertices.iter().filter(|vertex| answer.root_causes.contains(&vertex.id));
+    let tuples: Vec<_> = causes.map(|vertex| vertex.tuple.clone()).collect();
+    assert_eq!(tuples, vec![format!("originate({PREFIX})"); 4]);
+}
+
+#[test]
+fn a_gap_shows_nothing_that_the_complete_answer_drops() {
+    let mut stage = cut_ring();
+    let whole = stage.why_not(0, ROUTE);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(2)).then_some(reply));
+    let partial = stage.why_not(0, ROUTE);
+    assert!(whole.complete && !partial.complete);
+    assert_eq!(partial.vertex(0, Kind::Retract).status, Status::Verified);
+    for vertex in &partial.vertices {
+        assert!(whole.vertices.iter().any(|kept| kept.id == vertex.id), "{}", vertex.tuple);
+    }
 }

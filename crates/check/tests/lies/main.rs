@@ -5,6 +5,7 @@ mod conditions;
 mod confrontation;
 mod files;
 mod limits;
+mod losses;
 mod removals;
 mod rosters;
 mod stage;

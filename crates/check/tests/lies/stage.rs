@@ -57,6 +57,21 @@ pub fn id(node: usize) -> NodeId {
     NodeId(node as u16)
 }
 
+impl Node {
+    fn new(cluster: &Cluster, index: usize, incarnation: Incarnation) -> Self {
+        Self {
+            signer: Signer::new(key(index as u8), cluster.rosters(), id(index), incarnation),
+            engine: Engine::new(cluster.latest_program().clone(), id(index)),
+            packer: Packer::new().with_snapshot_floor(4),
+            pages: PageSet::new(),
+            records: Vec::new(),
+            skew_ms: 0,
+            outgoing: vec![None; NODES],
+            incoming: vec![None; NODES],
+        }
+    }
+}
+
 impl Stage {
     /// Nodes joined by `(one, other, cost)`.
     pub fn new(links: &[(usize, usize, u32)]) -> Self {
@@ -78,23 +93,8 @@ impl Stage {
             timing: Timing::default(),
         };
         let cluster = Cluster::new(Rosters::found(&key(200), roster).unwrap()).unwrap();
-        let node = |index: usize| Node {
-            signer: Signer::new(
-                key(index as u8),
-                cluster.rosters(),
-                id(index),
-                Incarnation([1; 8]),
-            ),
-            engine: Engine::new(cluster.latest_program().clone(), id(index)),
-            packer: Packer::new().with_snapshot_floor(4),
-            pages: PageSet::new(),
-            records: Vec::new(),
-            skew_ms: 0,
-            outgoing: vec![None; NODES],
-            incoming: vec![None; NODES],
-        };
         let mut stage = Self {
-            nodes: (0..NODES).map(node).collect(),
+            nodes: (0..NODES).map(|node| Node::new(&cluster, node, Incarnation([1; 8]))).collect(),
             lookback_ms: cluster.roster().timing.lookback_ms,
             cluster: Arc::new(cluster),
             now: START,
@@ -115,6 +115,11 @@ impl Stage {
         stage.settle();
         stage.wait(1);
         stage
+    }
+
+    /// The node comes back with an empty log, as after losing a disk of which nothing was sealed.
+    pub fn wipe(&mut self, node: usize) {
+        self.nodes[node] = Node::new(&self.cluster, node, Incarnation([2; 8]));
     }
 
     /// A new roster version. No node moves to it by itself.

@@ -20,6 +20,7 @@ const START_LIMIT_MS: u64 = 15_000;
 const HORIZON_LIMIT_MS: u64 = 10_000;
 /// For nodes to record again, and for routes to settle, once every fault is over.
 const RECOVERY_LIMIT_MS: u64 = 30_000;
+const REPAIR_LIMIT_MS: u64 = 5_000;
 const QUESTIONS_IN_TURMOIL: usize = 2;
 const QUESTIONS_IN_CALM: usize = 10;
 
@@ -126,15 +127,8 @@ impl Run {
             if let Some(question) =
                 asking::draw(&self.world, &seal, &self.suspects, self.began, &mut self.rng)
             {
-                self.asked.extend(asking::ask(
-                    &self.world,
-                    &seal,
-                    self.questions.len(),
-                    &question,
-                    &[],
-                    calm,
-                ));
                 self.questions.push(question);
+                self.ask(&seal, self.questions.len() - 1, &[], calm);
             }
         }
     }
@@ -144,19 +138,27 @@ impl Run {
         let Some(seal) = self.seal() else { return };
         let earlier = self.questions.len();
         self.ask_anew(QUESTIONS_IN_CALM, true);
-        for (number, question) in self.questions.iter().enumerate() {
+        for number in 0..self.questions.len() {
             let share = if number < earlier { 0.0 } else { self.rng.random_range(0.1..0.8) };
             let unreachable: Vec<_> =
                 self.world.nodes().filter(|_| self.rng.random_bool(share)).collect();
-            self.asked.extend(asking::ask(
-                &self.world,
-                &seal,
-                number,
-                question,
-                &unreachable,
-                unreachable.is_empty(),
-            ));
+            self.ask(&seal, number, &unreachable, unreachable.is_empty());
         }
+    }
+
+    /// A flipped bit is a fault that goes on until a read meets it. So a question that does is
+    /// asked again, once the block has had time to be fetched anew.
+    fn ask(&mut self, seal: &Certified, number: usize, unreachable: &[NodeId], calm: bool) {
+        let question = &self.questions[number];
+        let ask = |world: &World| asking::ask(world, seal, number, question, unreachable, calm);
+        let known = self.world.damaged_copies();
+        let mut asked = ask(&self.world);
+        if calm && self.world.damaged_copies() > known {
+            self.asked.extend(asked.map(|asked| Asked { calm: false, ..asked }));
+            self.world.run_while_waiting(REPAIR_LIMIT_MS, |world| world.damaged_copies() == 0);
+            asked = ask(&self.world);
+        }
+        self.asked.extend(asked);
     }
 
     /// Lets the time run out that witnesses have to prove the lies told so far.

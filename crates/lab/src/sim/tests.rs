@@ -41,6 +41,8 @@ fn every_promise_holds_where_one_once_broke() {
         (601_796, None, "a liar's word had a withdrawal that was yet to arrive"),
         (1_002_566, None, "a prefetch met a liar that the offline check did not"),
         (9_007_648, None, "a restart from the journal indexed a record that a liar had hidden"),
+        (9_005_573, None, "a send that was lost with a disk passed as not yet sealed"),
+        (2_006_857, None, "the one correct copy of a stonewaller's log had to be repaired first"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, kind).violations, [], "{case}");

@@ -79,6 +79,13 @@ impl World {
             .is_some_and(|process| process.status.phase == Phase::Recording)
     }
 
+    /// How many stored logs have damage that has been noticed, and not yet repaired.
+    pub fn damaged_copies(&self) -> usize {
+        let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let copies = processes.flat_map(|process| process.node.shelf.logs());
+        copies.filter(|copy| copy.last_damaged().is_some()).count()
+    }
+
     pub fn run_until(&mut self, end: Time) {
         while let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= end) {
             let ((time, _), (node, happening)) = entry.remove_entry();

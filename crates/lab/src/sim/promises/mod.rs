@@ -138,6 +138,12 @@ impl<'a> Case<'a> {
         }
     }
 
+    /// The first complete answer to a question.
+    fn complete_answer(&self, number: usize) -> Option<&'a Answer> {
+        let answers = self.asked.iter().filter(|asked| asked.number == number);
+        answers.map(|asked| &asked.verdict.answer).find(|answer| answer.complete)
+    }
+
     fn told(&self, node: NodeId) -> Vec<Told> {
         let lives = self.world.hosts[node.index()].liar.iter().flat_map(|liar| &liar.lives);
         lives.flat_map(|life| life.told()).collect()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use inquest_check::Answer;
-use inquest_check::answer::{Gap, Status};
+use inquest_check::answer::{Gap, Status, Vertex};
 use inquest_roster::{COPIES, NodeId};
 
 use super::{Case, each_answer};
@@ -15,11 +15,13 @@ pub(super) fn check(case: &Case) -> Vec<String> {
             broken.push("it is complete and lists gaps, or partial and lists none".into());
         }
         let ids: BTreeSet<_> = answer.vertices.iter().map(|vertex| &vertex.id).collect();
-        let is_cut = |vertex: &&inquest_check::answer::Vertex| {
-            vertex.causes.iter().any(|cause| !ids.contains(cause))
-        };
+        let is_cut = |vertex: &&Vertex| vertex.causes.iter().any(|cause| !ids.contains(cause));
         if let Some(vertex) = answer.vertices.iter().find(is_cut).filter(|_| answer.complete) {
             broken.push(format!("a cause of {} is left out, and no gap is listed", vertex.id));
+        }
+        let whole = case.complete_answer(asked.number).filter(|_| !answer.complete);
+        if let Some(extra) = whole.and_then(|whole| verified_beyond(answer, whole)) {
+            broken.push(format!("it verifies {}, which the complete answer lacks", extra.id));
         }
         if !asked.calm {
             return;
@@ -42,6 +44,12 @@ pub(super) fn check(case: &Case) -> Vec<String> {
             ));
         }
     })
+}
+
+/// Asking again may only fill an answer in.
+fn verified_beyond<'a>(partial: &'a Answer, whole: &Answer) -> Option<&'a Vertex> {
+    let kept: BTreeSet<_> = whole.vertices.iter().map(|vertex| &vertex.id).collect();
+    partial.vertices.iter().find(|it| it.status == Status::Verified && !kept.contains(&it.id))
 }
 
 /// Whether the gap is at a node that explains it, or names one. Witnesses answer for a damaged

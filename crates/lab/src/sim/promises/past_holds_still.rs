@@ -1,16 +1,11 @@
 //! Complete answers to one question share one digest, and seals never take anything back.
 
-use std::collections::BTreeMap;
-
 use super::{Case, each_answer};
 
 pub(super) fn check(case: &Case) -> Vec<String> {
-    let complete = case.asked.iter().rev().filter(|asked| asked.verdict.answer.complete);
-    let first: BTreeMap<_, _> =
-        complete.map(|asked| (asked.number, &asked.verdict.answer)).collect();
     let mut broken = each_answer(case, |asked, answer, broken| {
-        if let Some(first) = first
-            .get(&asked.number)
+        if let Some(first) = case
+            .complete_answer(asked.number)
             .filter(|first| answer.complete && first.digest != answer.digest)
         {
             tracing::debug!(
