@@ -1,21 +1,29 @@
 //! Covers for ignored messages: the liar's word gives the beliefs that it used, not those it logged.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 
 use inquest_check::{Remark, Topic};
 use inquest_log::{Message, Record};
+use inquest_net::Request;
 use inquest_node::Reply;
 use inquest_roster::Position;
 use inquest_rules::{Cause, Engine, Event, Tuple};
 
 use super::forgery::reword;
-use super::story::Plot;
+use super::story::{Plot, Story};
 
 /// How many messages a liar keeps its story straight about.
 pub(super) const MAX_REMEMBERED: usize = 65_536;
 
+/// The events that a liar logs, and keeps from its engine.
+pub(super) trait BlindSpot: Send {
+    fn ignores(plot: &mut Plot, engine: &mut Engine, at: Position, event: &Event) -> bool;
+}
+
 #[derive(Default)]
-pub(super) struct Cover {
+pub(super) struct Cover<B> {
+    blind_spot: PhantomData<B>,
     /// The `sent_at` of the receive at each position.
     sent_at: BTreeMap<Position, Position>,
     /// By the position of the ignored receive.
@@ -32,10 +40,19 @@ struct Ignored {
     until: Position,
 }
 
-impl Cover {
-    /// The event at `at` is logged, and kept from the engine.
-    pub fn ignore(&mut self, engine: &Engine, at: Position, event: &Event) {
-        if matches!(event.cause, Cause::Receive { .. }) && self.ignored.len() < MAX_REMEMBERED {
+impl<B: BlindSpot> Story for Cover<B> {
+    fn ignores(
+        &mut self,
+        plot: &mut Plot,
+        engine: &mut Engine,
+        at: Position,
+        event: &Event,
+    ) -> bool {
+        let ignores = B::ignores(plot, engine, at, event);
+        if ignores
+            && matches!(event.cause, Cause::Receive { .. })
+            && self.ignored.len() < MAX_REMEMBERED
+        {
             let kept = engine.get(event.tuple.key()).and_then(|(position, tuple)| {
                 let sent_at = *self.sent_at.get(&position)?;
                 Some((position, Message { tuple, present: true, sent_at }))
@@ -43,10 +60,10 @@ impl Cover {
             let tuple = event.tuple.clone();
             self.ignored.insert(at, Ignored { tuple, kept, until: Position::MAX });
         }
+        ignores
     }
 
-    /// Sees each record as it is logged.
-    pub fn note(&mut self, record: &Record) {
+    fn record(&mut self, _: &mut Plot, record: &mut Record) {
         let Some(Event { tuple, cause, .. }) = record.entry.event() else { return };
         if let Cause::Receive { sent_at } = *cause {
             self.sent_at.insert(record.position, sent_at);
@@ -64,7 +81,7 @@ impl Cover {
         }
     }
 
-    pub fn reword(&self, plot: &mut Plot, reply: &mut Reply) {
+    fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
         reword(plot, reply, |_, topic, remark| {
             let (Topic::Beliefs { pattern, before }, Remark::Beliefs(beliefs)) = (topic, remark)
             else {

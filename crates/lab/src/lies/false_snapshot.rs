@@ -7,7 +7,8 @@ use inquest_log::Record;
 use inquest_roster::Position;
 use inquest_rules::{Engine, Event};
 
-use super::stale_belief::StaleBelief;
+use super::cover::BlindSpot;
+use super::stale_belief::Withdrawals;
 use super::story::{Plot, Story};
 
 #[derive(Default)]
@@ -24,7 +25,7 @@ impl Story for FalseSnapshot {
         at: Position,
         event: &Event,
     ) -> bool {
-        let ignored = StaleBelief::default().ignores(plot, engine, at, event);
+        let ignored = Withdrawals::ignores(plot, engine, at, event);
         self.withdrawal = ignored.then_some(at);
         ignored
     }

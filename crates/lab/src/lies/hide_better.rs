@@ -1,33 +1,18 @@
 //! Logs a better offer, and keeps to the worse one.
 
-use inquest_log::Record;
-use inquest_net::Request;
-use inquest_node::Reply;
 use inquest_roster::Position;
 use inquest_rules::{Cause, Engine, Event, Facts, Pattern, Tuple};
 
-use super::cover::Cover;
-use super::story::{Plot, Story};
+use super::cover::{BlindSpot, Cover};
+use super::story::Plot;
+
+pub(super) type HideBetter = Cover<BetterOffers>;
 
 #[derive(Default)]
-pub(super) struct HideBetter(Cover);
+pub(super) struct BetterOffers;
 
-impl Story for HideBetter {
-    fn record(&mut self, _: &mut Plot, record: &mut Record) {
-        self.0.note(record);
-    }
-
-    fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
-        self.0.reword(plot, reply);
-    }
-
-    fn ignores(
-        &mut self,
-        plot: &mut Plot,
-        engine: &mut Engine,
-        at: Position,
-        event: &Event,
-    ) -> bool {
+impl BlindSpot for BetterOffers {
+    fn ignores(plot: &mut Plot, engine: &mut Engine, at: Position, event: &Event) -> bool {
         let received = matches!(event.cause, Cause::Receive { .. });
         if !event.present || received && !plot.concerns(&event.tuple) {
             return false;
@@ -42,7 +27,6 @@ impl Story for HideBetter {
         let hidden = is_output || displaced(plot, engine, at, event).iter().any(outranks);
         if hidden {
             plot.told_at(at, &event.tuple);
-            self.0.ignore(engine, at, event);
         }
         hidden
     }
