@@ -7,9 +7,8 @@ use crate::{ChangeKind, Fault, FaultKind};
 
 pub const ANSWER_VERSION: u32 = 1;
 
-/// Times are RFC 3339 in UTC.
+/// Times are RFC 3339 in UTC. Older files must still parse, so a new field needs a default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Answer {
     pub version: u32,
     pub question: Asked,
@@ -42,17 +41,9 @@ pub struct Answer {
     pub late: Vec<String>,
     pub seal: SealUsed,
     pub stats: Stats,
-    /// These three are in a saved answer only.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub proof: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub signed_by: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub signature: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Asked {
     pub verb: String,
     pub node: Option<String>,
@@ -87,7 +78,6 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Change {
     /// For `why --event`.
     pub id: String,
@@ -98,7 +88,6 @@ pub struct Change {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Vertex {
     pub id: String,
     pub node: String,
@@ -132,7 +121,6 @@ pub struct Vertex {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct RunnerUp {
     pub tuple: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -167,7 +155,6 @@ pub enum Status {
 
 /// A subtree that could not be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Gap {
     pub node: String,
     /// The vertex that needs it; none if the question itself does.
@@ -180,7 +167,6 @@ pub struct Gap {
 
 /// A proven fault, in words.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Accusation {
     pub node: String,
     pub kind: FaultKind,
@@ -191,7 +177,6 @@ pub struct Accusation {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct SealUsed {
     pub height: u64,
     pub horizon: String,
@@ -200,7 +185,6 @@ pub struct SealUsed {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Stats {
     /// The logs that were read, confronted peers included.
     pub nodes: usize,

@@ -27,7 +27,9 @@ pub use fetched::PageCache;
 pub use job::{Job, MAX_TASKS_PER_LOG, Progress};
 pub use look::{Family, Frame, Look, Rigour, Task, Told, Window};
 pub use question::{ChangeKind, Question, Scope, Subject};
-pub use saved::{Checked, Proof, Rejected, check_file, save_answer, save_evidence};
+pub use saved::{
+    CHECKER, Checked, Content, Match, Proof, Rejected, check_file, save_answer, save_evidence,
+};
 pub use seal::{Certified, Row, Seal};
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve};
 pub use view::{FactsAt, Link, View};

@@ -7,11 +7,15 @@ mod table;
 
 use std::sync::Arc;
 
-use inquest_roster::{Hash, NodeId, Rosters, Signer, Time};
+use inquest_roster::{Hash, NodeId, Rosters, Signed, Signer, Time};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use certificate::{Certificate, Phase, Vote};
 pub use table::{Row, Table, Tree};
+
+/// How many signatures one thread checks at a time.
+const BATCH: usize = 128;
 
 /// What notaries agree on. A vote names its [`Header::hash`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +76,10 @@ pub enum Uncertified {
     Signature,
     #[error("the table is not the one that the notaries signed")]
     Table,
+    #[error("the seal is from former notaries, who could all be liars now")]
+    Former,
+    #[error("the seal has a head that its node did not sign; its notaries are former ones, or lie")]
+    Head,
 }
 
 impl Header {
@@ -81,6 +89,11 @@ impl Header {
 }
 
 impl Seal {
+    /// See [`Certificate::has_correct_signer`].
+    pub fn has_correct_signer(&self, rosters: &Rosters) -> bool {
+        self.certificate.has_correct_signer(&self.header, rosters)
+    }
+
     pub fn certify(self, rosters: &Rosters) -> Result<Certified, Uncertified> {
         self.certificate.verify(&self.header, Phase::Precommit, rosters)?;
         let next = self.header.next_roster_version;
@@ -146,6 +159,22 @@ impl Certified {
     /// In order of node.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.0.table.rows()
+    }
+
+    /// Checks that these nodes signed their heads. Correct notaries see to that, but nobody can know
+    /// that their roster is the latest, and former notaries must not speak for a correct node.
+    pub fn check_heads(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        rosters: &Rosters,
+    ) -> Result<(), Uncertified> {
+        let heads: Vec<_> = nodes.filter_map(|node| Some(&self.row(node)?.head)).collect();
+        let check = |heads: &[&Signed<_>]| Signed::verify_all(heads.iter().copied(), rosters);
+        let checked = match heads.len() {
+            ..=BATCH => check(&heads),
+            _ => heads.par_chunks(BATCH).try_for_each(check),
+        };
+        checked.map_err(|_| Uncertified::Head)
     }
 
     /// Whether the horizon has moved on without this node.

@@ -13,6 +13,7 @@ use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Cluster, Proof, Question, Rejected, Subject};
 use inquest_roster::{Rosters, decode, encode};
 use itertools::Itertools;
@@ -113,6 +114,9 @@ impl Remote {
             return Err(RemoteError::OtherQuestion);
         }
         let cluster = self.cluster();
+        if proof.has_former_notaries(cluster.rosters()) {
+            return Err(RemoteError::Rejected(Uncertified::Former.into()));
+        }
         let check = move || {
             let mut answer = proof.check(&cluster).map_err(RemoteError::Rejected)?.answer;
             (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);

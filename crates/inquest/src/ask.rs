@@ -11,7 +11,7 @@ use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
 use inquest_gateway::Remote;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
-use inquest_query::{Asker, BadQuery, Query, Verb};
+use inquest_query::{Asker, Query, Verb};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
@@ -134,13 +134,7 @@ async fn ask_nodes(
 ) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let now = Zoned::now();
-    let question = match query.question(verb, &asker.cluster(), &now) {
-        // The name may be in a roster version that this folder has yet to see.
-        Err(BadQuery::Node(_) | BadQuery::Tuple { .. }) if asker.seal().await.is_ok() => {
-            query.question(verb, &asker.cluster(), &now)?
-        }
-        question => question?,
-    };
+    let question = asker.resolve(|cluster| query.question(verb, cluster, &now)).await?;
 
     let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
     let bar = ProgressBar::new_spinner().with_style(style);
@@ -171,19 +165,21 @@ async fn ask_gateway(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
-    let now = Zoned::now();
-    let question = match query.question(verb, &remote.cluster(), &now) {
-        Err(BadQuery::Node(_) | BadQuery::Tuple { .. })
-            if remote.refresh_roster().await.is_ok() =>
-        {
+    let (now, known) = (Zoned::now(), remote.cluster());
+    let question = match query.question(verb, &known, &now) {
+        Err(error) if error.may_need_newer_roster() && remote.refresh_roster().await.is_ok() => {
             query.question(verb, &remote.cluster(), &now)?
         }
         question => question?,
     };
     let (answer, proof) = remote.ask(&question).await?;
     report(&answer, json)?;
+    let rosters = remote.cluster().rosters().clone();
+    if rosters.supersedes(known.rosters()) {
+        let _best_effort = dir.keep_rosters(&rosters);
+    }
     if let Some((path, key)) = save.zip(key) {
-        write(&path, save_answer(&answer, &proof, &key))?;
+        write(&path, save_answer(&answer, &proof, &rosters, &key))?;
     }
     Ok(exit::of_answer(&answer))
 }

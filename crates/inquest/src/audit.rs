@@ -8,7 +8,7 @@ use inquest_check::answer::Accusation;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
-use inquest_query::{Asker, Audit, BadQuery, Query};
+use inquest_query::{Asker, Audit, Query};
 use jiff::Zoned;
 use serde_json::json;
 
@@ -35,9 +35,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
         scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
     }
-    // The seal brings the roster up to date, and the name may be a new one.
-    asker.seal().await?;
-    let node = asker.cluster().roster().find(&args.node).map_err(BadQuery::from)?;
+    let node = asker.resolve(|cluster| Ok(cluster.roster().find(args.node.trim())?)).await?;
     let Audit { from, to, blocks, records, faults, missing } = asker.audit(node, scope).await?;
 
     let (cluster, name) = (asker.cluster(), &args.node);

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use inquest_check::{Answer, Checked, Cluster, check_file};
+use inquest_check::answer::Accusation;
+use inquest_check::{Answer, Checked, Cluster, Content, Match, check_file};
 use inquest_lab::read_text;
 use inquest_net::{Dir, read_rosters};
 use inquest_query::export;
 use inquest_query::screen::{Screen, fault_in_full};
 use jiff::tz::TimeZone;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{ask, exit};
 
@@ -45,40 +46,77 @@ enum Format {
 }
 
 pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
-    let rosters = read_rosters(&args.roster.unwrap_or_else(|| dir.roster_path()))?;
-    let (fingerprint, cluster) = (rosters.fingerprint().to_string(), Cluster::new(rosters)?);
-    let checked = check_file(read_text(&args.file)?.as_bytes(), &cluster);
+    let trusted = Cluster::new(read_rosters(&args.roster.unwrap_or_else(|| dir.roster_path()))?)?;
+    let checked = check_file(read_text(&args.file)?.as_bytes(), &trusted);
     let checked = checked.with_context(|| format!("{} does not check", args.file.display()))?;
-    let faults = match &checked {
-        Checked::Answer(answer) => &answer.faults[..],
-        Checked::Evidence(fault) => std::slice::from_ref(fault),
-    };
     if json {
-        let mut report = json!({ "valid": true, "roster": fingerprint, "faults": faults });
-        if let Checked::Answer(answer) = &checked {
-            report["digest"] = json!(answer.digest);
-            report["complete"] = json!(answer.complete);
-            report["missing"] = json!(answer.missing);
-            report["signed_by"] = json!(answer.signed_by);
+        exit::print_json(&checked_json(&checked, &trusted))?;
+    } else {
+        exit::print(&checked_text(&checked, &trusted));
+    }
+    let is_revised = matches!(checked.matches, Match::Revised(_));
+    Ok(if is_revised { exit::INCOMPLETE.into() } else { ExitCode::SUCCESS })
+}
+
+fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
+    let mut report = json!({
+        "valid": !matches!(checked.matches, Match::Revised(_)),
+        "reworded": checked.matches == Match::Reworded,
+        "roster": trusted.rosters().fingerprint().to_string(),
+        "roster_version": checked.rosters.latest().version,
+        "faults": faults(checked),
+    });
+    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
+        report["digest"] = json!(answer.digest);
+        report["complete"] = json!(answer.complete);
+        report["missing"] = json!(answer.missing);
+        report["signed_by"] = json!(saved_by);
+        report["former_notaries"] = json!(has_former_notaries);
+    }
+    report
+}
+
+fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
+    let against =
+        format!("against the roster with fingerprint {}", trusted.rosters().fingerprint());
+    let mut text = match checked.matches {
+        Match::Exact => format!("VALID   {against}\n"),
+        Match::Reworded => format!(
+            "VALID   {against}\nWORDS   the file words some things differently; these are from its proof\n"
+        ),
+        Match::Revised(part) => format!(
+            "REVISED {against}\n        an older checker saved it, and this one does not confirm its {part}\n        below is what its proof gives today\n"
+        ),
+    };
+    let (held, used) = (trusted.roster().version, checked.rosters.latest().version);
+    if used > held {
+        text += &format!(
+            "ROSTER  that is version {held}; the file adds up to {used}, signed by the same root key\n"
+        );
+    }
+    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
+        text += &format!("SAVED   by {saved_by}; digest {}\n", answer.digest);
+        if *has_former_notaries {
+            text += &format!(
+                "SEAL    by former notaries, who could all be liars now; each log is under its own node's\n        signature, but that no node has since rewritten its own is {saved_by}'s word\n"
+            );
         }
-        exit::print_json(&report)?;
-        return Ok(ExitCode::SUCCESS);
+        text += &Screen::new(answer, TimeZone::system()).verdict();
     }
-    exit::print(&format!("VALID   against the roster with fingerprint {fingerprint}\n"));
-    if let Checked::Answer(answer) = &checked {
-        let saver = answer.signed_by.as_deref().unwrap_or_default();
-        exit::print(&format!("SAVED   by {saver}; digest {}\n", answer.digest));
-        ask::report(answer, false)?;
+    faults(checked).iter().fold(text, |text, fault| text + "\n" + &fault_in_full(fault))
+}
+
+fn faults(checked: &Checked) -> &[Accusation] {
+    match &checked.content {
+        Content::Answer { answer, .. } => &answer.faults,
+        Content::Evidence(fault) => std::slice::from_ref(fault),
     }
-    faults.iter().for_each(|fault| exit::print(&format!("\n{}", fault_in_full(fault))));
-    Ok(ExitCode::SUCCESS)
 }
 
 pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
     let name = args.file.display();
-    let mut answer: Answer = serde_json::from_str(&read_text(&args.file)?)
+    let answer: Answer = serde_json::from_str(&read_text(&args.file)?)
         .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
-    (answer.proof, answer.signature) = (None, None);
     eprintln!("This is what the file says. `inquest check {name}` checks it.");
     match (args.format, args.unfold.as_deref()) {
         (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use inquest_check::Cluster;
 use inquest_net::{Change, Dir};
 use inquest_query::{Asker, BadQuery};
 use inquest_rules::Kind;
@@ -21,8 +22,7 @@ pub struct Args {
 /// Gives the tuples if `present`, and takes them back if not.
 pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
-    let parse = || {
-        let cluster = asker.cluster();
+    let parse = |cluster: &Cluster| {
         let (program, roster) = (cluster.latest_program(), cluster.roster());
         let change = |text: &String| {
             let tuple = if present {
@@ -38,13 +38,9 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
             Ok(Change { tuple, present })
         };
         let changes: Result<Vec<_>, BadQuery> = args.tuples.iter().map(change).collect();
-        Ok::<_, BadQuery>((roster.find(args.node.trim())?, changes?))
+        Ok((roster.find(args.node.trim())?, changes?))
     };
-    let (node, changes) = match parse() {
-        // The name may be in a roster version that this folder has yet to see.
-        Err(_) if asker.seal().await.is_ok() => parse()?,
-        parsed => parsed?,
-    };
+    let (node, changes) = asker.resolve(parse).await?;
     let time = asker.write(node, changes, args.why).await?.time;
     if json {
         exit::print_json(&serde_json::json!({ "time": time.to_string() }))?;

@@ -138,7 +138,7 @@ impl Client {
     /// Takes `rosters` if it is a longer form of the chain that this client has.
     pub fn adopt(&self, rosters: &Rosters) -> bool {
         self.0.rosters.send_if_modified(|own| {
-            let longer = rosters.extends(own) && !own.extends(rosters);
+            let longer = rosters.supersedes(own);
             if longer {
                 *own = rosters.clone();
             }

@@ -49,6 +49,22 @@ impl Dir {
         read_rosters(&self.roster_path())
     }
 
+    /// Saves `rosters` if it is a longer form of the folder's chain. Several commands may at once.
+    pub fn keep_rosters(&self, rosters: &Rosters) -> Result<(), DirError> {
+        let failed = |error| DirError::Io(self.roster_path(), error);
+        let path = self.roster_path().canonicalize().map_err(failed)?;
+        let folder = fs::File::open(parent(&path)).map_err(failed)?;
+        folder.lock().map_err(failed)?;
+        let saved = read_rosters(&path)?;
+        if rosters.supersedes(&saved) {
+            write_rosters(&path, rosters)
+        } else if saved.extends(rosters) {
+            Ok(())
+        } else {
+            Err(DirError::Roster(path, RosterError::Forked(rosters.latest().version)))
+        }
+    }
+
     pub fn operator_key(&self) -> Result<SecretKey, DirError> {
         read_key(&self.operator_key_path())
     }

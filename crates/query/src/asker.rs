@@ -12,10 +12,10 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::cache;
 use crate::fetch::Fetcher;
 use crate::lane::Lane;
 use crate::seals::Seals;
+use crate::{BadQuery, cache};
 
 /// How long a question about the recent past waits for its seal.
 const SEAL_WAIT: Duration = Duration::from_secs(12);
@@ -74,14 +74,19 @@ pub enum AskError {
 }
 
 impl Asker {
+    /// Roster versions that it learns are saved to `dir`.
     pub fn open(dir: &Dir) -> Result<Self, AskError> {
         let (rosters, key) = (dir.rosters()?, dir.operator_key()?);
-        Self::with_client(Client::new(rosters, key.clone()), key)
+        Self::new(Client::new(rosters, key.clone()), key, Some(dir.clone()))
     }
 
     /// `key` is the client's, and signs saved answers.
     pub fn with_client(client: Client, key: SecretKey) -> Result<Self, AskError> {
-        let seals = Seals::new(Cluster::new(client.rosters())?);
+        Self::new(client, key, None)
+    }
+
+    fn new(client: Client, key: SecretKey, dir: Option<Dir>) -> Result<Self, AskError> {
+        let seals = Seals::new(Cluster::new(client.rosters())?, dir);
         Ok(Self(Arc::new(Inner {
             client,
             key,
@@ -103,6 +108,19 @@ impl Asker {
     /// The newest seal to be had. Getting it also brings [`Asker::cluster`] up to date.
     pub async fn seal(&self) -> Result<Certified, AskError> {
         self.0.seals.latest(self.client()).await.ok_or(AskError::NoSeal)
+    }
+
+    /// Reads what an operator typed, which may name something in a roster version yet to be learned.
+    pub async fn resolve<T>(
+        &self,
+        read: impl Fn(&Cluster) -> Result<T, BadQuery>,
+    ) -> Result<T, BadQuery> {
+        match read(&self.cluster()) {
+            Err(error) if error.may_need_newer_roster() && self.seal().await.is_ok() => {
+                read(&self.cluster())
+            }
+            read => read,
+        }
     }
 
     /// A seal whose horizon covers `time`, if one comes soon, and otherwise the newest.
@@ -216,7 +234,7 @@ impl Asker {
             fuller.answer.stats = Stats { nodes: fuller.answer.stats.nodes, ..answer.stats };
             fuller.answer
         });
-        save_answer(fuller.as_ref().unwrap_or(answer), proof, &self.0.key)
+        save_answer(fuller.as_ref().unwrap_or(answer), proof, self.cluster().rosters(), &self.0.key)
     }
 }
 

@@ -50,6 +50,12 @@ pub enum BadQuery {
     Usage(&'static str),
 }
 
+impl BadQuery {
+    pub fn may_need_newer_roster(&self) -> bool {
+        matches!(self, Self::Node(_) | Self::Tuple { .. })
+    }
+}
+
 impl Query {
     pub fn question(
         &self,

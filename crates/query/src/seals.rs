@@ -1,14 +1,20 @@
 //! Getting a recent seal. Any later seal gives the same past, so the newest is always the best.
+//!
+//! The asker's roster may be old, and its notaries all liars by now. They cannot make up a correct
+//! node's head, so a seal in which most nodes have a recent one shows that the roster is current.
+//! Failing that, the nodes are asked for a newer roster.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use inquest_check::seal::Uncertified;
 use inquest_check::{Certified, Cluster, Seal};
-use inquest_net::{Client, Request, Response};
+use inquest_net::{Client, Dir, Request, Response};
 use inquest_roster::{NodeId, Time};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
 use crate::hedge::{Race, Turn};
@@ -22,26 +28,35 @@ const HEAD_START: Duration = Duration::from_millis(60);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The most nodes that one refresh asks. Liars are under a third of the notaries.
 const MAX_ASKED: usize = 16;
+/// A head that closed within this long counts as recent.
+const RECENT_MS: u64 = 10_000;
+/// How many nodes are asked for a newer roster, how long they get, and how often that happens.
+const MAX_CANVASSED: usize = 64;
+const CANVASS_WAIT: Duration = Duration::from_millis(500);
+const CANVASS_EVERY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Seals {
     known: Mutex<Known>,
     /// Held during a refresh, so that many questions share one.
     refreshing: tokio::sync::Mutex<()>,
+    /// Where to save the roster versions that it learns.
+    dir: Option<Dir>,
 }
 
 struct Known {
     cluster: Arc<Cluster>,
     seal: Option<Certified>,
     refreshed: Option<Instant>,
+    canvassed: Option<Instant>,
     /// The notary that last gave a newer seal.
     helpful: Option<NodeId>,
 }
 
 impl Seals {
-    pub fn new(cluster: Cluster) -> Self {
-        let known =
-            Known { cluster: Arc::new(cluster), seal: None, refreshed: None, helpful: None };
-        Self { known: Mutex::new(known), refreshing: tokio::sync::Mutex::default() }
+    pub fn new(cluster: Cluster, dir: Option<Dir>) -> Self {
+        let (seal, refreshed, canvassed, helpful) = Default::default();
+        let known = Known { cluster: Arc::new(cluster), seal, refreshed, canvassed, helpful };
+        Self { known: Mutex::new(known), refreshing: tokio::sync::Mutex::default(), dir }
     }
 
     /// The rosters, with any newer versions that a seal has led to.
@@ -70,6 +85,9 @@ impl Seals {
         let _turn = self.refreshing.lock().await;
         if self.known.lock().refreshed.is_none_or(|at| at.elapsed() > POLL) {
             self.refresh(client).await;
+            while self.doubts_roster() && self.canvass(client).await {
+                self.refresh(client).await;
+            }
             self.known.lock().refreshed = Some(Instant::now());
         }
         self.known.lock().seal.clone()
@@ -119,19 +137,56 @@ impl Seals {
         let mut certified = seal.clone().certify(self.cluster().rosters());
         if let Err(Uncertified::UnknownVersion(_)) = certified
             && let Ok(Ok(_)) = tokio::time::timeout(PATIENCE, client.refresh_rosters(from)).await
-            && let Ok(cluster) = Cluster::new(client.rosters())
+            && self.learn(client)
         {
-            certified = seal.certify(cluster.rosters());
-            self.known.lock().cluster = Arc::new(cluster);
+            certified = seal.certify(self.cluster().rosters());
         }
-        let mut known = self.known.lock();
+        let cluster = self.cluster();
+        let height = self.known.lock().seal.as_ref().map(Certified::height);
         if let Ok(seal) = certified
-            && let Seal { header, certificate, .. } = seal.seal()
-            && certificate.has_correct_signer(header, known.cluster.rosters())
-            && known.seal.as_ref().is_none_or(|old| old.height() < seal.height())
+            && Some(seal.height()) > height
+            && seal.seal().has_correct_signer(cluster.rosters())
+            && seal.check_heads(seal.rows().map(|row| row.head.signer), cluster.rosters()).is_ok()
         {
+            let mut known = self.known.lock();
             (known.seal, known.helpful) = (Some(seal), Some(from));
         }
+    }
+
+    /// Whether a third of the nodes may have moved on to a newer roster, and were not lately asked.
+    fn doubts_roster(&self) -> bool {
+        let known = self.known.lock();
+        let (roster, since) = (known.cluster.roster(), Time::now().minus_ms(RECENT_MS));
+        let closed = |node| Some(known.seal.as_ref()?.row(node)?.head.body.closed);
+        let absent = roster.active().filter(|&node| closed(node) < Some(since));
+        known.canvassed.is_none_or(|at| at.elapsed() > CANVASS_EVERY)
+            && 3 * absent.count() > roster.active().count()
+    }
+
+    /// Asks nodes, notaries or not, for a newer roster. True if one had it.
+    async fn canvass(&self, client: &Client) -> bool {
+        let nodes =
+            self.cluster().roster().active().choose_multiple(&mut rand::rng(), MAX_CANVASSED);
+        let calls: FuturesUnordered<_> =
+            nodes.into_iter().map(|n| client.refresh_rosters(n)).collect();
+        let first = calls.any(|reply| std::future::ready(matches!(reply, Ok(Some(_)))));
+        let _in_time = tokio::time::timeout(CANVASS_WAIT, first).await;
+        let learned = self.learn(client);
+        // A liar may have given only some of the newer versions.
+        self.known.lock().canvassed = (!learned).then(Instant::now);
+        learned
+    }
+
+    /// Takes up the client's roster, if that is newer.
+    fn learn(&self, client: &Client) -> bool {
+        let newer = Some(client.rosters()).filter(|own| own.supersedes(self.cluster().rosters()));
+        let Some(Ok(cluster)) = newer.map(Cluster::new) else { return false };
+        // The folder may be read-only, and then the next command learns them again.
+        let _best_effort = self.dir.as_ref().map(|dir| dir.keep_rosters(cluster.rosters()));
+        let mut known = self.known.lock();
+        known.seal.take_if(|seal| !seal.seal().has_correct_signer(cluster.rosters()));
+        known.cluster = Arc::new(cluster);
+        true
     }
 
     fn is_fresh(&self) -> bool {

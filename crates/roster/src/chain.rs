@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Duties, Hash, PublicKey, Roster, SecretKey, Signature};
+use crate::{Amendment, Duties, Hash, PublicKey, Roster, SecretKey, Signature};
 
 const FORMAT: u32 = 1;
 
@@ -33,6 +33,8 @@ pub enum RosterError {
     Format(u32),
     #[error("roster version {0} is not signed by the cluster's root key")]
     Unsigned(u32),
+    #[error("roster version {0} differs from the one of that number that is known here")]
+    Forked(u32),
     #[error("roster version {version} is invalid: {reason}")]
     Invalid { version: u32, reason: String },
 }
@@ -64,6 +66,25 @@ impl Rosters {
         let signature = root.sign(&self.fingerprint_with(&next).0);
         let mut chain = self.clone();
         chain.push(next, signature)?;
+        Ok(chain)
+    }
+
+    /// Every version after the first, for whoever holds an earlier form of this chain.
+    pub fn amendments(&self) -> impl Iterator<Item = Amendment> {
+        let pairs = self.versions.iter().zip(&self.versions[1..]);
+        pairs.map(|(old, new)| Amendment::between(&old.roster, &new.roster, new.signature))
+    }
+
+    /// This chain, with the versions that it lacks of another's [`Self::amendments`].
+    pub fn amended(&self, amendments: &[Amendment]) -> Result<Self, RosterError> {
+        if let Some(same) = self.amendments().zip(amendments).position(|(own, other)| own != *other)
+        {
+            return Err(RosterError::Forked(same as u32 + 1));
+        }
+        let mut chain = self.clone();
+        for amendment in amendments.iter().skip(self.versions.len() - 1) {
+            chain.push(amendment.applied_to(chain.latest()), amendment.signature)?;
+        }
         Ok(chain)
     }
 
@@ -105,6 +126,11 @@ impl Rosters {
     pub fn extends(&self, other: &Self) -> bool {
         let same_length = self.versions.get(other.versions.len() - 1);
         same_length.is_some_and(|version| version.fingerprint == other.fingerprint())
+    }
+
+    /// Whether this chain has all of `other`, and more.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.versions.len() > other.versions.len() && self.extends(other)
     }
 
     /// The chain as it was at `version`.

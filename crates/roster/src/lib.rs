@@ -3,6 +3,7 @@
 //! An asker trusts its own machine and the [`Rosters`], nothing else. Every other crate builds on
 //! the names, times, hashes and signatures defined here.
 
+mod amendment;
 mod chain;
 mod duties;
 mod hash;
@@ -13,6 +14,7 @@ pub mod short;
 mod signed;
 mod time;
 
+pub use amendment::Amendment;
 pub use chain::{RosterError, Rosters};
 pub use duties::{COPIES, Duties};
 pub use hash::Hash;

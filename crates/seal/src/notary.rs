@@ -160,9 +160,10 @@ impl Notary {
         self.rosters = rosters;
     }
 
-    /// None unless this node has a seat.
+    /// None unless this node has a seat, and a seal that liars cannot have made.
     pub fn latest(&self) -> Option<&Arc<Seal>> {
-        Some(self.tip.seal()).filter(|seal| seal.header.height > 0 && self.is_seated())
+        (self.tip.header().height > 0 && self.is_seated() && !self.doubts_tip())
+            .then(|| self.tip.seal())
     }
 
     fn dispatch(&mut self, from: NodeId, message: Message) {

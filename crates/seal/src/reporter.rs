@@ -242,7 +242,7 @@ impl Reporter {
     fn seal(&mut self, seal: Arc<Seal>, out: &mut Vec<ReporterOutput>) {
         if self.fetch_at.is_some()
             && seal.header.height >= self.height
-            && seal.certificate.has_correct_signer(&seal.header, &self.rosters)
+            && seal.has_correct_signer(&self.rosters)
             && let Ok(certified) = Arc::unwrap_or_clone(seal).certify(&self.rosters)
         {
             self.fetch_at = None;

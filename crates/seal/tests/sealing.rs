@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fleet::{Fleet, Lie};
-use inquest_check::seal::Seal;
+use inquest_check::seal::{Certificate, Phase, Seal, Vote};
 use inquest_roster::{Incarnation, NodeId, Signer, Standing};
 use inquest_seal::{Ledger, Message, Saved};
 use rand::Rng;
@@ -267,7 +267,7 @@ fn notaries_that_have_handed_over_can_seal_no_more() {
     fleet.run_until(10_000, Fleet::is_healthy);
     let signer = Signer::new(fleet::key(founder), &first, founder, Incarnation([1; 8]));
     let forged = Seal::signed_by([&signer], &first, 1_000_000, fleet.now(), []);
-    let vouched = |seal: &Seal| seal.certificate.has_correct_signer(&seal.header, &fleet.rosters);
+    let vouched = |seal: &Seal| seal.has_correct_signer(&fleet.rosters);
     assert!(vouched(fleet.promises.latest()) && !vouched(&forged));
 
     let (now, seal) = (fleet.now(), Arc::new(forged));
@@ -280,6 +280,35 @@ fn notaries_that_have_handed_over_can_seal_no_more() {
     fleet.run(5_000);
     assert!(fleet.is_healthy() && fleet.promises.height() < 100);
     assert!(fleet.machines.iter().all(|machine| machine.fetched < Some(100)));
+}
+
+/// The founder forges a seal that keeps it in office, or a second handover. Then the wiped notary is
+/// needed for the quorum.
+#[test]
+fn former_notaries_cannot_lead_a_wiped_notary_astray() {
+    for next_roster_version in [0, 1] {
+        let (mut fleet, founder) = (healthy(1, 1), NodeId(0));
+        let first = fleet.rosters.clone();
+        fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
+        fleet.start_all();
+        fleet.run_until(10_000, Fleet::is_healthy);
+        let signer = Signer::new(fleet::key(founder), &first, founder, Incarnation([1; 8]));
+        let mut forged = Seal::signed_by([&signer], &first, 1_000_000, fleet.now(), []);
+        forged.header.next_roster_version = next_roster_version;
+        let header = forged.header.hash();
+        let vote = Vote { height: 1_000_000, round: 0, phase: Phase::Precommit, header };
+        forged.certificate = Certificate::of(0, [signer.sign(vote)]);
+        let ledger = Arc::new(Ledger { seal: Arc::new(forged), peaks: Default::default() });
+
+        let (notaries, now_us) = (fleet.notaries(), fleet.now().0 * 1_000);
+        let wiped = notaries[6];
+        fleet.machine(wiped).disk = Saved::default();
+        fleet.start(wiped);
+        fleet.machine(wiped).deliver(now_us, founder, Message::Latest(ledger));
+        notaries[..2].iter().for_each(|&notary| fleet.machine(notary).crash());
+        fleet.run(12_000);
+        assert!(fleet.is_healthy() && fleet.promises.height() < 100, "{next_roster_version}");
+    }
 }
 
 /// One notary runs twice, another keeps losing its disk, the rest crash, and the cuts keep moving.

@@ -63,11 +63,22 @@ pub enum Evidence {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Unproven {
     #[error("a statement in it is forged: {0}")]
-    Forged(#[from] Forged),
+    Forged(Forged),
+    #[error("it was signed under roster version {0}, which this roster lacks")]
+    OldRoster(u32),
     #[error("its pages do not settle the claim: {0}")]
     Unread(#[from] Unread),
     #[error("what it claims is not true of the statements in it")]
     False,
+}
+
+impl From<Forged> for Unproven {
+    fn from(forged: Forged) -> Self {
+        match forged {
+            Forged::UnknownVersion(version) => Self::OldRoster(version),
+            _ => Self::Forged(forged),
+        }
+    }
 }
 
 impl Unproven {

@@ -51,16 +51,16 @@ impl Certificate {
         self.signatures.iter().map(|&(signer, ..)| signer)
     }
 
-    /// Whether liars alone cannot have signed it, by the latest roster. [`Self::verify`] does not
-    /// say that: the liars of a fleet that has grown can be a quorum of an early version's notaries.
+    /// Whether liars, with the notaries that they can mislead after a lost disk, are too few to have
+    /// signed it, by the latest roster. [`Self::verify`] does not say that: the liars of a fleet that
+    /// has grown, or the thieves of replaced keys, can be a quorum of an early version's notaries.
     pub fn has_correct_signer(&self, header: &Header, rosters: &Rosters) -> bool {
         let (latest, duties) = (rosters.latest(), rosters.duties());
         let key_then = |node| Some(rosters.version(header.roster_version)?.member(node)?.key);
         let still_listed = |&node: &NodeId| {
             latest.is_active(node) && latest.member(node).map(|now| now.key) == key_then(node)
         };
-        let liars = duties.max_liars().min(duties.notaries().len() - duties.quorum());
-        self.signers().filter(still_listed).count() > liars
+        self.signers().filter(still_listed).count() > duties.notaries().len() - duties.quorum()
     }
 
     /// Checks that a quorum of the header's notaries voted for it in `phase`.

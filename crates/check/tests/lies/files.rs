@@ -2,13 +2,18 @@
 
 use std::cell::RefCell;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_check::{
-    Answer, Checked, Look, Remark, Reply, Subject, Task, Told, Topic, Word, check_file,
-    save_answer, save_evidence,
+    Answer, CHECKER, Content, Look, Match, Remark, Reply, Subject, Task, Told, Topic, Word,
+    check_file, save_answer, save_evidence,
 };
+use inquest_roster::Hash;
 use serde_json::{Value, json};
 
 use crate::stage::{PREFIX, ROUTE, Stage, id, key, operator};
+
+const LINKS: [(usize, usize, u32); 3] = [(0, 1, 1), (1, 2, 9), (1, 3, 1)];
 
 struct Files {
     stage: Stage,
@@ -22,7 +27,10 @@ struct Files {
 impl Files {
     /// `r-1` leaves out an offer from `r-0`, and nobody serves the log of `r-2`.
     fn new() -> Self {
-        let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 9), (1, 3, 1)]);
+        Self::on(Stage::new(&LINKS))
+    }
+
+    fn on(mut stage: Stage) -> Self {
         stage.put(0, &format!("originate({PREFIX})"));
         let better = stage.tell(0, 1);
         stage.admit(1, &better);
@@ -35,7 +43,10 @@ impl Files {
             let subject =
                 Subject::Why { node: id(node), pattern: stage.pattern(ROUTE), change: None };
             let (walk, verdict) = stage.walk(stage.question(subject));
-            (save_answer(&verdict.answer, &walk.proof(), &operator()), verdict.evidence)
+            (
+                save_answer(&verdict.answer, &walk.proof(), stage.cluster.rosters(), &operator()),
+                verdict.evidence,
+            )
         };
         let ((answer, evidence), (other, _)) = (save(3), save(0));
         let evidence = save_evidence(&evidence[0], &stage.cluster).unwrap();
@@ -57,15 +68,101 @@ impl Files {
 fn intact_files_check_under_a_later_roster_too() {
     let Files { mut stage, answer, evidence, .. } = Files::new();
     for _ in 0..2 {
-        let Ok(Checked::Answer(answer)) = check_file(answer.as_bytes(), &stage.cluster) else {
-            panic!()
-        };
+        let [answer, evidence] =
+            [&answer, &evidence].map(|text| check_file(text.as_bytes(), &stage.cluster).unwrap());
+        assert_eq!([answer.matches, evidence.matches], [Match::Exact; 2]);
+        let Content::Answer { answer, .. } = answer.content else { panic!() };
         assert!(!answer.complete && answer.names_a_liar() && answer.vertices.len() > 3);
-        assert!(matches!(
-            check_file(evidence.as_bytes(), &stage.cluster),
-            Ok(Checked::Evidence(_))
-        ));
+        assert!(matches!(evidence.content, Content::Evidence(_)));
         stage.amend(|roster| roster.nodes[1].key = key(50).public());
+    }
+}
+
+#[test]
+fn files_check_under_an_earlier_roster_but_not_under_a_fork() {
+    let mut stage = Stage::new(&LINKS);
+    let first = stage.cluster.clone();
+    stage.amend(|roster| roster.nodes[1].key = key(50).public());
+    stage.nodes[1].signer.key = key(50);
+    stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
+    let mut files = Files::on(stage);
+    files.stage.cluster = first;
+    for text in [&files.answer, &files.evidence] {
+        let checked = check_file(text.as_bytes(), &files.stage.cluster).unwrap();
+        assert_eq!(checked.rosters.latest().version, 1);
+        let without = files.reason_after(text, |file| file["rosters"] = Value::Null);
+        assert!(without.contains("roster version 1, which") && !without.contains("forged"));
+        let unsigned = files.reason_after(text, |file| {
+            let mut bytes = BASE64.decode(file["rosters"].as_str().unwrap()).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            file["rosters"] = json!(BASE64.encode(bytes));
+        });
+        assert!(unsigned.ends_with("is not signed by the cluster's root key"), "{unsigned}");
+    }
+    files.stage.amend(|roster| roster.nodes[1].key = key(51).public());
+    for text in [&files.answer, &files.evidence] {
+        assert!(files.reason(text).contains("roster version 1 differs"));
+    }
+}
+
+/// The file as a version of inquest would have saved it that wrote `new` in place of `old`.
+fn resaved(text: &str, old: &str, new: &str) -> String {
+    assert!(text.contains(old), "{old}");
+    let text = text.replace(old, new);
+    let (body, last) = text.rsplit_once(',').unwrap();
+    let hash = Hash::of("saved file", body.as_bytes());
+    match last.starts_with(r#""checksum""#) {
+        true => format!(r#"{body},"checksum":"{hash}"}}"#),
+        false => {
+            format!(
+                r#"{body},"signature":"{}"}}"#,
+                hex::encode(operator().sign(&hash.0).as_bytes())
+            )
+        }
+    }
+}
+
+#[test]
+fn another_versions_wording_and_fields_pass_but_nobody_elses() {
+    let files = Files::new();
+    for (text, old, reason) in [
+        (&files.answer, r#""summary":""#, "a fault was removed or changed"),
+        (&files.answer, r#""reason":""#, "a vertex was changed"),
+        (&files.evidence, r#""summary":""#, "its fault is not the one that is proven"),
+    ] {
+        let new = format!(r#""dropped":1,{old}sadly, "#);
+        let checked =
+            check_file(resaved(text, old, &new).as_bytes(), &files.stage.cluster).unwrap();
+        assert_eq!(checked.matches, Match::Reworded);
+        assert!(!format!("{:?}", checked.content).contains("sadly"));
+        assert!(files.reason(&text.replace(old, &new)).ends_with(reason));
+    }
+    for text in [&files.answer, &files.evidence] {
+        let added = text.replacen('{', r#"{"cleared":true,"#, 1);
+        assert!(files.reason(&added).starts_with("the file was changed after"));
+        let indented = text.replace(r#"":"#, "\": \r\n  ").replace("r-1", r"r\u002d1");
+        assert!(check_file(indented.as_bytes(), &files.stage.cluster).is_ok());
+    }
+}
+
+#[test]
+fn another_checkers_verdict_is_never_taken_on_its_word() {
+    let files = Files::new();
+    let checker = |number| format!(r#""checker":{number}"#);
+    let by = |number, text: &str| resaved(text, &checker(CHECKER), &checker(number));
+    let check = |text: String| check_file(text.as_bytes(), &files.stage.cluster).unwrap();
+    let lenient = files.answer.replace(r#""status":"faulty""#, r#""status":"verified""#);
+
+    let revised = check(by(CHECKER - 1, &lenient));
+    assert_eq!(revised.matches, Match::Revised("vertices"));
+    assert!(format!("{:?}", revised.content).contains("Faulty"));
+    let backdated = lenient.replace(&checker(CHECKER), &checker(CHECKER - 1));
+    for text in [backdated, by(CHECKER, &lenient)] {
+        assert!(files.reason(&text).ends_with("a vertex was changed"));
+    }
+    assert!(files.reason(&by(CHECKER + 1, &lenient)).contains("upgrade inquest"));
+    for number in [CHECKER - 1, CHECKER + 1] {
+        assert_eq!(check(by(number, &files.answer)).matches, Match::Exact);
     }
 }
 
@@ -112,7 +209,7 @@ fn not_even_the_asker_can_sign_a_fault_away_and_no_node_can_sign_at_all() {
     let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
     let (walk, verdict) = stage.walk(stage.question(subject));
     let reason = |answer: &Answer, key| {
-        let text = save_answer(answer, &walk.proof(), &key);
+        let text = save_answer(answer, &walk.proof(), stage.cluster.rosters(), &key);
         check_file(text.as_bytes(), &stage.cluster).unwrap_err().to_string()
     };
     let cleared = Answer { faults: Vec::new(), ..verdict.answer.clone() };

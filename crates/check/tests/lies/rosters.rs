@@ -1,11 +1,15 @@
 //! Answers across changes of the roster.
 
 use inquest_check::answer::{Kind, Status};
-use inquest_check::{Remark, Subject};
-use inquest_log::Message;
-use inquest_roster::{Signer, Standing};
+use inquest_check::seal::Uncertified;
+use inquest_check::{
+    Answer, Content, Proof, Rejected, Remark, Row, Seal, Subject, Walk, check_file, save_answer,
+    serve,
+};
+use inquest_log::{Head, Message};
+use inquest_roster::{Member, Signed, Signer, Standing};
 
-use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key, operator};
 
 #[test]
 fn quarantining_a_node_does_not_change_an_older_answer() {
@@ -17,6 +21,48 @@ fn quarantining_a_node_does_not_change_an_older_answer() {
     let after = stage.walk(question).1.answer;
     assert!(before.complete && after.complete);
     assert_eq!(before.digest, after.digest);
+}
+
+/// Walks under a seal from the first roster's notaries, in which `r-0` has this head.
+fn sealed_by_founders(stage: &Stage, head: Signed<Head>) -> (Proof, Answer) {
+    let first = stage.cluster.rosters().up_to(0).unwrap();
+    let heads = (1..5).map(|node| stage.head(node)).chain([head]);
+    let rows = heads.map(|head| Row::new(head, Vec::new()));
+    let signers = stage.nodes[1..].iter().map(|node| &node.signer);
+    let seal = Seal::signed_by(signers, &first, 1, stage.now, rows).certify(&first).unwrap();
+    let subject = Subject::Why { node: id(1), pattern: stage.pattern(ROUTE), change: None };
+    let mut walk = Walk::new(stage.cluster.clone(), seal, stage.question(subject)).unwrap();
+    let verdict = walk.run(|_, request| {
+        let node = &stage.nodes[request.head.signer.index()];
+        Some(serve(&stage.cluster, &node.signer, &node.pages, request))
+    });
+    (walk.proof(), verdict.answer)
+}
+
+/// Four of the five first notaries are among the five that may lie in a fleet of 100.
+#[test]
+fn former_notaries_speak_neither_for_a_correct_node_nor_for_a_later_roster() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let made_up = Signer { key: key(1), ..stage.nodes[0].signer.clone() }.sign(stage.head(0).body);
+    let (forged, _) = sealed_by_founders(&stage, made_up);
+    let (old, answer) = sealed_by_founders(&stage, stage.head(0));
+    let file = save_answer(&answer, &old, stage.cluster.rosters(), &operator());
+    let is_former =
+        |stage: &Stage| match check_file(file.as_bytes(), &stage.cluster).unwrap().content {
+            Content::Answer { has_former_notaries, .. } => has_former_notaries,
+            Content::Evidence(_) => panic!(),
+        };
+    assert!(!is_former(&stage));
+
+    stage.amend(|roster| {
+        let first = roster.nodes[0].clone();
+        let added = |n| Member { name: format!("r-{n}"), key: key(n).public(), ..first.clone() };
+        roster.nodes.extend((5..100).map(added));
+    });
+    assert!(is_former(&stage));
+    let (new, _) = sealed_by_founders(&stage, stage.head(0));
+    assert!(matches!(forged.check(&stage.cluster), Err(Rejected::Seal(Uncertified::Head))));
+    assert!(matches!(new.check(&stage.cluster), Err(Rejected::Seal(Uncertified::Former))));
 }
 
 /// Gives `r-0` a new key, and returns the old one.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use inquest_net::{Dir, read_key, write_key, write_rosters};
+use inquest_net::{Dir, read_key, write_key};
 use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
 use inquest_rules::Program;
 use serde_json::json;
@@ -105,7 +105,7 @@ impl Edit {
         if let Some((name, key)) = &draft.made {
             notes = format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
         }
-        write_rosters(&dir.roster_path(), &next)?;
+        dir.keep_rosters(&next)?;
         let version = next.latest().version;
         let (text, value) = match pulled {
             Some(_) => caller.push(&next).await?.outcome()?,
@@ -185,7 +185,7 @@ impl Draft {
     }
 }
 
-/// Refuses versions that are valid but would lock somebody out or let an old key back in.
+/// Refuses versions that are valid but would lock somebody out, stop the sealing, or let an old key back in.
 fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
     ensure!(
         next.operators.iter().any(|listed| listed.key == operator),
@@ -203,6 +203,14 @@ fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
             bail!("{} has had that key; make a new one with `inquest keygen`", holder.name);
         }
     }
+    let (last, duties) = (base.latest(), base.duties());
+    let key_in = |roster: &Roster, node| roster.member(node).map(|member| member.key);
+    let can_vote = |&&node: &&_| next.is_active(node) && key_in(next, node) == key_in(last, node);
+    ensure!(
+        duties.notaries().iter().filter(can_vote).count() >= duties.quorum(),
+        "the present notaries must seal this change, and too few could; add a node first, until \
+         there are four"
+    );
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use inquest_net::{CallError, Client, Dir, Request, Response, write_rosters};
+use inquest_net::{CallError, Client, Dir, Request, Response};
 use inquest_roster::{NodeId, Rosters};
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -43,8 +43,8 @@ impl Caller {
             }
         }
         let longest = self.0.rosters();
-        if !own.extends(&longest) {
-            write_rosters(&dir.roster_path(), &longest)?;
+        if longest.supersedes(&own) {
+            dir.keep_rosters(&longest)?;
         }
         Ok((!versions.is_empty()).then_some(longest))
     }

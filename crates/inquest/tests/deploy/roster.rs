@@ -62,8 +62,35 @@ fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
     assert_eq!(explain(&site, "10.4.0.0/16", before), digest);
 
     let after = site.sealed_now();
-    fs::write(site.dir.roster_path(), old_roster).unwrap();
+    fs::write(site.dir.roster_path(), &old_roster).unwrap();
     explain(&site, "10.5.0.0/16", after);
+    assert_eq!(site.run(&["roster", "show"])["version"], 1);
+    fs::write(site.path("first.json"), old_roster).unwrap();
+    assert_eq!(site.run(&["check", "answer.json", "--roster", "first.json"])["roster_version"], 1);
+}
+
+#[test]
+fn an_asker_whose_notaries_give_no_seal_asks_other_nodes_for_a_newer_roster() {
+    let mut site = Site::new(8);
+    let old_roster = fs::read(site.dir.roster_path()).unwrap();
+    assert!(!site.dir.rosters().unwrap().duties().is_notary(site.node("r-7")));
+    site.run(&["roster", "retention", "9"]);
+    site.start("r-7");
+    eventually("the node", || site.status("r-7").is_some());
+
+    fs::write(site.dir.roster_path(), old_roster).unwrap();
+    eventually("the newer roster", || {
+        site.refuse(&["status"], "no notary gave a seal");
+        site.run(&["roster", "show"])["version"] == 1
+    });
+}
+
+#[test]
+fn no_change_takes_away_the_quorum_that_must_seal_it() {
+    let site = Site::new(3);
+    for change in ["retire", "quarantine", "rotate"] {
+        site.refuse(&["roster", change, "r-1"], "add a node first");
+    }
 }
 
 #[test]

@@ -7,8 +7,9 @@ mod http;
 
 use common::{Cluster, inquest};
 use http::{Gateway, replaying};
-use inquest_net::Dir;
+use inquest_net::{Dir, read_key};
 use inquest_query::{Query, Verb};
+use inquest_roster::SecretKey;
 use rustix::process::Signal;
 
 const ROUTE: &str = "route(10.1.0.0/16)";
@@ -160,4 +161,13 @@ fn a_false_gateway_cannot_change_an_answer() {
         }
     }
     assert!(noticed > 30, "only {noticed} changed bytes mattered");
+
+    // Once the notaries' keys have been replaced, a gateway may hold the old ones.
+    let (dir, mut next) = (Dir::new(cluster.dir()), trusted.roster().clone());
+    next.version += 1;
+    next.nodes.iter_mut().for_each(|node| node.key = SecretKey::generate().public());
+    let root = read_key(&dir.root_key_path()).unwrap();
+    dir.keep_rosters(&trusted.rosters().extended(&root, next).unwrap()).unwrap();
+    let ran = ask("r-3", &at, proof).exits(1);
+    assert!(ran.stderr.contains("former notaries"), "{ran}");
 }

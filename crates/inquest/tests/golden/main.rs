@@ -11,11 +11,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use common::{Cluster, eventually, inquest};
-use inquest_check::Answer;
+use inquest_check::{Answer, CHECKER};
 use inquest_lab::cluster::Blueprint;
 use inquest_lab::topology::Topology;
 use inquest_net::{Dir, read_rosters, write_key, write_rosters};
 use inquest_roster::{Roster, SecretKey};
+use serde_json::Value;
 
 const LINKS: &str = "r-0 r-1 1\nr-1 r-2 1\nr-0 r-2 5\n";
 
@@ -23,12 +24,17 @@ const LINKS: &str = "r-0 r-1 1\nr-1 r-2 1\nr-0 r-2 5\n";
 const ROOT_SEED: [u8; 32] = [200; 32];
 const OPERATOR_SEED: [u8; 32] = [201; 32];
 
+/// If this fails because the walk or a verdict has changed, raise `CHECKER` and add a set.
 #[test]
 fn saved_answers_and_evidence_still_check() {
     for set in entries(&sets()) {
         for file in [entries(&set.join("answers")), entries(&set.join("evidence"))].concat() {
-            let checked = inquest(&set, &["check", file.to_str().unwrap()]).ok();
-            assert!(checked.stdout.starts_with("VALID"), "{checked}");
+            let saved: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+            let checked = inquest(&set, &["check", file.to_str().unwrap(), "--json"]);
+            let is_revised = checked.code == 3 && saved["checker"] != CHECKER;
+            assert!(checked.code == 0 || is_revised, "{checked}");
+            let report: Value = serde_json::from_str(&checked.stdout).unwrap();
+            assert_eq!(report["digest"], saved["digest"], "{}", file.display());
         }
     }
 }

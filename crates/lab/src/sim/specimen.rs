@@ -127,7 +127,9 @@ impl Specimen {
             Target::Proof => answers.iter().map(|(_, proof)| encode(proof)).collect(),
             Target::File => {
                 let key = &world.hosts[0].key;
-                let answers = answers.iter().map(|(answer, proof)| save_answer(answer, proof, key));
+                let answers = answers.iter().map(|(answer, proof)| {
+                    save_answer(answer, proof, world.cluster.rosters(), key)
+                });
                 let evidence = evidence.filter_map(|it| save_evidence(it, &world.cluster).ok());
                 let roster = world.cluster.rosters().to_json();
                 answers.chain(evidence).chain([roster]).map(String::into_bytes).collect()

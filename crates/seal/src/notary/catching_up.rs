@@ -1,4 +1,8 @@
 //! A notary that is behind jumps to the latest seal. Its certificate is all the proof needed.
+//!
+//! A notary with an empty disk has missed the handovers, so former notaries can give it a false
+//! seal. It must take one, because a true handover looks the same. It starts afresh as soon as it
+//! is shown a seal of later notaries that liars cannot have made.
 
 use std::sync::Arc;
 
@@ -6,8 +10,8 @@ use inquest_check::seal::Header;
 use inquest_roster::NodeId;
 
 use super::Notary;
-use crate::Message;
 use crate::ledger::{Ledger, Tip};
+use crate::{Message, Saved};
 
 impl Notary {
     pub(super) fn on_behind(&mut self, from: NodeId, after: u64) {
@@ -19,16 +23,39 @@ impl Notary {
     pub(super) fn on_latest(&mut self, from: NodeId, ledger: Arc<Ledger>) {
         let header = &ledger.seal.header;
         let known = self.rosters.version(header.next_roster_version).is_some();
-        if header.height < self.height.number || !known || self.is_usurped(header) {
+        let overrules = header.roster_version > self.tip.header().roster_version
+            && !self.tip.seal().has_correct_signer(&self.rosters)
+            && ledger.seal.has_correct_signer(&self.rosters);
+        let follows = header.height >= self.height.number && !self.is_usurped(header);
+        if !known || !(follows || overrules) {
             return;
         }
         match Tip::checked(ledger, &self.rosters) {
             Some(tip) => {
+                if overrules {
+                    self.start_afresh();
+                }
                 self.take_tip(tip, None);
                 self.save_base();
             }
             None => self.shun(from),
         }
+    }
+
+    /// Forgets every height, lock and wish that former notaries may have led it to, and with them
+    /// the right to vote.
+    fn start_afresh(&mut self) {
+        let (signer, rosters) = (self.signer.clone(), self.rosters.clone());
+        let last = std::mem::replace(self, Self::new(signer, rosters, Saved::default(), self.now));
+        (self.journal, self.allowance, self.out) = (last.journal, last.allowance, last.out);
+    }
+
+    /// Whether former notaries may have made up its tip.
+    pub(super) fn doubts_tip(&self) -> bool {
+        let header = self.tip.header();
+        header.height > 0
+            && header.roster_version < self.rosters.latest().version
+            && !self.tip.seal().has_correct_signer(&self.rosters)
     }
 
     /// Whether the header is for other notaries to sign than those whose turn it can be.
@@ -44,7 +71,9 @@ impl Notary {
     }
 
     pub(super) fn wants_catch_up(&self) -> bool {
-        if self.is_seated() {
+        if self.doubts_tip() {
+            true
+        } else if self.is_seated() {
             !self.ahead.is_empty()
         } else {
             self.is_notary_since(self.height.roster_version, self.me())
@@ -57,6 +86,10 @@ impl Notary {
             return;
         }
         let mut wait_ms = 2 * self.height.pace.hedge_ms();
+        if self.doubts_tip() {
+            // Only liars would claim to be ahead of a false tip.
+            self.ahead.clear();
+        }
         if self.ahead.is_empty() {
             // Waiting for a seat: only the present notaries may know of the handover.
             self.ahead.extend(self.lots.pick(&self.height.committee.notaries));
@@ -66,7 +99,8 @@ impl Notary {
         self.catch_up_at = self.now.steady.plus_ms(wait_ms);
         let ahead: Vec<_> = std::mem::take(&mut self.ahead).into_iter().collect();
         if let Some(notary) = self.lots.pick(&ahead) {
-            self.send(notary, Message::Behind { after: self.tip.header().height });
+            let after = if self.doubts_tip() { 0 } else { self.tip.header().height };
+            self.send(notary, Message::Behind { after });
         }
     }
 }

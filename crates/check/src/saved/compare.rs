@@ -1,0 +1,87 @@
+//! What a file says, beside what its proof gives. Facts must agree. Sentences may be another
+//! version's, so they only show where a file that is not intact was changed.
+
+use super::Rejected;
+use crate::Answer;
+use crate::answer::Accusation;
+
+/// How far an intact file says what its proof gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Match {
+    Exact,
+    /// In every fact, but not in every sentence.
+    Reworded,
+    /// An older [`CHECKER`](super::CHECKER) saved it, and this one finds other facts, in this part.
+    /// Anyone who saves a file can claim that, so the file's own facts are not confirmed.
+    Revised(&'static str),
+}
+
+/// One part of an answer: its name, and what to say if it differs.
+type Part = (&'static str, &'static str);
+
+pub(super) fn answers(
+    saved: Answer,
+    proven: &Answer,
+    is_intact: bool,
+    is_older: bool,
+) -> Result<Match, Rejected> {
+    let Some((_, in_words)) = difference(&saved, proven) else {
+        rayon::spawn(move || drop(saved));
+        return Ok(Match::Exact);
+    };
+    match difference(&facts(saved), &facts(proven.clone())) {
+        None if is_intact => Ok(Match::Reworded),
+        None => Err(Rejected::Differs(in_words)),
+        Some((part, _)) if is_intact && is_older => Ok(Match::Revised(part)),
+        Some((_, in_facts)) => Err(Rejected::Differs(in_facts)),
+    }
+}
+
+pub(super) fn faults(
+    saved: &Accusation,
+    proven: &Accusation,
+    is_intact: bool,
+) -> Result<Match, Rejected> {
+    if saved == proven {
+        Ok(Match::Exact)
+    } else if is_intact && charge(saved.clone()) == charge(proven.clone()) {
+        Ok(Match::Reworded)
+    } else {
+        Err(Rejected::Differs("its fault is not the one that is proven"))
+    }
+}
+
+fn difference(saved: &Answer, proven: &Answer) -> Option<Part> {
+    if saved == proven {
+        None
+    } else if saved.question != proven.question {
+        Some(("question", "the proof is for another question"))
+    } else if saved.vertices.len() != proven.vertices.len() {
+        Some(("vertices", "a vertex was removed or added"))
+    } else if saved.vertices != proven.vertices {
+        Some(("vertices", "a vertex was changed"))
+    } else if saved.missing != proven.missing {
+        Some(("gaps", "a gap was removed or changed"))
+    } else if saved.faults != proven.faults {
+        Some(("faults", "a fault was removed or changed"))
+    } else {
+        Some(("summary", "its summary was changed"))
+    }
+}
+
+/// The answer without its sentences, and without the count of the logs that one walk read.
+fn facts(mut answer: Answer) -> Answer {
+    for vertex in &mut answer.vertices {
+        (vertex.reason, vertex.note, vertex.sentence, vertex.sentence_before) = Default::default();
+        if let Some(rival) = &mut vertex.runner_up {
+            (rival.sentence, rival.decided_by) = Default::default();
+        }
+    }
+    answer.missing.iter_mut().for_each(|gap| gap.reason.clear());
+    answer.stats.nodes = 0;
+    Answer { faults: answer.faults.into_iter().map(charge).collect(), ..answer }
+}
+
+fn charge(fault: Accusation) -> Accusation {
+    Accusation { summary: String::new(), statements: Vec::new(), ..fault }
+}

@@ -1,0 +1,138 @@
+//! The fields that a file adds to the JSON of an answer or a fault. The last one covers the bytes
+//! before it.
+
+use std::borrow::Cow;
+use std::ops::Deref;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use inquest_roster::{Amendment, Hash, Rosters, decode, encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{CHECKER, Rejected};
+use crate::Cluster;
+use crate::answer::ANSWER_VERSION;
+
+const HASHED_AS: &str = "saved file";
+/// The last field is within this many bytes of the end.
+const TAIL_BYTES: usize = 256;
+
+/// A JSON object that has yet to be closed.
+pub(super) struct Writer(String);
+
+#[derive(Deserialize)]
+pub(super) struct Envelope<'a> {
+    /// The whole file.
+    #[serde(skip)]
+    pub json: &'a [u8],
+    version: u32,
+    #[serde(default)]
+    pub checker: u32,
+    rosters: Option<String>,
+    #[serde(borrow)]
+    pub proof: Option<Text<'a>>,
+    pub signed_by: Option<String>,
+    pub signature: Option<String>,
+    pub evidence: Option<String>,
+    pub checksum: Option<String>,
+}
+
+/// A string that is too long to copy without need.
+#[derive(Deserialize)]
+pub(super) struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl Writer {
+    pub fn new(content: &impl Serialize, rosters: &Rosters) -> Self {
+        let mut json = serde_json::to_string(content).expect("our types always serialize");
+        json.pop();
+        let mut file = Self(json + &format!(r#","checker":{CHECKER}"#));
+        file.pack("rosters", &rosters.amendments().collect::<Vec<_>>());
+        file
+    }
+
+    /// `value` must need no escapes.
+    pub fn add(&mut self, name: &str, value: &str) {
+        self.0.extend([&field(name), value, "\""]);
+    }
+
+    pub fn pack(&mut self, name: &str, value: &impl Serialize) {
+        self.add(name, &BASE64.encode(encode(value)));
+    }
+
+    pub fn close(mut self, name: &str, value: impl FnOnce(Hash) -> String) -> String {
+        self.add(name, &value(Hash::of(HASHED_AS, self.0.as_bytes())));
+        self.0 + "}"
+    }
+}
+
+impl<'a> Envelope<'a> {
+    pub fn open(bytes: &'a [u8]) -> Result<Self, Rejected> {
+        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
+        if json.is_empty() {
+            return Err(Rejected::Empty);
+        }
+        match parse(json)? {
+            file @ Self { version: ANSWER_VERSION, .. } => Ok(Self { json, ..file }),
+            Self { version, .. } => Err(Rejected::Version(version)),
+        }
+    }
+
+    /// `trusted`, with the file's later roster versions if the root key signed them.
+    pub fn amend(&self, trusted: &Cluster) -> Result<Cluster, Rejected> {
+        let amendments: Vec<Amendment> = self.rosters.as_deref().map_or(Ok(Vec::new()), unpack)?;
+        let rosters = trusted.rosters().amended(&amendments)?;
+        Ok(if rosters.supersedes(trusted.rosters()) {
+            Cluster::new(rosters)?
+        } else {
+            trusted.clone()
+        })
+    }
+
+    /// Whether `name` is the last field, and the hash of all before it `passes`. A tool may have
+    /// indented the file, or escaped other characters.
+    pub fn is_closed_by(&self, name: &str, passes: impl Fn(Hash) -> bool) -> bool {
+        let is_closed = |json: &[u8]| {
+            before_last(json, name).is_some_and(|body| passes(Hash::of(HASHED_AS, body)))
+        };
+        is_closed(self.json) || compact(self.json).is_some_and(|json| is_closed(&json))
+    }
+}
+
+impl Deref for Text<'_> {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+pub(super) fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Rejected> {
+    let rejected =
+        |e: serde_json::Error| if e.is_eof() { Rejected::Cut } else { Rejected::Syntax(e) };
+    serde_json::from_slice(bytes).map_err(rejected)
+}
+
+pub(super) fn unpack<T: DeserializeOwned>(text: &str) -> Result<T, Rejected> {
+    let bytes = BASE64.decode(text).map_err(|_| Rejected::DamagedProof)?;
+    decode(&bytes).map_err(|_| Rejected::DamagedProof)
+}
+
+/// What comes before the value of a text field.
+fn field(name: &str) -> String {
+    format!(r#","{name}":""#)
+}
+
+/// All that comes before the field `name`, if that has only hex digits and ends the object.
+fn before_last<'a>(json: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    let open = json.strip_suffix(b"\"}")?;
+    let digits = open.iter().rev().take(TAIL_BYTES).take_while(|byte| byte.is_ascii_hexdigit());
+    open[..open.len() - digits.count()].strip_suffix(field(name).as_bytes())
+}
+
+fn compact(json: &[u8]) -> Option<Vec<u8>> {
+    let mut writer = serde_json::Serializer::new(Vec::new());
+    serde_transcode::transcode(&mut serde_json::Deserializer::from_slice(json), &mut writer)
+        .ok()?;
+    Some(writer.into_inner())
+}

@@ -1,0 +1,177 @@
+//! Saved answers and evidence: JSON files that a third party checks with only the roster.
+//!
+//! A check asks two separate things. Is the file as it was written? That is a matter of its bytes,
+//! which no later version reads differently. And does its proof give its facts? For that the walk
+//! is repeated. What the caller is shown always comes from the proof, never from the file's text.
+
+mod compare;
+mod envelope;
+mod proof;
+
+use inquest_roster::{RosterError, Rosters, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+pub use compare::Match;
+pub use proof::Proof;
+
+use self::envelope::{Envelope, Writer, parse, unpack};
+use crate::answer::{ANSWER_VERSION, Accusation};
+use crate::seal::Uncertified;
+use crate::{Answer, BadProgram, Cluster, Evidence, Unproven};
+
+/// Raise this when a proof that an earlier release saved would give other facts: when the walk reads
+/// more, or a verdict changes. A change of wording needs no new number.
+pub const CHECKER: u32 = 1;
+
+/// A file that has passed.
+#[derive(Debug)]
+pub struct Checked {
+    pub content: Content,
+    /// The trusted roster, with any later versions from the file.
+    pub rosters: Rosters,
+    pub matches: Match,
+}
+
+/// What a file's proof gives.
+#[derive(Debug)]
+pub enum Content {
+    Answer {
+        answer: Box<Answer>,
+        /// The operator's name.
+        saved_by: String,
+        /// See [`Proof::has_former_notaries`].
+        has_former_notaries: bool,
+    },
+    Evidence(Accusation),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Rejected {
+    #[error("the file is empty")]
+    Empty,
+    #[error("the file is cut short")]
+    Cut,
+    #[error("the file is not a saved answer or evidence: {0}")]
+    Syntax(serde_json::Error),
+    #[error("the file has format version {0}; upgrade inquest")]
+    Version(u32),
+    #[error("it was saved by checker {0}, and this is checker {CHECKER}; upgrade inquest ({1})")]
+    Newer(u32, Box<Self>),
+    #[error("the answer has no proof; write it with --save, not --json")]
+    NoProof,
+    #[error("the answer is not signed")]
+    Unsigned,
+    #[error("the proof in the file is damaged")]
+    DamagedProof,
+    #[error("the file is from another cluster than this roster's")]
+    OtherCluster,
+    #[error("the file needs roster version {0}, which neither it nor this roster has")]
+    OldRoster(u32),
+    #[error("in the file, {0}")]
+    Roster(#[from] RosterError),
+    #[error("in the file, {0}")]
+    Program(#[from] BadProgram),
+    #[error("the seal in the file does not check: {0}")]
+    Seal(#[from] Uncertified),
+    #[error(transparent)]
+    Refused(#[from] crate::Refused),
+    #[error("the file is not what its proof gives: {0}")]
+    Differs(&'static str),
+    #[error("the file was changed after it was signed, or not signed by an operator in the roster")]
+    Signature,
+    #[error("the file was changed after it was written")]
+    Checksum,
+    #[error("the evidence proves nothing: {0}")]
+    Unproven(#[from] Unproven),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Charge {
+    version: u32,
+    cluster: String,
+    fault: Accusation,
+}
+
+/// The text of a saved answer. The asker's signature covers what no page can show: that nothing was
+/// left out of the file.
+pub fn save_answer(answer: &Answer, proof: &Proof, rosters: &Rosters, key: &SecretKey) -> String {
+    let mut file = Writer::new(answer, rosters);
+    file.pack("proof", proof);
+    file.add("signed_by", &hex::encode(key.public().0));
+    file.close("signature", |hash| hex::encode(key.sign(&hash.0).as_bytes()))
+}
+
+/// The text of a file of evidence. It needs no signature but the accused's own.
+pub fn save_evidence(evidence: &Evidence, cluster: &Cluster) -> Result<String, Unproven> {
+    let charge = Charge {
+        version: ANSWER_VERSION,
+        cluster: cluster.rosters().cluster().to_string(),
+        fault: Accusation::of(&evidence.verify(cluster)?, cluster.roster()),
+    };
+    let mut file = Writer::new(&charge, cluster.rosters());
+    file.pack("evidence", evidence);
+    Ok(file.close("checksum", |hash| hash.to_string()))
+}
+
+/// Checks a saved answer or a file of evidence, against any version of its cluster's roster.
+pub fn check_file(bytes: &[u8], trusted: &Cluster) -> Result<Checked, Rejected> {
+    let file = Envelope::open(bytes)?;
+    let checked = match &file.evidence {
+        Some(evidence) => check_evidence(&file, evidence, trusted),
+        None => check_answer(&file, trusted),
+    };
+    checked.map_err(|rejected| match file.checker {
+        newer if newer > CHECKER => Rejected::Newer(newer, Box::new(rejected)),
+        _ => rejected,
+    })
+}
+
+fn check_evidence(file: &Envelope, text: &str, trusted: &Cluster) -> Result<Checked, Rejected> {
+    let charge: Charge = parse(file.json)?;
+    if charge.cluster != trusted.rosters().cluster().to_string() {
+        return Err(Rejected::OtherCluster);
+    }
+    let cluster = file.amend(trusted)?;
+    let fault = unpack::<Evidence>(text)?.verify(&cluster)?;
+    let proven = Accusation::of(&fault, cluster.roster());
+    let checksum = file.checksum.as_deref();
+    let is_intact = file.is_closed_by("checksum", |hash| Some(&*hash.to_string()) == checksum);
+    let matches = compare::faults(&charge.fault, &proven, is_intact)?;
+    if !is_intact {
+        return Err(Rejected::Checksum);
+    }
+    Ok(Checked { content: Content::Evidence(proven), rosters: cluster.rosters().clone(), matches })
+}
+
+fn check_answer(file: &Envelope, trusted: &Cluster) -> Result<Checked, Rejected> {
+    let proof = file.proof.as_deref().ok_or(Rejected::NoProof)?;
+    let signed = file.signed_by.as_deref().zip(file.signature.as_deref());
+    let (signed_by, signature) = signed.ok_or(Rejected::Unsigned)?;
+    let amended = file.amend(trusted);
+    let rosters = amended.as_ref().unwrap_or(trusted).rosters().clone();
+    let saver = || {
+        let mut operators = rosters.versions().flat_map(|roster| &roster.operators);
+        let operator = operators.find(|operator| hex::encode(operator.key.0) == signed_by)?;
+        let bytes = hex::decode(signature).ok().filter(|bytes| hex::encode(bytes) == signature)?;
+        let signature = Signature::from_bytes(&bytes)?;
+        let is_signed =
+            file.is_closed_by("signature", |hash| operator.key.verifies(&hash.0, &signature));
+        is_signed.then(|| operator.name.clone())
+    };
+    let prove = || {
+        let proof: Proof = unpack(proof)?;
+        if proof.cluster != rosters.cluster() {
+            return Err(Rejected::OtherCluster);
+        }
+        Ok((proof.check(&amended?)?.answer, proof.has_former_notaries(&rosters)))
+    };
+    let (proven, (saved, saver)) =
+        rayon::join(prove, || rayon::join(|| parse::<Answer>(file.json), saver));
+    let (saved, (mut proven, has_former_notaries)) = (saved?, proven?);
+    // What the walk cost is the asker's own word.
+    (proven.stats.bytes, proven.stats.round_trips) = (saved.stats.bytes, saved.stats.round_trips);
+    let matches = compare::answers(saved, &proven, saver.is_some(), file.checker < CHECKER)?;
+    let saved_by = saver.ok_or(Rejected::Signature)?;
+    let content = Content::Answer { answer: Box::new(proven), saved_by, has_former_notaries };
+    Ok(Checked { content, rosters, matches })
+}

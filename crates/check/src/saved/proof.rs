@@ -1,0 +1,114 @@
+//! The inputs of a walk, with which anyone can repeat it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use inquest_log::Packed;
+use inquest_roster::{Hash, NodeId, Rosters, Signed};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::Rejected;
+use crate::seal::Uncertified;
+use crate::{Certified, Cluster, Evidence, Job, Question, Seal, Verdict, Walk, Word};
+
+/// A smaller proof is checked on the caller's thread. Each round waits for its slowest thread, so
+/// in a pool many small checks hold one another up.
+const PARALLEL_BYTES: usize = 1 << 20;
+
+/// The inputs of a walk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    pub(super) cluster: Hash,
+    roster_version: u32,
+    question: Question,
+    seal: Seal,
+    logs: BTreeMap<NodeId, Excerpt>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Excerpt {
+    pages: Vec<Packed>,
+    words: Vec<Signed<Word>>,
+    unheard: Option<String>,
+    evidence: Option<Evidence>,
+}
+
+impl Proof {
+    pub(crate) fn of<'a>(
+        cluster: &Cluster,
+        seal: &Certified,
+        question: &Question,
+        jobs: impl Iterator<Item = &'a Job>,
+    ) -> Self {
+        let excerpt = |job: &Job| Excerpt {
+            pages: job.pages.used(),
+            words: job.heard.words.clone(),
+            unheard: job.unheard.clone(),
+            evidence: job.evidence.clone(),
+        };
+        Self {
+            cluster: cluster.rosters().cluster(),
+            roster_version: cluster.roster().version,
+            question: question.clone(),
+            seal: seal.seal().clone(),
+            logs: jobs.map(|job| (job.node(), excerpt(job))).collect(),
+        }
+    }
+
+    pub fn question(&self) -> &Question {
+        &self.question
+    }
+
+    /// Whether its notaries have since handed over, and too few of them are left in `rosters` to
+    /// outnumber the liars. A true old proof can be like that, but not a new one.
+    pub fn has_former_notaries(&self, rosters: &Rosters) -> bool {
+        self.seal.header.roster_version < rosters.latest().version
+            && !self.seal.has_correct_signer(rosters)
+    }
+
+    /// Repeats the walk on the pages in the proof, trusting nothing but `cluster`.
+    pub fn check(&self, cluster: &Cluster) -> Result<Verdict, Rejected> {
+        if self.cluster != cluster.rosters().cluster() {
+            return Err(Rejected::OtherCluster);
+        }
+        let version = self.roster_version;
+        let then = cluster.up_to(version).ok_or(Rejected::OldRoster(version))?;
+        let seal = self.seal.clone().certify(then.rosters())?;
+        if self.has_former_notaries(then.rosters()) {
+            return Err(Uncertified::Former.into());
+        }
+        let rosters = then.rosters().clone();
+        let mut walk = Walk::new(Arc::new(then), seal.clone(), self.question.clone())?;
+        let pages = self.logs.values().flat_map(|excerpt| &excerpt.pages);
+        let is_small = pages.map(|page| page.bytes.len()).sum::<usize>() < PARALLEL_BYTES;
+        let mut read = BTreeSet::new();
+        let verdict = walk.drive(|jobs| {
+            read.extend(jobs.iter().map(Job::node));
+            match is_small {
+                true => jobs.iter_mut().for_each(|job| self.supply(job)),
+                false => jobs.par_iter_mut().for_each(|job| self.supply(job)),
+            }
+        });
+        if !is_small {
+            // Freeing a large walk takes a while, and nobody need wait for that.
+            rayon::spawn(move || drop(walk));
+        }
+        seal.check_heads(read.into_iter(), &rosters)?;
+        Ok(verdict)
+    }
+
+    fn supply(&self, job: &mut Job) {
+        if job.unheard.is_none() {
+            let excerpt = self.logs.get(&job.node());
+            job.pages.restore(excerpt.map_or(&[], |excerpt| &excerpt.pages));
+            excerpt.iter().flat_map(|excerpt| &excerpt.words).for_each(|word| _ = job.hear(word));
+            job.evidence = excerpt.and_then(|excerpt| excerpt.evidence.clone());
+            let unheard = excerpt.and_then(|excerpt| excerpt.unheard.clone());
+            job.unheard = Some(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
+        }
+        // Counted so that a deep walk prefetches here too, and has work for every core.
+        job.round_trips += 1;
+        job.work();
+    }
+}
