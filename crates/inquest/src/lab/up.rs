@@ -54,6 +54,9 @@ pub struct Up {
     /// The longest that a tick lasts under load
     #[arg(long, value_name = "MS", default_value_t = Timing::default().tick_ms, value_parser = clap::value_parser!(u64).range(1..=1_000))]
     tick_ms: u64,
+    /// Close a block every 100 ms, and keep logs for this long, so that expiry shows within minutes
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(10..=86_400))]
+    short_retention: Option<u64>,
 }
 
 impl Up {
@@ -98,10 +101,15 @@ impl Up {
         let site =
             if hosts.is_some() { self.host.map_or(Site::Driver, Site::Host) } else { Site::All };
         let standard = Blueprint::standard(topology, seed);
+        let mut timing = Timing { tick_ms: self.tick_ms, ..standard.timing };
+        if let Some(retention_ms) = self.short_retention.map(|seconds| seconds * 1_000) {
+            timing =
+                Timing { block_ms: 100, retention_ms, lookback_ms: retention_ms / 4, ..timing };
+        }
         Ok(Blueprint {
             plan: Plan { rate: self.rate, prefixes: self.prefixes, site, ..standard.plan },
             program,
-            timing: Timing { tick_ms: self.tick_ms, ..standard.timing },
+            timing,
             hosts,
             machines: self.machines,
             liar_percent: self.liars,
