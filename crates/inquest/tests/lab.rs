@@ -110,6 +110,16 @@ fn every_benchmark_verifies_its_planted_causes() {
 }
 
 #[test]
+fn a_change_that_a_liar_keeps_from_happening_is_not_expected() {
+    let cluster = Cluster::up(&["--nodes", "12", "--seed", "5"]);
+    cluster.run(&["lab", "lie", "r-1", "stale-belief"]).ok();
+    cluster.run(&["lab", "lie", "r-2", "false-input"]).ok();
+    let ran = cluster.ask(&["lab", "bench", "everyday", "--seconds", "1", "--seed", "5"]).ok();
+    assert_eq!(ran.json()["wrong"], 0, "{ran}");
+    assert!(ran.json()["planted_changes_spoiled_percent"].as_f64() > Some(0.0), "{ran}");
+}
+
+#[test]
 fn the_demo_finds_its_causes_and_leaves_nothing() {
     let folder = Cluster::empty();
     let ran = folder.run(&["demo"]).ok();

@@ -2,26 +2,28 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::sync::Arc;
 
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
 use crate::topology::{Link, Topology};
 
 /// The most nodes on a path, as `programs/routing.rules` caps it.
 const MAX_PATH: usize = 128;
 
-/// The routing inputs of every node, which are numbered as in the topology.
+/// The routing inputs of every node, which are numbered as in the topology. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Oracle {
-    names: Vec<String>,
+    names: Arc<[String]>,
     /// The cost that each node has given for each of its links.
-    links: Vec<BTreeMap<usize, u32>>,
+    links: Arc<Vec<BTreeMap<usize, u32>>>,
     origins: BTreeMap<IpNet, BTreeSet<usize>>,
     /// The prefix, the node that filters it, and the peer that it is kept from.
     denied: BTreeSet<(IpNet, usize, usize)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     pub next_hop: usize,
     pub cost: u64,
@@ -32,8 +34,8 @@ pub struct Route {
 impl Oracle {
     /// With every link up, and no prefixes.
     pub fn new(topology: &Topology) -> Self {
-        let names = topology.names.clone();
-        let links = vec![BTreeMap::new(); names.len()];
+        let names: Arc<[_]> = topology.names.clone().into();
+        let links = Arc::new(vec![BTreeMap::new(); names.len()]);
         let mut oracle = Self { names, links, origins: BTreeMap::new(), denied: BTreeSet::new() };
         for &Link { a, b, cost } in &topology.links {
             oracle.link(a, b, Some(cost));
@@ -44,8 +46,9 @@ impl Oracle {
 
     /// Gives or drops one end of a link.
     pub fn link(&mut self, node: usize, peer: usize, cost: Option<u32>) {
-        self.links[node].remove(&peer);
-        self.links[node].extend(cost.map(|cost| (peer, cost)));
+        let links = &mut Arc::make_mut(&mut self.links)[node];
+        links.remove(&peer);
+        links.extend(cost.map(|cost| (peer, cost)));
     }
 
     pub fn originate(&mut self, node: usize, prefix: IpNet, present: bool) {

@@ -1,10 +1,15 @@
 //! What an operator can tell a lab node, over the node's own authenticated port.
 
+use std::collections::HashMap;
+
 use inquest_roster::Time;
+use inquest_rules::{Program, Tuple, Value};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::lies::{Kind, Lie, Told};
 use crate::load::pace::Tally;
+use crate::oracle::Route;
 use crate::scheduler::{Job, Progress};
 
 /// Rates, lies and jobs are kept on disk, and taken up again after `lab start`.
@@ -32,6 +37,8 @@ pub enum Order {
     Die,
     /// Gives [`Report::Told`].
     Confess,
+    /// Gives [`Report::Routes`].
+    Routes(Vec<IpNet>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +48,8 @@ pub enum Report {
     Pace(f64),
     Usage(Usage),
     Told(Vec<Told>),
+    /// The node's clock, and those of the routes that it held just before.
+    Routes(Time, HashMap<IpNet, Route>),
 }
 
 /// What a node's process has used since it started.
@@ -63,4 +72,13 @@ pub struct Usage {
     pub filling: bool,
     pub rate: u32,
     pub lies: Vec<Kind>,
+}
+
+/// A tuple of the `route` table, in the oracle's terms.
+pub fn as_route(program: &Program, tuple: &Tuple) -> Option<(IpNet, Route)> {
+    use Value::{Int, Node, Path, Prefix};
+    let values: Vec<_> = program.values(tuple).into_iter().flatten().collect();
+    let [Prefix(prefix), Node(next_hop), Int(cost), Path(path)] = &values[..] else { return None };
+    let path = path.iter().map(|node| node.index()).collect();
+    Some((*prefix, Route { next_hop: next_hop.index(), cost: *cost, path }))
 }

@@ -4,16 +4,19 @@ mod application;
 mod standing;
 mod usage;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use application::Application;
+use futures::executor::block_on;
 use inquest_check::Cluster;
 use inquest_net::{Change, Dir, Request, Response, read_key};
 use inquest_node::{App, Config, Desk, Hooks, Reply, Serving, Update};
 use inquest_roster::{NodeId, Time, decode, encode};
 use inquest_rules::Value;
+use ipnet::IpNet;
 use parking_lot::Mutex;
 use standing::Standing;
 use tokio::sync::Notify;
@@ -23,7 +26,7 @@ use crate::cluster::{Lab, Plan, listen_address};
 use crate::lies::Liar;
 use crate::load::jobs::JOB_PREFIX;
 use crate::load::pace::{ROUND_MS, superiors};
-use crate::orders::{Order, Report};
+use crate::orders::{Order, Report, as_route};
 
 /// The most changes handed to the recorder at once, so that a large job does not hold up a tick.
 const MAX_BATCH: usize = 512;
@@ -108,11 +111,25 @@ impl Agent {
                 return Ok(Report::Usage(usage));
             }
             Order::Confess => return Ok(Report::Told(self.liar.told())),
+            Order::Routes(prefixes) => return self.routes(prefixes),
             Order::Die => std::process::exit(137),
         }
         self.woken.notify_one();
         let kept = self.standing.lock().keep(order);
         kept.map(|()| Report::Done).map_err(|error| format!("{error:#}"))
+    }
+
+    /// Reads the engine's own state, so that the answer owes nothing to the log or the asker.
+    fn routes(&self, prefixes: &[IpNet]) -> Result<Report, String> {
+        let (program, wanted) = (&self.lab.program, HashSet::<_>::from_iter(prefixes));
+        let table = program.table_named("route").ok_or("the program has no routes")?;
+        let app = self.app.get().filter(|app| app.status().recording).ok_or("not recording")?;
+        let Some(Update::State(state)) = block_on(app.subscribe(&[table.id]).next()) else {
+            return Err("the node has stopped".into());
+        };
+        let routes = state.iter().filter_map(|held| as_route(program, &held.tuple));
+        let routes = routes.filter(|(prefix, _)| wanted.contains(prefix)).collect();
+        Ok(Report::Routes(app.status().clock, routes))
     }
 
     /// Feeds the application what the node derives, and the node what the application decides.

@@ -1,23 +1,25 @@
 //! Asking on a schedule, and keeping score.
 
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use inquest_check::{Answer, Question, Subject};
+use inquest_check::{Answer, ChangeKind, Proof, Question, Subject};
 use inquest_net::{Client, ClientOptions};
 use inquest_query::Asker;
-use inquest_query::screen::Screen;
-use jiff::tz::TimeZone;
+use inquest_roster::encode;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::Bench;
 use super::figures::{Figures, ZEROS, quantile};
 use super::gateway::Gateway;
-use super::judge::{Breaches, Case, Truth, Verdict};
+use super::judge::{Breaches, Case, Verdict};
 use crate::cluster::Lab;
 
 /// An answer that takes longer than this counts as never given.
 const PATIENCE: Duration = Duration::from_secs(120);
-const MAX_COMPLAINTS: usize = 5;
+/// The most vertices that the target allows an everyday answer.
+const EVERYDAY_VERTICES: f64 = 500.0;
 
 /// How questions reach the cluster.
 #[derive(Clone)]
@@ -34,6 +36,8 @@ pub enum Way {
 pub struct Asked {
     pub wait_ms: f64,
     pub answer: Result<Answer>,
+    /// Kept only if the answer may be judged wrong.
+    pub proof: Option<Proof>,
 }
 
 #[derive(Default)]
@@ -41,6 +45,8 @@ pub struct Score {
     /// Infinite for a wrong answer.
     waits_ms: Vec<f64>,
     verdicts: Vec<Verdict>,
+    kinds: Vec<&'static str>,
+    questions: HashSet<Vec<u8>>,
     sizes: Vec<[f64; 4]>,
     pub breaches: Breaches,
 }
@@ -71,38 +77,58 @@ impl Way {
     ) -> Vec<Asked> {
         let (mut due, mut asking) = (Instant::now(), Vec::new());
         for case in cases {
+            let ask = self.clone().ask(case.clone(), due);
             sleep_until(due).await;
-            asking.push(tokio::spawn(self.clone().ask(case.question.clone(), due)));
+            asking.push(tokio::spawn(ask));
             due += gap;
         }
-        let crashed =
-            |error| Asked { wait_ms: f64::INFINITY, answer: Err(anyhow::Error::new(error)) };
+        let crashed = |error| Asked {
+            wait_ms: f64::INFINITY,
+            answer: Err(anyhow::Error::new(error)),
+            proof: None,
+        };
         let answers = futures::future::join_all(asking).await;
         answers.into_iter().map(|asked| asked.unwrap_or_else(crashed)).collect()
     }
 
-    async fn ask(self, question: Question, due: Instant) -> Asked {
+    async fn ask(self, case: Case, due: Instant) -> Asked {
+        let Case { question, expected } = &case;
+        let (mut inquiry, mut proof, mut checks) = (None, None, 0);
         let answer = async {
             match &self {
-                Self::Warm(asker) => Ok(asker.ask(question).await?.answer),
-                Self::Through(gateway) => Ok(gateway.remote.ask(&question).await?.0),
-                Self::Cold(lab) => ask_command_line(lab, &question).await,
+                Self::Warm(asker) => {
+                    let done = asker.ask_watched(question.clone(), |done| checks = done).await?;
+                    Ok(std::mem::take(&mut inquiry.insert(done).answer))
+                }
+                Self::Through(gateway) => {
+                    let answer;
+                    (answer, proof) =
+                        gateway.remote.ask(question).await.map(|(a, p)| (a, Some(p)))?;
+                    Ok(answer)
+                }
+                Self::Cold(lab) => ask_command_line(lab, question).await,
             }
         };
-        let answer = timeout_at(due + PATIENCE, answer).await.context("no answer came");
-        Asked { wait_ms: due.elapsed().as_secs_f64() * 1e3, answer: answer.flatten() }
+        let answer = timeout_at(due + PATIENCE, answer).await;
+        let wait_ms = due.elapsed().as_secs_f64() * 1e3;
+        let answer =
+            answer.with_context(|| format!("no answer came, after {checks} checks")).flatten();
+        let is_suspect =
+            answer.as_ref().is_ok_and(|it| !it.complete || expected.check(it).is_err());
+        let proof = is_suspect.then(|| proof.or_else(|| Some(inquiry?.proof()))).flatten();
+        Asked { wait_ms, answer, proof }
     }
 }
 
 impl Score {
     pub fn of<'a>(
-        truth: &Truth,
+        bench: &Bench,
         cases: impl IntoIterator<Item = &'a Case>,
         answers: &[Asked],
     ) -> Self {
         let mut score = Self::default();
         for (case, asked) in cases.into_iter().zip(answers) {
-            score.add(truth, case, asked);
+            score.add(bench, case, asked);
         }
         score
     }
@@ -115,30 +141,26 @@ impl Score {
         quantile(&self.waits_ms, share)
     }
 
-    pub fn add(&mut self, truth: &Truth, case: &Case, asked: &Asked) -> &Verdict {
+    pub fn add(&mut self, bench: &Bench, case: &Case, asked: &Asked) -> &Verdict {
         let (verdict, breaches) = match &asked.answer {
             Ok(answer) => {
                 let stats = answer.stats;
                 let sizes = [answer.vertices.len(), stats.nodes, stats.bytes as usize];
                 let [vertices, nodes, bytes] = sizes.map(|size| size as f64);
                 self.sizes.push([vertices, nodes, bytes, stats.round_trips.into()]);
-                truth.judge(case, answer)
+                bench.truth.judge(case, answer)
             }
             Err(error) => (Verdict::Wrong(format!("{error:#}")), Breaches::default()),
         };
         self.breaches.iter_mut().zip(breaches).for_each(|(sum, count)| *sum += count);
         if let Verdict::Wrong(reason) = &verdict {
-            if self.wrong() < MAX_COMPLAINTS {
-                let screen = |answer| Screen::new(answer, TimeZone::UTC).verdict();
-                eprintln!(
-                    "wrong: {reason}\n{}",
-                    asked.answer.as_ref().map(screen).unwrap_or_default()
-                );
-            }
+            bench.wrong.keep(&bench.lab, &bench.truth, case, asked, reason);
             self.waits_ms.push(f64::INFINITY);
         } else {
             self.waits_ms.push(asked.wait_ms);
         }
+        self.questions.insert(encode(&case.question));
+        self.kinds.push(kind(&case.question));
         self.verdicts.push(verdict);
         &self.verdicts[self.verdicts.len() - 1]
     }
@@ -167,8 +189,34 @@ impl Score {
         figures.waits(prefix, &self.waits_ms);
     }
 
+    /// What a mix of questions adds to [`Score::put_answers`].
+    pub fn put_mix(&self, prefix: &str, figures: &mut Figures) {
+        figures.put(&format!("{prefix}distinct_questions"), self.questions.len());
+        let vertices: Vec<_> = self.sizes.iter().map(|sizes| sizes[0]).collect();
+        for percent in [10, 25, 75, 90, 99] {
+            let size = quantile(&vertices, f64::from(percent) / 100.0) as u64;
+            figures.put(&format!("{prefix}vertices_p{percent}"), size);
+        }
+        let larger = vertices.iter().filter(|&&size| size > EVERYDAY_VERTICES).count();
+        figures.put(&format!("{prefix}answers_over_500_vertices"), larger);
+        for kind in self.kinds.iter().collect::<BTreeSet<_>>() {
+            let waits = self.waits_ms.iter().zip(&self.kinds).filter(|(_, other)| *other == kind);
+            let waits: Vec<_> = waits.map(|(&ms, _)| ms).collect();
+            figures.waits(&format!("{prefix}{kind}_"), &waits);
+        }
+    }
+
     pub fn wrong(&self) -> usize {
         self.verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Wrong(_))).count()
+    }
+}
+
+fn kind(question: &Question) -> &'static str {
+    match question.subject {
+        Subject::Why { change: Some(ChangeKind::Flip), .. } => "flip",
+        Subject::Why { change: Some(ChangeKind::Disappear), .. } => "disappear",
+        Subject::WhyNot { .. } => "why_not",
+        _ => "other",
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use inquest_check::Cluster;
-use inquest_gateway::Remote;
+use inquest_gateway::{Remote, Token};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
@@ -17,14 +17,20 @@ const START_WAIT: Duration = Duration::from_secs(60);
 /// For its handshakes with the nodes, which start with it.
 const WARM_UP: Duration = Duration::from_secs(2);
 
-/// The process ends with the last clone.
 #[derive(Clone)]
 pub struct Gateway {
     pub remote: Remote,
-    _process: Arc<Child>,
+    /// Ends with the last clone.
+    _process: Option<Arc<Child>>,
 }
 
 impl Gateway {
+    /// One that is running, with the token in `INQUEST_TOKEN` if it needs one.
+    pub async fn at(lab: &Lab, url: &str) -> Result<Self> {
+        let token = std::env::var("INQUEST_TOKEN").ok().filter(|text| !text.is_empty());
+        Self::ready(lab, url, token.as_deref().map(Token::new).transpose()?, None).await
+    }
+
     pub async fn start(lab: &Lab) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--listen", "127.0.0.1:0", "--json", "--dir"]).arg(lab.dir.path());
@@ -34,14 +40,20 @@ impl Gateway {
         let said = lines.next_line().await?.context("the gateway did not start")?;
         let said: serde_json::Value = serde_json::from_str(&said)?;
         let url = said["url"].as_str().context("the gateway gave no URL")?;
-        let remote = Remote::new(url, None, Cluster::new(lab.rosters.clone())?)?;
+        Self::ready(lab, url, None, Some(process)).await
+    }
+
+    async fn ready(lab: &Lab, url: &str, token: Option<Token>, own: Option<Child>) -> Result<Self> {
+        let remote = Remote::new(url, token, Cluster::new(lab.rosters.clone())?)?;
         let ready = async {
             while !remote.is_ready().await {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        timeout(START_WAIT, ready).await.context("the gateway never got a fresh seal")?;
+        timeout(START_WAIT, ready)
+            .await
+            .with_context(|| format!("no gateway at {url} has a fresh seal"))?;
         sleep(WARM_UP).await;
-        Ok(Self { remote, _process: Arc::new(process) })
+        Ok(Self { remote, _process: own.map(Arc::new) })
     }
 }

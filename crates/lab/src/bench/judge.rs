@@ -1,11 +1,13 @@
 //! Whether an answer is right, by what the lab knows and the asker does not.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use inquest_check::answer::{Answer, Kind, Outcome, Status, Vertex};
 use inquest_check::{FaultKind, Question, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
 
+use super::sighting::Sighting;
 use crate::cluster::Lab;
 use crate::lies;
 use crate::orders::Usage;
@@ -35,7 +37,9 @@ pub struct Expected {
     pub carriers: Vec<NodeId>,
     /// The planted prefix or job. Inputs about it are exactly `given`, at correct nodes.
     pub topic: Option<String>,
-    pub given: HashSet<Mark>,
+    pub given: Arc<HashSet<Mark>>,
+    /// What the node held before and after. It is kept with a wrong answer, and judges nothing.
+    pub sightings: Vec<Sighting>,
 }
 
 /// A vertex, by its node, kind and tuple. Of a tuple that disappears, only the first column.
@@ -70,7 +74,7 @@ pub struct Truth {
     pub links_stall: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Condition {
     Correct,
     LiesToAskers,
@@ -109,8 +113,15 @@ impl Truth {
         self.those(|condition| matches!(condition, Condition::Correct | Condition::LiesToAskers))
     }
 
-    pub fn is_down(&self, name: &str) -> bool {
-        matches!(self.condition(name), Some(Condition::DownSince(_)))
+    pub fn down_count(&self) -> usize {
+        self.those(|condition| matches!(condition, Condition::DownSince(_))).len()
+    }
+
+    /// A line for each node that lies or is down.
+    pub fn troubles(&self) -> String {
+        let names = self.those(|it| it != Condition::Correct).into_iter();
+        let names = names.map(|node| self.rosters.latest().name(node));
+        names.map(|name| format!("{name} {:?}\n", self.nodes[&name].1)).collect()
     }
 
     pub fn liar_count(&self) -> usize {
@@ -224,7 +235,7 @@ impl Truth {
 
 impl Expected {
     /// Says what the answer lacks, if anything.
-    fn check(&self, answer: &Answer) -> Result<(), String> {
+    pub fn check(&self, answer: &Answer) -> Result<(), String> {
         let verified = || answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified);
         let mut root_causes = verified().filter(|vertex| answer.root_causes.contains(&vertex.id));
         if let Some(first) = self.any_root_cause.first()

@@ -1,5 +1,7 @@
 //! The judge must be able to say no.
 
+use std::sync::Arc;
+
 use inquest_check::answer::{Accusation, Answer, Gap, Kind, Status, Vertex};
 use inquest_check::{FaultKind, Question, Scope, Subject};
 use inquest_net::Dir;
@@ -27,7 +29,7 @@ fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
     let expected = Expected {
         any_root_cause: vec![cause.clone()],
         topic: Some("240.0.0.1/32".into()),
-        given: [cause].into(),
+        given: Arc::new([cause].into()),
         ..Expected::default()
     };
     let scope = Scope { from: Time(1), to: Time(2), lookback_ms: 0 };

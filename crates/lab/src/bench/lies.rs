@@ -1,11 +1,11 @@
 //! The workload that counts lies: told, touched by answers, and proven.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use inquest_check::answer::{Status, event_id};
-use inquest_check::{Answer, FaultKind, Question, Subject, check_file, save_evidence};
+use inquest_check::{Answer, FaultKind, Question, Subject};
 use inquest_query::Asker;
 use inquest_roster::{COPIES, NodeId, Time};
 use rand::seq::IndexedRandom;
@@ -15,6 +15,7 @@ use super::ask::{Asked, Score, Way};
 use super::figures::{ZEROS_OF_LIES, quantile};
 use super::judge::{Case, Expected, Truth};
 use super::meter::{self, Meter};
+use super::offline::{self, Checked};
 use crate::cluster::node_id;
 use crate::lies::{Kind, Told};
 use crate::orders::{Order, Report};
@@ -33,14 +34,6 @@ struct Suspect {
     told: Vec<Told>,
     /// When `status` first listed it, before any question.
     listed: Option<Time>,
-}
-
-/// The files that were checked offline.
-#[derive(Default)]
-struct Files {
-    rejected: usize,
-    evidence_kb: Vec<f64>,
-    evidence_ms: Vec<f64>,
 }
 
 impl Bench {
@@ -73,12 +66,15 @@ impl Bench {
         }
         let answers = || first.iter().chain(&second).filter_map(|it| it.answer.as_ref().ok());
         self.put_kinds(&liars, &answers().collect::<Vec<_>>());
-        let files = check_offline(&asker, &cases, &first).await?;
-        self.figures.put("evidence_files", files.evidence_kb.len());
-        self.figures.measure("evidence_most_kb", quantile(&files.evidence_kb, 1.0));
-        self.figures.measure("evidence_check_most_ms", quantile(&files.evidence_ms, 1.0));
+        let (saved, evidence) = files(&asker, &cases, &first).await?;
+        let most =
+            |of: fn(&Checked) -> f64| quantile(&Vec::from_iter(evidence.iter().map(of)), 1.0);
+        self.figures.put("evidence_files", evidence.len());
+        self.figures.measure("evidence_most_kb", most(|file| file.bytes as f64 / 1e3));
+        self.figures.measure("evidence_check_most_ms", most(|file| file.ms));
+        let rejected = saved.iter().chain(&evidence).filter(|file| file.ms.is_infinite()).count();
         let unlisted = liars.iter().filter(|liar| self.is_overdue(liar, watched_until)).count();
-        let counts = [files.rejected, differing(&first, &second), unlisted];
+        let counts = [rejected, differing(&first, &second), unlisted];
         ZEROS_OF_LIES.iter().zip(counts).for_each(|(name, count)| self.figures.put(name, count));
         self.put_scores(&cases, everyday.len(), [&first, &second]);
         Ok(())
@@ -171,7 +167,7 @@ impl Bench {
         for round in rounds {
             for (index, (case, asked)) in cases.iter().zip(round).enumerate() {
                 let score = if index < everyday { &mut planted } else { &mut aimed };
-                score.add(&self.truth, case, asked);
+                score.add(self, case, asked);
             }
         }
         planted.count_breaches(&aimed);
@@ -203,14 +199,6 @@ impl Suspect {
     }
 }
 
-impl Files {
-    fn check(&mut self, asker: &Asker, file: &str) -> f64 {
-        let started = Instant::now();
-        self.rejected += usize::from(check_file(file.as_bytes(), &asker.cluster()).is_err());
-        started.elapsed().as_secs_f64() * 1e3
-    }
-}
-
 /// When `status` first listed each liar.
 async fn watch(asker: &Asker, over: impl Fn() -> bool) -> HashMap<String, Time> {
     let mut listed = HashMap::new();
@@ -224,22 +212,20 @@ async fn watch(asker: &Asker, over: impl Fn() -> bool) -> HashMap<String, Time> 
     listed
 }
 
-/// Saves the evidence in `status`, and some answers that name a liar, and checks each file.
-async fn check_offline(asker: &Asker, cases: &[Case], answers: &[Asked]) -> Result<Files> {
-    let (mut files, mut evidence) = (Files::default(), asker.status().await?.evidence);
+/// The checks of some saved answers that name a liar, and of their evidence and that in `status`.
+async fn files(
+    asker: &Asker,
+    cases: &[Case],
+    answers: &[Asked],
+) -> Result<(Vec<Checked>, Vec<Checked>)> {
+    let (mut saved, mut evidence) = (Vec::new(), asker.status().await?.evidence);
     let names = |asked: &Asked| asked.answer.as_ref().is_ok_and(Answer::names_a_liar);
     for (case, _) in cases.iter().zip(answers).rev().filter(|(_, it)| names(it)).take(MAX_SAVED) {
-        let inquiry = asker.ask(case.question.clone()).await?;
-        files.check(asker, &asker.save(&inquiry.answer, &inquiry.proof()));
+        let (inquiry, checked) = offline::answer(asker, &case.question).await?;
+        saved.push(checked);
         evidence.extend(inquiry.evidence);
     }
-    for piece in evidence {
-        let file = save_evidence(&piece, &asker.cluster()).unwrap_or_default();
-        let ms = files.check(asker, &file);
-        files.evidence_ms.push(ms);
-        files.evidence_kb.push(file.len() as f64 / 1e3);
-    }
-    Ok(files)
+    Ok((saved, evidence.iter().map(|piece| offline::evidence(asker, piece)).collect()))
 }
 
 /// How many questions got two complete answers with different digests.

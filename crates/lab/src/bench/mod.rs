@@ -1,6 +1,7 @@
 //! `inquest lab bench`: plant causes, ask about them on a schedule, and judge every answer.
 
 mod ask;
+mod everyday;
 mod figures;
 mod gateway;
 mod judge;
@@ -8,13 +9,17 @@ mod judge;
 mod judge_tests;
 mod lies;
 mod meter;
+mod offline;
 mod old;
 mod options;
 mod plant;
 mod probes;
 mod published;
+mod region;
 mod shapes;
+mod sighting;
 mod workloads;
+mod wrong;
 
 use std::time::{Duration, Instant};
 
@@ -26,6 +31,7 @@ use judge::Truth;
 pub use options::{Options, Workload};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
+use wrong::WrongAnswers;
 
 use crate::cluster::{self, Blueprint, Lab, Site};
 use crate::load::prefix_count;
@@ -52,7 +58,7 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
             "a running cluster has its own liars and prefixes; add --nodes for a new one"
         );
         let usage = meter::usage(&lab).await;
-        return Bench::new(lab, options, seed, &usage)?.run().await;
+        return Bench::new(dir, lab, options, seed, &usage)?.run().await;
     }
 
     let nodes = options.own_nodes();
@@ -73,11 +79,11 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
             let lies = |node| lab.plan.liars.get(&node).copied().into_iter().collect();
             let usage = (0..nodes).map(|node| Some(Usage { lies: lies(node), ..Usage::default() }));
             let usage: Vec<_> = usage.collect();
-            return Bench::new(lab, options, seed, &usage)?.run().await;
+            return Bench::new(dir, lab, options, seed, &usage)?.run().await;
         }
         lab.bring_up().await?;
         let usage = meter::usage(&lab).await;
-        Bench::new(lab, options, seed, &usage)?.run().await
+        Bench::new(dir, lab, options, seed, &usage)?.run().await
     })
     .await
 }
@@ -93,11 +99,20 @@ struct Bench {
     filled: Option<Instant>,
     /// While this is set, causes are planted in it rather than in the running cluster.
     past: Mutex<Option<Past>>,
+    /// The share of planted changes that a liar or an outage kept from happening.
+    spoiled_percent: f64,
+    wrong: WrongAnswers,
     figures: Figures,
 }
 
 impl Bench {
-    fn new(lab: Lab, options: Options, seed: u64, usage: &[Option<Usage>]) -> Result<Self> {
+    fn new(
+        dir: &Dir,
+        lab: Lab,
+        options: Options,
+        seed: u64,
+        usage: &[Option<Usage>],
+    ) -> Result<Self> {
         let standard =
             ["route", "deny", "done"].map(|name| lab.program.table_named(name).is_some());
         ensure!(standard == [true; 3], "benchmarks need a cluster with the standard program");
@@ -114,6 +129,8 @@ impl Bench {
             rate,
             filled: None,
             past: Mutex::new(None),
+            spoiled_percent: 0.0,
+            wrong: WrongAnswers::under(dir.path(), seed),
             figures,
         })
     }
@@ -127,6 +144,7 @@ impl Bench {
         if self.options.workload != Workload::Lies {
             figures.put("liars", self.truth.liar_count());
         }
+        figures.put("nodes_down_at_start", self.truth.down_count());
         figures.put("asked_events_per_node_s", rate);
         figures.put("prefixes", if rate > 0 { prefix_count(&self.lab.plan, rate) } else { 0 });
         figures.put("added_round_trip_ms", self.options.round_trip_ms());

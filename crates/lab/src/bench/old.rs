@@ -76,9 +76,8 @@ impl Bench {
     /// Each question has an asker of its own, or the asker's cache would spare the disks.
     async fn ask_cold(&self, cases: &[Case]) -> Result<Score> {
         let lab = warmed(&self.lab, self.options.round_trip_ms()).await?;
-        let cases = cases.iter().cycle().take(self.options.questions());
         let mut ways = Vec::new();
-        for case in cases.clone() {
+        for case in cases {
             ways.push((Way::fresh(&lab).await?, case));
         }
         uncache_all(self.lab.dir.path())?;
@@ -88,7 +87,7 @@ impl Bench {
             way.on_schedule([case], gap).await
         });
         let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
-        Ok(Score::of(&self.truth, cases, &answers))
+        Ok(Score::of(self, cases, &answers))
     }
 }
 

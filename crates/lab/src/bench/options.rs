@@ -1,5 +1,4 @@
-//! The flags of `inquest lab bench`. Figures are compared across versions, so a default never
-//! changes and never depends on the machine.
+//! The flags of `inquest lab bench`. No default depends on the machine.
 
 use std::fmt;
 
@@ -41,19 +40,15 @@ pub struct Options {
     /// everyday: run the command line for each question, with nothing warm
     #[arg(long, conflicts_with = "round_trip_ms")]
     pub cold: bool,
-    /// everyday: ask through an `inquest serve` process over HTTP, and check its proofs again here
-    #[arg(long, conflicts_with_all = ["cold", "round_trip_ms"])]
-    pub gateway: bool,
-    /// everyday: make routes disappear by filters nearby. The chase after a withdrawal, which is
-    /// the default, often makes an answer of thousands of vertices
+    /// everyday: ask over HTTP, and check each proof again here. With no URL, starts `inquest serve`
+    #[arg(long, value_name = "URL", conflicts_with_all = ["cold", "round_trip_ms"])]
+    pub gateway: Option<Option<String>>,
+    /// everyday: let every node chase each withdrawal, which makes answers of thousands of vertices
     #[arg(long)]
-    pub small: bool,
+    pub unbounded: bool,
     /// wide, deep: also estimate the published approach, which replays a log for each vertex
     #[arg(long)]
     pub published: bool,
-    /// everyday: ask only about flips and filters
-    #[arg(long, conflicts_with = "small")]
-    pub no_disappearances: bool,
     /// everyday: kill every node of one machine during a burst
     #[arg(long)]
     pub kill_machine: bool,

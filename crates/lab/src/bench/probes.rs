@@ -41,7 +41,7 @@ impl Bench {
         let writes = (0..).zip(&mut probes).map(async |(index, probe)| {
             let due = started + Duration::from_secs(1) * index / PROBES_PER_S;
             sleep_until(due).await;
-            let written = this.write(std::slice::from_mut(&mut probe.plot)).await;
+            let written = this.write([&mut probe.plot]).await;
             written.map_or(f64::INFINITY, |_| due.elapsed().as_secs_f64() * 1e3)
         });
         let ended = async {
@@ -75,7 +75,7 @@ impl Bench {
             let name = self.lab.name(victim);
             eprintln!("killing {name} just after a confirmed write");
             let mut probe = self.probes(1, Some(victim)).await?.remove(0);
-            self.write(std::slice::from_mut(&mut probe.plot)).await?;
+            self.write([&mut probe.plot]).await?;
             probes.push(probe);
             let wipe = |data: &Path| {
                 if self.options.wipe { std::fs::remove_dir_all(data) } else { Ok(()) }
@@ -139,7 +139,8 @@ impl Bench {
             let distant = correct.iter().copied().max_by_key(|&node| path(node).len());
             for node in [*origin, distant.unwrap_or(*origin)] {
                 let subject = Subject::Why { node, pattern: pattern.clone(), change: None };
-                let mut expected = plot.expect(Vec::new(), path(node), node);
+                let mut expected =
+                    plot.expect(Vec::new(), path(node), routes[node.index()].as_ref());
                 expected.vertices.push(cause.clone());
                 cases.push(Case { question: Question { subject, scope }, expected });
             }
@@ -149,7 +150,7 @@ impl Bench {
 
         let (mut score, mut delays_ms, mut lost) = (Score::default(), Vec::new(), 0);
         for (index, (case, asked)) in cases.iter().zip(&answers).enumerate() {
-            let verdict = score.add(&self.truth, case, asked);
+            let verdict = score.add(self, case, asked);
             let Ok(answer) = &asked.answer else { continue };
             let at_origin = index % 2 == 0;
             lost += u64::from(at_origin && answer.complete && answer.root.is_none());

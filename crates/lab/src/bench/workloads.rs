@@ -1,10 +1,10 @@
 //! The workloads that time questions.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use inquest_check::answer::Kind;
-use inquest_check::{Question, Subject, check_file};
+use inquest_check::{Question, Subject};
 use inquest_query::Asker;
 use inquest_roster::{NodeId, Time};
 use rand::seq::SliceRandom;
@@ -15,7 +15,7 @@ use super::gateway::Gateway;
 use super::judge::{Case, Expected, Mark};
 use super::meter::Meter;
 use super::options::{Shape, Workload};
-use super::shapes;
+use super::{offline, shapes};
 use crate::cluster::Lab;
 use crate::load::BURST_PERIOD_S;
 use crate::workflow::Workflow;
@@ -25,17 +25,15 @@ impl Bench {
         self.start_load().await?;
         let cases = self.plant_everyday().await?;
         self.steady_load().await?;
-        let way = match self.options.cold {
-            true => Way::Cold(self.lab.clone()),
-            false if self.options.gateway => Way::Through(Gateway::start(&self.lab).await?),
-            false => Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?,
+        let way = match &self.options.gateway {
+            Some(Some(url)) => Way::Through(Gateway::at(&self.lab, url).await?),
+            Some(None) => Way::Through(Gateway::start(&self.lab).await?),
+            None if self.options.cold => Way::Cold(self.lab.clone()),
+            None => Way::fresh(&warmed(&self.lab, self.options.round_trip_ms()).await?).await?,
         };
-        let count = self.options.questions();
-        let cases: Vec<_> = cases.iter().cycle().take(count).collect();
-        eprintln!("asking {count} questions");
+        eprintln!("asking {} questions", cases.len());
         let meter = Meter::start(&self.lab, self.notaries()).await;
-        let asking =
-            way.on_schedule(cases.iter().copied(), Duration::from_secs(1) / self.options.qps);
+        let asking = way.on_schedule(&cases, Duration::from_secs(1) / self.options.qps);
         let (answers, killed) = tokio::join!(asking, self.kill_machine());
         if let Some((nodes, time)) = killed? {
             self.truth.goes_down(&nodes, time);
@@ -44,8 +42,10 @@ impl Bench {
         let cpu_us = meter.finish(&mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
-        let score = Score::of(&self.truth, cases, &answers);
+        let score = Score::of(self, &cases, &answers);
         score.put_zeros(&mut self.figures);
+        self.figures.measure("planted_changes_spoiled_percent", self.spoiled_percent);
+        score.put_mix("", &mut self.figures);
         score.put_answers("", &mut self.figures);
         Ok(())
     }
@@ -104,11 +104,12 @@ impl Bench {
         let cpu_us = meter.finish(&mut self.figures).await;
         self.figures.measure("cpu_us_per_event", cpu_us);
 
-        self.check_offline(case).await?;
+        self.put_offline(case).await?;
 
         large.count_breaches(&small);
         large.put_zeros(&mut self.figures);
         if crowded {
+            small.put_mix("everyday_", &mut self.figures);
             small.put_answers("everyday_", &mut self.figures);
         }
         self.figures.put("at_once", self.options.at_once);
@@ -123,21 +124,20 @@ impl Bench {
             let ways = futures::future::try_join_all(ways).await?;
             let asking = ways.iter().map(async |way| way.on_schedule([case], Duration::ZERO).await);
             for asked in futures::future::join_all(asking).await.iter().flatten() {
-                score.add(&self.truth, case, asked);
+                score.add(self, case, asked);
             }
         }
         Ok(score)
     }
 
     /// Saves one more answer, and times the check of that file.
-    async fn check_offline(&mut self, case: &Case) -> Result<()> {
+    async fn put_offline(&mut self, case: &Case) -> Result<()> {
         let asker = Asker::open(&self.lab.dir)?;
-        let Ok(inquiry) = asker.ask(case.question.clone()).await else { return Ok(()) };
-        let (file, started) = (asker.save(&inquiry.answer, &inquiry.proof()), Instant::now());
-        let checked = check_file(file.as_bytes(), &asker.cluster());
-        let ms = checked.map_or(f64::INFINITY, |_| started.elapsed().as_secs_f64() * 1e3);
-        self.figures.measure("saved_answer_mb", file.len() as f64 / 1e6);
-        self.figures.measure("offline_check_ms", ms);
+        let Ok((inquiry, file)) = offline::answer(&asker, &case.question).await else {
+            return Ok(());
+        };
+        self.figures.measure("saved_answer_mb", file.bytes as f64 / 1e6);
+        self.figures.measure("offline_check_ms", file.ms);
         if self.options.published {
             self.estimate_published(&inquiry.answer).await?;
         }
@@ -154,7 +154,7 @@ impl Bench {
         let (cases, gap) = (cases.iter().cycle(), Duration::from_secs(1) / self.options.qps);
         let answers =
             Way::fresh(lab).await?.on_schedule(cases.clone().take_while(|_| !over()), gap).await;
-        Ok(Score::of(&self.truth, cases, &answers))
+        Ok(Score::of(self, cases, &answers))
     }
 
     /// Why the last task's output exists: every task's `finish` must be verified.

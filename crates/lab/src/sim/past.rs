@@ -3,6 +3,7 @@
 //! Weeks cannot be simulated second by second, so the fleet runs for a while each day, at its usual
 //! timing, and is switched off in between.
 
+use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,12 +13,15 @@ use inquest_check::Cluster;
 use inquest_net::{Change, read_key};
 use inquest_roster::{NodeId, Time};
 use inquest_store::Disk;
+use ipnet::IpNet;
 
 use super::host::Host;
 use super::network::Network;
 use super::world::World;
 use crate::cluster::Lab;
 use crate::load::Load;
+use crate::oracle::Route;
+use crate::orders::as_route;
 use crate::seeded;
 
 const STEP_MS: u64 = 250;
@@ -59,6 +63,11 @@ impl Past {
     pub fn write(&mut self, node: NodeId, changes: Vec<Change>) {
         self.world.host(node).application.write(changes, false);
         self.world.wake_application(node);
+    }
+
+    pub fn routes(&self, node: NodeId) -> HashMap<IpNet, Route> {
+        let held = self.world.hosts[node.index()].application.held.values();
+        held.filter_map(|tuple| as_route(&self.lab.program, tuple)).collect()
     }
 
     /// Runs the load for `ms`.
