@@ -178,7 +178,9 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
     let late = |_| {
         Refusal::Unconfirmed(match &app.0.status.borrow().waiting_for {
             Some(awaited) => format!("the node is waiting for {awaited}"),
-            None => format!("too few witnesses took a copy in {seconds} s"),
+            None => {
+                format!("in {seconds} s it was neither sealed nor copied by all three witnesses")
+            }
         })
     };
     let applied = timeout(WRITE_TIMEOUT, ticket.confirmed()).await.map_err(late)??;

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::{Certified, Claim, Cluster, Evidence, FaultKind};
-use inquest_log::Batch;
+use inquest_log::{Batch, Log};
 use inquest_proto::{
-    Config, Honest, Input, LinkMessage, Machine, Message, Node, Now, Output, Phase, Role, Status,
-    Tuning, Write,
+    Config, Honest, Input, LinkMessage, Machine, Message, Node, Now, Outcome, Output, Phase, Role,
+    Status, Tuning, Write,
 };
 use inquest_roster::{Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
+use inquest_rules::Tuple;
 use inquest_store::MemoryDisk;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const NODES: usize = 7;
+const NODES: usize = 10;
 /// The two processes of node 0.
 const TWINS: [usize; 2] = [0, NODES];
 
@@ -29,6 +30,15 @@ struct Site {
     evidence: Vec<Evidence>,
     /// All that node 0 has signed for its peers.
     batches: Vec<Batch>,
+    /// The prefix in each write to node 0, and the writes that were confirmed.
+    written: BTreeMap<u64, Tuple>,
+    confirmed: Vec<u64>,
+    /// These processes and the rest cannot reach each other.
+    apart: Vec<usize>,
+    paused: Option<usize>,
+    /// Nothing that this one says about seals arrives.
+    unheard: Option<usize>,
+    write_every_ms: u64,
 }
 
 #[test]
@@ -60,6 +70,41 @@ fn one_twin_yields_and_neither_is_called_a_liar() {
         site.run(20_000);
         assert_eq!(site.recording(), [NODES - recording[0]], "seed {seed}");
         site.assert_no_liar(NODES - recording[0]);
+        site.assert_nothing_confirmed_is_lost(NODES - recording[0]);
+    }
+}
+
+/// The original reaches its witnesses and no notary, so the twin must win.
+#[test]
+fn a_twin_that_starts_among_urgent_writes_loses_none_of_them() {
+    for seed in 0..3 {
+        let mut site = Site::running(seed);
+        site.unheard = Some(0);
+        site.start(NODES, &MemoryDisk::new(seed));
+        site.run(4_000);
+        site.paused = Some(0);
+        site.run(3_000);
+        assert!(site.recording().contains(&NODES), "seed {seed}");
+        (site.unheard, site.paused) = (None, None);
+        site.run(3_000);
+        site.assert_one_goes_on_with_all_that_was_confirmed();
+    }
+}
+
+/// The original is cut off with spares only, with one of its witnesses, or with two, or is paused.
+#[test]
+fn a_replaced_node_whose_old_self_returns_loses_no_confirmed_write() {
+    for (seed, apart) in (0..).zip([&[0, 7, 8, 9][..], &[0, 1, 8, 9], &[0, 1, 2, 9], &[]]) {
+        let mut site = Site::running(seed);
+        (site.apart, site.paused) = (apart.to_vec(), apart.is_empty().then_some(0));
+        site.run(5_000);
+        site.start(NODES, &MemoryDisk::new(seed));
+        site.write_every_ms = 500;
+        site.run(if apart.contains(&2) { 36_000 } else { 6_000 });
+        assert!(site.recording().contains(&NODES), "seed {seed}");
+        (site.apart, site.paused, site.write_every_ms) = (Vec::new(), None, 50);
+        site.run(4_000);
+        site.assert_one_goes_on_with_all_that_was_confirmed();
     }
 }
 
@@ -84,7 +129,24 @@ impl Site {
             seal: None,
             evidence: Vec::new(),
             batches: Vec::new(),
+            written: BTreeMap::new(),
+            confirmed: Vec::new(),
+            apart: Vec::new(),
+            paused: None,
+            unheard: None,
+            write_every_ms: 300,
         }
+    }
+
+    /// Node 0 is confirming a write every 50 ms.
+    fn running(seed: u64) -> Self {
+        let mut site = Self::new(seed);
+        (0..NODES).for_each(|index| site.start(index, &MemoryDisk::new(seed)));
+        site.run(2_000);
+        site.write_every_ms = 50;
+        let ms = site.random.random_range(1_000..2_000);
+        site.run(ms);
+        site
     }
 
     fn start(&mut self, index: usize, disk: &MemoryDisk) {
@@ -107,10 +169,11 @@ impl Site {
 
     fn write(&mut self, index: usize, text: &str) {
         let tuple = self.cluster.latest_program().parse_tuple(text, self.cluster.roster());
-        let tuples = vec![(tuple.unwrap(), true)];
+        let (id, tuple, urgent) = (self.sent, tuple.unwrap(), self.write_every_ms < 300);
+        self.written.extend(TWINS.contains(&index).then(|| (id, tuple.clone())));
         self.post(
             index,
-            Input::Write(Write { id: self.sent, tuples, author: None, urgent: false }),
+            Input::Write(Write { id, tuples: vec![(tuple, true)], author: None, urgent }),
         );
     }
 
@@ -118,10 +181,11 @@ impl Site {
     fn run(&mut self, ms: u64) {
         for _ in 0..ms / 10 {
             self.now = self.now.plus_ms(10);
-            for twin in
-                TWINS.into_iter().filter(|_| self.now.0.is_multiple_of(300)).collect::<Vec<_>>()
-            {
-                self.write(twin, &format!("originate(10.{twin}.{}.0/24)", self.now.0 / 300 % 256));
+            if self.now.0.is_multiple_of(self.write_every_ms) {
+                let [.., high, low] = (self.now.0 / 10).to_be_bytes();
+                TWINS
+                    .iter()
+                    .for_each(|&it| self.write(it, &format!("originate(10.{it}.{high}.{low}/32)")));
             }
             while let Some(flight) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
                 let (index, input) = flight.remove();
@@ -135,6 +199,9 @@ impl Site {
 
     fn drive(&mut self, index: usize, role: Role, input: Input) {
         let Some((node, _)) = self.processes.get_mut(&index) else { return };
+        if self.paused == Some(index) {
+            return;
+        }
         let machine: &mut dyn Machine = match role {
             Role::Owner => &mut *node.owner,
             Role::Witness => &mut *node.witness,
@@ -151,6 +218,9 @@ impl Site {
                 Output::Local(input) => self.post(index, input),
                 Output::Status(status) => self.processes.get_mut(&index).unwrap().1 = *status,
                 Output::Seal(seal) => self.seal = Some(seal),
+                Output::Written { id, outcome: Outcome::Confirmed { .. } } => {
+                    self.confirmed.push(id)
+                }
                 Output::Evidence(evidence) => self.evidence.push(*evidence),
                 _ => {}
             }
@@ -163,8 +233,14 @@ impl Site {
         if let (NodeId(0), Message::Link(LinkMessage::Batch(envelope))) = (from, &message) {
             self.batches.push(envelope.batch.clone());
         }
+        if self.unheard == Some(index) && matches!(message, Message::Seal(_)) {
+            return;
+        }
         let hears = |&other: &usize| node_of(other) == to && (to != from || other == index);
-        for other in (0..=NODES).filter(hears) {
+        let side = |index: &usize| self.apart.contains(index);
+        let reached: Vec<_> =
+            (0..=NODES).filter(|it| hears(it) && side(it) == side(&index)).collect();
+        for other in reached {
             self.post(other, Input::Message { from, message: message.clone() });
         }
     }
@@ -173,6 +249,27 @@ impl Site {
         self.sent += 1;
         let arrival = self.now.plus_ms(self.random.random_range(0..20));
         self.flying.insert((arrival, self.sent), (index, input));
+    }
+
+    fn assert_one_goes_on_with_all_that_was_confirmed(&mut self) {
+        let [survivor] = self.recording()[..] else { panic!("{:?} record", self.recording()) };
+        self.assert_nothing_confirmed_is_lost(survivor);
+    }
+
+    fn assert_nothing_confirmed_is_lost(&mut self, keeper: usize) {
+        let confirmed = self.confirmed.clone();
+        self.run(3_000);
+        assert!(confirmed.len() > 10 && self.confirmed.len() > confirmed.len());
+        self.post(1, Input::WantSeal);
+        self.run(200);
+        let head = self.seal.as_ref().unwrap().row(NodeId(0)).unwrap().head.body;
+        let pages = self.processes[&keeper].0.shelf.pages(NodeId(0)).unwrap();
+        let log = Log::new(&head, &pages);
+        let records = (0..head.blocks).flat_map(|number| log.open(number).unwrap().records);
+        let logged: Vec<_> =
+            records.filter_map(|it| Some(it.entry.event()?.tuple.clone())).collect();
+        let tuples = confirmed.iter().filter_map(|id| self.written.get(id));
+        assert_eq!(tuples.filter(|tuple| !logged.contains(tuple)).count(), 0, "writes are lost");
     }
 
     /// Holds every commitment of either twin against the sealed log, as `keeper` has it.

@@ -48,7 +48,10 @@ struct State {
     newly_damaged: Vec<u64>,
     keepers: Vec<NodeId>,
     aside: aside::Aside,
+    claimed: u64,
 }
+
+const CLAIM_FILE: &str = "claim";
 
 impl LogStore {
     /// Reads the list of files and the last block, whatever the length of the log.
@@ -56,7 +59,9 @@ impl LogStore {
         let names = folder.list()?;
         let segments = names.iter().filter_map(|name| name.strip_suffix(".blocks")?.parse().ok());
         let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
-        let state = State { segments, aside: aside::load(&folder)?, ..State::default() };
+        let claim = folder.load(CLAIM_FILE)?.and_then(|bytes| bytes.try_into().ok());
+        let claimed = claim.map_or(0, u64::from_le_bytes);
+        let state = State { segments, claimed, aside: aside::load(&folder)?, ..State::default() };
         let (writing, state) = (Mutex::new(()), Mutex::new(state));
         let store = Self(Arc::new(Shared { owner, folder, caches, writing, state }));
         store.find_tail()?;
@@ -104,6 +109,21 @@ impl LogStore {
     /// Kept in memory only: after a restart, the seal and the owner say it again.
     pub fn set_keepers(&self, keepers: Vec<NodeId>) {
         self.0.state.lock().keepers = keepers;
+    }
+
+    /// The most that has been passed to [`LogStore::claim`].
+    pub fn claimed(&self) -> u64 {
+        self.0.state.lock().claimed
+    }
+
+    /// Notes durably that a process means to continue the log after this many blocks.
+    pub fn claim(&self, blocks: u64) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        if blocks > self.claimed() {
+            self.0.folder.save(CLAIM_FILE, &blocks.to_le_bytes())?;
+            self.0.state.lock().claimed = blocks;
+        }
+        Ok(())
     }
 
     /// The file for a block, if there is one.

@@ -5,3 +5,4 @@ mod evidence;
 mod mistakes;
 mod roster;
 mod site;
+mod twins;

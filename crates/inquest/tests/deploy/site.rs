@@ -102,6 +102,22 @@ impl Site {
 
     pub fn start(&mut self, name: &str) {
         self.configure(name);
+        self.spawn(name);
+    }
+
+    /// Starts `name` a second time, as the process `twin`, with an empty folder and another port.
+    pub fn start_twin(&mut self, name: &str, twin: &str) {
+        let config = format!(
+            "name = '{name}'\nroster = '{name}.json'\nkey = 'keys/{name}.key'\n\
+             data = 'nodes/{twin}'\nsocket = 'sockets/{twin}'\nlisten = '{}'\n",
+            self.free_address()
+        );
+        fs::write(self.path(&format!("{twin}.toml")), config).unwrap();
+        self.spawn(twin);
+        eventually("its socket", || UnixStream::connect(self.dir.socket_path(twin)).is_ok());
+    }
+
+    fn spawn(&mut self, name: &str) {
         let log = File::options().append(true).create(true).open(self.path(&format!("{name}.log")));
         let mut command = self.command(&["node", "--config", &format!("{name}.toml")]);
         let process = command.stderr(log.unwrap()).spawn().unwrap();
@@ -184,7 +200,11 @@ impl Site {
 
     /// Connects to the node's application stream.
     pub fn attach(&self, name: &str) -> Stream {
-        let socket = UnixStream::connect(self.dir.socket_path(name)).unwrap();
+        self.attach_as(name, name)
+    }
+
+    pub fn attach_as(&self, process: &str, name: &str) -> Stream {
+        let socket = UnixStream::connect(self.dir.socket_path(process)).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let mut stream = Stream(BufReader::new(socket));
         assert_eq!(stream.receive(), json!({"type": "hello", "protocol": 1, "node": name}));
@@ -251,9 +271,13 @@ impl Stream {
 
     /// `null` at the end of the stream.
     pub fn receive(&mut self) -> Value {
+        self.try_receive().unwrap()
+    }
+
+    pub fn try_receive(&mut self) -> std::io::Result<Value> {
         let mut line = String::new();
-        self.0.read_line(&mut line).unwrap();
-        if line.is_empty() { Value::Null } else { serde_json::from_str(&line).unwrap() }
+        self.0.read_line(&mut line)?;
+        Ok(if line.is_empty() { Value::Null } else { serde_json::from_str(&line).unwrap() })
     }
 }
 

@@ -21,7 +21,7 @@ impl Story for BadWitness {
         // It keeps half of the logs, so that it has something to serve badly.
         let discards = plot.aim.to.map_or(from.0 % 2 == 0, |to| to == *from);
         if discards {
-            let holding = Holding { head: offer.head, from: 0, complete: true };
+            let holding = Holding { head: offer.head, from: 0, complete: true, claimed: 0 };
             out.push(Output::Send {
                 to: *from,
                 message: Message::Copy(CopyMessage::Holding(holding)),

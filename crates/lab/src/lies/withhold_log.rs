@@ -15,7 +15,7 @@ impl Story for WithholdLog {
                 Output::Send { to, .. } if !plot.aim.reaches(to) => out.push(output),
                 // It tells itself that the witness has the block.
                 Output::Send { to, message: Message::Copy(CopyMessage::Offer(offer)) } => {
-                    let holding = Holding { head: offer.head, from: 0, complete: true };
+                    let holding = Holding { head: offer.head, from: 0, complete: true, claimed: 0 };
                     let message = Message::Copy(CopyMessage::Holding(holding));
                     out.push(Output::Local(Input::Message { from: to, message }));
                     plot.told();

@@ -25,6 +25,10 @@ pub enum CopyMessage {
     /// "How much of my log do you have?" Anyone may ask anyone.
     AskTail,
     Tail(Option<Signed<Head>>),
+    /// "I am starting, and will go on from this many blocks."
+    Claim(u64),
+    /// "I have stored that claim, and my copy ends here."
+    Claimed(u64, Option<Signed<Head>>),
     /// "Show me this page of my log."
     Challenge(PageId),
     Sample(Option<Packed>),
@@ -59,6 +63,8 @@ pub struct Holding {
     pub from: u64,
     /// Whether there is no older block left to fetch.
     pub complete: bool,
+    /// The most blocks that any starting process has [claimed](CopyMessage::Claim).
+    pub claimed: u64,
 }
 
 /// Asks for the block of `owner`'s log that ends in `head`, and for those before it.
@@ -77,6 +83,7 @@ impl CopyMessage {
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
+            Self::Claimed(..) => true,
             Self::Fetched(fetch, _) => fetch.recovering,
             _ => false,
         }

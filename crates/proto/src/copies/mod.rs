@@ -15,5 +15,5 @@ mod witness;
 pub use audits::{Audits, Grown};
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox};
 pub use recovery::{Recovery, Resume};
-pub use replicator::{Confirmed, Replicator};
+pub use replicator::{Copied, Replicator};
 pub use witness::{Witness, WitnessOutput};

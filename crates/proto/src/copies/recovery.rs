@@ -1,9 +1,11 @@
 //! Coming back: a starting node cannot know that its disk is current.
 //!
 //! It learns its sealed head, asks its witnesses for their tails, and takes the longest log that
-//! extends the sealed head and that can still be had back to a snapshot. Older blocks are left to
-//! the node's [`Witness`](super::Witness), which fills gaps in the background.
+//! extends the sealed head and that can still be had back to a snapshot. Then it claims that
+//! log. Older blocks are left to the node's [`Witness`](super::Witness), which fills gaps in
+//! the background.
 
+mod claim;
 mod descent;
 
 use std::cmp::Reverse;
@@ -15,6 +17,7 @@ use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_store::LogStore;
 
 use super::{CopyMessage, Outbox};
+use claim::Claim;
 use descent::{Descent, Progress};
 
 const ASK_EVERY_MS: u64 = 250;
@@ -47,7 +50,10 @@ pub struct Recovery {
     next_ask: Time,
     /// The heads still to try after the current one, the best last.
     candidates: Vec<Head>,
+    /// How many blocks each answer had when the candidates were listed.
+    considered: BTreeMap<NodeId, u64>,
     descent: Option<Descent>,
+    claim: Option<Claim>,
     failed_rounds: u32,
     next_round: Time,
     trouble: Option<String>,
@@ -72,6 +78,8 @@ struct Sealed {
     roster_version: u32,
     holders: Vec<NodeId>,
     since: Time,
+    /// Whether the disk had every sealed head of this recovery without fetching it.
+    on_disk: bool,
 }
 
 impl Recovery {
@@ -85,7 +93,9 @@ impl Recovery {
             tails: BTreeMap::new(),
             next_ask: Time(0),
             candidates: Vec::new(),
+            considered: BTreeMap::new(),
             descent: None,
+            claim: None,
             failed_rounds: 0,
             next_round: Time(0),
             trouble: None,
@@ -103,8 +113,10 @@ impl Recovery {
         holders.retain(|&node| self.rosters.latest().is_active(node));
         let since = self.sealed.as_ref().map_or(now, |known| known.since);
         let roster_version = row.map_or(0, |row| row.head.roster_version);
-        self.sealed = Some(Sealed { head, roster_version, holders, since });
-        (self.descent, self.resume, self.next_ask) = (None, None, now);
+        let on_disk =
+            self.sealed.as_ref().is_none_or(|known| known.on_disk) && self.store.has(&head);
+        self.sealed = Some(Sealed { head, roster_version, holders, since, on_disk });
+        (self.descent, self.claim, self.resume, self.next_ask) = (None, None, None, now);
         self.tick(now, out);
     }
 
@@ -115,12 +127,10 @@ impl Recovery {
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, out: &mut Outbox) {
         match (message, &mut self.descent) {
-            (CopyMessage::Tail(tail), _) => {
-                let me = self.store.owner();
-                let tail =
-                    tail.filter(|head| head.signer == me && head.verify(&self.rosters).is_ok());
-                self.tails.insert(from, tail);
+            (CopyMessage::Tail(tail), _) if self.claim.is_none() => {
+                self.tails.insert(from, self.genuine(tail));
             }
+            (CopyMessage::Claimed(blocks, tail), _) => self.claimed(from, blocks, tail),
             (CopyMessage::Fetched(fetch, blocks), Some(descent)) => {
                 descent.fetched(&self.rosters, from, fetch, blocks);
             }
@@ -136,20 +146,26 @@ impl Recovery {
         if now >= self.next_ask {
             self.ask(now, out);
         }
-        if self.descent.is_none() && now >= self.next_round && self.has_heard_enough(now) {
+        let idle = self.descent.is_none() && self.claim.is_none();
+        if idle && now >= self.next_round && self.has_heard_enough(now) {
             self.candidates = self.candidates();
-            self.try_next(now);
+            self.considered = self.shown().map(|(node, tail)| (node, tail.blocks)).collect();
+            self.try_next(now, out);
         }
         while let Some(descent) = &mut self.descent {
             match descent.advance(now, &self.store, out) {
                 Ok(Progress::Waiting) => break,
-                Ok(Progress::Failed) => self.try_next(now),
-                Ok(Progress::Stored(resume)) => (self.descent, self.resume) = (None, Some(resume)),
+                Ok(Progress::Failed) => self.try_next(now, out),
+                Ok(Progress::Stored(resume)) => self.begin_claim(now, resume, out),
                 Err(error) => {
                     self.trouble = Some(error.to_string());
                     (self.descent, self.next_round) = (None, now.plus_ms(1_000));
                 }
             }
+        }
+        self.resume = self.claim.as_ref().filter(|it| self.is_safe(now, it)).map(|it| it.resume);
+        if self.resume.is_some_and(|resume| resume.lost) {
+            tracing::error!("no copy of this node's log can be found; its state starts empty");
         }
     }
 
@@ -179,6 +195,9 @@ impl Recovery {
 
     fn ask(&mut self, now: Time, out: &mut Outbox) {
         self.next_ask = now.plus_ms(ASK_EVERY_MS);
+        if let Some(claim) = &self.claim {
+            return claim.ask(out);
+        }
         let Some(sealed) = &self.sealed else { return };
         let mut asked = self.line(if self.failed_rounds == 0 { FIRST_ASKED } else { MOST_ASKED });
         asked.extend(&sealed.holders);
@@ -195,17 +214,63 @@ impl Recovery {
     /// A confirmed block is with all three witnesses, so of any two answers, one has it even if
     /// the other is a lie.
     fn has_heard_enough(&self, now: Time) -> bool {
+        let since = self.sealed.as_ref().map(|sealed| sealed.since);
+        since.is_some_and(|since| {
+            self.has_waited(now, since, |node| !self.tails.contains_key(&node))
+        })
+    }
+
+    /// Nobody has been promised anything of a log with no blocks.
+    fn is_safe(&self, now: Time, claim: &Claim) -> bool {
+        claim.resume.head.blocks == 0
+            || claim.is_answered()
+            || (claim.is_overdue(now)
+                && self.has_waited(now, claim.since, |node| claim.awaits(node)))
+    }
+
+    fn has_waited(&self, now: Time, since: Time, is_silent: impl Fn(NodeId) -> bool) -> bool {
         let Some(sealed) = &self.sealed else { return false };
         let holders = sealed.holders.iter().take(COPIES);
         let has_waited = self.sealing_since.is_some_and(|at| now.ms_since(at) >= CURRENT_DISK_MS);
-        let patience_ms = match holders.filter(|node| !self.tails.contains_key(node)).count() {
+        let patience_ms = match holders.filter(|&&node| is_silent(node)).count() {
             0 => 0,
             1 => LAST_WITNESS_MS,
             _ if sealed.head.blocks == 0 => CURRENT_DISK_MS,
-            _ if has_waited && self.store.has(&sealed.head) => 0,
+            _ if has_waited && sealed.on_disk => 0,
             _ => STALE_DISK_MS,
         };
-        now.ms_since(sealed.since) >= patience_ms
+        now.ms_since(since) >= patience_ms
+    }
+
+    fn genuine(&self, tail: Option<Signed<Head>>) -> Option<Signed<Head>> {
+        let me = self.store.owner();
+        tail.filter(|head| head.signer == me && head.verify(&self.rosters).is_ok())
+    }
+
+    fn begin_claim(&mut self, now: Time, resume: Resume, out: &mut Outbox) {
+        let holders = self.sealed.as_ref().map_or(&[][..], |sealed| &sealed.holders);
+        let named = &holders[..holders.len().min(COPIES)];
+        let keeps = |(node, tail): &(&NodeId, &Option<_>)| tail.is_some() || named.contains(node);
+        let awake = self.tails.iter().filter(keeps).map(|(&node, _)| node).collect();
+        (self.descent, self.claim) = (None, Some(Claim::new(resume, now, named, awake)));
+        if resume.head.blocks > 0 {
+            self.ask(now, out);
+        }
+    }
+
+    /// A tail that has grown past the claim sends the node back to choose again. That happens once
+    /// for each witness and claim, so a liar cannot deal out an abandoned tail block by block.
+    fn claimed(&mut self, from: NodeId, blocks: u64, tail: Option<Signed<Head>>) {
+        let tail = self.genuine(tail);
+        let is_it = |claim: &&mut Claim| claim.resume.head.blocks == blocks && claim.awaits(from);
+        let Some(claim) = self.claim.as_mut().filter(is_it) else { return };
+        let tried = self.considered.get(&from).is_some_and(|&shown| shown > blocks);
+        if tail.as_ref().is_some_and(|tail| tail.body.blocks > blocks) && !tried {
+            self.tails.insert(from, tail);
+            self.claim = None;
+        } else {
+            claim.answered(from);
+        }
     }
 
     fn candidates(&self) -> Vec<Head> {
@@ -221,10 +286,13 @@ impl Recovery {
         heads
     }
 
-    fn try_next(&mut self, now: Time) {
+    fn shown(&self) -> impl Iterator<Item = (NodeId, Head)> {
+        self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?.body)))
+    }
+
+    fn try_next(&mut self, now: Time, out: &mut Outbox) {
         let Some(sealed) = &self.sealed else { return };
-        let tails = self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?.body)));
-        let mut sources: Vec<_> = tails.collect();
+        let mut sources: Vec<_> = self.shown().collect();
         sources.sort_by_key(|(_, tail)| Reverse(tail.blocks));
         let sources = sources.into_iter().map(|(node, _)| node);
         self.descent = self.candidates.pop().map(|head| Descent::new(head, sealed.head, sources));
@@ -236,8 +304,8 @@ impl Recovery {
         let patience_ms = if all_answered { CERTAIN_LOSS_MS } else { PRESUMED_LOSS_MS };
         if self.failed_rounds >= 2 && now.ms_since(sealed.since) >= patience_ms {
             let head = sealed.head;
-            tracing::error!("no copy of this node's log can be found; its state starts empty");
-            self.resume = Some(Resume { head, lost: true, sealed: head, base: head.blocks });
+            let resume = Resume { head, lost: true, sealed: head, base: head.blocks };
+            return self.begin_claim(now, resume, out);
         }
         self.failed_rounds = self.failed_rounds.saturating_add(1);
         self.next_round = now.plus_ms(1_000);

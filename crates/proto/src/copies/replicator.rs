@@ -1,22 +1,24 @@
 //! The owner's side of copying: stores each block, offers it, and says when it is safe.
 
+mod challenge;
 mod overload;
+mod promise;
 mod seat;
 mod size;
 
 use std::io;
 
 use inquest_log::{Head, Log, Packed, Page, Pages};
-use inquest_roster::{COPIES, Hash, NodeId, Rosters, Signed, Time};
+use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
+use challenge::CHALLENGE_EVERY_MS;
+use promise::Promise;
 use seat::Seat;
 
 /// How often a slow witness is reminded, and the search for a spare is widened.
 const REVIEW_MS: u64 = 250;
-/// How often one of the witnesses is asked to show a page.
-const CHALLENGE_EVERY_MS: u64 = 2_000;
 /// A witness's time to acknowledge starts once a block would be with it at this rate.
 const SLOWEST_BYTES_PER_MS: u64 = 5_000;
 /// How many blocks are sealed between looks for a later snapshot.
@@ -42,7 +44,10 @@ pub struct Replicator {
     /// The start of the line, as far as it has been needed.
     seats: Vec<Seat>,
     line_length: usize,
-    confirmed: Option<Confirmed>,
+    copied: Option<Copied>,
+    /// The blocks of this incarnation's first head.
+    first: u64,
+    promise: Promise,
     next_review: Option<Time>,
     next_challenge: Time,
     challenges: usize,
@@ -54,9 +59,9 @@ pub struct Replicator {
     oversize: Option<String>,
 }
 
-/// A head whose blocks would survive the loss of the owner's disk.
+/// A head that enough witnesses hold for it to be sealed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Confirmed {
+pub struct Copied {
     pub head: Signed<Head>,
     pub holders: Vec<NodeId>,
 }
@@ -73,7 +78,9 @@ impl Replicator {
             next_rebase: 0,
             seats: Vec::new(),
             line_length: 0,
-            confirmed: None,
+            copied: None,
+            first: resume.head.blocks + 1,
+            promise: Promise::default(),
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
             challenges: 0,
@@ -120,9 +127,9 @@ impl Replicator {
         Ok(())
     }
 
-    /// The latest safe head. It only moves forward.
-    pub fn confirmed(&self) -> Option<&Confirmed> {
-        self.confirmed.as_ref()
+    /// The latest head to report. It only moves forward.
+    pub fn copied(&self) -> Option<&Copied> {
+        self.copied.as_ref()
     }
 
     /// How many witnesses are keeping up.
@@ -130,18 +137,30 @@ impl Replicator {
         self.seats.iter().filter(|seat| seat.counts()).count()
     }
 
-    /// Takes the node's sealed head. False if this log does not extend it: the row has moved
-    /// elsewhere, and the node must recover again under another incarnation.
+    /// Takes the node's sealed head and holders. False if this log does not extend that head: the
+    /// row has moved elsewhere, and the node must recover again under another incarnation.
     #[must_use]
-    pub fn sealed(&mut self, head: &Head) -> bool {
-        if head.blocks <= self.sealed.blocks {
-            return true;
+    pub fn sealed(&mut self, now: Time, head: &Head, holders: &[NodeId]) -> bool {
+        if head.blocks > self.sealed.blocks && !self.advance_seal(now, head) {
+            return false;
         }
+        if head.blocks == self.sealed.blocks {
+            self.promise.sealed(head, holders);
+            self.save();
+        }
+        true
+    }
+
+    fn advance_seal(&mut self, now: Time, head: &Head) -> bool {
         let ours = self.store.label(head.blocks - 1).map(|label| label.head.body);
         if head.blocks > self.head.blocks || ours.is_some_and(|ours| ours.root != head.root) {
             return false;
         }
         self.sealed = *head;
+        if ours.is_some() && head.blocks >= self.first {
+            self.promise.keep(*head);
+        }
+        self.seats.iter_mut().for_each(|seat| seat.sealed(now, head));
         if head.blocks >= self.next_rebase {
             self.next_rebase = head.blocks + REBASE_BLOCKS;
             if let Ok(snapshot) = Log::new(head, &self.store).snapshot_before(head.end) {
@@ -246,7 +265,7 @@ impl Replicator {
         for seat in &mut self.seats {
             if counted < wanted && enlisted < MAX_ENLISTED && !busy {
                 seat.enlist_if_ready(now, self.head.blocks);
-            } else if settled >= wanted && seat.is_enlisted() {
+            } else if settled >= wanted && seat.is_enlisted() && !self.promise.names(seat.node) {
                 seat.release();
                 out.push((seat.node, CopyMessage::Release));
             }
@@ -260,7 +279,7 @@ impl Replicator {
 
     fn offer(&self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
         let (head, base, keepers) = (self.head, self.needed_from(), self.store.keepers());
-        let insists = self.confirmed.is_none() && now.ms_since(self.began) >= INSIST_MS;
+        let insists = self.copied.is_none() && now.ms_since(self.began) >= INSIST_MS;
         CopyMessage::Offer(Box::new(Offer { head, block, base, keepers, insists }))
     }
 
@@ -275,16 +294,25 @@ impl Replicator {
     }
 
     fn confirm(&mut self) {
+        self.count_copies();
+        self.save();
+    }
+
+    fn count_copies(&mut self) {
+        // Spares on their way out are left out, so that the seal stops naming them.
+        let settled = self.seats.iter().enumerate().filter(|(_, seat)| seat.is_settled());
+        let needed = settled.map(|(rank, _)| rank + 1).nth(COPIES - 1);
+        let seats = &self.seats[..needed.unwrap_or(self.seats.len())];
         // Four nodes can seal with one of them down, and then there are only two witnesses.
         let short_handed = self.seats.len() == self.line_length && self.copies() < self.wanted();
         let floor = if short_handed { self.rosters.duties().quorum() - 1 } else { COPIES };
-        let mut held: Vec<_> = self.seats.iter().map(Seat::held).collect();
+        let mut held: Vec<_> = seats.iter().map(Seat::held).collect();
         held.sort_unstable_by(|a, b| b.cmp(a));
         let blocks = match self.wanted().min(floor).checked_sub(1) {
             Some(last) => held[last],
             None => self.head.blocks,
         };
-        if blocks <= self.confirmed.as_ref().map_or(0, |confirmed| confirmed.head.body.blocks) {
+        if blocks <= self.copied.as_ref().map_or(0, |confirmed| confirmed.head.body.blocks) {
             return;
         }
         let Some(tail) = self.store.head() else { return };
@@ -292,12 +320,12 @@ impl Replicator {
             true => Some(tail.clone()),
             false => self.store.label(blocks - 1).map(|label| label.head),
         };
-        let mut holders: Vec<_> = self.seats.iter().filter(|seat| seat.held() >= blocks).collect();
+        let mut holders: Vec<_> = seats.iter().filter(|seat| seat.held() >= blocks).collect();
         holders.sort_by_key(|seat| !seat.is_settled());
         let holders: Vec<_> = holders.iter().take(COPIES).map(|seat| seat.node).collect();
         let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) else { return };
         if self
-            .confirmed
+            .copied
             .as_ref()
             .is_some_and(|last| holders.iter().any(|n| !last.holders.contains(n)))
         {
@@ -305,32 +333,7 @@ impl Replicator {
                 holders.iter().map(|&node| self.rosters.latest().name(node)).collect();
             tracing::info!("this node's witnesses are now {}", names.join(", "));
         }
-        self.confirmed = Some(Confirmed { head, holders });
-    }
-
-    /// Spot checks find a witness that acknowledges and discards.
-    fn challenge(&mut self, now: Time, out: &mut Outbox) {
-        if now < self.next_challenge || self.copies() == 0 {
-            return;
-        }
-        self.next_challenge = now.plus_ms(CHALLENGE_EVERY_MS);
-        self.challenges += 1;
-        let turn = self.challenges % self.copies();
-        let Some(seat) = self.seats.iter_mut().filter(|seat| seat.counts()).nth(turn) else {
-            return;
-        };
-        // The witness cannot know this draw before it has been sent the latest block.
-        let draw = Hash::of_value("challenge", &(self.head.root, now)).0;
-        let draw = u64::from_le_bytes(std::array::from_fn(|index| draw[index]));
-        let from = seat.claimed_from().max(self.store.whole_from()).max(self.store.floor());
-        let Some(span) = seat.held().checked_sub(from).filter(|&span| span > 0) else { return };
-        let block = self.store.block(from + draw % span);
-        let page = block.and_then(|block| {
-            Some(block.pages.get((draw >> 32) as usize % block.pages.len().max(1))?.id)
-        });
-        if let Some(page) = page {
-            seat.challenged(now, page);
-            out.push((seat.node, CopyMessage::Challenge(page)));
-        }
+        self.promise.reported(&head.body, &holders);
+        self.copied = Some(Copied { head, holders });
     }
 }

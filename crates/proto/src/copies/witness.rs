@@ -85,6 +85,7 @@ impl Witness {
         let own = self.shelf.pages(from);
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
+            CopyMessage::Claim(blocks) => self.claim(now, from, blocks),
             CopyMessage::Challenge(page) => {
                 let sample = own
                     .filter(|_| self.reader(from, now).has_credit(now))
@@ -156,6 +157,15 @@ impl Witness {
         }
         let store = self.shelf.log(owner).inspect_err(|error| tracing::error!("{error}"));
         store.map(|store| self.wards.entry(owner).or_insert_with(|| Ward::new(store, now))).is_ok()
+    }
+
+    /// Silent unless the claim is durable.
+    fn claim(&mut self, now: Time, owner: NodeId, blocks: u64) -> Option<CopyMessage> {
+        self.reader(owner, now).has_credit(now).then_some(())?;
+        self.reader(owner, now).spend(0);
+        let store = self.shelf.log(owner).and_then(|store| store.claim(blocks).map(|()| store));
+        let store = store.inspect_err(|error| tracing::debug!("cannot store a claim: {error}"));
+        Some(CopyMessage::Claimed(blocks, store.ok()?.head()))
     }
 
     /// Takes on a log at the word of another keeper, but only if a seal shows that its owner is gone.

@@ -2,11 +2,12 @@
 
 use std::io;
 
-use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
+use inquest_check::Row;
+use inquest_log::{Block, Encoded, Extension, Log, decode_records};
 use inquest_roster::{Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
-use crate::copies::{Confirmed, Outbox, Replicator, Resume};
+use crate::copies::{Copied, Outbox, Replicator, Resume};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::{NEVER, Output, Phase, Status};
 
@@ -86,28 +87,31 @@ impl Life {
         Ok(())
     }
 
-    /// Takes the node's sealed head. False if this log does not extend it.
-    pub fn sealed(&mut self, head: &Head) -> bool {
-        let extends = self.keeper.replicator.sealed(head);
+    /// Takes the node's sealed row. False if this log does not extend it.
+    pub fn sealed(&mut self, now: Time, row: &Row) -> bool {
+        let head = &row.head.body;
+        let extends = self.keeper.replicator.sealed(now, head, &row.holders);
         if extends && head.blocks >= self.unannounced {
             self.unannounced = 0;
         }
         extends
     }
 
-    /// Confirms the writes that the witnesses now hold. Gives the head to offer for sealing, with
+    /// Confirms the writes that are now saved. Gives the head to offer for sealing, with
     /// its proof against the `sealed` blocks, if either has moved.
     pub fn confirm(
         &mut self,
         sealed: u64,
         out: &mut Vec<Output>,
-    ) -> io::Result<Option<(Confirmed, Extension)>> {
-        let Some(confirmed) = self.keeper.replicator.confirmed() else { return Ok(None) };
+    ) -> io::Result<Option<(Copied, Extension)>> {
+        if let Some(saved) = self.keeper.replicator.saved() {
+            self.recorder.confirm(saved, out);
+        }
+        let Some(confirmed) = self.keeper.replicator.copied() else { return Ok(None) };
         let head = &confirmed.head.body;
         if std::mem::replace(&mut self.reported, (head.blocks, sealed)) == self.reported {
             return Ok(None);
         }
-        self.recorder.confirm(head, out);
         if head.blocks <= sealed {
             return Ok(None);
         }
@@ -119,8 +123,8 @@ impl Life {
         self.recorder.describe(status);
         status.incarnation = self.keeper.signer.incarnation;
         status.copies = self.keeper.replicator.copies();
-        let confirmed = self.keeper.replicator.confirmed();
-        if let Some(Confirmed { head, holders }) = confirmed {
+        let confirmed = self.keeper.replicator.copied();
+        if let Some(Copied { head, holders }) = confirmed {
             (status.confirmed_blocks, status.holders) = (head.body.blocks, holders.clone());
         }
         if self.unannounced > 0 {

@@ -17,7 +17,7 @@ use inquest_store::{Folder, LogStore};
 use super::life::Life;
 use super::{Credentials, RETRY_MS};
 use crate::clock::Clock;
-use crate::copies::{Confirmed, CopyMessage, Outbox, Recovery};
+use crate::copies::{Copied, CopyMessage, Outbox, Recovery};
 use crate::recorder::{Identity, Moment, Recorder};
 use crate::{
     Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status, Tuning,
@@ -204,7 +204,7 @@ impl Owner {
         }
         let sealed = self.sealed_head().blocks;
         if let Stage::Writing(life) = &mut self.stage
-            && let Some((Confirmed { head, holders }, extension)) = life.confirm(sealed, out)?
+            && let Some((Copied { head, holders }, extension)) = life.confirm(sealed, out)?
         {
             self.reporter.report(now.steady, head, extension, holders, &mut self.reporter_outputs);
         }
@@ -256,7 +256,7 @@ impl Owner {
                 recovery.sealed(now.steady, row, &mut self.outbox);
             }
             Stage::Writing(life) => {
-                if row.is_some() && !life.sealed(&head) {
+                if row.is_some_and(|row| !life.sealed(now.steady, row)) {
                     self.end_incarnation(now, "another process with this key to stop".into(), out);
                     self.stage = standing_by;
                 }

@@ -189,7 +189,7 @@ fn a_tail_stays_while_a_late_report_could_still_seal_it() {
     let mut fleet = running(8, 11);
     fleet.unheard = vec![0];
     fleet.run(3_000);
-    let reported = fleet.replicator(0, |own| own.confirmed().unwrap().clone());
+    let reported = fleet.replicator(0, |own| own.copied().unwrap().clone());
 
     // The owner loses its disk, and comes back from a former witness without hearing these three.
     let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));
@@ -215,7 +215,7 @@ fn a_tail_that_gave_way_to_an_insisting_owner_is_there_when_a_late_report_seals_
     let mut fleet = running(4, 11);
     fleet.unheard = vec![0];
     fleet.run(3_000);
-    let reported = fleet.replicator(0, |own| own.confirmed().unwrap().clone());
+    let reported = fleet.replicator(0, |own| own.copied().unwrap().clone());
 
     // The owner comes back on a disk that has only what is sealed, and hears of no tail.
     let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));

@@ -11,7 +11,7 @@ use inquest_proto::copies::{
     Audits, CopyMessage, Grown, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
 };
 use inquest_roster::{
-    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signed, Signer, Standing, Time, Timing,
+    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
 };
 use inquest_store::{LogStore, MemoryDisk, Shelf, SignedBlock};
 use rand::{Rng, SeedableRng};
@@ -294,7 +294,7 @@ impl Fleet {
             let Some(Process { owner: Owner::Recording(own), .. }) = &node.process else {
                 continue;
             };
-            let confirmed = own.replicator.confirmed().filter(|_| !self.unheard.contains(&index));
+            let confirmed = own.replicator.copied().filter(|_| !self.unheard.contains(&index));
             let Some(confirmed) = confirmed else { continue };
             let (old, store) = (self.sealed(index), self.store(index, index).unwrap());
             let next = store.label(old.blocks).filter(|_| confirmed.head.body.blocks > old.blocks);
@@ -353,10 +353,8 @@ impl Fleet {
             }
             Owner::Recording(own) => {
                 own.work(now, slot.block_ms, &mut sends);
-                if let Some(confirmed) = own.replicator.confirmed().filter(|_| own.sealed) {
-                    slot.promised = confirmed.head.body;
-                }
-                if row.is_some_and(|row| sealed && !own.take_row(&row.head)) {
+                slot.promised = own.replicator.saved().copied().unwrap_or(slot.promised);
+                if row.is_some_and(|row| sealed && !own.take_row(now, row)) {
                     *owner = recover();
                 }
             }
@@ -437,9 +435,9 @@ impl Recording {
         self.replicator.tick(now, sends);
     }
 
-    fn take_row(&mut self, head: &Signed<Head>) -> bool {
-        self.sealed |= head.incarnation == self.signer.incarnation;
-        self.replicator.sealed(&head.body)
+    fn take_row(&mut self, now: Time, row: &Row) -> bool {
+        self.sealed |= row.head.incarnation == self.signer.incarnation;
+        self.replicator.sealed(now, &row.head.body, &row.holders)
     }
 }
 

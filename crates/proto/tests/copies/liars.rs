@@ -43,7 +43,7 @@ fn a_witness_that_acknowledges_and_discards_is_replaced() {
         CopyMessage::Offer(offer) if (from.0, to.0) == (0, 2) => Some((
             to,
             from,
-            CopyMessage::Holding(Holding { head: offer.head, from: 0, complete: true }),
+            CopyMessage::Holding(Holding { head: offer.head, from: 0, complete: true, claimed: 0 }),
         )),
         message => Some((from, to, message)),
     });
@@ -210,7 +210,12 @@ fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() 
         let tail = CopyMessage::Tail(Some(forged[8].label.head.clone()));
         recovery.receive(now, witness, tail, &mut sends);
     }
-    assert_eq!(recovery.finish().unwrap().head, fleet.store(0, 0).unwrap().head().unwrap().body);
+    let own = fleet.store(0, 0).unwrap().head().unwrap().body;
+    for witness in (1..=3).map(NodeId) {
+        let claimed = CopyMessage::Claimed(own.blocks, Some(forged[8].label.head.clone()));
+        recovery.receive(now, witness, claimed, &mut sends);
+    }
+    assert_eq!(recovery.finish().unwrap().head, own);
 }
 
 #[test]
@@ -228,4 +233,22 @@ fn witnesses_that_dawdle_together_are_replaced() {
         }
     });
     fleet.run_until(60_000, |fleet| fleet.holders(0).iter().all(|&node| node > 7));
+}
+
+#[test]
+fn a_witness_that_invents_a_claim_is_replaced() {
+    let mut fleet = running(8, 0);
+    fleet.meddler = Box::new(|from, to, mut message| {
+        if let (2, CopyMessage::Holding(holding)) = (from.0, &mut message) {
+            holding.claimed = u64::MAX;
+        }
+        Some((from, to, message))
+    });
+    fleet.run(2_000);
+    for _ in 0..20 {
+        fleet.run(100);
+        assert!(fleet.nodes[0].promised.blocks <= fleet.sealed(0).blocks);
+    }
+    fleet.run_until(10_000, |fleet| fleet.holders(0) == [1, 3, 4]);
+    fleet.run_until(2_000, |fleet| fleet.nodes[0].promised.blocks > fleet.sealed(0).blocks);
 }

@@ -1,6 +1,6 @@
 //! What an owner knows of one node in its line of witnesses.
 
-use inquest_log::PageId;
+use inquest_log::{Head, PageId};
 use inquest_roster::{NodeId, Time};
 
 use crate::copies::Holding;
@@ -22,6 +22,8 @@ const SHUN_MS: u64 = 1_000;
 const MAX_SHUN_DOUBLINGS: u32 = 10;
 /// One that fails this many challenges in a row is treated as if dismissed four times.
 const MAX_FAILED_CHALLENGES: u32 = 3;
+/// A true claim on the log is void after a seal or two. One that outlasts this is an excuse.
+const MAX_CLAIMED_MS: u64 = 8_000;
 
 pub(super) struct Seat {
     pub node: NodeId,
@@ -49,6 +51,8 @@ struct Post {
     most: u64,
     challenge: Option<PageId>,
     failed_challenges: u32,
+    /// Since when each seal has left its claim standing.
+    claimed_since: Option<Time>,
 }
 
 impl Seat {
@@ -96,6 +100,22 @@ impl Seat {
         self.held
     }
 
+    /// Whether it knows of another process whose log could still be sealed after `sealed`.
+    pub fn is_claimed(&self, sealed: &Head) -> bool {
+        self.holding.is_some_and(|holding| holding.claimed >= sealed.blocks)
+    }
+
+    /// The owner's sealed head has moved on.
+    pub fn sealed(&mut self, now: Time, head: &Head) {
+        let claimed = self.is_claimed(head);
+        let Some(post) = &mut self.post else { return };
+        post.claimed_since = claimed.then(|| post.claimed_since.unwrap_or(now));
+        if post.claimed_since.is_some_and(|since| now.ms_since(since) >= MAX_CLAIMED_MS) {
+            self.dismissals = self.dismissals.saturating_add(3);
+            self.dismiss(now);
+        }
+    }
+
     pub fn claimed_from(&self) -> u64 {
         self.holding.map_or(u64::MAX, |holding| holding.from)
     }
@@ -131,6 +151,7 @@ impl Seat {
                 most: 0,
                 challenge: None,
                 failed_challenges: 0,
+                claimed_since: None,
             });
         }
     }

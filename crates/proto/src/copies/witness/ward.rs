@@ -253,7 +253,7 @@ impl Ward {
         let (Duty::Witnessing, Some(tail)) = (&self.duty, self.store.head()) else { return };
         let from = self.store.whole_from();
         let complete = from <= self.store.floor() || self.mender.has_given_up();
-        let holding = Holding { head: tail.body, from, complete };
+        let holding = Holding { head: tail.body, from, complete, claimed: self.store.claimed() };
         if self.told.replace(holding) == Some(holding) {
             return;
         }

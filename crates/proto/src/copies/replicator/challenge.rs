@@ -1,0 +1,36 @@
+//! Spot checks, which find a witness that acknowledges and discards.
+
+use inquest_roster::{Hash, Time};
+
+use super::Replicator;
+use crate::copies::{CopyMessage, Outbox};
+
+/// How often one of the witnesses is asked to show a page.
+pub(super) const CHALLENGE_EVERY_MS: u64 = 2_000;
+
+impl Replicator {
+    pub(super) fn challenge(&mut self, now: Time, out: &mut Outbox) {
+        if now < self.next_challenge || self.copies() == 0 {
+            return;
+        }
+        self.next_challenge = now.plus_ms(CHALLENGE_EVERY_MS);
+        self.challenges += 1;
+        let turn = self.challenges % self.copies();
+        let Some(seat) = self.seats.iter_mut().filter(|seat| seat.counts()).nth(turn) else {
+            return;
+        };
+        // The witness cannot know this draw before it has been sent the latest block.
+        let draw = Hash::of_value("challenge", &(self.head.root, now)).0;
+        let draw = u64::from_le_bytes(std::array::from_fn(|index| draw[index]));
+        let from = seat.claimed_from().max(self.store.whole_from()).max(self.store.floor());
+        let Some(span) = seat.held().checked_sub(from).filter(|&span| span > 0) else { return };
+        let block = self.store.block(from + draw % span);
+        let page = block.and_then(|block| {
+            Some(block.pages.get((draw >> 32) as usize % block.pages.len().max(1))?.id)
+        });
+        if let Some(page) = page {
+            seat.challenged(now, page);
+            out.push((seat.node, CopyMessage::Challenge(page)));
+        }
+    }
+}

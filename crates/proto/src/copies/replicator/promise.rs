@@ -1,0 +1,77 @@
+//! Decides when a client may be told that a block is saved.
+//!
+//! Three copies are not enough. Another process with this key may be taking over the log, and it
+//! looks only where the seal points. So a block is saved once it is sealed, or else once every
+//! witness that a seal may name holds it, and none of them has seen a [`Claim`] that is still live.
+//!
+//! [`Claim`]: crate::copies::CopyMessage::Claim
+
+use inquest_log::Head;
+use inquest_roster::{COPIES, NodeId};
+
+use super::{Replicator, Seat};
+
+#[derive(Default)]
+pub(super) struct Promise {
+    /// The first holders in the sealed row.
+    sealed: Vec<NodeId>,
+    /// Each holder of a head that is reported and not yet sealed, with the last such head's blocks.
+    reported: Vec<(NodeId, u64)>,
+    saved: Option<Head>,
+}
+
+impl Promise {
+    pub fn sealed(&mut self, head: &Head, holders: &[NodeId]) {
+        self.sealed = holders.iter().copied().take(COPIES).collect();
+        self.reported.retain(|&(_, blocks)| blocks > head.blocks);
+    }
+
+    pub fn reported(&mut self, head: &Head, holders: &[NodeId]) {
+        self.reported.retain(|(node, _)| !holders.contains(node));
+        self.reported.extend(holders.iter().map(|&node| (node, head.blocks)));
+    }
+
+    /// Whether a seal names `node` as a witness, or the next one may.
+    pub fn names(&self, node: NodeId) -> bool {
+        self.sealed.contains(&node) || self.reported.iter().any(|&(named, _)| named == node)
+    }
+
+    pub fn keep(&mut self, head: Head) {
+        if head.blocks > self.blocks() {
+            self.saved = Some(head);
+        }
+    }
+
+    fn blocks(&self) -> u64 {
+        self.saved.map_or(0, |head| head.blocks)
+    }
+}
+
+impl Replicator {
+    /// The latest head that every later sealed head will extend. It only moves forward.
+    pub fn saved(&self) -> Option<&Head> {
+        self.promise.saved.as_ref()
+    }
+
+    /// Saves what the named witnesses hold, ahead of its seal.
+    pub(super) fn save(&mut self) {
+        // Until one of its blocks is sealed, an earlier incarnation can still displace this one.
+        let Some(copied) = self.copied.as_ref().filter(|_| self.promise.saved.is_some()) else {
+            return;
+        };
+        let Some(sealed) = self.promise.sealed.get(..copied.holders.len()) else { return };
+        let held_by = |node: &NodeId| {
+            let seat = self.seats.iter().find(|seat| seat.node == *node);
+            seat.filter(|seat| !seat.is_claimed(&self.sealed)).map_or(0, Seat::held)
+        };
+        let named = sealed.iter().chain(self.promise.reported.iter().map(|(node, _)| node));
+        let blocks = named.map(held_by).fold(copied.head.body.blocks, u64::min);
+        if blocks == copied.head.body.blocks {
+            self.promise.keep(copied.head.body);
+        } else if blocks > self.promise.blocks()
+            && let Some(label) = self.store.label(blocks - 1)
+        {
+            self.promise.keep(label.head.body);
+        }
+    }
+}
