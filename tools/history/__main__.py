@@ -10,8 +10,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from .checks import RECOVERY_S
 from .checks.blame import SEEN_BY_WITNESSES
-from .checks.progress import RECOVERY_S
 from .clients import Clients
 from .faults import Faults
 from .judge import judge
@@ -46,6 +46,8 @@ def _run(options: argparse.Namespace) -> int:
     record = options.record or folder / "record"
     product = Product(options.binary, folder / "cluster", Recorder(record, "local"), "local")
     shape = f"--nodes {options.nodes} --rate {options.rate} --seed {options.seed} --machines 8"
+    if options.short_retention:
+        shape += f" --short-retention {options.short_retention}"
     try:
         product.must("lab", "up", "--liars", "5", *shape.split())
         setup = _prepare(product, options, tell=True)
@@ -78,6 +80,7 @@ def _prepare(product: Product, options: argparse.Namespace, *, tell: bool) -> Se
         liars=liars,
         started=time.time(),
     )
+    setup.retention_s = options.short_retention or setup.retention_s
     product.recorder.setup(setup)
     return setup
 
@@ -87,7 +90,7 @@ def _drive(
 ) -> None:
     def meanwhile() -> None:
         if faults:
-            faults.make(options.seconds, options.fault)
+            faults.make(options.seconds, options.fault, clients.aimed)
             time.sleep(RECOVERY_S)
             return
         deadline = time.time() + options.seconds
@@ -114,6 +117,7 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--seconds", type=float, default=300, help="how long faults go on")
         command.add_argument("--pause", type=float, default=0.5, help="a client's mean pause, in s")
         command.add_argument("--lie", action="append", help="a kind for the liars [default: drawn]")
+        command.add_argument("--short-retention", type=int, help="as for `lab up`, in s")
     run.add_argument("--nodes", type=int, default=20)
     run.add_argument("--rate", type=int, default=1000, help="events a node a second")
     run.add_argument("--longest", type=float, default=24, help="the longest outage, in s")

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .product import Product
-from .record import Call, Json, Setup, rfc3339
+from .record import SETTLE, TOO_OLD, Call, Json, Setup, rfc3339
 
 LEDGER = "deny(_, _)"
 LINKS = "link(_)"
@@ -56,6 +56,9 @@ class Clients:
         self.named: set[tuple[str, str]] = set()
         #: The nodes that were lately overdue, which audits favour.
         self.troubled: deque[str] = deque(maxlen=50)
+        self.overdue: list[str] = []
+        #: The nodes that a fault is about to hit or has hit, if known. Writes favour them.
+        self.aimed: list[str] = []
         self.counted_until = int(time.time())
 
     def place_beacons(self) -> None:
@@ -79,9 +82,13 @@ class Clients:
     def settle(self) -> None:
         """Once all is healed: reads back every write, fills every gap and audits every node."""
         end = time.time()
-        window = {"from": rfc3339(self.setup.started), "to": rfc3339(end)}
+        window = self._since_start(end)
         again = self.random.sample(self.asked, min(len(self.asked), 100))
         questions = [question for _, question in self.open.values()] + again
+        for row in self.product.call("status", {}).reply.get("nodes", []):
+            if window["from"] < row["sealed_until"] < rfc3339(end - RETRY_AFTER_S):
+                past = {**window, "to": row["sealed_until"]}
+                questions.append(("history", {"node": row["name"], "tuple": LEDGER, **past}))
         for node in self.setup.nodes:
             questions.append(("history", {"node": node, "tuple": LEDGER, **window}))
             questions.append(("get", {"node": node, "tuple": "originate(_)", **_at(end)}))
@@ -89,13 +96,19 @@ class Clients:
         time.sleep(max(0, instant - time.time()))
         questions += _census(instant)
         jobs = [partial(self._ask, question) for question in questions]
-        window = {**window, "from": rfc3339(max(self.setup.started, end - LAST_AUDIT_S))}
+        window = {**window, "from": max(window["from"], rfc3339(end - LAST_AUDIT_S))}
         for node in self.setup.nodes:
             jobs.append(partial(self.product.call, "audit", {"node": node, **window}, save=True))
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda job: job(), jobs))
         self._watch()
         self.product.call("faults", {}, save=True)
+        done = Call(SETTLE, self._since_start(end), self.product.machine, end, time.time(), 0)
+        self.product.recorder.call(done)
+
+    def _since_start(self, end: float) -> Json:
+        since = max(self.setup.started, end - self.setup.retention_s / 2)
+        return {"from": rfc3339(since), "to": rfc3339(end)}
 
     def _repeat(self, step: Callable[[], None]) -> None:
         while not self.stopping.wait(self.random.uniform(0, 2 * self.pause_s)):
@@ -108,7 +121,8 @@ class Clients:
             else:
                 self.written += 1
                 prefix = f"10.{self.index}.{self.written // 256}.{self.written % 256}/32"
-                node, peer = self.random.sample(self.setup.nodes, 2)
+                node = self._writer()
+                peer = self.random.choice([other for other in self.setup.nodes if other != node])
                 verb, write = "put", Write(node, peer, prefix, 0)
         tuples = [f"originate({write.prefix})", f"deny({write.peer}, {write.prefix})"]
         call = self.product.call(verb, {"node": write.node, "tuples": tuples})
@@ -117,6 +131,12 @@ class Clients:
             self.writes.append(done)
             if verb == "put" and call.code == 0:
                 self.standing.append(done)
+
+    def _writer(self) -> str:
+        """A write to a node that is down holds up its client, so those get fewer."""
+        nodes = self.random.choice((self.setup.nodes, self.aimed or self.setup.nodes))
+        node = self.random.choice(nodes)
+        return self.random.choice(self.setup.nodes) if node in self.overdue else node
 
     def _ask_new(self) -> None:
         if not self.writes:
@@ -137,6 +157,8 @@ class Clients:
             ("why-not", {"node": node, "tuple": route, **span}),
             ("why-not", {"node": node, "tuple": route, "gone": True, **span}),
             ("why-not", {"node": node, "tuple": f"advert(_, {write.prefix})", **span}),
+            ("why-not", {**origin, **self.random.choice((span, lately))}),
+            ("why-not", {**origin, "gone": True, **self.random.choice((span, lately))}),
             ("effects", {**origin, **span}),
             ("history", {"node": node, "tuple": route, **span}),
             ("get", {"node": node, "tuple": route, **lately}),
@@ -145,7 +167,7 @@ class Clients:
         self._ask_first(self.random.choice(questions))
 
     def _read_ledger(self) -> None:
-        window = {"from": rfc3339(self.setup.started), "to": rfc3339(time.time())}
+        window = self._since_start(time.time())
         node = self.random.choice(self.setup.nodes)
         self._ask_first(("history", {"node": node, "tuple": LEDGER, **window}))
 
@@ -158,7 +180,7 @@ class Clients:
 
     def _ask_again(self) -> None:
         if self.asked:
-            self._ask(self.random.choice(self.asked[-self.random.choice((20, 100_000)) :]))
+            self._ask(self.random.choice(self.asked[-self.random.choice((20, 500, 100_000)) :]))
 
     def _retry(self) -> None:
         with self.lock:
@@ -175,7 +197,8 @@ class Clients:
 
     def _watch(self) -> None:
         status = self.product.call("status", {}).reply
-        self.troubled.extend(status.get("overdue", []))
+        self.overdue = status.get("overdue", [])
+        self.troubled.extend(self.overdue)
         named = {(fault["node"], fault["kind"]) for fault in status.get("faults", [])}
         if not named <= self.named:
             self.named |= named
@@ -190,9 +213,11 @@ class Clients:
         if way < 0.35 and self.product.gateway:
             call = self.product.fetch(*question)
         else:
-            call = self.product.call(*question, save=way > 0.7)
+            relayed = way < 0.5 and bool(self.product.gateway)
+            call = self.product.call(*question, save=self.random.random() < 0.45, relayed=relayed)
+        gaps = [gap for gap in call.reply.get("missing", []) if gap["node"] not in self.setup.liars]
         with self.lock:
-            if call.reply and all(gap["node"] in self.setup.liars for gap in call.reply["missing"]):
+            if call.code == TOO_OLD or (call.reply and not gaps):
                 self.open.pop(call.question, None)
             else:
                 self.open[call.question] = (call.end, question)

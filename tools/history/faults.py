@@ -7,8 +7,10 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 from .product import CommandFailed, Product
@@ -26,6 +28,7 @@ class Faults:
         self.random = random.Random(f"faults {seed}")
         self.outages = [outage for outage in OUTAGES_S if outage <= longest_s]
         self.upgrades = 0
+        self.fault = Fault("", 0)
         self.kinds: dict[str, Callable[[list[str]], None]] = {
             "kill": self._kill,
             "pause": self._pause,
@@ -35,6 +38,7 @@ class Faults:
             "cold-start": self._kill,
             "lost-quorum": self._pause,
             "second-process": self._second_process,
+            "twin": self._twin,
             "rotate": self._rotate,
             "quarantine": self._quarantine,
             "rules": self._rules,
@@ -42,32 +46,44 @@ class Faults:
         if FAKETIME:
             self.kinds["restart-with-wrong-clock"] = self._wrong_clock
 
-    def make(self, duration_s: float, kinds: list[str]) -> None:
-        """Goes through the kinds in random order, one at a time, again and again."""
+    def make(self, duration_s: float, kinds: list[str], aimed: list[str]) -> None:
+        """Goes through the kinds in random order, one at a time, again and again.
+
+        `aimed` is kept at the targets, from the pause before a fault until it has been undone.
+        """
         deadline = time.time() + duration_s
         kinds = kinds or list(self.kinds)
         while True:
             for kind in self.random.sample(kinds, len(kinds)):
                 if time.time() > deadline:
                     return
-                self._make(kind)
+                aimed[:] = targets = self._targets(kind)
                 time.sleep(self.random.choice(self.outages) / 2)
+                self._make(kind, targets)
 
-    def _make(self, kind: str) -> None:
+    def _targets(self, kind: str) -> list[str]:
         nodes, notaries = self.setup.nodes, self.setup.notaries
-        targets = {
+        return {
             "cold-start": nodes,
             "lost-quorum": self.random.sample(notaries, len(notaries) // 2),
             "kill": self.random.sample(nodes, self.random.choice((1, 1, 3))),
             "rules": [],
         }.get(kind, [self.random.choice(nodes)])
-        fault = Fault(kind, time.time(), 0, targets)
+
+    def _make(self, kind: str, targets: list[str]) -> None:
+        self.fault = Fault(kind, time.time(), targets=targets)
         try:
             self.kinds[kind](targets)
         except CommandFailed as failure:
-            fault.surprise = str(failure)
-        fault.end = time.time()
-        self.product.recorder.fault(fault)
+            self.fault.surprise = str(failure)
+        self._go_on_as("")
+
+    def _go_on_as(self, kind: str) -> None:
+        """Records the fault so far and begins another, so that none excuses more than it did."""
+        now = time.time()
+        if self.fault.kind:
+            self.product.recorder.fault(replace(self.fault, end=now))
+        self.fault = Fault(kind, now, targets=self.fault.targets)
 
     def _kill(self, nodes: list[str]) -> None:
         self._stop(nodes)
@@ -76,7 +92,7 @@ class Faults:
     def _pause(self, nodes: list[str]) -> None:
         self._signal(nodes, signal.SIGSTOP)
         time.sleep(0.5 + self.random.choice(self.outages))
-        self._signal(nodes, signal.SIGCONT)
+        self._resume(nodes)
 
     def _empty_disk(self, nodes: list[str]) -> None:
         self._stop(nodes)
@@ -85,10 +101,11 @@ class Faults:
 
     def _old_copy(self, nodes: list[str]) -> None:
         data, copy = self._data(nodes[0]), self.folder / "backup"
-        self._signal(nodes, signal.SIGSTOP)
-        shutil.copytree(data, copy)
-        self._signal(nodes, signal.SIGCONT)
+        self.fault.kind = "pause"
+        self._copy(nodes, copy)
+        self._go_on_as("")
         time.sleep(2 + self.random.choice(self.outages))
+        self._go_on_as("old-copy")
         self._stop(nodes)
         shutil.rmtree(data)
         copy.rename(data)
@@ -104,7 +121,7 @@ class Faults:
                 offset = self.random.randrange(path.stat().st_size)
                 byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << self.random.randrange(8)
                 os.pwrite(file.fileno(), bytes([byte]), offset)
-        self._signal(nodes, signal.SIGCONT)
+        self._resume(nodes)
         if self.random.random() < 0.5:
             self._kill(nodes)
 
@@ -112,6 +129,45 @@ class Faults:
         code, _, error = self.product.run("node", nodes[0])
         if code != 1 or "another process" not in error:
             raise CommandFailed(f"a second process on one folder exited with {code}: {error}")
+
+    def _twin(self, nodes: list[str]) -> None:
+        """Runs a second process with a node's key, on an empty folder or a copy of the node's."""
+        folder = self.folder / "twin"
+        if self.random.random() < 0.5:
+            self._copy(nodes, folder)
+        for_s = 3 + self.random.choice(self.outages)
+        # While the first process is paused, the twin can take the log from it.
+        resume = threading.Timer(self.random.choice((0, for_s - 2)), self._resume, [nodes])
+        self._signal(nodes, signal.SIGSTOP)
+        resume.start()
+        try:
+            self._run_twin(nodes[0], folder, for_s)
+        finally:
+            resume.join()
+
+    def _resume(self, nodes: list[str]) -> None:
+        self._signal(nodes, signal.SIGCONT)
+
+    def _run_twin(self, node: str, folder: Path, for_s: float) -> None:
+        config = self.folder / "twin.toml"
+        config.write_text(
+            f'name = "{node}"\nroster = "roster.json"\nkey = "keys/{node}.key"\n'
+            f'data = "{folder.name}"\nlisten = "127.0.0.1:0"\n'
+        )
+        command = [str(self.product.binary), "node", "--config", str(config)]
+        with (
+            (self.folder / "logs" / f"{node}.twin.log").open("a") as log,
+            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log) as twin,
+        ):
+            try:
+                code = twin.wait(for_s)
+            except subprocess.TimeoutExpired:
+                code = None
+            finally:
+                twin.kill()
+        shutil.rmtree(folder, ignore_errors=True)
+        if code is not None:
+            raise CommandFailed(f"the twin exited with {code}")
 
     def _rotate(self, nodes: list[str]) -> None:
         self.product.must("roster", "rotate", nodes[0])
@@ -153,13 +209,20 @@ class Faults:
             offset.with_suffix(".new").rename(offset)
             if step == 0:
                 self.product.must("lab", "start", *nodes, env=env)
+                self._go_on_as("clock")
             time.sleep(4 if seconds else 1)
+
+    def _copy(self, nodes: list[str], copy: Path) -> None:
+        self._signal(nodes, signal.SIGSTOP)
+        shutil.copytree(self._data(nodes[0]), copy)
+        self._resume(nodes)
 
     def _start_later(self, nodes: list[str]) -> None:
         time.sleep(self.random.choice(self.outages))
         self._start(nodes)
 
     def _start(self, nodes: list[str]) -> None:
+        self.fault.undone = time.time()
         self.product.must("lab", "start", *nodes)
 
     def _stop(self, nodes: list[str]) -> None:

@@ -2,14 +2,16 @@
 
 from collections import Counter
 
-from .checks import Check, answers, blame, progress, routing, writes
+from .checks import Check, answers, blame, gaps, progress, routing, seals, writes
 from .record import WRITES, History
 
 CHECKS: list[Check] = [
     writes.confirmed_writes_stay,
+    writes.every_write_is_read_back,
     writes.state_follows_writes,
     writes.inputs_were_given,
     writes.recorded_time_is_true,
+    writes.causes_are_the_writes,
     answers.verified_steps_follow,
     answers.verified_is_connected,
     blame.no_correct_node_is_called_a_liar,
@@ -20,16 +22,18 @@ CHECKS: list[Check] = [
     answers.complete_answers_agree,
     answers.statuses_hold_still,
     answers.records_hold_still,
-    progress.seals_never_fork,
-    progress.horizon_keeps_up,
-    progress.the_sealed_past_is_not_refused,
+    seals.seals_never_fork,
+    seals.horizon_keeps_up,
+    seals.only_the_sealed_is_answered,
+    seals.the_sealed_past_is_not_refused,
+    seals.only_the_expired_is_too_old,
     answers.gaps_are_listed,
     answers.asking_again_only_fills_in,
-    progress.gaps_fill_after_healing,
+    gaps.gaps_fill_after_healing,
     answers.exit_codes_match,
     progress.service_goes_on,
     progress.writes_go_on,
-    progress.the_past_stays_answerable,
+    gaps.the_past_stays_answerable,
     progress.nodes_come_back,
     progress.copies_return_to_three,
     progress.operations_work,
@@ -41,8 +45,8 @@ ESSENTIAL = {
     writes.inputs_were_given,
     blame.saved_files_check,
     answers.complete_answers_agree,
-    progress.horizon_keeps_up,
-    progress.gaps_fill_after_healing,
+    seals.horizon_keeps_up,
+    gaps.gaps_fill_after_healing,
     routing.routing_converges,
 }
 

@@ -12,11 +12,11 @@ import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
-from .record import QUESTIONS, Call, Json, Recorder, Vertex
+from .record import QUESTIONS, TOO_NEW, TOO_OLD, Call, Json, Recorder, Vertex
 
 #: A command that takes longer has hung.
 PATIENCE_S = 120
-EXIT_CODE_OF_STATUS = {400: 2, 409: 5, 410: 6}
+EXIT_CODE_OF_STATUS = {400: 2, 409: TOO_NEW, 410: TOO_OLD}
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -47,17 +47,22 @@ class Product:
             raise CommandFailed(f"`inquest {' '.join(words)}` exited with {code}: {error}")
         return _parse(output)
 
-    def call(self, verb: str, args: Json, *, save: bool = False) -> Call:
-        """Runs and records a command. With `save`, `check` judges every file that it saves."""
+    def call(self, verb: str, args: Json, *, save: bool = False, relayed: bool = False) -> Call:
+        """Runs and records a command. With `save`, `check` judges every file that it saves.
+
+        A `relayed` question gets its proof from the gateway, and checks that itself.
+        """
         words = [verb, *(args[name] for name in ("node", "tuple") if name in args)]
         words += args.get("tuples", [])
         words += [f"--{name}={args[name]}" for name in ("from", "to") if name in args]
         words += ["--gone"] if args.get("gone") else []
+        words += [f"--gateway={self.gateway}"] if relayed else []
         with tempfile.TemporaryDirectory(prefix="history-") as scratch:
             target = scratch if verb == "faults" else f"{scratch}/saved.json"
             start = time.time()
             code, output, error = self.run(*words, *(["--save", target] if save else []))
             call = Call(verb, args, self.machine, start, time.time(), code, _parse(output), error)
+            call.relayed = relayed
             call.checked = [self._check(path) for path in sorted(Path(scratch).iterdir())]
         owed = call.reply if verb in QUESTIONS else call.reply.get("faults")
         if save and owed and not call.checked:

@@ -12,6 +12,7 @@ import zlib
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from datetime import UTC, datetime
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,6 +20,10 @@ Json = dict[str, Any]
 
 QUESTIONS = ("why", "why-not", "effects", "history", "get", "find")
 WRITES = ("put", "drop")
+#: Not a command, but the span of a client's last reads, once every fault was over.
+SETTLE = "settle"
+#: The exit codes of a question that is newer than the horizon, and of one that is past retention.
+TOO_NEW, TOO_OLD = 5, 6
 
 
 class Vertex(NamedTuple):
@@ -43,6 +48,8 @@ class Setup:
     #: The kinds of lie that each liar was told to tell.
     liars: dict[str, list[str]]
     started: float
+    #: How far back a question may be about.
+    retention_s: float = 30 * 86_400
 
     @staticmethod
     def read(folder: Path) -> "Setup":
@@ -64,6 +71,8 @@ class Call:
     reply: Json = field(default_factory=dict)
     error: str = ""
     through_gateway: bool = False
+    #: A command with `--gateway`.
+    relayed: bool = False
     #: What `check` said of each file that the call saved: `file`, `code` and `error`.
     checked: list[Json] = field(default_factory=list)
 
@@ -83,23 +92,29 @@ class Call:
 
     def __str__(self) -> str:
         words = " ".join(f"{name}={value}" for name, value in self.args.items())
-        via = " (gateway)" if self.through_gateway else ""
+        via = " (gateway)" if self.through_gateway else " (--gateway)" if self.relayed else ""
         return f"{rfc3339(self.start)} {self.machine}{via}: {self.verb} {words}"
 
 
 @dataclass
 class Fault:
-    """A fault lasts from just before it is made until just after it is undone."""
+    """A fault lasts from just before it is made until just after it is undone, or for good."""
 
     kind: str
     start: float
-    end: float
+    end: float = inf
     #: Nodes, or machines for all of their nodes.
     targets: list[str] = field(default_factory=list)
     #: For a partition, the machines of each side.
     sides: list[list[str]] = field(default_factory=list)
     #: What the product did that its manual rules out, as seen by whoever made the fault.
     surprise: str = ""
+    #: When undoing it began, if that took a while. Until `end`, the targets may work or not.
+    undone: float | None = None
+
+    def covers(self, start: float, end: float) -> bool:
+        """Whether it was certainly in force for a whole span."""
+        return self.start <= start and end <= (self.undone or self.end)
 
 
 @dataclass
@@ -121,6 +136,11 @@ class History:
 
     def answers(self) -> list[Call]:
         return [call for call in self.of(*QUESTIONS) if call.reply]
+
+    def as_learned(self) -> list[Call]:
+        """The questions, each after every `status` that had replied when it was asked."""
+        calls = [call for call in self.of("status") if call.reply] + self.of(*QUESTIONS)
+        return sorted(calls, key=lambda call: call.end if call.verb == "status" else call.start)
 
     def is_correct(self, node: str) -> bool:
         return node not in self.setup.liars

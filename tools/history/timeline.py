@@ -1,16 +1,31 @@
 """What the list of faults says about who could be expected to work, and when."""
 
 from collections.abc import Iterable
+from functools import cached_property
+from math import inf
+from typing import NamedTuple
 
-from .record import Fault, History
+from .record import Fault, History, seconds
 
+#: The faults after which a node's log may lack a tail that it had signed.
+LOSE_A_TAIL = {"empty-disk", "old-copy", "quarantine", "replace", "twin", "gone"}
 #: The faults after which a node may admit that it lost data.
-HURT_THE_DISK = {"empty-disk", "old-copy", "flipped-bits", "quarantine", "replace"}
+HURT_THE_DISK = {*LOSE_A_TAIL, "flipped-bits"}
 CHANGE_THE_KEY = {"rotate", "quarantine"}
 #: The faults under which a node must work as if there were none.
-HARMLESS = {"clock", "second-process", "rules"}
-#: The faults that keep a node silent from start to end.
-SILENCING = {"kill", "pause", "empty-disk", "cold-start", "lost-quorum", "power-loss", "replace"}
+HARMLESS = {"clock", "second-process", "rules", "retire", "expiry"}
+#: The faults that keep a node silent until they are undone.
+SILENCING = {
+    *("kill", "pause", "empty-disk", "cold-start", "lost-quorum", "power-loss", "replace"),
+    *("quarantine", "gone", "barred"),
+}
+
+
+class Committee(NamedTuple):
+    seats: list[str]
+    #: The span in which it may have been the one that sealed.
+    since: float
+    until: float
 
 
 class Timeline:
@@ -21,32 +36,61 @@ class Timeline:
     def during(self, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.outages if fault.start <= end and start <= fault.end]
 
+    def changing(self, start: float, end: float) -> list[Fault]:
+        """The faults in a span, less those for good that came before it."""
+        return [f for f in self.during(start, end) if f.end < inf or f.start >= start]
+
     def nodes_of(self, targets: Iterable[str]) -> set[str]:
         named = set(targets)
         return {node for node, machine in self.setup.machines.items() if {node, machine} & named}
 
+    def cut_off(self, machine: str, fault: Fault) -> set[str]:
+        """The nodes that a partition keeps from `machine`."""
+        if not any(machine in side for side in fault.sides):
+            return set()
+        return self.nodes_of(m for side in fault.sides if machine not in side for m in side)
+
+    def lost_to(self, machine: str, faults: list[Fault]) -> set[str]:
+        return {n for f in faults for n in self.nodes_of(f.targets) | self.cut_off(machine, f)}
+
     def out_of_reach(self, machine: str, start: float, end: float) -> set[str]:
         """The nodes that were down, or cut off from `machine`, at any time in the span."""
-        lost: set[str] = set()
-        for fault in self.during(start, end):
-            lost |= self.nodes_of(fault.targets)
-            if any(machine in side for side in fault.sides):
-                lost |= self.nodes_of(
-                    m for side in fault.sides if machine not in side for m in side
-                )
-        return lost
+        return self.lost_to(machine, self.during(start, end))
 
-    def has_quorum(self, machine: str, start: float, end: float, notaries: list[str]) -> bool:
-        """Whether enough correct notaries were in reach of `machine` for the whole span."""
-        lost = self.out_of_reach(machine, start, end)
-        working = [n for n in notaries if n not in lost and self.history.is_correct(n)]
-        return 3 * len(working) > 2 * len(notaries)
+    def has_quorum(self, machine: str, start: float, end: float) -> bool:
+        """Whether enough correct notaries were in reach of `machine` at each instant of a span."""
+        for seats, since, until in self.committees:
+            first, last = max(start, since), min(end, until)
+            changes = [fault.start for fault in self.during(first, last) if fault.start > first]
+            for instant in [first, *changes] if first <= last else []:
+                lost = self.out_of_reach(machine, instant, instant)
+                working = [n for n in seats if n not in lost and self.history.is_correct(n)]
+                if 3 * len(working) <= 2 * len(seats):
+                    return False
+        return True
 
-    def hurt_disks(self, until: float) -> set[str]:
-        faults = (f for f in self.outages if f.kind in HURT_THE_DISK and f.start <= until)
+    @cached_property
+    def committees(self) -> list[Committee]:
+        """A roster change can move the seats, and `status` shows them before they are taken.
+
+        The new committee sits from the last `status` without it, at the earliest. The old one has
+        handed over once the horizon has passed the first `status` with it.
+        """
+        statuses = [call for call in self.history.of("status") if call.reply]
+        found, version, before = [Committee(self.setup.notaries, -inf, inf)], 0, -inf
+        for call in statuses:
+            seats = [row["name"] for row in call.reply["nodes"] if row["notary"]]
+            if call.reply["roster_version"] > version and seats != found[-1].seats:
+                passed = (s.end for s in statuses if seconds(s.reply["horizon"]) > call.end)
+                found[-1] = found[-1]._replace(until=min(passed, default=inf))
+                found.append(Committee(seats, before, inf))
+            version, before = max(version, call.reply["roster_version"]), call.start
+        return found
+
+    def struck(self, kinds: set[str], until: float, since: float = -inf) -> set[str]:
+        faults = (f for f in self.during(since, until) if f.kind in kinds)
         return self.nodes_of(target for fault in faults for target in fault.targets)
 
     def rebuilt(self, until: float) -> set[str]:
-        """The nodes that have both lost data and changed their key."""
-        faults = (f for f in self.outages if f.kind in CHANGE_THE_KEY and f.start <= until)
-        return self.nodes_of(node for f in faults for node in f.targets) & self.hurt_disks(until)
+        """The nodes that have both lost a tail and changed their key."""
+        return self.struck(CHANGE_THE_KEY, until) & self.struck(LOSE_A_TAIL, until)

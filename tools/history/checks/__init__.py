@@ -8,5 +8,10 @@ from collections.abc import Callable, Iterator
 
 from ..record import History
 
+HORIZON_S = 10
+#: How long after a fault everything must work again: the 10 s that the seal has to come back, and
+#: as long again for a node to be sealed.
+RECOVERY_S = 20
+
 Findings = Iterator[str | None]
 Check = Callable[[History], Findings]

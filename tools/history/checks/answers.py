@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from ..record import Call, History, Vertex
+from ..record import SETTLE, TOO_NEW, TOO_OLD, Call, History, Vertex
 from ..tuples import Advert, Link, Route
 from . import Findings
 
@@ -23,11 +23,13 @@ def complete_answers_agree(history: History) -> Findings:
 
 
 def statuses_hold_still(history: History) -> Findings:
-    """Of two complete answers, one trusts a vertex less only if it names a fault."""
+    """Of two complete answers, one trusts a vertex less only if it names a further fault."""
     for first, *later in _complete_by_question(history).values():
         for answer in later:
             pairs = (first, answer), (answer, first)
-            lower = [b for a, b in pairs if _verified(a) - _verified(b) and not b.reply["faults"]]
+            lower = [
+                b for a, b in pairs if _verified(a) - _verified(b) and _faults(b) <= _faults(a)
+            ]
             yield f"[{first}] and [{answer}] verify different vertices" if lower else None
 
 
@@ -73,8 +75,8 @@ def gaps_are_listed(history: History) -> Findings:
 
 def exit_codes_match(history: History) -> Findings:
     """No command crashes or hangs, and an answer's exit code says what the answer does."""
-    for call in history.calls:
-        expected = {0} if call.reply else {1, 5}
+    for call in (call for call in history.calls if call.verb != SETTLE):
+        expected = {0} if call.reply else {1, TOO_NEW, TOO_OLD}
         if "complete" in call.reply and not call.through_gateway:
             kinds = {fault["kind"] for fault in call.reply["faults"]}
             clean = call.complete and not kinds and len(_verified(call)) == len(call.vertices)
@@ -138,6 +140,10 @@ def _complete_by_question(history: History) -> dict[str, list[Call]]:
 def _content(answer: Call) -> object:
     graph = [(vertex[:5], vertex.trigger, vertex.causes) for vertex in answer.vertices]
     return graph, [answer.reply[name] for name in LISTS]
+
+
+def _faults(answer: Call) -> set[tuple[str, str]]:
+    return {(fault["node"], fault["summary"]) for fault in answer.reply["faults"]}
 
 
 def _verified(answer: Call) -> set[str]:

@@ -3,7 +3,7 @@
 import re
 
 from ..record import History
-from ..timeline import Timeline
+from ..timeline import HURT_THE_DISK, Timeline
 from . import Findings
 
 #: The lies that the standard load gives a chance to tell, and that one correct witness proves.
@@ -31,12 +31,12 @@ def only_hurt_disks_lose_data(history: History) -> Findings:
     for call in history.calls:
         for fault in call.reply.get("faults", []):
             if fault["kind"] == "lost_data" and history.is_correct(fault["node"]):
-                held = fault["node"] in timeline.hurt_disks(call.end)
+                held = fault["node"] in timeline.struck(HURT_THE_DISK, call.end)
                 yield None if held else f"[{call}] names {fault['node']}: {fault['summary']}"
 
 
 def distrust_has_a_name(history: History) -> Findings:
-    """A faulty vertex names its node, and a complete answer distrusts only if it names one.
+    """A faulty vertex is at a named liar, and a complete answer distrusts only with a fault.
 
     Nothing signed with a replaced key is held against a node. So if one also lost its disk, it is
     enough that a vertex gives this as its reason.
@@ -44,11 +44,12 @@ def distrust_has_a_name(history: History) -> Findings:
     timeline = Timeline(history)
     for answer in history.answers():
         named = {fault["node"] for fault in answer.reply["faults"]}
+        liars = {fault["node"] for fault in answer.reply["faults"] if fault["kind"] == "lied"}
         said = (REPLACED_KEY.match(vertex.reason) for vertex in answer.vertices if vertex.reason)
         rebuilt = {match[1] for match in said if match} & timeline.rebuilt(answer.end)
         for vertex in answer.vertices:
             if vertex.status == "faulty":
-                yield None if vertex.node in named else f"[{answer}] names nobody for {vertex}"
+                yield None if vertex.node in liars else f"[{answer}] names nobody for {vertex}"
             elif vertex.status == "unverified" and answer.complete:
                 yield None if named or rebuilt else f"[{answer}] names nobody for {vertex}"
 

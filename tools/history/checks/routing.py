@@ -24,10 +24,12 @@ def routing_converges(history: History) -> Findings:
     Without liars the two are the same.
     """
     censuses: dict[str, dict[str, Call]] = defaultdict(dict)
-    for answer in history.of("find"):
-        if answer.reply and all(not history.is_correct(g["node"]) for g in answer.reply["missing"]):
-            censuses[answer.args["to"]][answer.args["tuple"]] = answer
     timeline = Timeline(history)
+    for answer in history.of("find"):
+        running = _sides(timeline, seconds(answer.args["to"])) or {}
+        unread = [gap["node"] for gap in answer.reply.get("missing", []) if gap["node"] in running]
+        if answer.reply and not any(map(history.is_correct, unread)):
+            censuses[answer.args["to"]][answer.args["tuple"]] = answer
     beacons = {f"originate({prefix})" for prefix in BEACONS}
     placed = max(
         (put.end for put in history.of("put") if beacons & {*put.args["tuples"]}), default=0
@@ -74,8 +76,7 @@ def _sides(timeline: Timeline, instant: float) -> dict[str, int] | None:
     start, end = instant - CONVERGENCE_S - SKEW_S, instant + SKEW_S
     side_of = dict.fromkeys(timeline.setup.nodes, 0)
     for fault in timeline.during(start, end):
-        steady = fault.start <= start and end <= fault.end
-        if not steady or not (fault.sides or fault.kind in SILENCING):
+        if not fault.covers(start, end) or not (fault.sides or fault.kind in SILENCING):
             return None
         for number, side in enumerate(fault.sides):
             side_of.update(dict.fromkeys(timeline.nodes_of(side) & side_of.keys(), number))

@@ -2,15 +2,18 @@
 
 import re
 from collections import defaultdict
+from math import inf
 
 from ..clients import LEDGER
-from ..record import WRITES, Call, History, seconds
+from ..record import SETTLE, WRITES, Call, History, seconds
 from . import Findings
 
 #: The standard load stays out of 10.0.0.0/8, so every such input is a client's.
 CLIENTS_INPUT = re.compile(r"(originate|deny)\((r-\d+, )?10\.")
 #: A node believes a clock that is 3 s ahead of the seal's time, which may itself be 1 s off.
 CLOCK_BOUND_S = 4
+#: A question looks back at least this share of the retention.
+LOOKBACK = 7 / 30
 
 Writes = dict[str, dict[tuple[str, str], Call]]
 
@@ -22,13 +25,56 @@ def confirmed_writes_stay(history: History) -> Findings:
         changes = answer.reply["changes"]
         if answer.args["tuple"] != LEDGER:
             continue
-        listed = {(_verb(c["change"]), c["tuple"], seconds(c["time"])) for c in changes}
+        found = listed(answer)
         cut = answer.reply["change_count"] > len(changes)
         since = seconds(changes[0]["time"]) + 0.001 if cut else seconds(answer.args["from"])
         for (verb, given), write in writes[answer.args["node"]].items():
             if given.startswith("deny") and since <= _time(write) <= seconds(answer.args["to"]):
-                held = (verb, given, _time(write)) in listed
+                held = (verb, given, _time(write)) in found
                 yield None if held else f"[{write}] was confirmed, but [{answer}] lacks it"
+
+
+def every_write_is_read_back(history: History) -> Findings:
+    """After the last fault each confirmed write is listed, so a gap cannot hide a lost one."""
+    for settle in history.of(SETTLE):
+        found: dict[str, set[tuple[str, str, float]]] = defaultdict(set)
+        since = dict.fromkeys(history.setup.nodes, seconds(settle.args["from"]))
+        for answer in history.of("history"):
+            if answer.reply and answer.args["tuple"] == LEDGER and answer.start >= settle.start:
+                node, changes = answer.args["node"], answer.reply["changes"]
+                found[node] |= listed(answer)
+                if answer.reply["change_count"] > len(changes):
+                    since[node] = seconds(changes[0]["time"]) + 0.001
+        for write in history.of(*WRITES):
+            node, given = write.args["node"], write.args["tuples"][-1]
+            owed = given.startswith("deny") and history.is_correct(node)
+            if owed and since[node] <= _time(write) <= seconds(settle.args["to"]):
+                held = (write.verb, given, _time(write)) in found[node]
+                yield None if held else f"[{write}] was confirmed, but never read back"
+
+
+def causes_are_the_writes(history: History) -> Findings:
+    """`why` finds the last write to a client's input, and `why-not` agrees with the writes."""
+    writes = _writes(history)
+    for verb in ("why", "why-not"):
+        for answer in _complete_at_correct_nodes(history, verb):
+            mine, given = writes[answer.args["node"]], answer.args["tuple"]
+            put, drop = mine.get(("put", given)), mine.get(("drop", given))
+            if not put or put.code != 0 or (drop and drop.code != 0):
+                continue
+            came, went = _time(put), _time(drop) if drop else inf
+            start, end = seconds(answer.args["from"]), seconds(answer.args["to"])
+            last = max((time for time in (came, went) if time <= end), default=None)
+            if start == went or (last and last < start - history.setup.retention_s * LOOKBACK):
+                continue
+            if verb == "why":
+                roots = [seconds(v.time) for v in answer.vertices if v.id == answer.reply["root"]]
+                held = roots == ([last] if last else [])
+                yield None if held else f"[{answer}] explains {roots}, and not the write at {last}"
+            else:
+                true = _outcome(came, went, start, end, gone=bool(answer.args.get("gone")))
+                said = answer.reply["outcome"]
+                yield None if said == true else f"[{answer}] says {said}, and not {true}"
 
 
 def state_follows_writes(history: History) -> Findings:
@@ -73,6 +119,18 @@ def recorded_time_is_true(history: History) -> Findings:
         if write.code == 0 and history.is_correct(write.args["node"]):
             off = max(write.start - _time(write), _time(write) - write.end)
             yield None if off <= CLOCK_BOUND_S else f"[{write}] is dated {write.reply['time']}"
+
+
+def listed(ledger: Call) -> set[tuple[str, str, float]]:
+    return {(_verb(c["change"]), c["tuple"], seconds(c["time"])) for c in ledger.reply["changes"]}
+
+
+def _outcome(came: float, went: float, start: float, end: float, *, gone: bool) -> str:
+    if came > end:
+        return "never_held" if gone else "never_originated"
+    if went < start:
+        return "never_held" if gone else "withdrawn"
+    return "never_retracted" if gone and went > end else "happened"
 
 
 def _writes(history: History) -> Writes:

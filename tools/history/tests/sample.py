@@ -5,7 +5,7 @@ Asking about 20 s then meets a gap at r-3, which had last been seen sealed up to
 """
 
 from ..clients import LEDGER, LINKS
-from ..record import Call, Fault, History, Json, Setup, Vertex, rfc3339
+from ..record import SETTLE, Call, Fault, History, Json, Setup, Vertex, rfc3339
 
 NODES = [f"r-{number}" for number in range(8)]
 PREFIX = "10.0.0.1/32"
@@ -22,6 +22,8 @@ def sample() -> tuple[History, dict[str, Call]]:
     why = {"node": "r-1", "tuple": f"route({PREFIX})", **_window(20, 20)}
     change = {"change": "appear", "tuple": GIVEN[1], "time": rfc3339(10)}
     ledger = {"node": "r-0", "tuple": LEDGER, **_window(0, 20)}
+    last = {**ledger, **_window(0, 205)}
+    origin = {"node": "r-0", "tuple": GIVEN[0], **_window(20, 20)}
     state = {"node": "r-0", "tuple": "originate(_)", **_window(20, 20)}
     links = {"nodes": ["r-0", "r-1"], "tuples": ["link(r-1, 5)", "link(r-0, 5)"]}
     routes = {"nodes": ["r-0", "r-1"], "tuples": [AT_ORIGIN, LEARNED]}
@@ -36,11 +38,15 @@ def sample() -> tuple[History, dict[str, Call]]:
         "why": _answer("why", why, 50, root="r-1@2", root_causes=["r-0@0"], vertices=_trail()),
         "again": _answer("why", why, 60, root="r-1@2", root_causes=["r-0@0"], vertices=_trail()),
         "lie": _answer("why", {**why, "node": "r-7"}, 70, root=lie.id, vertices=[lie]),
+        "input": _answer("why", origin, 71, root="r-0@0", vertices=_trail()[-1:]),
+        "why-not": _answer("why-not", {**origin, **_window(5, 5)}, 72, outcome="never_originated"),
         "links": _answer("find", {"tuple": LINKS, **_window(70, 70)}, 80, **links),
         "routes": _answer("find", {"tuple": f"route({PREFIX})", **_window(70, 70)}, 80, **routes),
         "partial": _answer("why", why, 110, root="r-1@2", complete=False, missing=[dict(GAP)]),
         "outage": _status(130, [LIED]),
         "healed": _status(200, [LIED, LOST]),
+        "settle": _call(SETTLE, _window(0, 210), 210, {}),
+        "last": _answer("history", last, 211, changes=[change], change_count=1),
     }
     calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(30)
     calls["why"].checked = [{"file": "saved.json", "code": 0, "error": ""}]
@@ -80,7 +86,7 @@ def _status(time: int, faults: list[Json]) -> Call:
         }
         for node in NODES
     ]
-    seal = {"horizon": rfc3339(time - 2), "seal_height": time}
+    seal = {"horizon": rfc3339(time - 2), "seal_height": time, "roster_version": 0}
     return _call("status", {}, time, {**seal, "nodes": rows, "faults": [dict(f) for f in faults]})
 
 

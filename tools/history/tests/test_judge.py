@@ -4,8 +4,10 @@ import contextlib
 import io
 import tempfile
 import unittest
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from ..judge import CHECKS, judge
 from ..record import Call, Fault, History, Recorder, rfc3339
@@ -61,6 +63,32 @@ class JudgeTest(unittest.TestCase):
         self.calls["get"].reply["tuples"] = []
         self.assertEqual(self.broken(), {"writes_go_on"})
 
+    def test_without_a_quorum_a_write_needs_its_witnesses_to_be_confirmed_not_recorded(
+        self,
+    ) -> None:
+        self.calls["put"].code, self.calls["put"].reply = 1, {}
+        self.calls["status"].start = 5
+        self.history.faults.append(Fault("lost-quorum", 9, 12, ["r-3", "r-5", "r-6"]))
+        self.caught_by("writes_go_on")
+        self.history.faults[-1].targets = ["r-1", "r-5", "r-6"]
+        self.assertNotIn("writes_go_on", self.broken())
+        self.calls["last"].reply |= {"changes": [], "change_count": 0}
+        self.caught_by("writes_go_on")
+
+    def test_a_lost_write_behind_a_gap(self) -> None:
+        gap = {**GAP, "node": "r-0", "under": None}
+        self.calls["last"].reply |= {"changes": [], "change_count": 0, "complete": False}
+        self.calls["last"].reply["missing"] = [gap]
+        self.caught_by("every_write_is_read_back")
+
+    def test_a_cause_that_is_not_the_write(self) -> None:
+        self.edit("input", 0, time=rfc3339(9))
+        self.caught_by("causes_are_the_writes")
+
+    def test_a_false_reason_for_an_absence(self) -> None:
+        self.calls["why-not"].reply["outcome"] = "withdrawn"
+        self.caught_by("causes_are_the_writes")
+
     def test_a_lost_tuple(self) -> None:
         self.calls["get"].reply["tuples"] = []
         self.caught_by("state_follows_writes")
@@ -106,6 +134,10 @@ class JudgeTest(unittest.TestCase):
         self.calls["lie"].reply["faults"] = []
         self.caught_by("distrust_has_a_name")
 
+    def test_a_faulty_vertex_at_a_node_that_only_lost_data(self) -> None:
+        self.calls["lie"].reply["faults"][0]["kind"] = "lost_data"
+        self.caught_by("distrust_has_a_name")
+
     def test_a_replaced_key_explains_distrust_only_of_a_rebuilt_node(self) -> None:
         self.edit("why", 2, status="unverified", reason="only a key that r-5 has replaced vouches")
         self.history.faults.append(Fault("rotate", 1, 2, ["r-5"]))
@@ -133,6 +165,13 @@ class JudgeTest(unittest.TestCase):
         self.edit("again", 2, status="unverified", reason="unsealed")
         self.caught_by("statuses_hold_still")
 
+    def test_a_status_that_falls_for_a_fault_that_was_known(self) -> None:
+        self.edit("again", 2, status="unverified", reason="unsealed")
+        self.calls["again"].reply["faults"] = [LIED]
+        self.assertNotIn("statuses_hold_still", self.broken())
+        self.calls["why"].reply["faults"] = [LIED]
+        self.caught_by("statuses_hold_still")
+
     def test_a_record_that_changes(self) -> None:
         self.edit("partial", 2, time=rfc3339(11))
         self.caught_by("records_hold_still")
@@ -152,6 +191,43 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(self.broken(), set())
         self.history.faults[-1].end = 189
         self.caught_by("horizon_keeps_up")
+
+    def test_outages_that_follow_one_another_leave_a_quorum(self) -> None:
+        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        self.history.faults += [
+            Fault("kill", 191, 194, NODES[:2]),
+            Fault("kill", 193, 197, ["r-2"]),
+        ]
+        self.assertNotIn("horizon_keeps_up", self.broken())
+        self.history.faults[-1].start = 195
+        self.caught_by("horizon_keeps_up")
+
+    def test_a_committee_needs_its_quorum_only_until_it_has_handed_over(self) -> None:
+        for name in ("outage", "healed"):
+            self.calls[name].reply["roster_version"] = 1
+            for row in self.calls[name].reply["nodes"]:
+                row["notary"] = row["name"] != "r-0"
+        self.history.setup.liars = {}
+        self.history.faults.append(Fault("kill", 100, 300, NODES[:3]))
+        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        self.assertNotIn("horizon_keeps_up", self.broken())
+        handed_over = replace(self.calls["outage"], start=150, end=150)
+        handed_over.reply = {**handed_over.reply, "horizon": rfc3339(148), "seal_height": 150}
+        self.history.calls.append(handed_over)
+        self.caught_by("horizon_keeps_up")
+
+    def test_an_answer_beyond_the_horizon(self) -> None:
+        self.calls["get"].reply["seal"] = {"height": 21, "horizon": rfc3339(19)}
+        self.caught_by("only_the_sealed_is_answered")
+
+    def test_a_window_expires_with_its_retention(self) -> None:
+        self.history.setup.retention_s = 30
+        self.caught_by("only_the_expired_is_too_old")
+        self.history.calls = [self.calls["again"]]
+        self.calls["again"].code, self.calls["again"].reply = 6, {}
+        self.assertNotIn("only_the_expired_is_too_old", self.broken())
+        self.history.setup.retention_s = 50
+        self.caught_by("only_the_expired_is_too_old")
 
     def test_a_refusal_of_the_sealed_past(self) -> None:
         self.calls["again"].code, self.calls["again"].reply = 5, {}
@@ -174,18 +250,34 @@ class JudgeTest(unittest.TestCase):
         self.calls["partial"].start = self.calls["partial"].end = 161
         self.caught_by("gaps_fill_after_healing")
 
-    def test_a_gap_for_good_needs_a_culprit(self) -> None:
-        self.calls["partial"].start = self.calls["partial"].end = 161
+    def test_a_gap_for_good_needs_a_named_culprit_that_had_lost_its_tail_by_then(self) -> None:
+        partial = self.calls["partial"]
+        partial.start = partial.end = 161
+        partial.args = {**partial.args, "to": rfc3339(99)}
         gap = {**GAP, "node": "r-1", "retry": False, "reason": "r-3 may have lost its disk"}
-        self.calls["partial"].reply["missing"] = [gap]
+        partial.reply |= {"missing": [gap], "faults": [LOST]}
         self.assertEqual(self.broken(), set())
-        gap["reason"] = "r-4 may have lost its disk"
-        self.caught_by("gaps_fill_after_healing")
+        for fields, name, wrong in (
+            (gap, "reason", "r-4 may have lost its disk"),
+            (partial.reply, "faults", []),
+            (partial.args, "to", rfc3339(89)),
+        ):
+            with mock.patch.dict(fields, {name: wrong}):
+                self.caught_by("gaps_fill_after_healing")
 
-    def test_a_gap_at_a_liar_may_stay(self) -> None:
+    def test_a_gap_may_stay_at_a_liar_only_if_it_hides_its_log(self) -> None:
         self.calls["partial"].start = self.calls["partial"].end = 161
         self.calls["partial"].reply["missing"] = [{**GAP, "node": "r-7"}]
+        self.caught_by("gaps_fill_after_healing")
+        self.history.setup.liars["r-7"].append("withhold-log")
         self.assertEqual(self.broken(), set())
+
+    def test_a_node_that_is_gone_for_good_is_a_gap_only_from_then_on(self) -> None:
+        self.calls["partial"].start = self.calls["partial"].end = 161
+        self.history.faults[0] = Fault("gone", 25, targets=["r-3"])
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        self.history.faults[0].start = 31
+        self.caught_by("gaps_fill_after_healing")
 
     def test_a_partial_answer_that_exits_0(self) -> None:
         self.calls["partial"].code = 0
@@ -203,13 +295,23 @@ class JudgeTest(unittest.TestCase):
         self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
         self.caught_by("the_past_stays_answerable")
 
+    def test_a_sealed_log_that_is_in_reach_on_a_small_side(self) -> None:
+        self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
+        self.history.faults = [Fault("partition", 100, 120, sides=[["mr-0"], ["mr-3", "mr-4"]])]
+        self.assertNotIn("the_past_stays_answerable", self.broken())
+        self.history.faults[0].sides = [["mr-0", "mr-3"], ["mr-4", "mr-5"]]
+        self.caught_by("the_past_stays_answerable")
+
     def test_a_node_that_stays_overdue(self) -> None:
         self.calls["healed"].reply["nodes"][3]["sealed_until"] = rfc3339(100)
         self.caught_by("nodes_come_back")
 
     def test_a_dead_witness_that_is_not_replaced(self) -> None:
         self.calls["outage"].reply["nodes"][0]["witnesses"] = ["r-1", "r-2", "r-3"]
+        self.history.faults[0].undone = 131
         self.caught_by("copies_return_to_three")
+        self.history.faults[0].undone = 129
+        self.assertEqual(self.broken(), set())
 
     def test_a_node_that_does_not_start(self) -> None:
         self.history.faults[0].surprise = "`inquest lab start r-3` exited with 1"

@@ -1,0 +1,62 @@
+"""The horizon: there is one, it keeps up, and it says which questions are answered."""
+
+from itertools import pairwise
+
+from ..record import QUESTIONS, TOO_NEW, TOO_OLD, History, seconds
+from ..timeline import Timeline
+from . import HORIZON_S, Findings
+
+
+def horizon_keeps_up(history: History) -> Findings:
+    """The horizon is within 10 s of now whenever a quorum has been connected for 10 s."""
+    timeline = Timeline(history)
+    for status in history.of("status"):
+        if timeline.has_quorum(status.machine, status.start - HORIZON_S, status.end):
+            lag = status.start - seconds(status.reply["horizon"]) if status.reply else float("inf")
+            yield None if lag <= HORIZON_S else f"[{status}] is {lag:.1f} s behind {status.error}"
+
+
+def seals_never_fork(history: History) -> Findings:
+    """One height has one horizon for every asker, never below an earlier one or in the future."""
+    horizons: dict[int, float] = {}
+    for call in history.calls:
+        seal = call.reply.get("seal") or {**call.reply, "height": call.reply.get("seal_height")}
+        if "horizon" in seal:
+            horizon = seconds(seal["horizon"])
+            same = horizons.setdefault(seal["height"], horizon) == horizon
+            yield None if same and horizon <= call.end + 1 else f"[{call}] saw {seal['horizon']}"
+    for low, high in pairwise(sorted(horizons)):
+        yield None if horizons[low] <= horizons[high] else f"seal {high} moves the horizon back"
+
+
+def only_the_sealed_is_answered(history: History) -> Findings:
+    """An answer's seal covers its window."""
+    for answer in history.answers():
+        horizon = answer.reply["seal"]["horizon"]
+        held = seconds(answer.args["to"]) <= seconds(horizon)
+        yield None if held else f"[{answer}] was answered under the horizon {horizon}"
+
+
+def the_sealed_past_is_not_refused(history: History) -> Findings:
+    """Even without a quorum, a time 10 s behind a horizon that this asker saw is not too new."""
+    horizons: dict[str, float] = {}
+    for call in history.as_learned():
+        seen = horizons.get(call.machine, 0)
+        if call.verb == "status":
+            horizons[call.machine] = max(seen, seconds(call.reply["horizon"]))
+        elif seconds(call.args["to"]) <= seen - HORIZON_S:
+            yield None if call.code != TOO_NEW else f"[{call}] was refused: {call.error}"
+
+
+def only_the_expired_is_too_old(history: History) -> Findings:
+    """A window is refused as too old once it is past retention, and no sooner."""
+    timeline, kept_s = Timeline(history), history.setup.retention_s
+    for call in history.of(*QUESTIONS, "audit"):
+        if call.code == TOO_OLD:
+            held = seconds(call.args["from"]) < call.end - kept_s + 1
+            yield None if held else f"[{call}] was refused: {call.error}"
+        elif seconds(call.args["to"]) < call.start - kept_s - HORIZON_S:
+            if timeline.has_quorum(call.machine, call.start - HORIZON_S, call.end):
+                yield f"[{call}] has expired, but exited with {call.code}"
+        elif call.reply:
+            yield None
