@@ -41,6 +41,7 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
         Ok((roster.find(args.node.trim())?, changes?))
     };
     let (node, changes) = asker.resolve(parse).await?;
+    asker.locate(node).await;
     let time = asker.write(node, changes, args.why).await?.time;
     if json {
         exit::print_json(&serde_json::json!({ "time": time.to_string() }))?;

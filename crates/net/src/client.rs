@@ -137,13 +137,21 @@ impl Client {
 
     /// Takes `rosters` if it is a longer form of the chain that this client has.
     pub fn adopt(&self, rosters: &Rosters) -> bool {
-        self.0.rosters.send_if_modified(|own| {
+        let before = self.rosters();
+        let longer = self.0.rosters.send_if_modified(|own| {
             let longer = rosters.supersedes(own);
             if longer {
                 *own = rosters.clone();
             }
             longer
-        })
+        });
+        // The next call to a node that has changed must not meet the failure of the last.
+        let (before, after) = (before.latest(), rosters.latest());
+        self.0
+            .lines
+            .write()
+            .retain(|&node, _| !longer || !has_moved(before.member(node), after.member(node)));
+        longer
     }
 
     /// Asks `node` for roster versions that this client lacks, and adopts them if the root signed
@@ -182,6 +190,11 @@ impl Client {
     }
 }
 
+/// Whether a node's key or address differs between two versions.
+fn has_moved(before: Option<&Member>, after: Option<&Member>) -> bool {
+    before.map(|old| (old.key, &old.address)) != after.map(|new| (new.key, &new.address))
+}
+
 impl Transport {
     async fn travel(&self, round_trips: u32) {
         if !self.options.round_trip.is_zero() {
@@ -203,10 +216,7 @@ impl Running {
         let Some(member) = rosters.borrow().latest().member(node).cloned() else {
             return self.0.fail("not in the roster".into());
         };
-        let moved = |rosters: &Rosters| {
-            let listed = rosters.latest().member(node);
-            listed.is_none_or(|now| now.key != member.key || now.address != member.address)
-        };
+        let moved = |rosters: &Rosters| has_moved(Some(&member), rosters.latest().member(node));
         tokio::select! {
             biased;
             error = self.0.connect(&member, &transport) => self.0.fail(explain(&error)),

@@ -181,6 +181,12 @@ impl Asker {
         }
     }
 
+    /// Learns the present key and address of a node. [`Asker::write`] cannot do that after a failure,
+    /// because the node may have taken the changes.
+    pub async fn locate(&self, node: NodeId) {
+        self.0.seals.locate(self.client(), node).await;
+    }
+
     /// Gives inputs or takes them back. Returns once witnesses hold them.
     pub async fn write(
         &self,

@@ -93,6 +93,14 @@ impl Seals {
         self.known.lock().seal.clone()
     }
 
+    /// Learns any newer roster from `node` or, if it cannot be reached as listed, from others.
+    pub async fn locate(&self, client: &Client, node: NodeId) {
+        let _turn = self.refreshing.lock().await;
+        let reply = || tokio::time::timeout(PATIENCE, client.refresh_rosters(node));
+        while !matches!(reply().await, Ok(Ok(_))) && self.canvass(client).await {}
+        self.learn(client);
+    }
+
     fn within(&self, age: Duration) -> Option<Certified> {
         let known = self.known.lock();
         known.seal.clone().filter(|_| known.refreshed.is_some_and(|at| at.elapsed() <= age))

@@ -65,6 +65,8 @@ fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
     fs::write(site.dir.roster_path(), &old_roster).unwrap();
     explain(&site, "10.5.0.0/16", after);
     assert_eq!(site.run(&["roster", "show"])["version"], 1);
+    fs::write(site.dir.roster_path(), &old_roster).unwrap();
+    site.run(&["put", "r-1", "originate(10.6.0.0/16)"]);
     fs::write(site.path("first.json"), old_roster).unwrap();
     assert_eq!(site.run(&["check", "answer.json", "--roster", "first.json"])["roster_version"], 1);
 }
