@@ -20,6 +20,16 @@ Both profiles were taken on a busy machine, and the engine got quicker in betwee
 witness thread is 42% of the node; of the thread, the engine is 42% and the auditor's own code 4%.
 Commitments that are kept only as acknowledgements are not verified: a forged one proves nothing.
 
+## Blocks stream past
+
+A witness used to decode a whole block before it replayed any, at about 200 bytes a record, and skipped a block that took
+over 1 GiB. Now it decodes a page at a time, and keeps two secret 32-bit hashes of each record: one to tick off the block's
+run, and one to check later snapshots against. After a false run it goes on from that run and not from the truth, because
+rebuilding the truth would need the records again, and the owner is convicted by then.
+
+A cap for each log would have to fit the largest correct router, and 120 liars can all name one witness. So the cap is on the
+sum, and the heaviest state gives way.
+
 ## Going on after a lie
 
 The engine has already taken the honest step when the difference shows. Starting again from a snapshot

@@ -1,24 +1,35 @@
 //! Checks that the runs and snapshots of a log are what its records give.
+//!
+//! A block streams past a leaf at a time, and only a [`Print`] of each record is kept until its end.
 
-use std::hash::BuildHasher;
-use std::sync::LazyLock;
+mod print;
 
-use foldhash::quality::RandomState;
 use inquest_roster::Position;
-use inquest_roster::short::same;
+use inquest_roster::short::{order, same};
 
-use crate::codec::put_body;
+use crate::block::MAX_BLOCK_RECORDS;
 use crate::header::{Digest, Part, Run};
 use crate::index::Index;
 use crate::probe::{Probe, Target};
-use crate::rows::{Row, Rows};
+use crate::rows::Row;
 use crate::tape::Tape;
-use crate::{Key, Log, Opened, Read, Record};
+use crate::{Key, Log, Opened, Read, Record, Unread};
+use print::Print;
 
-/// Follows a log block by block, with the last version of every key in memory.
+/// Follows a log block by block, with the last version of every key in memory. After an error it
+/// is of no use.
 #[derive(Clone, Debug)]
 pub struct IndexAudit {
     index: Index,
+    max_bytes: usize,
+}
+
+/// What is wrong with a block whose every page is well formed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// Shows the block to be malformed all the same.
+    pub flaw: Option<Probe>,
+    pub discrepancy: Option<Discrepancy>,
 }
 
 /// At `before`, the index answers wrongly for `key`.
@@ -32,164 +43,192 @@ pub struct Discrepancy {
     pub found: Option<Position>,
 }
 
-impl Default for IndexAudit {
-    fn default() -> Self {
-        Self::new()
-    }
-}
-
 impl IndexAudit {
-    /// Ready for block 0, or for a block that starts with `Entry::Lost`.
-    pub fn new() -> Self {
-        Self { index: Index::new(put_fingerprint) }
+    /// Ready for the block that starts at `start`. Shows `each` what the state there is made of:
+    /// the last snapshot's records, and all since.
+    ///
+    /// This and later calls fail with [`Unread::TooLarge`] rather than hold over `max_bytes`.
+    pub fn resume(
+        log: &Log,
+        start: Position,
+        max_bytes: usize,
+        mut each: impl FnMut(&[Record]) -> Read<()>,
+    ) -> Read<Self> {
+        let one = |record: &Record| each(std::slice::from_ref(record));
+        let index = Index::at_snapshot(print::put_content, log, start, max_bytes, one)?;
+        let (mut next, mut audit) = (index.epoch, Self { index, max_bytes });
+        while next < start {
+            let block = log.open(log.block_at(next)?.number)?;
+            audit.follow(&block, &mut each)?;
+            next = block.info.positions.end;
+        }
+        Ok(audit)
     }
 
-    /// Ready for the block numbered `next_block`.
-    pub fn resume(log: &Log, next_block: u64) -> Read<Self> {
-        Ok(Self { index: Index::resume(put_fingerprint, log, log.head_at(next_block)?.end)? })
+    /// Bytes of memory.
+    pub fn weight(&self) -> usize {
+        self.index.weight()
     }
 
-    /// A probe that shows the next block to be malformed, in a way that opening it does not. Call
-    /// this before `check`.
-    pub fn flaw(&self, block: &Opened) -> Option<Probe> {
-        let (info, index) = (&block.info, &self.index);
-        let strays = !info.positions.is_empty()
-            && info.origin != info.positions.start
-            && (block.located.epoch, info.origin) != (index.epoch, index.origin);
-        let target = strays.then_some(Target::Succession).or_else(|| surplus_copy(block))?;
-        Some(Probe { block: info.number, target })
-    }
-
-    /// Takes the next block, whatever it finds.
-    pub fn check(&mut self, block: &Opened) -> Option<Discrepancy> {
-        let (positions, header) = (&block.info.positions, &block.located);
-        self.index.begin(block.records.first()?);
-        let in_own = if own_run_is_right(block) {
-            self.index.adopt(&block.own, &block.records, positions.start, block.info.closed);
-            None
-        } else {
-            block.records.iter().for_each(|record| self.index.push(record));
-            let own = self.index.close(positions.start, block.info.closed);
-            first_difference(own.iter(), &block.own, true).map(|wrong| {
-                let before = wrong.expected.max(wrong.found).map_or(0, |position| position + 1);
-                Discrepancy { before, ..wrong }
-            })
-        };
-        let in_digest = match (header.digest, self.index.merged()) {
-            (Digest::Snapshot { .. }, _) => self.index.snapshot(positions.end, |run| {
-                first_difference(run.iter(), &block.digest, false).or_else(|| miscopied(run, block))
-            }),
+    /// Reads every page of the next block, and shows its records to `each` on the way. Whatever it
+    /// finds, it goes on from the block's own run as that is.
+    pub fn check(
+        &mut self,
+        block: &Opened,
+        each: impl FnMut(&[Record]) -> Read<()>,
+    ) -> Read<Findings> {
+        let (info, header) = (&block.info, &block.located);
+        if info.positions.is_empty() {
+            return Ok(Findings::default());
+        }
+        let strays = info.origin != info.positions.start
+            && (header.epoch, info.origin) != (self.index.epoch, self.index.origin);
+        let in_own = self.follow(block, each)?;
+        let (in_digest, surplus) = match (header.digest, self.index.merged()) {
+            (Digest::Snapshot { .. }, _) => self.index.snapshot(info.positions.end, |run| {
+                let in_run = check_digest(run.iter(), block)?;
+                let (wrong, surplus) = check_copies(run, block)?;
+                // Only the block's own word can show that a copy is not live.
+                let surplus = surplus.filter(|_| in_run.is_none());
+                Ok((in_run.or(wrong), surplus))
+            })?,
             (Digest::Merged { from, .. }, Some((due, rows))) if from == due => {
-                first_difference(rows.iter(), &block.digest, false)
+                (check_digest(rows.iter(), block)?, None)
             }
             (Digest::Merged { from, .. }, _) => {
                 let all = self.index.flattened();
-                first_difference(
-                    all.iter().filter(|row| row.position >= from),
-                    &block.digest,
-                    false,
-                )
+                (check_digest(all.iter().filter(|row| row.position >= from), block)?, None)
             }
-            (Digest::None, _) => None,
+            (Digest::None, _) => (None, None),
         };
-        let at_end = |wrong| Discrepancy { before: positions.end, ..wrong };
-        in_own.or_else(|| masked(block)).or(in_digest.or_else(|| self.cut_off(block)).map(at_end))
+        let target = strays.then_some(Target::Succession).or(surplus.map(Target::Copy));
+        let at_end = |wrong| Discrepancy { before: info.positions.end, ..wrong };
+        Ok(Findings {
+            flaw: target.map(|target| Probe { block: info.number, target }),
+            discrepancy: in_own.or(in_digest.or_else(|| self.cut_off(block)).map(at_end)),
+        })
+    }
+
+    /// Takes a block's records and its own run. That needs no sorting: the run is in order, so it
+    /// is right if it has each record with a key once.
+    fn follow(
+        &mut self,
+        block: &Opened,
+        mut each: impl FnMut(&[Record]) -> Read<()>,
+    ) -> Read<Option<Discrepancy>> {
+        let (start, count) = (block.info.positions.start, block.info.positions.clone().count());
+        if count as u64 > MAX_BLOCK_RECORDS {
+            return Err(Unread::TooLarge);
+        }
+        let mut prints = Vec::with_capacity(count.min(1 << 17));
+        block.chunks(Part::Records, |records| {
+            if prints.is_empty() {
+                self.index.begin(&records[0]);
+            }
+            prints.extend(records.iter().map(Print::of));
+            each(records)
+        })?;
+
+        let (mut lasts, mut wrong) = (Tape::default(), None);
+        let (room, mask) = (self.max_bytes.saturating_sub(self.weight()), mask(block, Part::Own));
+        block.run(Part::Own, |rows, next| {
+            for (index, row) in rows.iter().enumerate() {
+                let (print, before) =
+                    (&mut prints[(row.position - start) as usize], row.position + 1);
+                if !print.tick_off(row.key, row.live) {
+                    wrong.get_or_insert_with(|| Discrepancy { before, ..surplus(row) });
+                } else if mask & Run::spaces_of(row.key) == 0 {
+                    wrong.get_or_insert_with(|| Discrepancy { before, ..hidden(row) });
+                }
+                let following = rows.get(index + 1).map(|row| row.key);
+                if following.or(next.map(|it| &*it.key)).is_none_or(|key| !same(key, row.key)) {
+                    let content = if row.live { &print.content[..] } else { &[] };
+                    lasts.push(row.key, row.position, row.live, content);
+                }
+            }
+            if lasts.weight() > room { Err(Unread::TooLarge) } else { Ok(()) }
+        })?;
+        self.index.add_layer(start, block.info.closed, lasts);
+        match prints.iter().position(Print::is_unlisted) {
+            Some(index) => unlisted(block, start + index as u64),
+            None => Ok(wrong),
+        }
     }
 
     /// A live key that lookups no longer reach, because the header claims a loss that never was.
     fn cut_off(&self, block: &Opened) -> Option<Discrepancy> {
         let all = (block.info.origin > self.index.origin).then(|| self.index.flattened())?;
-        let row = all.iter().find(|row| row.live && row.position < block.info.origin)?;
-        Some(hidden(row, 0))
+        all.iter().find(|row| row.live && row.position < block.info.origin).map(hidden)
     }
 }
 
-/// Needs no sorting: the run is in order, so it is right if it has each record with a key once.
-fn own_run_is_right(block: &Opened) -> bool {
-    let has_key = |record: &&Record| record.entry.event().is_some() || record.entry.key().is_some();
-    let is_right = |row: Row| {
-        let index = (row.position - block.info.positions.start) as usize;
-        let Some(Record { entry, .. }) = block.records.get(index) else { return false };
-        match entry.event() {
-            Some(event) => same(event.tuple.key(), row.key) && event.present == row.live,
-            None => entry.key().is_some_and(|(key, live)| (&*key, live) == (row.key, row.live)),
+/// The record at `position` is not in the block's own run.
+fn unlisted(block: &Opened, position: Position) -> Read<Option<Discrepancy>> {
+    let mut key = None;
+    block.chunks(Part::Records, |records| {
+        if let Some(record) = records.iter().find(|record| record.position == position) {
+            key = record.entry.key();
         }
-    };
-    block.records.iter().filter(has_key).count() == block.own.len()
-        && block.own.iter().all(is_right)
+        Ok(())
+    })?;
+    let (before, expected) = (position + 1, Some(position));
+    Ok(key.map(|(key, _)| Discrepancy { key, before, expected, found: None }))
 }
 
-/// A key that is in its run, but that the header's mask of tables hides.
-fn masked(block: &Opened) -> Option<Discrepancy> {
-    let hides = |part, row: &Row| {
-        let spaces = block.located.header.run(part).map_or(0, |run| run.spaces);
-        spaces & Run::spaces_of(row.key) == 0
-    };
-    let in_own = block.own.iter().find(|row| hides(Part::Own, row));
-    let in_digest = || block.digest.iter().find(|row| hides(Part::Digest, row));
-    (in_own.map(|row| hidden(row, row.position + 1)))
-        .or_else(|| in_digest().map(|row| hidden(row, block.info.positions.end)))
+/// The tables that the header lets lookups see in a run.
+fn mask(block: &Opened, part: Part) -> u64 {
+    block.located.header.run(part).map_or(0, |run| run.spaces)
 }
 
-/// The first entry that only one of two runs has. In an own run, a key can have several.
-fn first_difference<'a>(
+/// The first key at which the digest differs from `expected`, or is hidden by its mask.
+fn check_digest<'a>(
     expected: impl Iterator<Item = Row<'a>>,
-    found: &'a Rows,
-    own: bool,
-) -> Option<Discrepancy> {
-    let mut pairs =
-        std::iter::zip(expected.map(Some).chain([None]), found.iter().map(Some).chain([None]));
-    let (expected, found) = pairs.find(|pair| match pair {
-        (Some(a), Some(b)) => (a.position, a.live) != (b.position, b.live) || !same(a.key, b.key),
-        _ => true,
+    block: &Opened,
+) -> Read<Option<Discrepancy>> {
+    let (mut expected, mut wrong, mask) = (expected, None, mask(block, Part::Digest));
+    block.run(Part::Digest, |rows, _| {
+        wrong = wrong.take().or_else(|| {
+            rows.iter().find_map(|found| match expected.next() {
+                Some(row) if same(row.key, found.key) => {
+                    if (row.position, row.live) != (found.position, found.live) {
+                        return Some(Discrepancy { found: Some(found.position), ..hidden(row) });
+                    }
+                    (mask & Run::spaces_of(row.key) == 0).then(|| hidden(row))
+                }
+                Some(row) if order(row.key, found.key).is_lt() => Some(hidden(row)),
+                _ => Some(surplus(found)),
+            })
+        });
+        Ok(())
     })?;
-    let place = |row: Row| (Key::from_slice(row.key), if own { row.position } else { 0 });
-    let first = expected.into_iter().chain(found).map(place).min()?;
-    let position = |row: Option<Row>| row.filter(|&row| place(row) == first).map(|r| r.position);
-    let (expected, found) = (position(expected), position(found));
-    Some(Discrepancy { key: first.0, before: 0, expected, found })
+    Ok(wrong.or_else(|| expected.next().map(hidden)))
 }
 
-/// A live record whose copy in the snapshot is wrong or missing.
-fn miscopied(run: &Tape, block: &Opened) -> Option<Discrepancy> {
-    let mut copies = block.copies.iter().peekable();
-    let row = run.live_by_position().find(|row| {
-        while copies.next_if(|(position, _)| *position < row.position).is_some() {}
-        let copy = copies.next_if(|(position, _)| *position == row.position);
-        copy.is_none_or(|(_, fingerprint)| fingerprint != row.payload)
+/// A live record whose copy in the snapshot is wrong or missing, and a copy of one that is not live.
+fn check_copies(run: &Tape, block: &Opened) -> Read<(Option<Discrepancy>, Option<Position>)> {
+    let (mut live, mut wrong, mut surplus) = (run.live_by_position().peekable(), None, None);
+    block.chunks(Part::Copies, |copies| {
+        for copy in copies {
+            while let Some(row) = live.next_if(|row| row.position < copy.position) {
+                wrong.get_or_insert(row);
+            }
+            match live.next_if(|row| row.position == copy.position) {
+                Some(row) if row.payload == Print::of(copy).content => {}
+                Some(row) => _ = wrong.get_or_insert(row),
+                None => _ = surplus.get_or_insert(copy.position),
+            }
+        }
+        Ok(())
     })?;
-    Some(Discrepancy { found: Some(row.position), ..hidden(row, 0) })
+    let miscopied = |row: Row| Discrepancy { found: Some(row.position), ..hidden(row) };
+    Ok((wrong.or_else(|| live.next()).map(miscopied), surplus))
 }
 
-/// A copy of a record that the snapshot's run does not have as live. Where the counts agree, any
-/// such copy stands in for a missing one, which `miscopied` finds.
-fn surplus_copy(block: &Opened) -> Option<Target> {
-    let live = block.digest.iter().filter(|row| row.live).map(|row| row.position);
-    if block.copies.is_empty() || block.copies.len() <= live.clone().count() {
-        return None;
-    }
-    let live: foldhash::HashSet<Position> = live.collect();
-    let (position, _) = block.copies.iter().find(|(position, _)| !live.contains(position))?;
-    Some(Target::Copy(*position))
+fn hidden(row: Row) -> Discrepancy {
+    let key = Key::from_slice(row.key);
+    Discrepancy { key, before: 0, expected: Some(row.position), found: None }
 }
 
-fn hidden(row: Row, before: Position) -> Discrepancy {
-    Discrepancy { key: Key::from_slice(row.key), before, expected: Some(row.position), found: None }
-}
-
-/// Stands in for a record in a witness's memory. The seed is secret, so that a liar cannot aim for
-/// a collision; no result depends on it otherwise.
-pub(crate) fn fingerprint(record: &Record, scratch: &mut Vec<u8>) -> [u8; 8] {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
-    let start = scratch.len();
-    put_body(record, scratch);
-    let key = record.entry.event().map(|event| event.tuple.key());
-    let hash = HASHER.hash_one((key, &scratch[start..]));
-    scratch.truncate(start);
-    hash.to_le_bytes()
-}
-
-fn put_fingerprint(record: &Record, out: &mut Vec<u8>) {
-    let fingerprint = fingerprint(record, out);
-    out.extend_from_slice(&fingerprint);
+fn surplus(row: Row) -> Discrepancy {
+    Discrepancy { expected: None, found: Some(row.position), ..hidden(row) }
 }

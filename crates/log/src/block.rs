@@ -1,22 +1,22 @@
 //! Whole blocks, as witnesses copy and check them.
 
-use inquest_roster::{Hash, Position};
+use std::cell::RefCell;
+
+use inquest_roster::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::fingerprint;
 use crate::header::{Located, Part};
 use crate::history::Summary;
-use crate::page::Kind;
 use crate::pages::fetch;
 use crate::probe::{Place, Probe, Target};
 use crate::rows::Rows;
-use crate::tree::{Leaf, Tree};
-use crate::{BlockInfo, Head, Log, Packed, PageId, PageRef, PageSet, Read, Record, Unread};
+use crate::tree::{Leaf, Separator, Tree};
+use crate::{BlockInfo, Head, Log, Packed, PageId, PageRef, PageSet, Pages, Read, Record, Unread};
 
 /// The most that a block's pages may unpack to.
 pub const MAX_CONTENT_BYTES: usize = 512 << 20;
-/// The most memory that an opened block may take: about 5 million records.
-const MAX_OPENED_BYTES: u64 = 1 << 30;
+/// The most records in a block. An audit keeps 8 bytes for each.
+pub(crate) const MAX_BLOCK_RECORDS: u64 = 1 << 26;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
@@ -35,18 +35,15 @@ pub struct Outline {
     pub previous: Head,
 }
 
-/// A block whose every page has been decoded and checked.
-#[derive(Clone, Debug)]
-pub struct Opened {
+/// A block that is ready to be read from end to end, a leaf at a time.
+#[derive(Clone)]
+pub struct Opened<'a> {
     pub info: BlockInfo,
-    /// Leave these in place until [`IndexAudit`](crate::IndexAudit) has seen the block.
-    pub records: Vec<Record>,
     previous: Summary,
     pub(crate) located: Located,
-    pub(crate) own: Rows,
-    pub(crate) digest: Rows,
-    /// The position and fingerprint of each of a snapshot's copies.
-    pub(crate) copies: Vec<(Position, [u8; 8])>,
+    pages: &'a dyn Pages,
+    /// The leaf that was read last.
+    place: RefCell<Place>,
 }
 
 impl Block {
@@ -54,13 +51,6 @@ impl Block {
     /// Needs no earlier block, and decodes no leaf.
     pub fn outline(&self) -> Read<Outline> {
         self.outline_from(&self.pages.iter().cloned().collect())
-    }
-
-    /// As `outline`, and then decodes and checks every page.
-    pub fn open(&self) -> Read<Opened> {
-        let pages = self.pages.iter().cloned().collect();
-        self.outline_from(&pages)?;
-        Log::new(&self.head, &pages).open(self.number)
     }
 
     pub fn packed_bytes(&self) -> usize {
@@ -83,6 +73,9 @@ impl Block {
             }
         }
         let (peaks, block) = Log::new(&self.head, pages).numbered(self.number)?;
+        if block.info.positions.end - block.info.positions.start > MAX_BLOCK_RECORDS {
+            return Err(Unread::TooLarge);
+        }
         for ((page, reached), index) in self.pages.iter().zip(reached).zip(0..) {
             if reached.is_none() || page.id != (PageId { block: self.number, index }) {
                 return Err(Unread::Wrong(PageRef { id: page.id, hash: Hash::default() }));
@@ -92,85 +85,87 @@ impl Block {
     }
 }
 
-impl Opened {
+impl Opened<'_> {
     /// Whether this is the next block after `previous`, which is `Head::EMPTY` for block 0.
     pub fn follows(&self, previous: &Head) -> bool {
         previous.blocks == self.info.number && Summary::of(previous) == self.previous
     }
-}
 
-impl Log<'_> {
-    /// Reads and checks every page of a block.
-    pub fn open(&self, number: u64) -> Read<Opened> {
-        self.open_from(number, &mut Place::start(Part::Records))
+    pub fn pages(&self) -> &dyn Pages {
+        self.pages
     }
 
-    /// If `open` is `Malformed`, the short way there.
+    /// Decodes and checks every page.
+    pub fn verify(&self) -> Read<()> {
+        self.chunks(Part::Records, |_| Ok(()))?;
+        self.run(Part::Own, |_, _| Ok(()))?;
+        self.run(Part::Digest, |_, _| Ok(()))?;
+        self.chunks(Part::Copies, |_| Ok(()))
+    }
+
+    /// Shows each chunk of records or of copies, once it is checked.
+    pub(crate) fn chunks(
+        &self,
+        part: Part,
+        mut each: impl FnMut(&[Record]) -> Read<()>,
+    ) -> Read<()> {
+        let mut records = Vec::new();
+        self.leaves(part, |tree, leaf| {
+            records.clear();
+            let extent = leaf.page.stream(tree.kind, |record| records.push(record))?;
+            tree.check(leaf, &extent)?;
+            self.place.borrow().check_start(tree, extent.least)?;
+            each(&records)
+        })
+    }
+
+    /// Shows each leaf of a run, once it is checked, with the first entry of the next.
+    pub(crate) fn run(
+        &self,
+        part: Part,
+        mut each: impl FnMut(&Rows, Option<&Separator>) -> Read<()>,
+    ) -> Read<()> {
+        let mut rows = Rows::default();
+        self.leaves(part, |tree, leaf| {
+            rows.clear();
+            tree.check(leaf, &leaf.page.stream_run(&mut rows)?)?;
+            each(&rows, leaf.next.as_ref())
+        })
+    }
+
+    fn leaves(&self, part: Part, mut each: impl FnMut(&Tree, &Leaf) -> Read<()>) -> Read<()> {
+        let Some(tree) = self.located.tree(part, self.pages) else { return Ok(()) };
+        let mut at = Place::start(part);
+        loop {
+            self.place.replace(at.clone());
+            let leaf = tree.floor(&at.key, at.position)?;
+            each(&tree, &leaf)?;
+            let Some(next) = leaf.next else { return Ok(()) };
+            (at.key, at.position) = (next.key, next.position);
+        }
+    }
+}
+
+impl<'a> Log<'a> {
+    /// Reads the block's header, and nothing under it yet.
+    pub fn open(&self, number: u64) -> Read<Opened<'a>> {
+        let (peaks, located) = self.numbered(number)?;
+        let (info, previous) = (located.info.clone(), peaks.summary());
+        let place = RefCell::new(Place::start(Part::Records));
+        Ok(Opened { info, previous, located, pages: self.pages, place })
+    }
+
+    /// If any page of the block is malformed, the short way there.
     pub fn find_flaw(&self, number: u64) -> Read<Option<Probe>> {
-        let mut at = Place::start(Part::Records);
-        match self.open_from(number, &mut at) {
-            Ok(_) => Ok(None),
+        let (outcome, at) = match self.open(number) {
+            Ok(block) => (block.verify(), block.place.into_inner()),
+            Err(unread) => (Err(unread), Place::start(Part::Records)),
+        };
+        match outcome {
             Err(Unread::Malformed(_)) => {
                 Ok(Some(Probe { block: number, target: Target::Leaf(at) }))
             }
-            Err(unread) => Err(unread),
+            other => other.map(|()| None),
         }
-    }
-
-    /// Keeps `at` on the leaf that is being read.
-    fn open_from(&self, number: u64, at: &mut Place) -> Read<Opened> {
-        let (peaks, located) = self.numbered(number)?;
-        let (records, own, digest, copies) = Default::default();
-        let (info, previous) = (located.info.clone(), peaks.summary());
-        let mut opened = Opened { info, records, previous, located, own, digest, copies };
-        let expected = opened.info.positions.end - opened.info.positions.start;
-        let expected = expected.min(1 << 17) as usize;
-        (opened.records, opened.own) =
-            (Vec::with_capacity(expected), Rows::with_capacity(expected, 16 * expected));
-        let mut weight = 0;
-        for part in [Part::Records, Part::Own, Part::Digest, Part::Copies] {
-            let Some(tree) = opened.located.tree(part, self.pages) else { continue };
-            *at = Place::start(part);
-            loop {
-                let leaf = tree.floor(&at.key, at.position)?;
-                weight += opened.absorb(&tree, &leaf, at)? as u64;
-                if weight > MAX_OPENED_BYTES {
-                    return Err(Unread::TooLarge);
-                }
-                let Some(next) = leaf.next else { break };
-                (at.key, at.position) = (next.key, next.position);
-            }
-        }
-        Ok(opened)
-    }
-}
-
-impl Opened {
-    /// Takes in a leaf, and says roughly how much memory that took.
-    fn absorb(&mut self, tree: &Tree, leaf: &Leaf, at: &Place) -> Read<usize> {
-        let content = leaf.page.content().len();
-        if tree.kind == Kind::Run {
-            let run = if at.part == Part::Own { &mut self.own } else { &mut self.digest };
-            let before = run.weight();
-            let extent = leaf.page.stream_run(run)?;
-            return tree.check(leaf, &extent).map(|()| run.weight() - before + content);
-        }
-        let (mut scratch, mut tuple_bytes) = (Vec::new(), 0);
-        let extent = leaf.page.stream(tree.kind, |record| {
-            let tuple = record.entry.event().map(|event| &event.tuple);
-            tuple_bytes += tuple.map_or(0, |tuple| tuple.key().len() + tuple.value().len());
-            match at.part {
-                Part::Copies => {
-                    self.copies.push((record.position, fingerprint(&record, &mut scratch)))
-                }
-                _ => self.records.push(record),
-            }
-        })?;
-        tree.check(leaf, &extent)?;
-        at.check_start(tree, extent.least)?;
-        Ok(match at.part {
-            Part::Copies => 16 * extent.count + content,
-            _ => size_of::<Record>() * extent.count + tuple_bytes + 8 * content,
-        })
     }
 }

@@ -9,7 +9,7 @@ use inquest_roster::{Position, Time};
 
 use crate::rows::Rows;
 use crate::tape::Tape;
-use crate::{Entry, Log, Read, Record};
+use crate::{Entry, Log, Read, Record, Unread};
 
 /// A snapshot comes after at most this many blocks with records.
 pub(crate) const MAX_AGE: u64 = 4096;
@@ -50,15 +50,8 @@ impl Index {
 
     /// The index of `log` at `end`, which is the end of a block.
     pub fn resume(payload: Payload, log: &Log, end: Position) -> Read<Self> {
-        let snapshot = log.snapshot_before(end)?;
-        let origin = snapshot.block.map_or(snapshot.end, |block| block.origin);
-        let mut index = Self { origin, epoch: snapshot.end, ..Self::new(payload) };
-        for record in snapshot.records {
-            index.push(&record?);
-        }
-        index.open.sort_by_key();
-        index.base = take(&mut index.open).lasts().collect();
-        let mut next = snapshot.end;
+        let mut index = Self::at_snapshot(payload, log, end, usize::MAX, |_| Ok(()))?;
+        let mut next = index.epoch;
         while next < end {
             let block = log.block_at(next)?;
             for record in log.records(block.positions.clone()) {
@@ -67,6 +60,30 @@ impl Index {
             index.close(next, block.closed);
             next = block.positions.end;
         }
+        Ok(index)
+    }
+
+    /// The index at the last snapshot before `end`, whose records it shows to `each`.
+    pub fn at_snapshot(
+        payload: Payload,
+        log: &Log,
+        end: Position,
+        max_bytes: usize,
+        mut each: impl FnMut(&Record) -> Read<()>,
+    ) -> Read<Self> {
+        let snapshot = log.snapshot_before(end)?;
+        let origin = snapshot.block.map_or(snapshot.end, |block| block.origin);
+        let mut index = Self { origin, epoch: snapshot.end, ..Self::new(payload) };
+        for record in snapshot.records {
+            let record = record?;
+            index.push(&record);
+            if index.open.weight() > max_bytes {
+                return Err(Unread::TooLarge);
+            }
+            each(&record)?;
+        }
+        index.open.sort_by_key();
+        index.base = take(&mut index.open).lasts().collect();
         Ok(index)
     }
 
@@ -104,17 +121,9 @@ impl Index {
         own
     }
 
-    /// In place of `push` and `close`, for a block whose own run has been checked already.
-    pub fn adopt(&mut self, own: &Rows, records: &[Record], start: Position, closed: Time) {
-        let (mut last, mut payload) = (Tape::default(), Vec::new());
-        for row in own.lasts() {
-            payload.clear();
-            if row.live {
-                (self.payload)(&records[(row.position - start) as usize], &mut payload);
-            }
-            last.push(row.key, row.position, row.live, &payload);
-        }
-        self.add_layer(start, closed, last);
+    /// Bytes of memory.
+    pub fn weight(&self) -> usize {
+        self.base.weight() + self.layers.iter().map(|layer| layer.rows.weight()).sum::<usize>()
     }
 
     /// The merged run of the block just closed, with the position that it starts from.
@@ -149,7 +158,8 @@ impl Index {
         result
     }
 
-    fn add_layer(&mut self, from: Position, closed: Time, rows: Tape) {
+    /// In place of `push` and `close`: takes the last row of each key in a block.
+    pub fn add_layer(&mut self, from: Position, closed: Time, rows: Tape) {
         if self.age == 0 {
             self.since = closed;
         }

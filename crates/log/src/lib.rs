@@ -28,7 +28,7 @@ mod tree;
 mod wire;
 mod writer;
 
-pub use audit::{Discrepancy, IndexAudit};
+pub use audit::{Discrepancy, Findings, IndexAudit};
 pub use block::{Block, MAX_CONTENT_BYTES, Opened, Outline};
 pub use codec::{Encoded, decode_records, encode_records};
 pub use commitment::{Batch, Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};

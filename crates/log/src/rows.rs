@@ -94,6 +94,11 @@ impl Rows {
         self.slots.push(Slot { position, start, length, key_length, live });
     }
 
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.slots.clear();
+    }
+
     pub fn shrink_to_fit(&mut self) {
         self.bytes.shrink_to_fit();
         self.slots.shrink_to_fit();

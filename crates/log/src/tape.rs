@@ -22,6 +22,7 @@ pub(crate) struct Tape {
     /// No row spans two pieces, and none is empty.
     pieces: Vec<Vec<u8>>,
     rows: usize,
+    bytes: usize,
 }
 
 /// Reads a tape, and frees what it has read.
@@ -34,6 +35,11 @@ struct Reel {
 impl Tape {
     pub fn len(&self) -> usize {
         self.rows
+    }
+
+    /// Bytes of memory.
+    pub fn weight(&self) -> usize {
+        self.bytes
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
@@ -125,6 +131,7 @@ impl Tape {
     fn room_for(&mut self, row_bytes: usize) -> &mut Vec<u8> {
         if self.pieces.last().is_none_or(|last| last.capacity() - last.len() < row_bytes) {
             self.pieces.push(Vec::with_capacity(row_bytes.max(PIECE_BYTES)));
+            self.bytes += row_bytes.max(PIECE_BYTES);
         }
         self.rows += 1;
         self.pieces.last_mut().expect("there is one by now")

@@ -79,7 +79,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         cluster: cluster.clone(),
         seed,
         conduct,
-        tuning: Tuning { aside, ..Tuning::default() },
+        tuning: Tuning { aside, replay_bytes: replay_bytes(), ..Tuning::default() },
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
     let hub = Arc::new(Hub {
@@ -229,6 +229,17 @@ pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// A quarter of the machine's memory, since the replay that is at work may hold twice as much again.
+fn replay_bytes() -> usize {
+    #[cfg(target_os = "linux")]
+    {
+        let system = rustix::system::sysinfo();
+        (system.totalram as usize).saturating_mul(system.mem_unit as usize) / 4
+    }
+    #[cfg(not(target_os = "linux"))]
+    Tuning::default().replay_bytes
 }
 
 /// If no thread can start, the job is dropped, and the recorder starts over as after a failed write.

@@ -265,7 +265,7 @@ impl Site {
         let head = self.seal.as_ref().unwrap().row(NodeId(0)).unwrap().head.body;
         let pages = self.processes[&keeper].0.shelf.pages(NodeId(0)).unwrap();
         let log = Log::new(&head, &pages);
-        let records = (0..head.blocks).flat_map(|number| log.open(number).unwrap().records);
+        let records = log.records(0..head.end).map(Result::unwrap);
         let logged: Vec<_> =
             records.filter_map(|it| Some(it.entry.event()?.tuple.clone())).collect();
         let tuples = confirmed.iter().filter_map(|id| self.written.get(id));

@@ -221,7 +221,9 @@ fn measure() {
 
     let block = blocks(1, 20_000, 1).remove(0);
     let outline = median(21, |_| assert!(block.outline().is_some()));
-    let whole = median(21, |_| drop(Log::new(block.head(), &block.page_set()).open(0).unwrap()));
+    let whole = median(21, |_| {
+        Log::new(block.head(), &block.page_set()).open(0).unwrap().verify().unwrap()
+    });
     println!("20,000 records: outline {outline:?}, open {whole:?}");
 
     for (name, ticks_a_block) in [("a growing file", usize::MAX), ("space used before", 20)] {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use fleet::{Fleet, TICK_MS};
 use inquest_log::{
-    Block, IndexAudit, Log, Packer, Page, PageSet, Record, Touched, decode_records, encode_records,
+    Block, Findings, Head, IndexAudit, Log, Packer, Page, PageSet, Record, Touched, decode_records,
+    encode_records,
 };
 use inquest_roster::{Incarnation, Time};
 
@@ -33,13 +34,15 @@ fn main() {
     }
     println!("pack: {:.0} ns an event; longest close {longest:.0?}", per_event(cpu() - started));
 
-    let (mut audit, [mut opening, mut auditing]) = (IndexAudit::new(), [Duration::ZERO; 2]);
+    let (empty, mut auditing) = (PageSet::new(), Duration::ZERO);
+    let mut audit = IndexAudit::resume(&Log::new(&Head::EMPTY, &empty), 0, usize::MAX, |_| Ok(()))
+        .expect("there is nothing to read");
     for block in &blocks {
-        let opened = timed(&mut opening, || block.open().expect("the block is honest"));
-        assert_eq!(timed(&mut auditing, || audit.check(&opened)), None);
+        let pages: PageSet = block.pages.iter().cloned().collect();
+        let check = || audit.check(&Log::new(&block.head, &pages).open(block.number)?, |_| Ok(()));
+        assert_eq!(timed(&mut auditing, check), Ok(Findings::default()));
     }
-    let (opening, auditing) = (per_event(opening), per_event(auditing));
-    println!("witness: open {opening:.0} ns, audit the index {auditing:.0} ns an event");
+    println!("witness: {:.0} ns an event to decode and to audit the index", per_event(auditing));
     print_sizes(&blocks, events);
 
     let pages: PageSet = blocks.iter().flat_map(|block| block.pages.clone()).collect();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use inquest_log::{
-    Block, Damaged, Entry, Head, IndexAudit, Log, Packed, Page, PageId, PageSet, Read, Touched,
+    Block, Damaged, Entry, Findings, Head, Log, Packed, Page, PageId, PageSet, Read, Touched,
     Unread, decode_records, encode_records,
 };
 use inquest_roster::Hash;
@@ -120,7 +120,7 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
     for seed in 0..4 {
         let mut model = Model::new(seed, [150, 9_000][seed as usize % 2]);
         (0..15).for_each(|_| model.block_of(12));
-        let audit = IndexAudit::resume(&model.log(), 15).unwrap();
+        let audit = model.audit(15);
         model.block_of(1_100);
         for _ in 0..500 {
             let pages = &model.blocks[15].pages;
@@ -132,19 +132,18 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
             if let (Ok(state), Ok(version)) = (log.state(&key[..2], at), log.version(&key, at)) {
                 assert_eq!(state.into_iter().find(|version| *version.key == key), version);
             }
-            match log.open(15) {
+            match log.open(15).and_then(|block| audit.clone().check(&block, |_| Ok(()))) {
                 Err(flaw @ Unread::Malformed(_)) => {
                     malformed += 1;
                     let probed = log.probe(&log.find_flaw(15).unwrap().unwrap());
                     assert!(matches!(probed, Err(Unread::Malformed(_))), "{flaw}");
                 }
-                Ok(opened) if audit.flaw(&opened).is_some() => {
-                    let probe = audit.flaw(&opened).unwrap();
+                Ok(Findings { flaw: Some(probe), .. }) => {
                     assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
                     assert_eq!(model.log().probe(&probe), Ok(()));
                     probed += 1;
                 }
-                Ok(opened) if audit.clone().check(&opened).is_some() => misindexed += 1,
+                Ok(Findings { discrepancy: Some(_), .. }) => misindexed += 1,
                 Ok(_) => {
                     let state = log.state(&[], at.max(180));
                     assert!(state.is_err() || state == Ok(model.state(&[], at.max(180))));
@@ -162,17 +161,18 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
 #[test]
 fn the_audit_names_a_record_that_the_index_hides() {
     let mut model = Model::grown(3, 20, 500);
-    let mut audit = IndexAudit::resume(&model.log(), 20).unwrap();
+    let mut audit = model.audit(20);
     let hidden = model.stamp(Entry::Open { peer: inquest_roster::NodeId(9) });
     model.packer.push_unindexed(&hidden);
     model.block_of(30);
-    let wrong = audit.check(&model.blocks[20].open().unwrap()).unwrap();
+    let wrong =
+        audit.check(&model.log().open(20).unwrap(), |_| Ok(())).unwrap().discrepancy.unwrap();
     assert_eq!((wrong.expected, wrong.found), (Some(hidden.position), None));
     assert_eq!(model.log().version(&wrong.key, wrong.before), Ok(None));
 }
 
 #[test]
-fn a_probe_shows_a_copy_that_the_snapshot_has_as_dead() {
+fn the_audit_names_a_live_record_that_the_snapshot_has_as_dead() {
     let mut model = Model::new(5, 1);
     model.push(Entry::Open { peer: inquest_roster::NodeId(9) });
     model.close();
@@ -182,7 +182,24 @@ fn a_probe_shows_a_copy_that_the_snapshot_has_as_dead() {
     content[4] ^= 1;
     let (head, pages) = rewritten(&model, run.id(), content);
     let log = Log::new(&head, &pages);
-    let probe = IndexAudit::new().flaw(&log.open(0).unwrap()).unwrap();
+    let found = model.audit(0).check(&log.open(0).unwrap(), |_| Ok(())).unwrap();
+    let wrong = found.discrepancy.unwrap();
+    assert_eq!((wrong.expected, log.version(&wrong.key, wrong.before)), (Some(0), Ok(None)));
+}
+
+#[test]
+fn a_probe_shows_a_copy_of_a_record_that_does_not_stand() {
+    let mut model = Model::new(5, 1);
+    (0..2).for_each(|_| model.push(Entry::Open { peer: inquest_roster::NodeId(9) }));
+    model.close();
+    let with_both = |packed| {
+        let page = Page::unpack(packed).unwrap();
+        page.rewritten(|copies| copies.clone_from(&model.records))
+    };
+    let copies = Page::unpack(&model.blocks[0].pages.iter().find_map(with_both).unwrap()).unwrap();
+    let (head, pages) = rewritten(&model, copies.id(), copies.content().to_vec());
+    let log = Log::new(&head, &pages);
+    let probe = model.audit(0).check(&log.open(0).unwrap(), |_| Ok(())).unwrap().flaw.unwrap();
     assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
     assert_eq!(model.log().probe(&probe), Ok(()));
 }

@@ -1,8 +1,8 @@
 //! An honest log answers as the model does.
 
 use inquest_log::{
-    Entry, Head, IndexAudit, Log, Packer, PageSet, Read, Touched, Unread, decode_records,
-    encode_records,
+    Entry, Findings, Head, IndexAudit, Log, Opened, Packer, PageSet, Read, Record, Touched, Unread,
+    decode_records, encode_records,
 };
 use inquest_roster::{Incarnation, Time};
 use inquest_rules::{Cause, Event, RuleId, Tuple};
@@ -52,6 +52,17 @@ fn lookups_match_the_model_under_any_head() {
     }
 }
 
+/// The block's records, once the audit has found nothing wrong with it.
+fn audited(audit: &mut IndexAudit, block: &Opened) -> Vec<Record> {
+    let mut all = Vec::new();
+    let findings = audit.check(block, |records| {
+        all.extend_from_slice(records);
+        Ok(())
+    });
+    assert_eq!(findings, Ok(Findings::default()));
+    all
+}
+
 #[test]
 fn times_blocks_and_heads_are_found() {
     let model = Model::grown(1, 100, 500);
@@ -62,13 +73,16 @@ fn times_blocks_and_heads_are_found() {
     }
     assert_eq!(log.position_after(model.now.plus_ms(1)), Err(Unread::Unsealed));
     assert_eq!(log.record(model.head().end), Err(Unread::Unsealed));
-    let mut previous = Head::EMPTY;
+    let (mut previous, mut audit) = (Head::EMPTY, model.audit(0));
     for block in &model.blocks {
-        let (info, opened) = (log.block(block.number).unwrap(), block.open().unwrap());
+        let (info, opened) = (log.block(block.number).unwrap(), log.open(block.number).unwrap());
         assert_eq!(log.head_at(block.number), Ok(previous));
         assert_eq!(block.outline().unwrap().previous, previous);
         assert_eq!((info.opened, info.closed), (previous.closed, block.head.closed));
-        assert_eq!(opened.records, model.records[previous.end as usize..block.head.end as usize]);
+        assert_eq!(
+            audited(&mut audit, &opened),
+            model.records[previous.end as usize..block.head.end as usize]
+        );
         assert!(opened.info == info && opened.follows(&previous) && !opened.follows(&block.head));
         previous = block.head;
     }
@@ -108,18 +122,17 @@ fn retained_time_needs_no_expired_block() {
 #[test]
 fn a_resumed_packer_and_audit_go_on_identically() {
     let mut model = Model::grown(3, 1, 3_000);
-    let mut audit = IndexAudit::resume(&model.log(), 1).unwrap();
+    let mut audit = model.audit(1);
     for round in 0..150 {
         let mut resumed = Packer::resume(&model.log()).unwrap().with_snapshot_floor(3_000);
         if round % 37 == 0 {
-            audit = IndexAudit::resume(&model.log(), model.head().blocks).unwrap();
+            audit = model.audit(model.head().blocks);
         }
         model.random_block();
         model.records[resumed.next_position() as usize..].iter().for_each(|r| resumed.push(r));
         let block = resumed.close(model.now, Incarnation([7; 8]), 3);
         assert_eq!(Some(&block), model.blocks.last());
-        let opened = block.open().unwrap();
-        assert_eq!((audit.flaw(&opened), audit.check(&opened)), (None, None));
+        audited(&mut audit, &model.log().open(block.number).unwrap());
     }
 }
 
@@ -144,7 +157,7 @@ fn a_log_goes_on_from_its_head_alone_after_a_loss() {
     model.push(Entry::Lost);
     (0..50).for_each(|_| model.random_block());
     let (head, mut pages) = (model.head(), model.pages.clone());
-    assert!(model.blocks[21].open().unwrap().follows(&lost));
+    assert!(model.log().open(21).unwrap().follows(&lost));
     assert!(model.blocks[21].outline().unwrap().info.is_self_contained());
     assert!(model.log().extension(21).unwrap().proves(Some(&lost), &head));
     assert!(matches!(model.log().record(0), Err(Unread::Missing(_))));
@@ -201,8 +214,9 @@ fn large_records_and_blocks_come_back() {
         model.push(Entry::Event { event: Event { tuple, present: true, cause }, note: None });
     }
     model.block_of(150_000);
-    let opened = model.blocks[0].open().unwrap();
-    assert!(opened.records == model.records && IndexAudit::new().check(&opened).is_none());
+    assert!(audited(&mut model.audit(0), &model.log().open(0).unwrap()) == model.records);
+    let mut cramped = IndexAudit::resume(&model.log(), 0, 20_000, |_| Ok(())).unwrap();
+    assert_eq!(cramped.check(&model.log().open(0).unwrap(), |_| Ok(())), Err(Unread::TooLarge));
     assert!(decode_records(&encode_records(&model.records)).unwrap() == model.records);
     let (head, pages) = (model.head(), model.pages.clone());
     (0..3).for_each(|_| compare(&mut model, &head, &pages, 0));

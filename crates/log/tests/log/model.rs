@@ -41,6 +41,12 @@ impl Model {
         self.packer.head()
     }
 
+    /// Ready for the block with this number.
+    pub fn audit(&self, next: u64) -> inquest_log::IndexAudit {
+        let start = self.log().head_at(next).unwrap().end;
+        inquest_log::IndexAudit::resume(&self.log(), start, usize::MAX, |_| Ok(())).unwrap()
+    }
+
     pub fn log(&self) -> Log<'_> {
         Log::new(&self.head(), &self.pages)
     }

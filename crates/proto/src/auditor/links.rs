@@ -3,24 +3,27 @@
 use std::collections::BTreeMap;
 
 use inquest_check::{Claim, View};
-use inquest_log::{Cursor, Entry, Key, Message, Opened, Record, Span};
+use inquest_log::{BlockInfo, Commitment, Cursor, Entry, Key, Message, Record, Span};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Engine, Facts, Kind};
 
 use super::Court;
 
+const MAX_UNVERIFIED: usize = 1_024;
+
 #[derive(Default)]
 pub(super) struct Links {
     /// For each open session, how far it is logged and the time of its last commitment.
     sessions: BTreeMap<NodeId, (Cursor, Time)>,
-    /// Whether the block's commitments passed as one batch, which is much cheaper than each alone.
-    all_signed: bool,
+    /// Commitments wait here to be verified together, which is much cheaper than each alone.
+    unverified: Vec<(Position, Signed<Commitment>)>,
     hold_ms: u64,
     /// No peer whose beliefs stand runs out before this.
     first_expiry: Time,
     /// The batch whose receives are being logged.
     batch: Option<(Position, NodeId, Span)>,
     messages: Vec<Message>,
+    message_bytes: usize,
 }
 
 impl Links {
@@ -39,13 +42,13 @@ impl Links {
         }
     }
 
-    pub fn start_block(&mut self, view: &View, block: &Opened) {
-        let commitments = block.records.iter().filter_map(|record| match &record.entry {
-            Entry::Batch(commitment) => Some(&**commitment),
-            _ => None,
-        });
-        self.all_signed = Signed::verify_all(commitments, view.cluster.rosters()).is_ok();
-        self.hold_ms = view.cluster.longest_hold_ms(block.info.roster_version);
+    /// Roughly the bytes of memory that a log can make this hold.
+    pub fn weight(&self) -> usize {
+        self.message_bytes
+    }
+
+    pub fn start_block(&mut self, view: &View, block: &BlockInfo) {
+        self.hold_ms = view.cluster.longest_hold_ms(block.roster_version);
         self.first_expiry = Time(0);
     }
 
@@ -58,6 +61,8 @@ impl Links {
             match self.batch {
                 Some((_, _, span)) if self.messages.len() < span.count as usize => {
                     let (tuple, present) = (event.tuple.clone(), event.present);
+                    self.message_bytes +=
+                        size_of::<Message>() + tuple.key().len() + tuple.value().len();
                     self.messages.push(Message { tuple, present, sent_at });
                 }
                 _ => court.hear([Claim::Unbatched { position }]),
@@ -66,14 +71,17 @@ impl Links {
         }
         self.end_batch(court);
         if let Entry::Batch(commitment) = &opener.entry {
-            let genuine = commitment.body.to == court.view.node()
-                && commitment.body.time <= opener.time
-                && (self.all_signed || commitment.verify(court.view.cluster.rosters()).is_ok());
+            let genuine =
+                commitment.body.to == court.view.node() && commitment.body.time <= opener.time;
             let Some(span) = commitment.body.sent.filter(|_| genuine) else {
                 court.hear([Claim::BadBatch { position }]);
                 self.batch = commitment.body.sent.map(|span| (position, commitment.signer, span));
                 return self.restore(opener);
             };
+            self.unverified.push((position, (**commitment).clone()));
+            if self.unverified.len() >= MAX_UNVERIFIED {
+                self.verify(court);
+            }
             let continues = match self.sessions.get(&commitment.signer) {
                 Some((cursor, _)) => *cursor == Cursor { session: span.session, until: span.from },
                 None => span.from == span.session,
@@ -86,7 +94,23 @@ impl Links {
         self.restore(opener);
     }
 
-    pub fn end_batch(&mut self, court: &mut Court) {
+    pub fn end_block(&mut self, court: &mut Court) {
+        self.end_batch(court);
+        self.verify(court);
+    }
+
+    fn verify(&mut self, court: &mut Court) {
+        let rosters = court.view.cluster.rosters();
+        if Signed::verify_all(self.unverified.iter().map(|(_, it)| it), rosters).is_err() {
+            for &(position, _) in self.unverified.iter().filter(|it| it.1.verify(rosters).is_err())
+            {
+                court.hear([Claim::BadBatch { position }]);
+            }
+        }
+        self.unverified.clear();
+    }
+
+    fn end_batch(&mut self, court: &mut Court) {
         let Some((position, peer, span)) = self.batch.take() else { return };
         let whole = self.messages.len() == span.count as usize
             && Message::all_within(&self.messages, peer, &span)
@@ -95,6 +119,7 @@ impl Links {
             court.hear([Claim::BadBatch { position }]);
         }
         self.messages.clear();
+        self.message_bytes = 0;
     }
 
     /// Looks for beliefs that stand before `before` although the log has reached `time`.

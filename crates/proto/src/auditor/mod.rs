@@ -29,13 +29,42 @@ pub struct Auditor {
     replay: Option<(Replay, Head)>,
     proven: BTreeSet<&'static str>,
     unexplained: u64,
+    max_bytes: usize,
+    is_outgrown: bool,
 }
 
 impl Auditor {
     /// An auditor with no state. It takes that from the last snapshot before the first block
     /// that it is given.
     pub fn new(owner: NodeId) -> Self {
-        Self { owner, replay: None, proven: BTreeSet::new(), unexplained: 0 }
+        Self {
+            owner,
+            replay: None,
+            proven: BTreeSet::new(),
+            unexplained: 0,
+            max_bytes: usize::MAX,
+            is_outgrown: false,
+        }
+    }
+
+    /// A replay whose engine or index outgrows `max_bytes` then ends.
+    pub fn with_limit(self, max_bytes: usize) -> Self {
+        Self { max_bytes, ..self }
+    }
+
+    /// Whether that happened in the last block.
+    pub fn is_outgrown(&self) -> bool {
+        self.is_outgrown
+    }
+
+    /// Roughly the bytes of memory that it holds.
+    pub fn weight(&self) -> usize {
+        self.replay.as_ref().map_or(0, |(replay, _)| replay.weight())
+    }
+
+    /// Gives that memory back. The next block starts from a snapshot.
+    pub fn forget(&mut self) {
+        (self.replay, self.is_outgrown) = (None, false);
     }
 
     pub fn owner(&self) -> NodeId {
@@ -74,10 +103,11 @@ impl Auditor {
                 break;
             }
         }
-        match self.next(&mut view, block, &mut found) {
-            Err(unread) if found.is_empty() => Err(unread),
-            _ => Ok(found),
+        let outcome = self.next(&mut view, block, &mut found);
+        if outcome.is_err() {
+            found.extend(flaw(&View::new(cluster, head, block.pages()), number).ok().flatten());
         }
+        if found.is_empty() { outcome.map(|()| found) } else { Ok(found) }
     }
 
     /// Reads and audits the block `number`.
@@ -90,11 +120,7 @@ impl Auditor {
     ) -> Read<Vec<Evidence>> {
         let view = View::new(cluster, head, pages);
         match view.log.open(number) {
-            Err(flaw @ Unread::Malformed(_)) => {
-                let probe = view.log.find_flaw(number)?;
-                let lookup = probe.map_or(Lookup::Block { number }, Lookup::Page);
-                Ok(vec![Evidence::prove_in(&view, Claim::Malformed(lookup))?.ok_or(flaw)?])
-            }
+            Err(unread @ Unread::Malformed(_)) => Ok(vec![flaw(&view, number)?.ok_or(unread)?]),
             block => self.block(cluster, head, pages, &block?),
         }
     }
@@ -106,18 +132,28 @@ impl Auditor {
             Court { view, auditor: self, found, tested: 0 }.hear([claim]);
             return Err(Unread::Unsealed);
         }
-        let mut replay = match self.replay.take() {
-            Some((replay, after)) if block.follows(&after) => replay,
-            _ => Replay::before(view, &block.info)?,
+        let replay = match self.replay.take() {
+            Some((replay, after)) if block.follows(&after) => Ok(replay),
+            _ => Replay::before(view, &block.info, self.max_bytes),
         };
-        let mut court = Court { view, auditor: self, found, tested: 0 };
-        replay.block(block, &mut court)?;
+        self.is_outgrown = matches!(replay, Err(Unread::TooLarge));
+        let mut replay = replay?;
+        let outcome = replay.block(block, &mut Court { view, auditor: self, found, tested: 0 });
+        self.is_outgrown = outcome == Err(Unread::TooLarge) && !replay.is_astray();
+        outcome?;
         let blocks = block.info.number + 1;
         let latest = view.head.body;
         let after = if latest.blocks == blocks { latest } else { view.log.head_at(blocks)? };
         self.replay = Some((replay, after));
         Ok(())
     }
+}
+
+/// Evidence that a page of the block is malformed, if one is. Wrong pages prove nothing, but a head
+/// that commits to an invalid tree convicts its signer.
+pub(crate) fn flaw(view: &View, number: u64) -> Read<Option<Evidence>> {
+    let Some(probe) = view.log.find_flaw(number)? else { return Ok(None) };
+    Evidence::prove_in(view, Claim::Malformed(Lookup::Page(probe)))
 }
 
 /// Where the suspicions about one block are tested.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use inquest_check::{Claim, Lookup, View};
-use inquest_log::{BlockInfo, Entry, IndexAudit, Opened, Read, Record, Unread};
-use inquest_roster::Position;
+use inquest_log::{BlockInfo, Entry, Findings, IndexAudit, Opened, Read, Record, Unread};
+use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
 
 use super::Court;
@@ -17,87 +17,160 @@ const MAX_UNDONE_KEYS: usize = 4_096;
 
 /// A node's state as its log tells it, lies included.
 pub(super) struct Replay {
+    steps: Steps,
+    index: IndexAudit,
+}
+
+/// Takes records one at a time, so that no block or step is too long for it.
+struct Steps {
     engine: Engine,
     links: Links,
-    index: IndexAudit,
+    max_bytes: usize,
     /// The flush before the current step, if it is in this block.
     last_flush: Option<Position>,
+    /// The earliest date that the next step may have.
+    earliest: Time,
+    open: Option<Step>,
+    /// What the engine gives for the open step.
     expected: Vec<Event>,
+    /// Its records, from the first that differs from those.
+    departed: Vec<Record>,
+    is_astray: bool,
+}
+
+struct Step {
+    flushes: bool,
+    misdated: bool,
+    agreed: usize,
+    end: Position,
 }
 
 impl Replay {
     /// The state at the start of a block: a snapshot, and the records since taken as they are.
-    pub fn before(view: &View, block: &BlockInfo) -> Read<Self> {
-        let start = block.positions.start;
+    /// The engine and the index may each take `max_bytes`.
+    pub fn before(view: &View, block: &BlockInfo, max_bytes: usize) -> Read<Self> {
         let earlier = view.log.block(block.number.saturating_sub(1));
         let program = program(view, earlier.as_ref().unwrap_or(block).roster_version)?;
-        let mut replay = Self {
+        let mut steps = Steps {
             engine: Engine::new(program, view.node()),
             links: Links::default(),
-            index: IndexAudit::resume(&view.log, block.number)?,
+            max_bytes,
             last_flush: None,
+            earliest: Time(0),
+            open: None,
             expected: Vec::new(),
+            departed: Vec::new(),
+            is_astray: false,
         };
-        let snapshot = view.log.snapshot_before(start)?;
-        for record in snapshot.records.chain(view.log.records(snapshot.end.min(start)..start)) {
-            let record = record?;
-            match record.entry.event() {
-                Some(event) => replay.engine.restore(record.position, event),
-                None => replay.links.restore(&record),
-            }
-        }
-        replay.engine.restore_flush();
-        Ok(replay)
+        let start = block.positions.start;
+        let index = IndexAudit::resume(&view.log, start, max_bytes, |it| steps.restore(it))?;
+        steps.engine.restore_flush();
+        Ok(Self { steps, index })
+    }
+
+    pub fn weight(&self) -> usize {
+        self.steps.weight() + self.index.weight()
+    }
+
+    /// Whether the error was that it could not follow a false step.
+    pub fn is_astray(&self) -> bool {
+        self.steps.is_astray
     }
 
     /// After an error the state is of no use.
     pub fn block(&mut self, block: &Opened, court: &mut Court) -> Read<()> {
-        let Opened { info, records, .. } = block;
+        let (Self { steps, index }, info) = (self, &block.info);
         let program = program(court.view, info.roster_version)?;
-        let upgrades = matches!(records.first(), Some(Record { entry: Entry::Upgrade { .. }, .. }));
-        if !upgrades && !Arc::ptr_eq(&program, self.engine.program()) {
-            self.engine.restore_program(program.clone());
+        steps.links.start_block(court.view, info);
+        steps.last_flush = None;
+        steps.earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
+        if info.positions.is_empty() {
+            steps.adopt_program(&program);
         }
-        self.links.start_block(court.view, block);
-        self.last_flush = None;
-        let mut earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
-        let mut expected_until = 0;
-        for step in records.chunk_by(|_, next| !next.entry.opens_step()) {
-            let (position, time) = (step[0].position, step[0].time);
-            if position >= expected_until && step[0].entry.event().is_some() {
-                let coming = records[(position - info.positions.start) as usize..].iter();
-                let openers = coming.take(2 * PREFETCHED_KEYS).filter(|it| it.entry.opens_step());
-                self.engine.expect(openers.filter_map(|it| Some(&it.entry.event()?.tuple)));
-                expected_until = position.saturating_add(2 * PREFETCHED_KEYS as u64);
-            }
-            let misdated = match (earliest..=info.closed).contains(&time) {
-                true => step.iter().find(|record| record.time != time),
-                false => Some(&step[0]),
-            };
-            if let Some(&Record { position, .. }) = misdated {
-                court.hear([Claim::Misdated { position }]);
-            }
-            earliest = time;
-            if step[0].entry != Entry::Lost {
-                self.links.check_holds(time, position, &mut self.engine, court);
-            }
-            self.links.step(&step[0], court);
-            self.step(step, &program, court)?;
-        }
-        self.links.end_batch(court);
-        if let Some(probe) = self.index.flaw(block) {
+        let Findings { flaw, discrepancy } =
+            index.check(block, |records| steps.take(records, info, &program, court))?;
+        steps.end_step(court)?;
+        steps.links.end_block(court);
+        if let Some(probe) = flaw {
             court.hear([Claim::Malformed(Lookup::Page(probe))]);
         }
-        if let Some(discrepancy) = self.index.check(block) {
+        if let Some(discrepancy) = discrepancy {
             court.hear(diagnose::index(discrepancy));
         }
-        self.end_block(info, court)
+        steps.end_block(info, court)
+    }
+}
+
+impl Steps {
+    fn weight(&self) -> usize {
+        self.engine.weight() + self.links.weight()
     }
 
-    fn step(&mut self, step: &[Record], program: &Arc<Program>, court: &mut Court) -> Read<()> {
-        let (opener, at) = (&step[0], step[0].position);
+    fn check_weight(&self) -> Read<()> {
+        if self.weight() > self.max_bytes { Err(Unread::TooLarge) } else { Ok(()) }
+    }
+
+    fn restore(&mut self, records: &[Record]) -> Read<()> {
+        for record in records {
+            match record.entry.event() {
+                Some(event) => self.engine.restore(record.position, event),
+                None => self.links.restore(record),
+            }
+        }
+        self.check_weight()
+    }
+
+    fn adopt_program(&mut self, program: &Arc<Program>) {
+        if !Arc::ptr_eq(program, self.engine.program()) {
+            self.engine.restore_program(program.clone());
+        }
+    }
+
+    fn take(
+        &mut self,
+        records: &[Record],
+        info: &BlockInfo,
+        program: &Arc<Program>,
+        court: &mut Court,
+    ) -> Read<()> {
+        for records in records.chunks(2 * PREFETCHED_KEYS) {
+            let openers = records.iter().filter(|record| record.entry.opens_step());
+            self.engine.expect(openers.filter_map(|record| Some(&record.entry.event()?.tuple)));
+            for record in records {
+                if self.open.is_none() && !matches!(record.entry, Entry::Upgrade { .. }) {
+                    self.adopt_program(program);
+                }
+                if self.open.is_none() || record.entry.opens_step() {
+                    self.end_step(court)?;
+                    self.start_step(record, info, program, court)?;
+                }
+                self.compare(record, court);
+            }
+        }
+        self.check_weight()
+    }
+
+    fn start_step(
+        &mut self,
+        opener: &Record,
+        info: &BlockInfo,
+        program: &Arc<Program>,
+        court: &mut Court,
+    ) -> Read<()> {
+        let (at, time) = (opener.position, opener.time);
+        let misdated = !(self.earliest..=info.closed).contains(&time);
+        if misdated {
+            court.hear([Claim::Misdated { position: at }]);
+        }
+        self.earliest = time;
+        if !matches!(opener.entry, Entry::Lost) {
+            self.links.check_holds(time, at, &mut self.engine, court);
+        }
+        self.links.step(opener, court);
+
         let (engine, out) = (&mut self.engine, &mut self.expected);
         out.clear();
+        let pending = engine.pending();
         match &opener.entry {
             Entry::Event { event, .. } => run(engine, at, event, out),
             Entry::Reset { peer, .. } => engine.reset(at + 1, *peer, at, out),
@@ -107,18 +180,39 @@ impl Replay {
             Entry::Lost => *engine = Engine::new(program.clone(), court.view.node()),
             Entry::Batch(_) | Entry::Ack(_) => {}
         }
-        let logged = if opener.entry.event().is_some() { step } else { &step[1..] };
-        let agrees = |(record, event): (&Record, &Event)| record.entry.event() == Some(event);
-        let agreed = logged.iter().zip(&*out).take_while(|&pair| agrees(pair)).count();
-        let flushes = opener.entry == Entry::Flush;
-        if agreed < logged.len().max(out.len()) {
-            let (logged, end) = (&logged[agreed..], at + step.len() as u64);
-            let expected = &self.expected[agreed..];
+        let flushes = matches!(opener.entry, Entry::Flush);
+        self.open = Some(Step { flushes, misdated, agreed: 0, end: at });
+        // One short record can make a send of every route.
+        if engine.pending() > pending + MAX_UNDONE_KEYS { self.check_weight() } else { Ok(()) }
+    }
+
+    #[inline]
+    fn compare(&mut self, record: &Record, court: &mut Court) {
+        let Some(step) = &mut self.open else { return };
+        step.end = record.position + 1;
+        if record.time != self.earliest && !std::mem::replace(&mut step.misdated, true) {
+            court.hear([Claim::Misdated { position: record.position }]);
+        }
+        let Some(event) = record.entry.event() else { return };
+        if self.departed.is_empty() && self.expected.get(step.agreed) == Some(event) {
+            step.agreed += 1;
+        } else if self.departed.len() <= MAX_UNDONE_KEYS {
+            self.departed.push(record.clone());
+        }
+    }
+
+    #[inline]
+    fn end_step(&mut self, court: &mut Court) -> Read<()> {
+        let Some(Step { flushes, agreed, end, .. }) = self.open.take() else { return Ok(()) };
+        let at = end - (agreed + self.departed.len()) as u64;
+        if agreed < self.expected.len() || !self.departed.is_empty() {
+            let (logged, expected) =
+                (&std::mem::take(&mut self.departed), &self.expected[agreed..]);
             court.hear(Departure { logged, expected, end, last_flush: self.last_flush }.claims());
             self.adopt(agreed, logged, end, flushes, court.view)?;
         }
         if flushes {
-            self.last_flush = Some(at);
+            self.last_flush = Some(at - 1);
         }
         Ok(())
     }
@@ -151,8 +245,9 @@ impl Replay {
         flushed: bool,
         view: &View,
     ) -> Read<()> {
+        self.is_astray = true;
         let wrong = &self.expected[agreed..];
-        if wrong.len() > MAX_UNDONE_KEYS {
+        if wrong.len().max(logged.len()) > MAX_UNDONE_KEYS {
             return Err(Unread::TooLarge);
         }
         let start = end - logged.len() as u64;
@@ -176,6 +271,7 @@ impl Replay {
         if flushed {
             self.engine.restore_flush();
         }
+        self.is_astray = false;
         Ok(())
     }
 }

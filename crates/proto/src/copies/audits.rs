@@ -6,23 +6,26 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use inquest_check::{Claim, Cluster, Evidence, Lookup};
-use inquest_log::{Head, Log, Opened, PageSet, Pages, Unread};
+use inquest_check::{Cluster, Evidence, View};
+use inquest_log::{Head, Log, PageSet, Pages};
 use inquest_roster::{NodeId, Signed, Time};
 use inquest_store::{LogStore, Shelf};
 
-use crate::Auditor;
+use crate::auditor::{self, Auditor};
 
 /// How far the owner may get past a gap in the copy before the audit jumps over it.
 const MAX_WAIT_BLOCKS: u64 = 256;
 /// The state of a replay is dropped once its copy has not grown for this long.
 const IDLE_MS: u64 = 30_000;
+/// How long a log goes without replay once its state has been too large.
+const REST_MS: u64 = 600_000;
 
 /// The replays of all the logs that a node witnesses.
 pub struct Audits {
     cluster: Arc<Cluster>,
     shelf: Shelf,
     audits: BTreeMap<NodeId, Audit>,
+    max_bytes: usize,
 }
 
 /// A witness's word that a copy has grown.
@@ -44,24 +47,28 @@ struct Audit {
     next: u64,
     /// The head that ends with the block last audited.
     last: Option<Head>,
+    rests_until: Option<Time>,
 }
 
 impl Audits {
-    pub fn new(cluster: Arc<Cluster>, shelf: Shelf) -> Self {
-        Self { cluster, shelf, audits: BTreeMap::new() }
+    /// Between blocks, the replays together keep at most `max_bytes`.
+    pub fn new(cluster: Arc<Cluster>, shelf: Shelf, max_bytes: usize) -> Self {
+        Self { cluster, shelf, audits: BTreeMap::new(), max_bytes }
     }
 
     pub fn grown(&mut self, now: Time, grown: Grown) {
         let Some(store) = self.shelf.pages(grown.owner) else { return };
         let start = grown.start();
         let audit = self.audits.entry(grown.owner).or_insert_with(|| {
-            let (auditor, grown) = (Auditor::new(grown.owner), grown.clone());
-            Audit { auditor, store, grown, heard: now, next: start, last: None }
+            let (auditor, grown) =
+                (Auditor::new(grown.owner).with_limit(self.max_bytes), grown.clone());
+            Audit { auditor, store, grown, heard: now, next: start, last: None, rests_until: None }
         });
         let rolled_back = audit.last.take_if(|last| !audit.store.has(last)).is_some();
         let stuck = audit.next < audit.store.whole_from()
             && audit.next.saturating_add(MAX_WAIT_BLOCKS) < start;
-        if rolled_back || stuck {
+        let rested = audit.rests_until.take_if(|until| *until <= now).is_some();
+        if rolled_back || stuck || rested {
             audit.next = start;
         }
         (audit.grown, audit.heard) = (grown, now);
@@ -70,8 +77,28 @@ impl Audits {
     /// Audits one block of each log that has one waiting.
     pub fn tick(&mut self, now: Time, found: &mut Vec<Evidence>) {
         self.audits.retain(|_, audit| audit.has_work() || now.ms_since(audit.heard) < IDLE_MS);
-        for audit in self.audits.values_mut().filter(|audit| audit.has_work()) {
-            audit.step(&self.cluster, found);
+        for owner in self.audits.keys().copied().collect::<Vec<_>>() {
+            if let Some(audit) = self.audits.get_mut(&owner).filter(|audit| audit.has_work()) {
+                audit.step(&self.cluster, found);
+                if audit.auditor.is_outgrown() {
+                    audit.rest(now, &self.cluster);
+                }
+                self.shed(now);
+            }
+        }
+    }
+
+    /// Roughly the bytes of memory that the replays keep.
+    pub fn weight(&self) -> usize {
+        self.audits.values().map(|audit| audit.auditor.weight()).sum()
+    }
+
+    /// The heaviest gives way, so that a liar which inflates its state stops no other replay.
+    fn shed(&mut self, now: Time) {
+        while self.weight() > self.max_bytes
+            && let Some(heaviest) = self.audits.values_mut().max_by_key(|it| it.auditor.weight())
+        {
+            heaviest.rest(now, &self.cluster);
         }
     }
 
@@ -97,7 +124,9 @@ impl Audit {
     fn has_work(&self) -> bool {
         let (from, blocks) =
             (self.store.whole_from(), self.store.head().map_or(0, |h| h.body.blocks));
-        (self.last.is_some() || from <= self.grown.base) && (from..blocks).contains(&self.next)
+        self.rests_until.is_none()
+            && (self.last.is_some() || from <= self.grown.base)
+            && (from..blocks).contains(&self.next)
     }
 
     fn step(&mut self, cluster: &Cluster, found: &mut Vec<Evidence>) {
@@ -109,33 +138,25 @@ impl Audit {
             head.body.root_page().is_some_and(|root| pages.page(&root).is_ok())
         };
         let stored = || Some(Arc::new(self.store.block(number)?.pages.into_iter().collect()));
-        let pages = self.grown.unpacked.upgrade().filter(has_block).or_else(stored);
-        let Some(block) = pages.and_then(|pages| open(cluster, &head, &pages, found)) else {
+        let Some(pages) = self.grown.unpacked.upgrade().filter(has_block).or_else(stored) else {
             return;
         };
-        match self.auditor.block(cluster, &head, &self.store, &block) {
+        let block = Log::new(&head.body, &*pages).open(number);
+        match block.and_then(|block| self.auditor.block(cluster, &head, &self.store, &block)) {
             Ok(evidence) => found.extend(evidence),
             Err(error) => tracing::debug!(owner = head.signer.0, number, "cannot audit: {error}"),
         }
     }
+
+    fn rest(&mut self, now: Time, cluster: &Cluster) {
+        let owner = cluster.roster().name(self.store.owner());
+        tracing::warn!("the state of {owner} is too large to replay; its log is still kept");
+        self.auditor.forget();
+        (self.last, self.rests_until) = (None, Some(now.plus_ms(REST_MS)));
+    }
 }
 
-/// Decodes the block that ends in `head`. Wrong pages prove nothing, but a head that commits to an
-/// invalid tree convicts its signer.
-pub(super) fn open(
-    cluster: &Cluster,
-    head: &Signed<Head>,
-    pages: &PageSet,
-    found: &mut Vec<Evidence>,
-) -> Option<Opened> {
-    let (log, number) = (Log::new(&head.body, pages), head.body.blocks.checked_sub(1)?);
-    let opened = log.open(number);
-    if let Err(Unread::TooLarge) = opened {
-        tracing::warn!(owner = head.signer.0, number, "a block is too large to replay");
-    }
-    if let Err(Unread::Malformed(_)) = opened {
-        let claim = Claim::Malformed(Lookup::Page(log.find_flaw(number).ok()??));
-        found.extend(Evidence::prove(cluster, head, pages, claim).ok()?);
-    }
-    opened.ok()
+/// Evidence that the block which ends in `head` is malformed, if `pages` show that.
+pub(super) fn flaw(cluster: &Cluster, head: &Signed<Head>, pages: &PageSet) -> Option<Evidence> {
+    auditor::flaw(&View::new(cluster, head, pages), head.body.blocks.checked_sub(1)?).ok()?
 }

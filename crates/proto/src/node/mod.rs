@@ -63,12 +63,13 @@ impl Node {
         let owner =
             Owner::new(credentials(), conduct.clone(), data.clone(), shelf.log(me)?, tuning);
         let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
+        let audits = Audits::new(cluster.clone(), shelf.clone(), tuning.replay_bytes);
         let notary = NotaryMachine::new(credentials(), data.subfolder("notary")?);
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),
             witness: Conducted::boxed(Role::Witness, witness, &conduct),
             notary: Conducted::boxed(Role::Notary, notary, &conduct),
-            auditor: Conducted::boxed(Role::Auditor, Audits::new(cluster, shelf.clone()), &conduct),
+            auditor: Conducted::boxed(Role::Auditor, audits, &conduct),
             shelf,
         })
     }

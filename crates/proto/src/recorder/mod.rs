@@ -76,12 +76,14 @@ pub struct Tuning {
     pub snapshot_floor: Option<u64>,
     /// Where snapshots and large blocks are packed.
     pub aside: Aside,
+    /// The memory that a witness's replays may keep between them.
+    pub replay_bytes: usize,
 }
 
 /// Starts no thread, so that one seed gives one run.
 impl Default for Tuning {
     fn default() -> Self {
-        Self { snapshot_floor: None, aside: |job| job() }
+        Self { snapshot_floor: None, aside: |job| job(), replay_bytes: 1 << 30 }
     }
 }
 

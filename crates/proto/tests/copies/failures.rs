@@ -236,7 +236,7 @@ fn a_tail_that_gave_way_to_an_insisting_owner_is_there_when_a_late_report_seals_
         fleet.kill(node);
         fleet.start(node);
         let (head, store) = (reported.head.body, fleet.store(node, 0).unwrap());
-        Log::new(&head, &store).open(head.blocks - 1).unwrap();
+        Log::new(&head, &store).open(head.blocks - 1).unwrap().verify().unwrap();
     }
     fleet.run(2_000);
     fleet.unheard.clear();

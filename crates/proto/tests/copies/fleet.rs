@@ -33,6 +33,8 @@ pub struct Fleet {
     pub evidence: Vec<Evidence>,
     pub loss: f64,
     pub sealing: bool,
+    /// For nodes that start from now on.
+    pub replay_bytes: usize,
     pub meddler: Meddler,
     pub random: ChaCha8Rng,
     /// Blocks that close in this span each keep a node that copies them busy for this long.
@@ -106,6 +108,7 @@ impl Fleet {
             evidence: Vec::new(),
             loss: 0.0,
             sealing: true,
+            replay_bytes: 1 << 30,
             meddler: Box::new(|from, to, message| Some((from, to, message))),
             random,
             load: (START..START, 0),
@@ -128,7 +131,7 @@ impl Fleet {
             let shelf = Shelf::open(&slot.disk.folder()).ok()?;
             let witness = Witness::new(self.cluster.clone(), me, shelf.clone(), self.now).ok()?;
             let recovery = Recovery::new(self.cluster.rosters().clone(), shelf.pages(me)?);
-            let audits = Audits::new(self.cluster.clone(), shelf.clone());
+            let audits = Audits::new(self.cluster.clone(), shelf.clone(), self.replay_bytes);
             Some(Process { shelf, witness, audits, owner: Owner::Recovering(Box::new(recovery)) })
         };
         (slot.process, slot.resumed) = (start(), None);
@@ -147,6 +150,10 @@ impl Fleet {
 
     pub fn store(&self, keeper: u16, owner: u16) -> Option<LogStore> {
         self.nodes[usize::from(keeper)].process.as_ref()?.shelf.pages(NodeId(owner))
+    }
+
+    pub fn replay_weight(&self, node: u16) -> usize {
+        self.nodes[usize::from(node)].process.as_ref().map_or(0, |it| it.audits.weight())
     }
 
     /// Gives a recording node's replicator to `act`.

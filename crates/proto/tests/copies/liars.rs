@@ -125,7 +125,10 @@ fn an_owner_cannot_erase_a_tail_that_it_gets_sealed_afterwards() {
         let store = fleet.store(1, 0).unwrap();
         assert!(!store.has(&tail));
         let log = Log::new(&tail, &store);
-        assert!((0..tail.blocks).all(|number| log.open(number).is_ok()), "{count} blocks");
+        assert!(
+            (0..tail.blocks).all(|number| log.open(number).and_then(|it| it.verify()).is_ok()),
+            "{count} blocks"
+        );
     }
 }
 
@@ -163,6 +166,40 @@ fn an_owner_cannot_put_off_the_audit() {
         fleet.run(100);
     }
     assert_eq!(fleet.evidence[0].verify(&fleet.cluster).unwrap().node, NodeId(0));
+}
+
+#[test]
+fn an_inflated_state_stops_only_its_own_replay_and_a_long_block_stops_none() {
+    let mut fleet = running(8, 0);
+    [0, 1, 7].into_iter().for_each(|node| fleet.kill(node));
+    fleet.replay_bytes = 200_000;
+    fleet.start(1);
+    let extend = |fleet: &mut Fleet, owner: u16, entries: Vec<(Time, Entry)>| {
+        let (signer, store) = (fleet.signer(owner), fleet.store(1, owner).unwrap());
+        let previous = store.head().unwrap().body;
+        let mut packer = Packer::resume(&Log::new(&previous, &store)).unwrap();
+        for (time, entry) in entries {
+            packer.push(&Record { position: 0, time, step: 0, entry });
+        }
+        let block = packer.close(fleet.now, signer.incarnation, 0);
+        let label = Label { head: signer.sign(block.head), previous };
+        fleet.send(NodeId(owner), NodeId(1), offer(&SignedBlock { label, pages: block.pages }));
+        fleet.run(100);
+    };
+    let weights = (0..10).map(|round| {
+        let now = fleet.now;
+        let peers = (0..3_000).map(|peer| NodeId(3_000 * round + peer));
+        extend(&mut fleet, 0, peers.map(|peer| (now, Entry::Open { peer })).collect());
+        fleet.replay_weight(1)
+    });
+    let weights: Vec<_> = weights.collect();
+    assert!((100_000..=200_000).contains(weights.iter().max().unwrap()), "{weights:?}");
+    assert_eq!((weights[9], fleet.evidence.len()), (0, 0));
+
+    let mut long = vec![(fleet.now, Entry::Flush); 100_000];
+    long.push((Time(1), Entry::Flush));
+    extend(&mut fleet, 7, long);
+    assert_eq!(fleet.evidence[0].verify(&fleet.cluster).unwrap().node, NodeId(7));
 }
 
 #[test]

@@ -285,6 +285,11 @@ impl Engine {
         found
     }
 
+    /// Roughly the bytes of memory that the state takes, pending sends included. Cheap.
+    pub fn weight(&self) -> usize {
+        self.state.store.spaces.iter().map(Space::weight).sum::<usize>() + 48 * self.pending()
+    }
+
     pub fn live_keys(&self) -> usize {
         self.state.store.spaces.iter().map(Space::len).sum()
     }

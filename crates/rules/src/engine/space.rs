@@ -35,6 +35,8 @@ pub(super) struct Space {
     /// By peer. A table of the node's own counts as peer 0.
     peers: Vec<Share>,
     rows: usize,
+    /// The lengths of all tuples.
+    bytes: usize,
     entry: Vec<u8>,
     /// For [`Self::keys_of`], until the next row is added: peers and their buckets, sorted.
     by_peer: Vec<(u16, u32)>,
@@ -116,6 +118,10 @@ impl Space {
         self.rows_of(peer.0) > 0
     }
 
+    pub fn weight(&self) -> usize {
+        self.bytes + ROW_BYTES * self.rows
+    }
+
     /// See [`Engine::weight_of_beliefs`](super::Engine::weight_of_beliefs).
     pub fn weight_of(&self, peer: NodeId) -> usize {
         self.peers.get(peer.index()).map_or(0, |share| share.bytes + ROW_BYTES * share.rows)
@@ -186,6 +192,7 @@ impl Space {
             self.peers.resize(peer + 1, Share::default());
         }
         self.peers[peer].bytes = self.peers[peer].bytes + tuple.bytes().len() - old_bytes;
+        self.bytes = self.bytes + tuple.bytes().len() - old_bytes;
         self.indexes.iter_mut().filter(moves).for_each(|index| index.insert(&self.buckets, id));
         if place.row.is_err() {
             self.peers[peer].rows += 1;
@@ -210,6 +217,7 @@ impl Space {
         }
         let (bucket, share) = (&mut self.buckets[id as usize], &mut self.peers[usize::from(peer)]);
         (share.rows, share.bytes) = (share.rows - 1, share.bytes - bucket.row(row).len());
+        self.bytes -= bucket.row(row).len();
         bucket.remove(row);
         self.rows -= 1;
         if is_last {

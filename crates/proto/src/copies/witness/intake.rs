@@ -39,7 +39,7 @@ pub(super) fn append(
     let unpack = |block: &SignedBlock| {
         let pages = block.page_set();
         if block.outline_from(&pages).is_none() {
-            audits::open(scene.cluster, &block.label.head, &pages, &mut found);
+            found.extend(audits::flaw(scene.cluster, &block.label.head, &pages));
             return None;
         }
         Some(pages)

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use inquest_check::{FaultKind, View};
-use inquest_log::{Entry, Opened, Packer, PageSet, Record};
+use inquest_log::{BlockInfo, Entry, Packer, PageSet, Record};
 use inquest_roster::{Incarnation, Signer, Time, decode, encode};
 use inquest_rules::{Cause, Event};
 use rand::seq::IteratorRandom;
@@ -17,6 +17,11 @@ use crate::Auditor;
 
 const FORGERIES_PER_SEED: usize = 400;
 
+struct Opened {
+    info: BlockInfo,
+    records: Vec<Record>,
+}
+
 #[test]
 fn every_departure_from_the_replay_is_proven() {
     let seeds = std::env::var("INQUEST_SEEDS").map_or(3, |seeds| seeds.parse().unwrap());
@@ -24,7 +29,12 @@ fn every_departure_from_the_replay_is_proven() {
     for seed in 0..seeds {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         storm(seed, rng).view(1 + seed as usize % 3, |view| {
-            let blocks = (0..view.head.body.blocks).map(|number| view.log.open(number).unwrap());
+            let blocks = (0..view.head.body.blocks).map(|number| {
+                let info = view.log.block(number).unwrap();
+                let records =
+                    view.log.records(info.positions.clone()).map(Result::unwrap).collect();
+                Opened { info, records }
+            });
             let unbroken: Vec<_> = blocks.take_while(|block| block.info.origin == 0).collect();
             for _ in 0..FORGERIES_PER_SEED {
                 *outcomes.entry(audit_forgery(view, &unbroken, rng)).or_default() += 1;
@@ -60,7 +70,7 @@ fn audit_forgery(honest: &View, blocks: &[Opened], rng: &mut ChaCha8Rng) -> &'st
 
     let (mut packer, mut pages) =
         (Packer::new().with_snapshot_floor(SNAPSHOT_FLOOR), PageSet::new());
-    for Opened { info, records, .. } in &blocks[..=last.info.number as usize] {
+    for Opened { info, records } in &blocks[..=last.info.number as usize] {
         for record in if info.number == last.info.number { &forged } else { records } {
             match Some(record.position) == hidden {
                 true => packer.push_unindexed(record),
