@@ -86,7 +86,7 @@ class Clients:
         again = self.random.sample(self.asked, min(len(self.asked), 100))
         questions = [question for _, question in self.open.values()] + again
         for row in self.product.call("status", {}).reply.get("nodes", []):
-            if window["from"] < row["sealed_until"] < rfc3339(end - RETRY_AFTER_S):
+            if window["from"] < (row["sealed_until"] or "") < rfc3339(end - RETRY_AFTER_S):
                 past = {**window, "to": row["sealed_until"]}
                 questions.append(("history", {"node": row["name"], "tuple": LEDGER, **past}))
         for node in self.setup.nodes:

@@ -185,8 +185,9 @@ def rfc3339(time: float) -> str:
     return moment.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
-def seconds(text: str) -> float:
-    return datetime.fromisoformat(text).timestamp()
+def seconds(text: str | None) -> float:
+    """`status` gives no time for a node that has yet to be sealed."""
+    return datetime.fromisoformat(text).timestamp() if text else -inf
 
 
 def _shared(row: list[Any]) -> Vertex:

@@ -54,7 +54,10 @@ def every_write_is_read_back(history: History) -> Findings:
 
 
 def causes_are_the_writes(history: History) -> Findings:
-    """`why` finds the last write to a client's input, and `why-not` agrees with the writes."""
+    """`why` finds the last write to a client's input, and `why-not` agrees with the writes.
+
+    Either may miss a removal if it says that it searched only from a later time.
+    """
     writes = _writes(history)
     for verb in ("why", "why-not"):
         for answer in _complete_at_correct_nodes(history, verb):
@@ -67,12 +70,17 @@ def causes_are_the_writes(history: History) -> Findings:
             last = max((time for time in (came, went) if time <= end), default=None)
             if start == went or (last and last < start - history.setup.retention_s * LOOKBACK):
                 continue
+            searched = seconds(answer.reply.get("searched_from"))
             if verb == "why":
                 roots = [seconds(v.time) for v in answer.vertices if v.id == answer.reply["root"]]
-                held = roots == ([last] if last else [])
+                held = roots == ([last] if last else []) or (
+                    not roots and went <= min(searched, end)
+                )
                 yield None if held else f"[{answer}] explains {roots}, and not the write at {last}"
             else:
                 true = _outcome(came, went, start, end, gone=bool(answer.args.get("gone")))
+                cut_short = true == "never_originated" or (true == "withdrawn" and went < searched)
+                true = "not_originated" if cut_short and searched > -inf else true
                 said = answer.reply["outcome"]
                 yield None if said == true else f"[{answer}] says {said}, and not {true}"
 

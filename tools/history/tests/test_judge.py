@@ -89,6 +89,17 @@ class JudgeTest(unittest.TestCase):
         self.calls["why-not"].reply["outcome"] = "withdrawn"
         self.caught_by("causes_are_the_writes")
 
+    def test_a_search_that_stopped_short_excuses_only_an_earlier_removal(self) -> None:
+        args = {"node": "r-0", "tuples": GIVEN}
+        drop = Call("drop", args, "mr-0", 15, 15, 0, {"time": rfc3339(15)})
+        asked = self.calls["why-not"]
+        self.history.calls = [self.calls["put"], drop, asked]
+        asked.args |= {"from": rfc3339(20), "to": rfc3339(20)}
+        asked.reply |= {"outcome": "not_originated", "searched_from": rfc3339(16)}
+        self.assertNotIn("causes_are_the_writes", self.broken())
+        asked.reply["searched_from"] = rfc3339(14)
+        self.caught_by("causes_are_the_writes")
+
     def test_a_lost_tuple(self) -> None:
         self.calls["get"].reply["tuples"] = []
         self.caught_by("state_follows_writes")
