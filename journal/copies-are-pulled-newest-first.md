@@ -39,7 +39,7 @@ before it", and each block is checked against the one after it. That needs a sto
 is why a file of blocks starts with a table of slots. Damage is then only a gap.
 
 The cost: a named holder may lack old blocks for a while, so an asker must try the next one. An owner therefore keeps a
-spare enlisted until three earlier in line have the whole log.
+spare that has the whole log until three earlier in line have it too.
 
 Older blocks were at first decoded in full (commit e02c0b7). Checking only their hashes takes 0.72 ms against 2.70 ms
 for a block of 20,000 link records, and nobody reads their records then.

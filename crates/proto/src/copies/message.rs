@@ -20,7 +20,7 @@ pub enum CopyMessage {
     Holding(Holding),
     /// "I have no room for your log."
     Decline,
-    /// "I have enough other witnesses." The copy stays until it expires.
+    /// "I have enough other witnesses." The copy stays until they have vouched for it.
     Release,
     /// "How much of my log do you have?" Anyone may ask anyone.
     AskTail,
@@ -41,6 +41,9 @@ pub enum CopyMessage {
     Adopted(NodeId, Option<Head>),
     /// The next block of a log whose owner is gone. It may have been confirmed and never sealed.
     Bequest(Box<SignedBlock>),
+    /// "Do you keep all this? Then I can delete my copy." Answered only if so.
+    AskSpan(Span),
+    Vouched(Span),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +57,8 @@ pub struct Offer {
     pub keepers: Vec<NodeId>,
     /// The owner has long found too few witnesses, and asks this one to give up an earlier tail.
     pub insists: bool,
+    /// Too few whole copies have been in reach for too long, so a spare is to fetch all of the log.
+    pub backfill: bool,
 }
 
 /// "I durably hold every block from `from` up to `head`."
@@ -65,6 +70,14 @@ pub struct Holding {
     pub complete: bool,
     /// The most blocks that any starting process has [claimed](CopyMessage::Claim).
     pub claimed: u64,
+}
+
+/// Every block of `owner`'s log from `from` up to `head`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub owner: NodeId,
+    pub from: u64,
+    pub head: Head,
 }
 
 /// Asks for the block of `owner`'s log that ends in `head`, and for those before it.

@@ -13,7 +13,7 @@ mod replicator;
 mod witness;
 
 pub use audits::{Audits, Grown};
-pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox};
+pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
 pub use recovery::{Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub use witness::{Witness, WitnessOutput};

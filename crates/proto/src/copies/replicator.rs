@@ -5,6 +5,7 @@ mod overload;
 mod promise;
 mod seat;
 mod size;
+mod spares;
 
 use std::io;
 
@@ -16,6 +17,7 @@ use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use challenge::CHALLENGE_EVERY_MS;
 use promise::Promise;
 use seat::Seat;
+use spares::Shortage;
 
 /// How often a slow witness is reminded, and the search for a spare is widened.
 const REVIEW_MS: u64 = 250;
@@ -48,6 +50,7 @@ pub struct Replicator {
     /// The blocks of this incarnation's first head.
     first: u64,
     promise: Promise,
+    shortage: Shortage,
     next_review: Option<Time>,
     next_challenge: Time,
     challenges: usize,
@@ -81,6 +84,7 @@ impl Replicator {
             copied: None,
             first: resume.head.blocks + 1,
             promise: Promise::default(),
+            shortage: Shortage::default(),
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
             challenges: 0,
@@ -204,6 +208,7 @@ impl Replicator {
         let late_ms = self.next_review.map_or(0, |due| now.ms_since(due));
         self.next_review = Some(now.plus_ms(REVIEW_MS));
         self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms));
+        self.note_shortage(now);
         self.cope_with_lag(now, out);
         self.staff(now, out);
         let enlisted = self.enlisted();
@@ -257,21 +262,21 @@ impl Replicator {
         self.seats.extend(line.take(count).skip(self.seats.len()).map(Seat::new));
     }
 
-    /// Enlists the first in line that answer. Those behind them are released only once the
-    /// first hold the whole log, so that a change of witness never leaves fewer copies.
+    /// Enlists the first in line that answer. Releases a surplus one once no seal names it.
     fn staff(&mut self, now: Time, out: &mut Outbox) {
-        let (wanted, mut enlisted, mut counted, mut settled) = (self.wanted(), 0, 0, 0);
+        let (wanted, mut enlisted, mut counted) = (self.wanted(), 0, 0);
         let busy = self.is_busy(now);
-        for seat in &mut self.seats {
+        for rank in 0..self.seats.len() {
+            let surplus = self.seats[rank].is_enlisted() && self.is_surplus(rank);
+            let seat = &mut self.seats[rank];
             if counted < wanted && enlisted < MAX_ENLISTED && !busy {
                 seat.enlist_if_ready(now, self.head.blocks);
-            } else if settled >= wanted && seat.is_enlisted() && !self.promise.names(seat.node) {
+            } else if surplus && !self.promise.names(seat.node) {
                 seat.release();
                 out.push((seat.node, CopyMessage::Release));
             }
             enlisted += usize::from(seat.is_enlisted());
             counted += usize::from(seat.counts());
-            settled += usize::from(seat.is_settled());
         }
         let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted());
         self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
@@ -280,7 +285,8 @@ impl Replicator {
     fn offer(&self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
         let (head, base, keepers) = (self.head, self.needed_from(), self.store.keepers());
         let insists = self.copied.is_none() && now.ms_since(self.began) >= INSIST_MS;
-        CopyMessage::Offer(Box::new(Offer { head, block, base, keepers, insists }))
+        let backfill = self.shortage.is_lasting(now);
+        CopyMessage::Offer(Box::new(Offer { head, block, base, keepers, insists, backfill }))
     }
 
     /// A block that this disk has damaged may be nowhere else, and must not stall the log for good.
@@ -300,16 +306,16 @@ impl Replicator {
 
     fn count_copies(&mut self) {
         // Spares on their way out are left out, so that the seal stops naming them.
-        let settled = self.seats.iter().enumerate().filter(|(_, seat)| seat.is_settled());
-        let needed = settled.map(|(rank, _)| rank + 1).nth(COPIES - 1);
-        let seats = &self.seats[..needed.unwrap_or(self.seats.len())];
+        let is_needed = |rank: usize| self.seats[rank].held() > 0 && !self.is_surplus(rank);
+        let ranks = (0..self.seats.len()).filter(|&rank| is_needed(rank));
+        let seats: Vec<_> = ranks.map(|rank| &self.seats[rank]).collect();
         // Four nodes can seal with one of them down, and then there are only two witnesses.
         let short_handed = self.seats.len() == self.line_length && self.copies() < self.wanted();
         let floor = if short_handed { self.rosters.duties().quorum() - 1 } else { COPIES };
-        let mut held: Vec<_> = seats.iter().map(Seat::held).collect();
+        let mut held: Vec<_> = seats.iter().map(|seat| seat.held()).collect();
         held.sort_unstable_by(|a, b| b.cmp(a));
         let blocks = match self.wanted().min(floor).checked_sub(1) {
-            Some(last) => held[last],
+            Some(last) => held.get(last).copied().unwrap_or(0),
             None => self.head.blocks,
         };
         if blocks <= self.copied.as_ref().map_or(0, |confirmed| confirmed.head.body.blocks) {

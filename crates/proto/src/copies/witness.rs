@@ -2,6 +2,7 @@
 //! to those who may read them, and lets them expire.
 
 mod budget;
+mod disposal;
 mod intake;
 mod mender;
 mod orphan;
@@ -16,7 +17,7 @@ use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::Shelf;
 
 use super::{CopyMessage, Fetch, Grown};
-use budget::Budget;
+use budget::{Backfill, Budget};
 use ward::Ward;
 
 /// How often the slow work is looked at: orphans, scrubbing and expiry.
@@ -36,6 +37,7 @@ pub struct Witness {
     next_chores: Time,
     /// What each node may still fetch from this one.
     readers: BTreeMap<NodeId, Budget>,
+    backfill: Backfill,
 }
 
 #[derive(Debug)]
@@ -55,6 +57,7 @@ struct Scene<'a> {
     cluster: &'a Cluster,
     seal: Option<&'a (Certified, Time)>,
     wants_seal: bool,
+    backfill: &'a mut Backfill,
     out: &'a mut Vec<WitnessOutput>,
 }
 
@@ -71,6 +74,7 @@ impl Witness {
             next_seal_request: now,
             next_chores: now.plus_ms(CHORES_MS),
             readers: BTreeMap::new(),
+            backfill: Backfill::new(now),
         })
     }
 
@@ -99,7 +103,7 @@ impl Witness {
             }
             CopyMessage::Offer(_) => Some(CopyMessage::Decline),
             CopyMessage::Release => {
-                return self.with_ward(from, now, out, |ward, _| ward.released());
+                return self.with_ward(from, now, out, |ward, scene| ward.released(scene.now));
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 return self.with_ward(fetch.owner, now, out, |ward, scene| {
@@ -115,6 +119,15 @@ impl Witness {
             CopyMessage::Bequest(block) if self.shelf.has_room() => {
                 return self.with_ward(block.label.head.signer, now, out, |ward, scene| {
                     ward.bequeathed(from, &block, scene);
+                });
+            }
+            CopyMessage::AskSpan(span) => {
+                let kept = self.wards.get(&span.owner).is_some_and(|ward| ward.keeps(&span));
+                kept.then_some(CopyMessage::Vouched(span))
+            }
+            CopyMessage::Vouched(span) => {
+                return self.with_ward(span.owner, now, out, |ward, scene| {
+                    ward.vouched(from, &span, scene);
                 });
             }
             _ => None,
@@ -144,6 +157,11 @@ impl Witness {
 
     pub fn next_deadline(&self) -> Time {
         self.wards.values().filter_map(Ward::next_deadline).fold(self.next_chores, Time::min)
+    }
+
+    /// In place of the usual rate and allowance for old blocks, which are too much for a test.
+    pub fn limit_backfill(&mut self, bytes: usize, now: Time) {
+        self.backfill = Backfill::limited(bytes, now);
     }
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
@@ -219,7 +237,8 @@ impl Witness {
         work: impl FnOnce(&mut Ward, &mut Scene),
     ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
-        let mut scene = Scene { now, me, cluster, seal, wants_seal: false, out };
+        let backfill = &mut self.backfill;
+        let mut scene = Scene { now, me, cluster, seal, wants_seal: false, backfill, out };
         if let Some(ward) = self.wards.get_mut(&owner) {
             work(ward, &mut scene);
         }

@@ -164,6 +164,12 @@ impl Fleet {
         }
     }
 
+    /// Each running node fetches this many bytes of old blocks a second.
+    pub fn limit_backfill(&mut self, bytes: usize) {
+        let processes = self.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+        processes.for_each(|process| process.witness.limit_backfill(bytes, self.now));
+    }
+
     pub fn sealed(&self, owner: u16) -> Head {
         self.rows.get(&NodeId(owner)).map_or(Head::EMPTY, |row| row.head.body)
     }

@@ -27,7 +27,14 @@ fn fork(fleet: &Fleet, signer: &Signer, blocks: u64, count: u64) -> Vec<SignedBl
 
 fn offer(block: &SignedBlock) -> CopyMessage {
     let (head, block) = (*block.head(), Some(block.clone()));
-    CopyMessage::Offer(Box::new(Offer { head, block, base: 0, keepers: Vec::new(), insists: true }))
+    CopyMessage::Offer(Box::new(Offer {
+        head,
+        block,
+        base: 0,
+        keepers: Vec::new(),
+        insists: true,
+        backfill: false,
+    }))
 }
 
 /// The part of `blocks` that answers a fetch.
@@ -161,7 +168,14 @@ fn an_owner_cannot_put_off_the_audit() {
         let block = packer.close(fleet.now, signer.incarnation, 0);
         let label = Label { head: signer.sign(block.head), previous };
         let (head, block) = (block.head, Some(SignedBlock { label, pages: block.pages }));
-        let offer = Offer { head, block, base: u64::MAX, keepers: Vec::new(), insists: false };
+        let offer = Offer {
+            head,
+            block,
+            base: u64::MAX,
+            keepers: Vec::new(),
+            insists: false,
+            backfill: false,
+        };
         fleet.send(NodeId(0), NodeId(1), CopyMessage::Offer(Box::new(offer)));
         fleet.run(100);
     }

@@ -65,6 +65,13 @@ impl LogStore {
         number - run.count() as u64
     }
 
+    /// The first stored block.
+    pub fn first(&self) -> Option<u64> {
+        let segments = self.0.state.lock().segments.clone();
+        let mut lasts = segments.iter().map(|index| (index + 1) * SEGMENT_BLOCKS - 1);
+        lasts.find_map(|last| self.stored_up_to(last).first().copied())
+    }
+
     /// The last stored block before `number`.
     pub fn last_before(&self, number: u64) -> Option<u64> {
         let last = number.checked_sub(1)?;

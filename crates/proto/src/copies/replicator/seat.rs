@@ -92,7 +92,11 @@ impl Seat {
 
     /// Whether it counts, and holds the whole log.
     pub fn is_settled(&self) -> bool {
-        self.counts() && self.held > 0 && self.holding.is_some_and(|holding| holding.complete)
+        self.counts() && self.held > 0 && self.has_whole_log()
+    }
+
+    pub fn has_whole_log(&self) -> bool {
+        self.holding.is_some_and(|holding| holding.complete)
     }
 
     /// How many blocks the owner could get back from it.

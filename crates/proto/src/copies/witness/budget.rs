@@ -10,6 +10,15 @@ pub(super) struct Budget {
     at: Time,
 }
 
+/// Paces all the old blocks that a node fetches, which nobody is waiting for.
+pub(super) struct Backfill {
+    /// What comes in a second. A spare may also fetch this much of a log without being told to.
+    pub second_bytes: usize,
+    budget: Budget,
+}
+
+/// About 26 times the growth of a standard log.
+const BACKFILL_BYTES_PER_SECOND: usize = 8_000_000;
 /// Blocks that unpack to more than this many times their size count for more.
 pub(super) const USUAL_COMPRESSION: usize = 4;
 /// The least that an operation counts for, since small ones cost a seek or a sync all the same.
@@ -43,5 +52,25 @@ impl Budget {
         self.bytes = self.bytes.saturating_add_unsigned(earned).min(self.burst_bytes);
         self.at = self.at.max(now);
         self.bytes
+    }
+}
+
+impl Backfill {
+    pub fn new(now: Time) -> Self {
+        Self::limited(BACKFILL_BYTES_PER_SECOND, now)
+    }
+
+    pub fn limited(second_bytes: usize, now: Time) -> Self {
+        let bytes = second_bytes as i64;
+        let budget = Budget { bytes_per_ms: bytes / 1_000, burst_bytes: bytes, bytes, at: now };
+        Self { second_bytes, budget }
+    }
+
+    pub fn has_credit(&mut self, now: Time) -> bool {
+        self.budget.has_credit(now)
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.budget.bytes = self.budget.bytes.saturating_sub_unsigned(bytes as u64);
     }
 }

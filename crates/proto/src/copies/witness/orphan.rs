@@ -13,6 +13,7 @@ use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Scene;
+use super::disposal::Surplus;
 use crate::copies::CopyMessage;
 
 pub(super) const ROUND_MS: u64 = 2_000;
@@ -27,6 +28,8 @@ const MAX_INHERITED_BYTES: usize = 256 << 20;
 pub(super) struct Orphan {
     /// The keeper that last asked this node.
     pub sponsor: Option<NodeId>,
+    /// While this node is not among the three.
+    pub surplus: Option<Surplus>,
     unanswered: BTreeMap<NodeId, u32>,
     /// The last block that each keeper has been sent in this round.
     bequeathed: BTreeMap<NodeId, u64>,
@@ -64,6 +67,12 @@ impl Orphan {
             if keepers.len() == COPIES {
                 break;
             }
+        }
+        if keepers.contains(&scene.me) {
+            self.surplus = None;
+        } else {
+            let surplus = self.surplus.get_or_insert_with(|| Surplus::new(scene.now));
+            surplus.inquire(store, Some(keepers.clone()), scene);
         }
         store.set_keepers(keepers);
     }

@@ -1,17 +1,19 @@
 //! One log in a witness's care.
 
+mod duty;
+
 use std::sync::Arc;
 
-use inquest_log::{Head, Log, PageSet};
+use inquest_log::{Head, PageSet};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::budget::{Budget, USUAL_COMPRESSION};
 use super::intake::{self, Refusal};
 use super::mender::{Mender, Scrubber};
-use super::orphan::{self, Orphan};
 use super::{Scene, WitnessOutput};
 use crate::copies::{CopyMessage, Fetch, Grown, Holding, Offer};
+use duty::Duty;
 
 /// What an owner may store here before a seal shows that this node is really its witness.
 const PROBATION_BYTES: usize = 256 << 20;
@@ -21,8 +23,6 @@ const PROBATION_SEAL_MS: u64 = 2_000;
 const QUIET_MS: u64 = 15_000;
 const QUIET_SEAL_MS: u64 = 6_000;
 const ORPHAN_SEAL_MS: u64 = 30_000;
-/// Logs outlast the oldest time that a question can reach by a 32nd of that, and this much.
-const EXPIRY_MARGIN_MS: u64 = 60_000;
 
 pub(super) struct Ward {
     store: LogStore,
@@ -37,21 +37,16 @@ pub(super) struct Ward {
     base: u64,
     /// See [`Offer::insists`].
     insisted: bool,
+    /// See [`Offer::backfill`].
+    backfills: bool,
+    /// The bytes of old blocks that have been fetched in this spell of duty.
+    backfilled: usize,
     told: Option<Holding>,
     mender: Mender,
     scrubber: Scrubber,
     /// The pages of the last block, for the audit.
     unpacked: Arc<PageSet>,
     refusal: Option<String>,
-}
-
-enum Duty {
-    /// The owner has not been heard from lately: it or a seal will tell.
-    Unknown,
-    Witnessing,
-    Orphan(Orphan),
-    /// The copy is served until it expires, and nothing more.
-    Released,
 }
 
 impl Ward {
@@ -66,6 +61,8 @@ impl Ward {
             target: None,
             base: 0,
             insisted: false,
+            backfills: false,
+            backfilled: 0,
             told: None,
             mender: Mender::default(),
             scrubber: Scrubber::default(),
@@ -86,7 +83,7 @@ impl Ward {
         offer.keepers.truncate(4 * COPIES);
         self.store.set_keepers(offer.keepers);
         (self.heard, self.base, self.told) = (scene.now, offer.base, None);
-        self.insisted = offer.insists;
+        (self.insisted, self.backfills) = (offer.insists, offer.backfill);
         if !self.holds(&offer.head) {
             self.target = Some(offer.head);
             let block = offer.block.filter(|_| self.budget.has_credit(scene.now));
@@ -100,12 +97,6 @@ impl Ward {
         self.acknowledge(scene);
     }
 
-    pub fn released(&mut self) {
-        if matches!(self.duty, Duty::Witnessing) {
-            self.take_duty(Duty::Released);
-        }
-    }
-
     pub fn fetched(
         &mut self,
         from: NodeId,
@@ -114,6 +105,11 @@ impl Ward {
         scene: &mut Scene,
     ) {
         if let Some(asked_at) = self.mender.take_question(from, &fetch) {
+            if !self.is_urgent() {
+                let bytes = blocks.iter().map(SignedBlock::packed_bytes).sum();
+                scene.backfill.spend(bytes);
+                self.backfilled = self.backfilled.saturating_add(bytes);
+            }
             let stored = self.is_wanted(&fetch.head) && self.take(fetch, blocks, scene);
             self.mender.answered(scene.now, asked_at, stored, self.is_urgent());
             self.store.survey();
@@ -121,63 +117,11 @@ impl Ward {
         }
     }
 
-    /// Another keeper says that the owner is gone, and the seal agrees.
-    pub fn adopt(&mut self, keeper: NodeId, scene: &mut Scene) {
-        if scene.now.ms_since(self.heard) >= QUIET_MS || !matches!(self.duty, Duty::Witnessing) {
-            self.become_orphan(scene);
-        }
-        if let Duty::Orphan(orphan) = &mut self.duty {
-            orphan.sponsor = Some(keeper);
-        }
-    }
-
-    pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, scene: &mut Scene) {
-        if let Duty::Orphan(orphan) = &mut self.duty {
-            orphan.answered(keeper, tail, &self.store, scene);
-        }
-    }
-
-    pub fn bequeathed(&mut self, keeper: NodeId, block: &SignedBlock, scene: &mut Scene) {
-        if let Duty::Orphan(orphan) = &mut self.duty
-            && self.budget.has_credit(scene.now)
-        {
-            self.budget.spend(block.packed_bytes());
-            orphan.inherit(keeper, block, &self.store, scene);
-        }
-    }
-
-    pub fn take_seal(&mut self, scene: &mut Scene) {
-        let Some(seal) = scene.last_seal() else { return };
-        let owner = self.store.owner();
-        if self.is_appointed(scene) {
-            (self.appointed, self.probation_bytes) = (true, 0);
-        }
-        let quiet = scene.now.ms_since(self.heard) >= QUIET_MS;
-        if owner != scene.me && (quiet || matches!(self.duty, Duty::Orphan(_))) {
-            let row = seal.row(owner);
-            let named =
-                row.is_some_and(|row| row.holders.iter().take(COPIES).any(|&n| n == scene.me));
-            let keeps = named
-                || matches!(self.duty, Duty::Orphan(_))
-                || row.is_some_and(|row| self.store.has(&row.head.body));
-            if keeps && orphan::is_gone(seal, owner) {
-                self.become_orphan(scene);
-            } else {
-                // The seal may be old, so a named holder goes on looking.
-                self.take_duty(if named { Duty::Unknown } else { Duty::Released });
-            }
-        }
-        if let Some(Err(error)) = seal.row(owner).map(|row| self.store.settle(&row.head.body)) {
-            tracing::error!("{error}");
-        }
-        self.expire(seal.time(), scene);
-    }
-
     pub fn chores(&mut self, scene: &mut Scene) {
         let owner = self.store.owner();
         let quiet = owner != scene.me && scene.now.ms_since(self.heard) >= QUIET_MS;
         match &mut self.duty {
-            Duty::Released => return,
+            Duty::Released(surplus) => return surplus.inquire(&self.store, None, scene),
             Duty::Orphan(orphan) => {
                 scene.recent_seal(ORPHAN_SEAL_MS);
                 orphan.tend(&self.store, scene);
@@ -202,7 +146,7 @@ impl Ward {
             let kept = matches!(self.duty, Duty::Witnessing | Duty::Orphan(_));
             let affordable = match self.is_urgent() {
                 true => self.budget.has_credit(scene.now),
-                false => self.budget.has_spare(scene.now) && (self.appointed || own),
+                false => self.budget.has_spare(scene.now) && self.may_backfill(scene),
             };
             if affordable && (own || kept && has_room && self.is_welcome()) {
                 self.mender.step(&self.store, self.target, &self.sources(scene), scene);
@@ -267,10 +211,6 @@ impl Ward {
         }
     }
 
-    fn take_duty(&mut self, duty: Duty) {
-        (self.duty, self.target, self.unpacked) = (duty, None, Arc::default());
-    }
-
     /// Since it was asked for, another reply may have brought the block, or an offer a later one.
     fn is_wanted(&self, head: &Head) -> bool {
         let next = self.store.label(head.blocks).map(|next| next.previous);
@@ -290,29 +230,16 @@ impl Ward {
         witnessing && (self.target.is_some() || self.store.whole_from() > self.base)
     }
 
+    /// A spare may be needed only for a moment, so it copies a long log only once it is told to.
+    fn may_backfill(&self, scene: &mut Scene) -> bool {
+        let lasting = self.backfills || !matches!(self.duty, Duty::Witnessing);
+        let small = self.backfilled < scene.backfill.second_bytes;
+        let wanted = self.appointed && (lasting || small || self.is_first_in_line(scene));
+        (wanted || self.store.owner() == scene.me) && scene.backfill.has_credit(scene.now)
+    }
+
     fn is_welcome(&self) -> bool {
         self.appointed || self.probation_bytes <= PROBATION_BYTES
-    }
-
-    fn is_appointed(&self, scene: &Scene) -> bool {
-        let owner = self.store.owner();
-        let line = scene.cluster.rosters().duties().witness_line(owner);
-        let row = scene.last_seal().and_then(|seal| seal.row(owner));
-        line.take(COPIES).any(|node| node == scene.me)
-            || row.is_some_and(|row| row.holders.contains(&scene.me))
-    }
-
-    fn become_orphan(&mut self, scene: &mut Scene) {
-        let Some(row) = scene.last_seal().and_then(|seal| seal.row(self.store.owner())) else {
-            return;
-        };
-        if !matches!(self.duty, Duty::Orphan(_)) {
-            let owner = scene.cluster.roster().name(self.store.owner());
-            tracing::info!("{owner} is gone; keeping three copies of its log");
-            self.take_duty(Duty::Orphan(Orphan::default()));
-            self.appointed = true;
-        }
-        self.target = Some(row.head.body).filter(|head| !self.holds(head));
     }
 
     /// Who may have what is missing, the likeliest first.
@@ -331,22 +258,5 @@ impl Ward {
             }
         }
         sources
-    }
-
-    /// Goes by the seal's time, so that a wrong clock deletes nothing.
-    fn expire(&mut self, sealed: Time, scene: &Scene) {
-        let timing = scene.cluster.rosters().latest().timing;
-        let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
-        let cutoff = sealed.minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
-        let Some(head) = self.store.head().map(|head| head.body) else { return };
-        let abandoned = matches!(self.duty, Duty::Released) && head.closed < cutoff;
-        let needed = match abandoned {
-            true => Ok(head.blocks),
-            false => Log::new(&head, &self.store).oldest_needed(cutoff.min(head.closed)),
-        };
-        // A copy with gaps may not be able to tell. Then its next snapshot will.
-        if let Ok(Err(error)) = needed.map(|needed| self.store.expire(needed)) {
-            tracing::error!("{error}");
-        }
     }
 }

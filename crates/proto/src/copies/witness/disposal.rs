@@ -1,0 +1,87 @@
+//! How a copy ends: it expires, or it is deleted once it is surplus.
+//!
+//! The owner's word is not enough for that, or a liar could have its correct keepers forget its past.
+//! Three keepers that come earlier in the owner's line must each say that they hold all of the copy.
+
+use inquest_check::Row;
+use inquest_log::{Head, Log};
+use inquest_roster::{COPIES, NodeId, Time};
+use inquest_store::LogStore;
+
+use super::Scene;
+use crate::copies::{CopyMessage, Span};
+
+/// Logs outlast the oldest time that a question can reach by a 32nd of that, and this much.
+const EXPIRY_MARGIN_MS: u64 = 60_000;
+/// A spare keeps its copy at least this long, since a witness that has failed often fails again.
+const LINGER_MS: u64 = 60_000;
+/// The time between two inquiries doubles up to this.
+const MAX_PAUSE_MS: u64 = 600_000;
+const SEAL_AGE_MS: u64 = 10_000;
+
+/// The inquiry whether a copy that this node is no longer asked to keep can go.
+pub(super) struct Surplus {
+    since: Time,
+    next_inquiry: Time,
+    /// What was asked, and who has yet to vouch for it.
+    asked: Option<(Span, Vec<NodeId>)>,
+}
+
+impl Surplus {
+    pub fn new(now: Time) -> Self {
+        Self { since: now, next_inquiry: now.plus_ms(LINGER_MS), asked: None }
+    }
+
+    /// Asks the `keepers`, or else the sealed holders, if they all come before this node.
+    pub fn inquire(&mut self, store: &LogStore, keepers: Option<Vec<NodeId>>, scene: &mut Scene) {
+        let Some(tail) = store.head().filter(|_| scene.now >= self.next_inquiry) else { return };
+        let Some(seal) = scene.recent_seal(SEAL_AGE_MS) else { return };
+        self.next_inquiry = scene.now.plus_ms(scene.now.ms_since(self.since).min(MAX_PAUSE_MS));
+        let Some(row) = seal.row(store.owner()) else { return };
+        let keepers = keepers.unwrap_or_else(|| row.holders.iter().copied().take(COPIES).collect());
+        let line = scene.cluster.rosters().duties().witness_line(store.owner());
+        let ahead = line.take_while(|&node| node != scene.me).filter(|node| keepers.contains(node));
+        if ahead.count() == COPIES {
+            let span = span_of(store, tail.body, row);
+            keepers.iter().for_each(|&keeper| scene.send(keeper, CopyMessage::AskSpan(span)));
+            self.asked = Some((span, keepers));
+        }
+    }
+
+    /// Whether all three have now vouched for the copy.
+    pub fn vouched(&mut self, keeper: NodeId, span: &Span) -> bool {
+        self.asked.as_mut().filter(|(asked, _)| asked == span).is_some_and(|(_, waiting)| {
+            waiting.retain(|&node| node != keeper);
+            waiting.is_empty()
+        })
+    }
+}
+
+impl Span {
+    /// Blocks that have expired here are of no use anywhere.
+    pub(super) fn is_in(&self, store: &LogStore) -> bool {
+        store.whole_from() <= self.from.max(store.floor()) && store.has(&self.head)
+    }
+}
+
+/// What others must have, for nothing to be lost with this copy.
+fn span_of(store: &LogStore, tail: Head, row: &Row) -> Span {
+    let head = if tail.blocks > row.head.body.blocks { tail } else { row.head.body };
+    Span { owner: store.owner(), from: store.first().unwrap_or(0), head }
+}
+
+/// Goes by the seal's time, so that a wrong clock deletes nothing.
+pub(super) fn expire(store: &LogStore, released: bool, sealed: Time, scene: &Scene) {
+    let timing = scene.cluster.rosters().latest().timing;
+    let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
+    let cutoff = sealed.minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
+    let Some(head) = store.head().map(|head| head.body) else { return };
+    let needed = match released && head.closed < cutoff {
+        true => Ok(head.blocks),
+        false => Log::new(&head, store).oldest_needed(cutoff.min(head.closed)),
+    };
+    // A copy with gaps may not be able to tell. Then its next snapshot will.
+    if let Ok(Err(error)) = needed.map(|needed| store.expire(needed)) {
+        tracing::error!("{error}");
+    }
+}

@@ -1,0 +1,95 @@
+//! What a spare witness fetches, how fast, and when it deletes it again.
+
+use inquest_proto::copies::{CopyMessage, Holding};
+
+use crate::Fleet;
+
+/// A reply has 256 blocks, and the limit lets one through in about five seconds.
+const BACKFILL_BYTES: usize = 25_000;
+
+/// Node 0 has 2,000 blocks, and the others are nearly idle.
+fn with_a_long_log() -> Fleet {
+    let mut fleet = Fleet::new(7, 0);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(42_000);
+    fleet.nodes[0].block_ms = 1_000;
+    fleet.run(3_000);
+    fleet.limit_backfill(BACKFILL_BYTES);
+    fleet
+}
+
+fn stored_bytes(fleet: &Fleet, keeper: u16) -> usize {
+    let Some(store) = fleet.store(keeper, 0) else { return 0 };
+    let blocks = (0..fleet.sealed(0).blocks).filter_map(|number| store.block(number));
+    blocks.map(|block| block.packed_bytes()).sum()
+}
+
+fn is_empty(fleet: &Fleet, keeper: u16) -> bool {
+    fleet.store(keeper, 0).is_none_or(|store| store.first().is_none())
+}
+
+#[test]
+fn a_short_outage_costs_no_whole_copy_and_leaves_nothing_behind() {
+    let mut fleet = with_a_long_log();
+    fleet.kill(3);
+    fleet.run(120_000);
+    assert_eq!(fleet.holders(0), [1, 2, 4]);
+    assert!(stored_bytes(&fleet, 4) * 3 < stored_bytes(&fleet, 0));
+    fleet.start(3);
+    fleet.run_until(90_000, |fleet| is_empty(fleet, 4));
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_lasting_outage_is_made_good_at_the_set_pace_and_sooner_if_two_copies_are_gone() {
+    for (gone, patience_ms) in [(3..4, 300_000), (2..4, 30_000)] {
+        let mut fleet = with_a_long_log();
+        gone.for_each(|node| fleet.kill(node));
+        fleet.run(patience_ms);
+        let lacking = stored_bytes(&fleet, 0) - stored_bytes(&fleet, 4);
+        let least_ms = (lacking * 1_000 / BACKFILL_BYTES) as u64;
+        let is_whole = |fleet: &Fleet| fleet.store(4, 0).unwrap().whole_from() == 0;
+        assert!(fleet.run_until(3 * least_ms, is_whole) > least_ms / 2);
+        fleet.run(least_ms);
+        assert_eq!(fleet.whole_copies(0).len(), 4);
+    }
+}
+
+#[test]
+fn a_released_spare_keeps_what_the_named_holders_lack() {
+    let mut fleet = crate::running(7, 0);
+    fleet.kill(3);
+    fleet.run(10_000);
+    // The owner names node 3 again on a false acknowledgement, and never sends it anything.
+    fleet.meddler = Box::new(|from, to, message| match message {
+        CopyMessage::Offer(offer) if (from.0, to.0) == (0, 3) => {
+            let (head, claimed) = (offer.head, 0);
+            let holding = Holding { head, from: 0, complete: true, claimed };
+            Some((to, from, CopyMessage::Holding(holding)))
+        }
+        message => Some((from, to, message)),
+    });
+    fleet.start(3);
+    fleet.run_until(10_000, |fleet| fleet.holders(0) == [1, 2, 3]);
+    fleet.run(3_000);
+    fleet.meddler = Box::new(|from, to, message| match message {
+        CopyMessage::Fetched(fetch, _) if fetch.owner.0 == 0 => None,
+        CopyMessage::Bequest(_) => None,
+        message => Some((from, to, message)),
+    });
+    fleet.kill(0);
+    fleet.run(130_000);
+    assert!(!is_empty(&fleet, 4));
+}
+
+#[test]
+fn a_dead_owner_is_left_with_three_copies_when_a_keeper_returns() {
+    let mut fleet = crate::running(7, 0);
+    [0, 1].into_iter().for_each(|node| fleet.kill(node));
+    fleet.run_until(45_000, |fleet| fleet.whole_copies(0) == [2, 3, 4]);
+    fleet.start(1);
+    fleet.run_until(150_000, |fleet| is_empty(fleet, 4));
+    fleet.run(30_000);
+    assert_eq!(fleet.whole_copies(0), [1, 2, 3]);
+}
