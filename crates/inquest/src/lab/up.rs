@@ -85,9 +85,11 @@ impl Up {
 
     fn blueprint(self) -> Result<Blueprint> {
         let seed = self.seed.unwrap_or_else(inquest_lab::new_seed);
+        let generated = || Topology::scale_free(self.nodes.unwrap_or(1).into(), seed);
         let topology = match &self.topology {
             Some(path) => Topology::read(path)?,
-            None => Topology::scale_free(self.nodes.unwrap_or(1).into(), seed),
+            None if self.hosts.is_some() => generated().renumbered(seed),
+            None => generated(),
         };
         let program = match &self.program {
             Some(path) => {

@@ -17,6 +17,7 @@ const SEAL_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Meter {
     lab: Lab,
+    from: Time,
     started: Instant,
     before: Vec<Option<Usage>>,
     samples: Arc<Mutex<Samples>>,
@@ -43,9 +44,9 @@ impl Meter {
         let samples = Arc::<Mutex<Samples>>::default();
         let mut sampler = JoinSet::new();
         sampler.spawn(sample_horizon(lab.clone(), notaries, samples.clone()));
-        let started = Instant::now();
+        let (from, started) = (Time::now(), Instant::now());
         let before = usage(lab).await;
-        Self { lab: lab.clone(), started, before, samples, _sampler: sampler }
+        Self { lab: lab.clone(), from, started, before, samples, _sampler: sampler }
     }
 
     /// Puts the figures, and returns the CPU time for an event in microseconds.
@@ -67,6 +68,7 @@ impl Meter {
             per_ms.sum::<f64>() * seconds * 1e3
         };
         let fleet_rate = grown(&all, |usage| usage.events) / seconds;
+        figures.put("measured_from", self.from.to_string());
         figures.measure("seconds", seconds);
         figures.put("fleet_events_per_s", fleet_rate as u64);
         figures.put("events_per_node_s", (fleet_rate / all.len() as f64) as u64);

@@ -179,11 +179,14 @@ impl Bench {
         Ok(())
     }
 
+    /// Waits until the pace has settled, and for `--start`.
     async fn steady_load(&mut self) -> Result<()> {
         self.start_load().await?;
         if let Some(filled) = self.filled.filter(|_| self.rate > 0) {
             tokio::time::sleep(SETTLE.saturating_sub(filled.elapsed())).await;
         }
+        let wait = self.options.start.map(|start| start.duration_since(jiff::Timestamp::now()));
+        tokio::time::sleep(wait.and_then(|wait| wait.try_into().ok()).unwrap_or_default()).await;
         Ok(())
     }
 

@@ -34,6 +34,9 @@ pub struct Options {
     /// everyday, lies, record: how long to measure. The load bursts once in 10 s
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,
+    /// Plant now, and measure from this RFC 3339 time: to line up several benchmarks, or a fault
+    #[arg(long, value_name = "TIME")]
+    pub start: Option<jiff::Timestamp>,
     /// everyday, lies: questions a second
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=100_000))]
     pub qps: u32,

@@ -1,6 +1,7 @@
 //! The standard topology: scale-free, by preferential attachment.
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use super::{Link, Topology};
 
@@ -33,6 +34,18 @@ impl Topology {
         }
         Self { names: (0..nodes).map(|number| format!("r-{number}")).collect(), links }
     }
+
+    /// The same graph, with its nodes in random order. [`Topology::scale_free`] has its hubs first,
+    /// where they would all witness one another.
+    pub fn renumbered(mut self, seed: u64) -> Self {
+        let mut numbers: Vec<_> = (0..self.names.len()).collect();
+        numbers.shuffle(&mut crate::seeded(seed, "numbers", 0));
+        for link in &mut self.links {
+            let ends = [numbers[link.a], numbers[link.b]];
+            (link.a, link.b) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
+        }
+        self
+    }
 }
 
 #[cfg(test)]
@@ -47,6 +60,19 @@ mod tests {
         assert!((7.9..=8.0).contains(&(degrees.iter().sum::<usize>() as f64 / 2_400.0)));
         assert_eq!(topology, Topology::scale_free(2_400, 7));
         assert_ne!(topology, Topology::scale_free(2_400, 8));
+    }
+
+    #[test]
+    fn renumbering_keeps_the_degrees_and_scatters_the_hubs() {
+        let degrees = |of: Topology| of.neighbours().iter().map(Vec::len).collect::<Vec<_>>();
+        let busiest_four = |all: &[usize]| all.windows(4).map(|it| it.iter().sum::<usize>()).max();
+        let topology = Topology::scale_free(2_400, 7);
+        let (mut before, mut after) = (degrees(topology.clone()), degrees(topology.renumbered(7)));
+        assert_eq!(busiest_four(&before), Some(4 * MAX_DEGREE));
+        assert!(busiest_four(&after) < Some(3 * MAX_DEGREE));
+        before.sort_unstable();
+        after.sort_unstable();
+        assert_eq!(before, after);
     }
 
     #[test]
