@@ -187,6 +187,11 @@ pub(super) fn versions(
     Ok((versions, cut))
 }
 
+/// Whether nothing under a pattern's prefix changed in a span.
+pub(super) fn is_quiet(view: &View, pattern: &Pattern, positions: Range<Position>) -> Read<bool> {
+    Ok(under_prefix(view, pattern, positions, 1, usize::MAX)?.versions.is_empty())
+}
+
 /// The latest versions before `end`, going back no further than the lookback and `snapshots`.
 /// If the snapshots ran out first, also the time up to which nothing was looked at.
 pub(super) fn recent_versions(
