@@ -146,16 +146,16 @@ impl Run {
         }
     }
 
-    /// A flipped bit is a fault that goes on until a read meets it. So a question that does is
-    /// asked again, once the block has had time to be fetched anew.
+    /// A flipped bit is a fault that goes on until a read meets it. If that is in a log's only
+    /// correct copy, the question is asked again once the block has had time to be fetched anew.
     fn ask(&mut self, seal: &Certified, number: usize, unreachable: &[NodeId], calm: bool) {
         let question = &self.questions[number];
         let ask = |world: &World| asking::ask(world, seal, number, question, unreachable, calm);
-        let known = self.world.damaged_copies();
+        let known = self.world.damaged_sole_copies();
         let mut asked = ask(&self.world);
-        if calm && self.world.damaged_copies() > known {
+        if calm && self.world.damaged_sole_copies() > known {
             self.asked.extend(asked.map(|asked| Asked { calm: false, ..asked }));
-            self.world.run_while_waiting(REPAIR_LIMIT_MS, |world| world.damaged_copies() == 0);
+            self.world.run_while_waiting(REPAIR_LIMIT_MS, |world| world.damaged_sole_copies() == 0);
             asked = ask(&self.world);
         }
         self.asked.extend(asked);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_proto::{Input, Message, NEVER, Output, Phase, Role};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{COPIES, NodeId, Time};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -79,11 +79,18 @@ impl World {
             .is_some_and(|process| process.status.phase == Phase::Recording)
     }
 
-    /// How many stored logs have damage that has been noticed, and not yet repaired.
-    pub fn damaged_copies(&self) -> usize {
-        let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
-        let copies = processes.flat_map(|process| process.node.shelf.logs());
-        copies.filter(|copy| copy.last_damaged().is_some()).count()
+    /// How many logs have just one correct keeper, whose copy is known to be damaged.
+    pub fn damaged_sole_copies(&self) -> usize {
+        let duties = self.cluster.rosters().duties();
+        let is_damaged = |&owner: &NodeId| {
+            let keepers = std::iter::once(owner).chain(duties.witness_line(owner).take(COPIES));
+            let correct: Vec<_> = keepers.filter(|&keeper| !self.is_liar(keeper)).collect();
+            let [sole] = correct[..] else { return false };
+            let process = self.hosts[sole.index()].process.as_ref();
+            let copy = process.and_then(|process| process.node.shelf.pages(owner));
+            copy.is_some_and(|copy| copy.last_damaged().is_some())
+        };
+        self.nodes().filter(is_damaged).count()
     }
 
     pub fn run_until(&mut self, end: Time) {
