@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Lab, Plan, listen_address};
 use crate::lies::Liar;
 use crate::load::jobs::JOB_PREFIX;
-use crate::load::pace::{ROUND_MS, superiors};
+use crate::load::pace::{Governor, ROUND_MS, superiors};
 use crate::orders::{Order, Report, as_route};
 
 /// The most changes handed to the recorder at once, so that a large job does not hold up a tick.
@@ -191,7 +191,7 @@ impl Agent {
 
     async fn keep_pace(self: Arc<Self>, app: App) {
         app.recording().await;
-        let mut counted = app.status().events;
+        let (mut counted, mut governor) = (app.status().events, Governor::default());
         loop {
             sleep(Duration::from_millis(ROUND_MS)).await;
             let events = app.status().events;
@@ -209,7 +209,7 @@ impl Agent {
                 }
             }
             let nodes = self.lab.plan.topology.names.len();
-            let pace = ordered.unwrap_or_else(|| tally.adjust(pace, nodes));
+            let pace = ordered.unwrap_or_else(|| governor.adjust(&tally, pace, nodes));
             self.application.lock().set_pace(pace);
         }
     }

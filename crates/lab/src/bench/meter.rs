@@ -49,6 +49,13 @@ impl Meter {
         Self { lab: lab.clone(), from, started, before, samples, _sampler: sampler }
     }
 
+    pub async fn events_per_node_s(self) -> f64 {
+        let after = usage(&self.lab).await;
+        let both = self.before.iter().zip(&after).filter_map(|(a, b)| a.as_ref().zip(b.as_ref()));
+        let rates: Vec<_> = both.map(|(a, b)| per_ms(a, b, |usage| usage.events) * 1e3).collect();
+        rates.iter().sum::<f64>() / rates.len() as f64
+    }
+
     /// Puts the figures, and returns the CPU time for an event in microseconds.
     ///
     /// Costs are those of the correct nodes that ran throughout, witness and notary work included.
@@ -61,11 +68,7 @@ impl Meter {
             all.iter().copied().filter(|(_, node)| node.lies.is_empty()).collect();
         // A large fleet takes a while to read, so each node is scaled to the same span.
         let grown = |nodes: &[(&Usage, &Usage)], of: fn(&Usage) -> u64| {
-            let per_ms = nodes.iter().map(|(before, after)| {
-                of(after).saturating_sub(of(before)) as f64
-                    / after.at.ms_since(before.at).max(1) as f64
-            });
-            per_ms.sum::<f64>() * seconds * 1e3
+            nodes.iter().map(|(a, b)| per_ms(a, b, of)).sum::<f64>() * seconds * 1e3
         };
         let fleet_rate = grown(&all, |usage| usage.events) / seconds;
         figures.put("measured_from", self.from.to_string());
@@ -105,6 +108,10 @@ impl Meter {
         figures.put("overdue_nodes_most", quantile(overdue, 1.0) as u64);
         if events > 0.0 { cpu_us / events } else { f64::NAN }
     }
+}
+
+fn per_ms(before: &Usage, after: &Usage, of: fn(&Usage) -> u64) -> f64 {
+    of(after).saturating_sub(of(before)) as f64 / after.at.ms_since(before.at).max(1) as f64
 }
 
 async fn sample_horizon(lab: Lab, notaries: Vec<NodeId>, samples: Arc<Mutex<Samples>>) {

@@ -17,8 +17,11 @@ use super::figures::quantile;
 use super::judge::{Case, Mark, Verdict};
 use super::meter::Meter;
 use super::plant::Plot;
+use crate::load::BURST_PERIOD_S;
 
 const PROBES_PER_S: u32 = 5;
+const RATE_TOLERANCE: f64 = 0.04;
+const MAX_SETTLING_CYCLES: u32 = 6;
 /// A node whose clock is behind dates the first probe before this machine wrote it.
 const SKEW_MS: u64 = 1_000;
 /// How long the last probe gets to reach every node.
@@ -35,6 +38,7 @@ impl Bench {
     pub(super) async fn record(&mut self) -> Result<()> {
         let mut probes = self.probes((self.options.seconds * PROBES_PER_S) as usize, None).await?;
         self.steady_load().await?;
+        self.await_rate().await;
         eprintln!("recording for {} s", self.options.seconds);
         let meter = Meter::start(&self.lab, self.notaries()).await;
         let (from, started, this) = (Time::now(), Instant::now(), &*self);
@@ -59,6 +63,24 @@ impl Bench {
         self.figures.waits("confirmed_write_", &waits_ms);
         self.figures.measure("cpu_us_per_event", cpu_us);
         Ok(())
+    }
+
+    /// Waits for a cycle of the load in which the fleet records what was asked. A machine that is too
+    /// small never does, and then the figures say so.
+    async fn await_rate(&self) {
+        let cycle = Duration::from_secs(BURST_PERIOD_S);
+        if self.rate == 0 || u64::from(self.options.seconds) < BURST_PERIOD_S {
+            return;
+        }
+        for _ in 0..MAX_SETTLING_CYCLES {
+            let meter = Meter::start(&self.lab, Vec::new()).await;
+            sleep(cycle).await;
+            let rate = meter.events_per_node_s().await;
+            if (rate / f64::from(self.rate) - 1.0).abs() < RATE_TOLERANCE {
+                return;
+            }
+            eprintln!("waiting for the load to settle: {rate:.0} events a node a second");
+        }
     }
 
     pub(super) async fn recover(&mut self) -> Result<()> {

@@ -42,9 +42,26 @@ impl AddAssign for Tally {
     }
 }
 
+/// What the root remembers between rounds.
+#[derive(Default)]
+pub(crate) struct Governor {
+    before_filling: Option<f64>,
+}
+
+impl Governor {
+    /// The pace to follow `pace`, if `tally` is the whole fleet's. Churn gives way while prefixes
+    /// fill, but that says nothing of what it costs, so afterwards it goes back to where it was.
+    pub fn adjust(&mut self, tally: &Tally, pace: f64, nodes: usize) -> f64 {
+        if tally.filling {
+            self.before_filling.get_or_insert(pace);
+        }
+        let resumed = self.before_filling.take_if(|_| !tally.filling);
+        resumed.unwrap_or_else(|| tally.adjust(pace, nodes))
+    }
+}
+
 impl Tally {
-    /// The pace to follow `pace`, if this is the whole fleet's tally.
-    pub(crate) fn adjust(&self, pace: f64, nodes: usize) -> f64 {
+    fn adjust(&self, pace: f64, nodes: usize) -> f64 {
         let shortfall = (self.wanted - self.recorded) / self.mean;
         // Asking more of an overloaded fleet gets less out of it.
         let futile = self.strained > self.wanted / 4.0;
@@ -93,6 +110,15 @@ mod tests {
     fn an_overloaded_fleet_is_not_pushed_harder() {
         let tally = Tally { recorded: 5.0, wanted: 9.0, strained: 9.0, mean: 9.0, filling: false };
         assert_eq!(tally.adjust(2.0, 64), 2.0);
+    }
+
+    #[test]
+    fn the_pace_gives_way_to_filling_and_then_comes_back() {
+        let mut governor = Governor::default();
+        let tally = Tally { recorded: 18.0, wanted: 9.0, strained: 0.0, mean: 9.0, filling: true };
+        let low = (0..20).fold(2.0, |pace, _| governor.adjust(&tally, pace, 64));
+        assert!(low < 0.2);
+        assert_eq!(governor.adjust(&Tally { filling: false, ..tally }, low, 64), 2.0);
     }
 
     #[test]
