@@ -8,7 +8,8 @@ use inquest_roster::Position;
 use inquest_roster::short::{order, same};
 
 use crate::block::MAX_BLOCK_RECORDS;
-use crate::header::{Digest, Part, Run};
+use crate::filing::{space_bit, unfiled};
+use crate::header::{Digest, Part};
 use crate::index::Index;
 use crate::probe::{Probe, Target};
 use crate::rows::Row;
@@ -137,7 +138,7 @@ impl IndexAudit {
                     (&mut prints[(row.position - start) as usize], row.position + 1);
                 if !print.tick_off(row.key, row.live) {
                     wrong.get_or_insert_with(|| Discrepancy { before, ..surplus(row) });
-                } else if mask & Run::spaces_of(row.key) == 0 {
+                } else if mask & space_bit(row.key) == 0 {
                     wrong.get_or_insert_with(|| Discrepancy { before, ..hidden(row) });
                 }
                 let following = rows.get(index + 1).map(|row| row.key);
@@ -193,7 +194,7 @@ fn check_digest<'a>(
                     if (row.position, row.live) != (found.position, found.live) {
                         return Some(Discrepancy { found: Some(found.position), ..hidden(row) });
                     }
-                    (mask & Run::spaces_of(row.key) == 0).then(|| hidden(row))
+                    (mask & space_bit(row.key) == 0).then(|| hidden(row))
                 }
                 Some(row) if order(row.key, found.key).is_lt() => Some(hidden(row)),
                 _ => Some(surplus(found)),
@@ -225,8 +226,7 @@ fn check_copies(run: &Tape, block: &Opened) -> Read<(Option<Discrepancy>, Option
 }
 
 fn hidden(row: Row) -> Discrepancy {
-    let key = Key::from_slice(row.key);
-    Discrepancy { key, before: 0, expected: Some(row.position), found: None }
+    Discrepancy { key: unfiled(row.key), before: 0, expected: Some(row.position), found: None }
 }
 
 fn surplus(row: Row) -> Discrepancy {

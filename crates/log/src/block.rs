@@ -141,7 +141,7 @@ impl Opened<'_> {
             let leaf = tree.floor(&at.key, at.position)?;
             each(&tree, &leaf)?;
             let Some(next) = leaf.next else { return Ok(()) };
-            (at.key, at.position) = (next.key, next.position);
+            (at.key, at.position) = (next.key[..].into(), next.position);
         }
     }
 }

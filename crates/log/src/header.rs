@@ -73,16 +73,9 @@ pub(crate) enum Digest {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
-    /// The union of [`Run::spaces_of`] its keys, so that lookups in other tables skip it.
+    /// The union of the space bits of its keys, so that lookups in other tables skip it.
     pub spaces: u64,
     pub top: Top,
-}
-
-impl Run {
-    /// A bit for each first byte, modulo 64, that a key with this prefix can have.
-    pub fn spaces_of(prefix: &[u8]) -> u64 {
-        prefix.first().map_or(u64::MAX, |space| 1 << (space % 64))
-    }
 }
 
 /// One of a block's trees.

@@ -7,6 +7,7 @@ use std::mem::take;
 
 use inquest_roster::{Position, Time};
 
+use crate::filing::filed;
 use crate::rows::Rows;
 use crate::tape::Tape;
 use crate::{Entry, Log, Read, Record, Unread};
@@ -97,7 +98,7 @@ impl Index {
 
     pub fn push(&mut self, record: &Record) {
         let mut file = |key: &[u8], live: bool| {
-            self.open.push(key, record.position, live, |out| {
+            self.open.push(&filed(key), record.position, live, |out| {
                 if live {
                     (self.payload)(record, out);
                 }

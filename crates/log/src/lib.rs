@@ -6,10 +6,12 @@
 
 mod audit;
 mod block;
+mod branch;
 mod chunk;
 mod codec;
 mod commitment;
 mod extension;
+mod filing;
 mod head;
 mod header;
 mod history;

@@ -1,19 +1,25 @@
 //! Lookups by key: walks back over the runs, from a position to the last snapshot or beyond.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use inquest_roster::Position;
+use inquest_roster::short::{order, same};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::header::{Digest, Located, Part, Run};
+use crate::filing::{Stretch, unfiled};
+use crate::header::{Digest, Located, Part};
 use crate::index::MAX_RUNS;
 use crate::pages::require;
 use crate::rows::Row;
-use crate::tree::Tree;
+use crate::tree::{Leaf, Tree};
 use crate::{Key, Log, Read, Unread};
 
 /// What a visit to a leaf counts for against the limit on entries.
 const LEAF_COST: usize = 64;
+const MAX_REMEMBERED_RUNS: usize = 128;
 
 /// One record of a key, as the index has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,14 +53,17 @@ impl Reach {
 impl Log<'_> {
     /// The live keys with this prefix, in key order. For a whole key, `version` is much cheaper.
     pub fn state(&self, prefix: &[u8], before: Position) -> Read<Vec<Version>> {
-        let mut versions = Walk::new(self, prefix, before, None)?.last_of_each()?;
+        let mut versions =
+            Walk::new(self, Stretch::of_prefix(prefix), before, None)?.last_of_each()?;
         versions.retain(|version| version.live);
         Ok(versions)
     }
 
     /// None unless the key is live.
     pub fn version(&self, key: &[u8], before: Position) -> Read<Option<Version>> {
-        Ok(Walk::new(self, key, before, None)?.last_of_key()?.filter(|version| version.live))
+        Ok(Walk::new(self, Stretch::of_key(key), before, None)?
+            .last_of_key()?
+            .filter(|version| version.live))
     }
 
     /// The key's last version in `not_before..before`, tombstone or not.
@@ -64,7 +73,8 @@ impl Log<'_> {
         before: Position,
         not_before: Position,
     ) -> Read<Option<Version>> {
-        let last = Walk::new(self, key, before, Some(not_before))?.last_of_key()?;
+        let last =
+            Walk::new(self, Stretch::of_key(key), before, Some(not_before))?.last_of_key()?;
         Ok(last.filter(|version| version.position >= not_before))
     }
 
@@ -76,7 +86,8 @@ impl Log<'_> {
         before: Position,
         not_before: Position,
     ) -> Read<Vec<Version>> {
-        let mut versions = Walk::new(self, prefix, before, Some(not_before))?.last_of_each()?;
+        let mut versions = Walk::new(self, Stretch::of_prefix(prefix), before, Some(not_before))?
+            .last_of_each()?;
         versions.retain(|version| version.position >= not_before);
         Ok(versions)
     }
@@ -99,25 +110,29 @@ impl Log<'_> {
         limit: usize,
         mut reach: Reach,
     ) -> Read<Searched> {
-        let mut walk = Walk::new(self, prefix, positions.end, Some(positions.start))?;
-        let mut found = Vec::new();
+        let keys = if reach.whole_key { Stretch::of_key } else { Stretch::of_prefix }(prefix);
+        let mut walk = Walk::new(self, keys, positions.end, Some(positions.start))?;
+        let (mut found, mut is_quiet) = (Vec::new(), true);
         while walk.cursor > walk.floor && found.len() < limit && reach.snapshots > 0 {
             let block = self.locate(walk.cursor - 1)?;
             let (had, wanted) = (found.len(), positions.start..walk.cursor);
-            walk.scan(&block, Part::Own, |row| {
-                found.extend(wanted.contains(&row.position).then(|| Version::of(row)));
-            })?;
-            let (part, from) = walk.widest(&block);
-            let mut next = block.info.positions.start;
-            if found.len() == had && part == Part::Digest && next > walk.floor {
-                // A quiet key: the digest says where it last changed, if it did.
+            let ((part, from), start) = (walk.widest(&block), block.info.positions.start);
+            let mut next = walk.cursor;
+            if is_quiet && part == Part::Digest && start > walk.floor {
+                // The digest says where the keys last changed, if they did.
                 let mut latest = None;
                 walk.scan(&block, part, |row| latest = latest.max(Some(row.position + 1)))?;
                 let earliest = if reach.whole_key { 0 } else { from };
-                next = next.min(latest.map_or(from, |latest| latest.max(earliest)));
+                next = latest.map_or(from, |latest| latest.max(earliest));
             }
+            if next > start {
+                walk.scan(&block, Part::Own, |row| {
+                    found.extend(wanted.contains(&row.position).then(|| Version::of(row)));
+                })?;
+            }
+            is_quiet = found.len() == had;
             reach.snapshots -= usize::from(block.info.has_snapshot);
-            walk.step(&block, next)?;
+            walk.step(&block, next.min(start))?;
         }
         let cut_at = (walk.cursor > walk.floor && found.len() < limit).then_some(walk.cursor);
         found.sort_by_key(|version| version.position);
@@ -128,13 +143,37 @@ impl Log<'_> {
 
 impl Version {
     fn of(row: Row) -> Self {
-        Self { key: Key::from_slice(row.key), position: row.position, live: row.live }
+        Self { key: unfiled(row.key), position: row.position, live: row.live }
+    }
+}
+
+/// The last two leaves of each run that passed their checks, the later first. The lookups of one
+/// step are mostly about one job or prefix and about the node's links, so they return to these.
+#[derive(Default)]
+pub(crate) struct Leaves(RwLock<HashMap<(u64, Part), Recent>>);
+
+type Recent = [Option<Arc<Leaf>>; 2];
+
+impl Leaves {
+    fn find(&self, run: (u64, Part), fits: impl Fn(&Leaf) -> bool) -> Option<Arc<Leaf>> {
+        self.0.read().get(&run)?.iter().flatten().find(|leaf| fits(leaf)).cloned()
+    }
+
+    fn keep(&self, run: (u64, Part), tree: &Tree, leaf: Leaf) -> Read<Arc<Leaf>> {
+        tree.rows(&leaf)?;
+        let (leaf, mut runs) = (Arc::new(leaf), self.0.write());
+        if runs.len() >= MAX_REMEMBERED_RUNS {
+            runs.clear();
+        }
+        let [later, earlier] = runs.entry(run).or_default();
+        *earlier = later.replace(leaf.clone());
+        Ok(leaf)
     }
 }
 
 struct Walk<'a> {
     log: &'a Log<'a>,
-    prefix: &'a [u8],
+    keys: Stretch,
     /// Everything from here on has been looked at.
     cursor: Position,
     floor: Position,
@@ -147,7 +186,7 @@ impl<'a> Walk<'a> {
     /// Without a `floor`, the walk ends at the first snapshot.
     fn new(
         log: &'a Log<'a>,
-        prefix: &'a [u8],
+        keys: Stretch,
         cursor: Position,
         floor: Option<Position>,
     ) -> Read<Self> {
@@ -155,7 +194,7 @@ impl<'a> Walk<'a> {
             return Err(Unread::Unsealed);
         }
         let runs_left = floor.is_none().then_some(MAX_RUNS);
-        Ok(Self { log, prefix, cursor, floor: floor.unwrap_or(0), runs_left, budget: log.limit })
+        Ok(Self { log, keys, cursor, floor: floor.unwrap_or(0), runs_left, budget: log.limit })
     }
 
     fn last_of_key(mut self) -> Read<Option<Version>> {
@@ -163,12 +202,18 @@ impl<'a> Walk<'a> {
             let block = self.log.locate(self.cursor - 1)?;
             let (part, from) = self.widest(&block);
             if let Some(tree) = self.tree(&block, part) {
-                let goal = (self.prefix, self.cursor - 1);
-                let leaf = tree.floor(goal.0, goal.1)?;
-                let rows = tree.rows(&leaf)?;
-                let after = rows.partition_point(|row| (row.key, row.position) <= goal);
+                let (key, last) = (&*self.keys.start, self.cursor - 1);
+                let (leaves, run) = (&self.log.leaves, (tree.block, part));
+                let leaf = match leaves.find(run, |leaf| leaf.is_floor(key, last)) {
+                    Some(leaf) => leaf,
+                    None => leaves.keep(run, &tree, tree.floor(key, last)?)?,
+                };
+                let rows = leaf.rows()?;
+                let is_before =
+                    |row: Row| order(row.key, key).then(row.position.cmp(&last)).is_le();
+                let after = rows.partition_point(is_before);
                 let last = after.checked_sub(1).map(|index| rows.at(index));
-                if let Some(row) = last.filter(|row| row.key == self.prefix) {
+                if let Some(row) = last.filter(|row| same(row.key, key)) {
                     return Ok(Some(Version::of(row)));
                 }
             }
@@ -183,10 +228,12 @@ impl<'a> Walk<'a> {
             let block = self.log.locate(self.cursor - 1)?;
             let (part, from) = self.widest(&block);
             let (had, before) = (found.len(), self.cursor);
-            self.scan(&block, part, |row| match found[had..].last_mut() {
-                _ if row.position >= before => {}
-                Some(last) if *last.key == *row.key => *last = Version::of(row),
-                _ => found.push(Version::of(row)),
+            self.scan(&block, part, |row| {
+                let version = (row.position < before).then(|| Version::of(row));
+                match (found[had..].last_mut(), version) {
+                    (Some(last), Some(version)) if last.key == version.key => *last = version,
+                    (_, version) => found.extend(version),
+                }
             })?;
             self.step(&block, from)?;
         }
@@ -213,36 +260,41 @@ impl<'a> Walk<'a> {
             *left -= 1;
             require(*left > 0, "too many runs lie between snapshots")?;
         }
-        self.spend(LEAF_COST)
+        spend(&mut self.budget, LEAF_COST)
     }
 
     fn tree(&self, block: &Located, part: Part) -> Option<Tree<'a>> {
-        let relevant = block.header.run(part)?.spaces & Run::spaces_of(self.prefix) != 0;
+        let relevant = block.header.run(part)?.spaces & self.keys.spaces() != 0;
         relevant.then(|| block.tree(part, self.log.pages))?
     }
 
-    /// Visits the run's entries that have the prefix, in order.
+    /// Visits the run's entries for the keys, with those of one key together and in order.
     fn scan(&mut self, block: &Located, part: Part, mut visit: impl FnMut(Row)) -> Read<()> {
         let Some(tree) = self.tree(block, part) else { return Ok(()) };
-        let prefix = self.prefix;
-        let mut leaf = tree.floor(prefix, 0)?;
-        loop {
-            let rows = tree.rows(&leaf)?;
-            let start = rows.partition_point(|row| row.key < prefix);
-            let end = rows.partition_point(|row| row.key < prefix || row.key.starts_with(prefix));
-            // Long keys cost more, since the caller keeps them.
-            let cost = (start..end).map(|index| 1 + rows.at(index).key.len() / 32).sum::<usize>();
-            self.spend(cost + LEAF_COST)?;
-            (start..end).for_each(|index| visit(rows.at(index)));
-            match leaf.next.as_ref().filter(|next| next.key.starts_with(prefix)) {
-                Some(next) => leaf = tree.floor(&next.key, next.position)?,
-                None => return Ok(()),
+        let (keys, leaves, run) = (&self.keys, &self.log.leaves, (tree.block, part));
+        let budget = &mut self.budget;
+        let mut read = |leaf: &Leaf| {
+            let rows = leaf.rows()?;
+            let start = rows.partition_point(|row| order(row.key, &keys.start).is_lt());
+            let rest = (start..rows.len()).map(|index| rows.at(index));
+            for row in rest.take_while(|row| row.key.starts_with(&keys.start)) {
+                if keys.has(row.key) {
+                    // Long keys cost more, since the caller keeps them.
+                    spend(budget, 1 + row.key.len() / 32)?;
+                    visit(row);
+                }
             }
+            spend(budget, LEAF_COST)
+        };
+        match leaves.find(run, |leaf| leaf.covers(keys)) {
+            Some(leaf) if leaf.may_have(keys) => read(&leaf),
+            Some(_) => Ok(()),
+            None => tree.leaves(keys, &mut |leaf| read(&*leaves.keep(run, &tree, leaf)?)),
         }
     }
+}
 
-    fn spend(&mut self, entries: usize) -> Read<()> {
-        self.budget = self.budget.checked_sub(entries).ok_or(Unread::TooLarge)?;
-        Ok(())
-    }
+fn spend(budget: &mut usize, entries: usize) -> Read<()> {
+    *budget = budget.checked_sub(entries).ok_or(Unread::TooLarge)?;
+    Ok(())
 }

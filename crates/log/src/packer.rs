@@ -3,10 +3,12 @@
 use inquest_roster::{Incarnation, Position, Time};
 
 use crate::codec::put_body;
+use crate::filing::unfiled;
 use crate::header::{Contents, Digest, Header};
 use crate::history::{Peaks, Summary, peaks_of};
 use crate::index::{Index, MAX_AGE};
 use crate::page::{Kind, content_of, hash_of};
+use crate::rows::Row;
 use crate::tape::Tape;
 use crate::writer::{ChunkTree, PageWriter};
 use crate::{Block, Extension, Head, Log, Packed, PageId, Read, Record};
@@ -186,7 +188,9 @@ impl Packer {
 
 fn write_snapshot(run: &Tape, out: &mut PageWriter) -> Digest {
     let mut tree = ChunkTree::new(Kind::Copies);
-    run.live_by_position().for_each(|row| tree.push(&row.record(), 0, out));
+    for row in run.live_by_position() {
+        tree.push(&Row { key: &unfiled(row.key), ..row }.record(), 0, out);
+    }
     let copies = tree.finish(out);
     Digest::Snapshot { run: out.run(run.iter()), copies }
 }

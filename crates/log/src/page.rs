@@ -9,11 +9,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
+use crate::branch::{self, Child};
 use crate::codec::put_body;
 use crate::header::Header;
 use crate::history::{Fork, Peaks};
 use crate::rows::Rows;
-use crate::tree::{Branch, Extent};
+use crate::tree::Extent;
 use crate::wire::{Input, Put};
 use crate::{Read, Record, Unread, chunk, run};
 
@@ -77,7 +78,7 @@ pub(crate) enum Body {
     Root(Peaks),
     Fork(Fork),
     Header(Header),
-    Branch(Branch),
+    Branch(Vec<Child>),
     Leaf(Kind, Rows, Extent),
 }
 
@@ -206,7 +207,7 @@ impl Page {
             Root => canonical(rest).filter(|p: &Peaks| p.is_root_at(self.id())).map(Body::Root),
             Fork => canonical(rest).map(Body::Fork),
             Header => canonical(rest).map(Body::Header),
-            Branch => canonical(rest).filter(crate::tree::is_ordered).map(Body::Branch),
+            Branch => branch::decode(Input(rest)).map(Body::Branch),
             kind @ (Records | Copies | Run) => {
                 let mut rows = Rows::with_capacity(512, 8 << 10);
                 let keep = |record: Record| {

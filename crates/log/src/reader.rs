@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 
 use crate::header::{Located, Part};
 use crate::history::{Peaks, Summary, root_reaching, seek};
+use crate::lookup::Leaves;
 use crate::page::{Body, WRONG_KIND};
 use crate::pages::{fetch, require};
 use crate::rows::{Row, Rows};
@@ -33,6 +34,7 @@ pub struct Log<'a> {
     located: RwLock<BTreeMap<Position, Arc<Located>>>,
     /// Chunks of records that have passed their checks, by their first position.
     chunks: RwLock<BTreeMap<Position, Arc<Page>>>,
+    pub(crate) leaves: Leaves,
 }
 
 /// Where a replay can start: restore `records`, then replay from block `next_block`.
@@ -54,6 +56,7 @@ impl<'a> Log<'a> {
             limit: DEFAULT_LIMIT,
             located: RwLock::default(),
             chunks: RwLock::default(),
+            leaves: Leaves::default(),
         }
     }
 

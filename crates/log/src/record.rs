@@ -50,11 +50,11 @@ pub enum Entry {
     Lost,
 }
 
-/// What comes with an event, but plays no part in the rules.
+/// Who gave an input or made a choice, and why. It plays no part in the rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Note {
-    /// Who gave an input or made a choice, and why.
-    Author { who: String, why: String },
+pub struct Note {
+    pub who: String,
+    pub why: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use inquest_roster::short::{order, shared_prefix};
 
-use crate::Key;
+use crate::filing::space_bit;
 use crate::page::Kind;
 use crate::rows::{Row, Rows};
 use crate::tree::{Extent, Separator};
@@ -14,11 +14,13 @@ const MAX_ENTRIES: usize = 1024;
 /// A leaf takes no more entries once its keys add up to this.
 const FULL_KEY_BYTES: usize = 32 << 10;
 
-/// Encodes as many of `rows` as make one leaf, or gives None if there are none.
-pub(crate) fn encode<'a>(rows: &mut impl Iterator<Item = Row<'a>>) -> Option<(Separator, Vec<u8>)> {
+/// The first entry, spaces and content of one leaf from `rows`, or None if there are none.
+pub(crate) fn encode<'a>(
+    rows: &mut impl Iterator<Item = Row<'a>>,
+) -> Option<(Separator, u64, Vec<u8>)> {
     let mut columns: [Vec<u8>; 3] = std::array::from_fn(|_| Vec::with_capacity(4 * FULL_ENTRIES));
     let [shapes, suffixes, positions] = &mut columns;
-    let (mut first, mut count, mut key_bytes) = (None, 0, 0);
+    let (mut first, mut count, mut key_bytes, mut spaces) = (None, 0, 0, 0);
     let (mut key, mut position): (&[u8], _) = (&[], 0);
     for row in rows.take(FULL_ENTRIES) {
         first.get_or_insert_with(|| Separator::of_key(row.key, row.position));
@@ -28,6 +30,7 @@ pub(crate) fn encode<'a>(rows: &mut impl Iterator<Item = Row<'a>>) -> Option<(Se
         suffixes.extend_from_slice(&row.key[shared..]);
         positions.delta(row.position, position);
         (key, position) = (row.key, row.position);
+        spaces |= space_bit(key);
         count += 1;
         key_bytes += key.len();
         if key_bytes >= FULL_KEY_BYTES {
@@ -37,7 +40,7 @@ pub(crate) fn encode<'a>(rows: &mut impl Iterator<Item = Row<'a>>) -> Option<(Se
     let mut content = vec![Kind::Run as u8];
     content.varint(count);
     columns.iter().for_each(|column| content.sized(column));
-    Some((first?, content))
+    Some((first?, spaces, content))
 }
 
 /// Appends the leaf's entries to `rows`.
@@ -47,7 +50,7 @@ pub(crate) fn decode(mut input: Input, rows: &mut Rows) -> Option<Extent> {
     let [shapes, suffixes, positions] = &mut columns;
     let (start, full) = (rows.len(), rows.byte_len() + FULL_KEY_BYTES);
     let (mut key, mut position) = (Vec::new(), 0);
-    let (mut least, mut most) = (u64::MAX, 0);
+    let (mut least, mut most, mut spaces) = (u64::MAX, 0, 0);
     for index in 0..count {
         let shared = key.len().checked_sub(shapes.number()?)?;
         let shape: usize = shapes.number()?;
@@ -59,12 +62,12 @@ pub(crate) fn decode(mut input: Input, rows: &mut Rows) -> Option<Extent> {
         }
         key.truncate(shared);
         key.extend_from_slice(suffix);
-        position = next;
+        (position, spaces) = (next, spaces | space_bit(&key));
         (least, most) = (least.min(position), most.max(position));
         rows.push(&key, position, shape & 1 == 1, |_| {});
     }
     let first = Separator::of_key(rows.at(start).key, rows.at(start).position);
-    let last = Separator { key: Key::from_slice(&key), position, ..Separator::default() };
-    let extent = Extent { first, last, least, most, count };
+    let last = Separator::of_key(&key, position);
+    let extent = Extent { first, last, least, most, count, spaces };
     columns.iter().all(Input::is_empty).then_some(extent)
 }

@@ -7,19 +7,21 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use inquest_roster::short::{self, Short};
 use inquest_roster::{Hash, Position, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::branch::{self, Child};
+use crate::filing::Stretch;
 use crate::page::{Body, Kind, WRONG_KIND};
 use crate::pages::{fetch, require};
 use crate::rows::Rows;
-use crate::{Key, Page, PageId, PageRef, Pages, Read, Record};
+use crate::{Page, PageId, PageRef, Pages, Read, Record};
 
-const MAX_CHILDREN: usize = 16;
 const MAX_HEIGHT: u8 = 10;
 
 /// A page of the same block.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Link {
     pub index: u32,
     pub hash: Hash,
@@ -39,9 +41,9 @@ pub(crate) struct Top {
 }
 
 /// The first entry under a page. Chunks have no key, and runs no time or step.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Separator {
-    pub key: Key,
+    pub key: Short,
     pub position: Position,
     pub time: Time,
     /// The step that is open just before this record.
@@ -50,29 +52,21 @@ pub(crate) struct Separator {
 
 impl Separator {
     pub fn of_key(key: &[u8], position: Position) -> Self {
-        Self { key: Key::from_slice(key), position, ..Self::default() }
+        Self { key: key.into(), position, ..Self::default() }
     }
 
     pub fn of_record(record: &Record, step: Position) -> Self {
-        Self { key: Key::new(), position: record.position, time: record.time, step }
+        Self { key: Short::new(), position: record.position, time: record.time, step }
     }
 
     pub fn order(&self) -> (&[u8], Position) {
         (&self.key, self.position)
     }
-}
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Child {
-    pub first: Separator,
-    pub link: Link,
-}
-
-pub(crate) type Branch = Vec<Child>;
-
-pub(crate) fn is_ordered(branch: &Branch) -> bool {
-    (1..=MAX_CHILDREN).contains(&branch.len())
-        && branch.is_sorted_by(|a, b| a.first.order() < b.first.order())
+    #[inline]
+    pub fn is_at_most(&self, key: &[u8], position: Position) -> bool {
+        short::order(&self.key, key).then(self.position.cmp(&position)).is_le()
+    }
 }
 
 /// What a leaf holds, in brief. Its entries ascend.
@@ -84,12 +78,13 @@ pub(crate) struct Extent {
     pub least: Position,
     pub most: Position,
     pub count: usize,
+    pub spaces: u64,
 }
 
 impl Extent {
     pub fn of_chunk(first: Separator, most: Position, step: Position, count: usize) -> Self {
         let last = Separator { position: most, step, ..Separator::default() };
-        Self { least: first.position, first, last, most, count }
+        Self { least: first.position, first, last, most, count, spaces: 0 }
     }
 }
 
@@ -106,7 +101,9 @@ pub(crate) struct Tree<'a> {
 /// A leaf, with what its ancestors promised of it.
 pub(crate) struct Leaf {
     pub page: Arc<Page>,
-    first: Option<Separator>,
+    /// With the spaces under it. Nothing is promised of the top of a tree.
+    first: Option<(Separator, u64)>,
+    is_first: bool,
     /// The first entry of the next leaf.
     pub next: Option<Separator>,
 }
@@ -114,27 +111,55 @@ pub(crate) struct Leaf {
 impl Tree<'_> {
     /// The leaf with the last entry that is at most `(key, position)`, or else the first leaf.
     pub fn floor(&self, key: &[u8], position: Position) -> Read<Leaf> {
-        self.descend(|branch| branch.partition_point(|c| c.first.order() <= (key, position)))
+        self.descend(|branch| branch.partition_point(|c| c.first.is_at_most(key, position)))
     }
 
     /// `before` says how many of a branch's children start at or before the goal.
     pub fn descend(&self, before: impl Fn(&[Child]) -> usize) -> Read<Leaf> {
-        require(self.top.height <= MAX_HEIGHT, "a tree is too tall")?;
-        let page = fetch(self.pages, &self.top.link.within(self.block))?;
-        let mut at = Leaf { page, first: None, next: None };
+        let mut at = self.top()?;
         for _ in 0..self.top.height {
-            let Body::Branch(branch) = at.page.body()? else { return Err(WRONG_KIND) };
-            at.admits(&branch[0].first, &branch[branch.len() - 1].first)?;
-            let index = before(branch).saturating_sub(1);
-            if index > 0 || at.first.is_none() {
-                at.first = Some(branch[index].first.clone());
-            }
-            if let Some(sibling) = branch.get(index + 1) {
-                at.next = Some(sibling.first.clone());
-            }
-            at.page = fetch(self.pages, &branch[index].link.within(self.block))?;
+            let branch = at.branch()?;
+            at = self.child(&at, branch, before(branch).saturating_sub(1))?;
         }
         Ok(at)
+    }
+
+    /// Visits, in order, the leaves that can have keys of the stretch.
+    pub fn leaves(&self, stretch: &Stretch, visit: &mut dyn FnMut(Leaf) -> Read<()>) -> Read<()> {
+        self.leaves_under(self.top()?, self.top.height, stretch, visit)
+    }
+
+    fn leaves_under(
+        &self,
+        at: Leaf,
+        height: u8,
+        stretch: &Stretch,
+        visit: &mut dyn FnMut(Leaf) -> Read<()>,
+    ) -> Read<()> {
+        let Some(lower) = height.checked_sub(1) else { return visit(at) };
+        let (branch, start) = (at.branch()?, &*stretch.start);
+        let from = branch.partition_point(|c| c.first.is_at_most(start, 0)).saturating_sub(1);
+        let more = branch[from + 1..].iter().take_while(|c| c.first.key.starts_with(start)).count();
+        for index in (from..=from + more).filter(|&i| branch[i].spaces & stretch.spaces() != 0) {
+            self.leaves_under(self.child(&at, branch, index)?, lower, stretch, visit)?;
+        }
+        Ok(())
+    }
+
+    fn top(&self) -> Read<Leaf> {
+        require(self.top.height <= MAX_HEIGHT, "a tree is too tall")?;
+        let page = fetch(self.pages, &self.top.link.within(self.block))?;
+        Ok(Leaf { page, first: None, is_first: true, next: None })
+    }
+
+    fn child(&self, parent: &Leaf, branch: &[Child], index: usize) -> Read<Leaf> {
+        let Child { first, spaces, link } = &branch[index];
+        Ok(Leaf {
+            page: fetch(self.pages, &link.within(self.block))?,
+            first: Some((first.clone(), *spaces)),
+            is_first: parent.is_first && index == 0,
+            next: branch.get(index + 1).map(|next| &next.first).or(parent.next.as_ref()).cloned(),
+        })
     }
 
     /// The leaf's entries, once they are checked.
@@ -149,7 +174,7 @@ impl Tree<'_> {
 
     pub fn check(&self, leaf: &Leaf, extent: &Extent) -> Read<()> {
         let Range { start, end } = self.positions;
-        leaf.admits(&extent.first, &extent.last)?;
+        leaf.admits(&extent.first, &extent.last, extent.spaces)?;
         require(start <= extent.least && extent.most < end, "an entry is outside its tree's span")?;
         if self.kind == Kind::Records {
             let dense = extent.most - extent.least == extent.count as u64 - 1;
@@ -166,8 +191,36 @@ impl Tree<'_> {
 }
 
 impl Leaf {
-    fn admits(&self, first: &Separator, last: &Separator) -> Read<()> {
-        let starts = self.first.as_ref().is_none_or(|promised| promised == first);
+    /// Whether [`Tree::floor`] leads here.
+    pub fn is_floor(&self, key: &[u8], position: Position) -> bool {
+        (self.is_first || self.first.as_ref().is_some_and(|(at, _)| at.is_at_most(key, position)))
+            && self.next.as_ref().is_none_or(|next| !next.is_at_most(key, position))
+    }
+
+    /// Whether [`Tree::leaves`] can lead to no other.
+    pub fn covers(&self, stretch: &Stretch) -> bool {
+        self.is_floor(&stretch.start, 0)
+            && self.next.as_ref().is_none_or(|next| !next.key.starts_with(&stretch.start))
+    }
+
+    pub fn may_have(&self, stretch: &Stretch) -> bool {
+        self.first.as_ref().is_none_or(|(_, spaces)| spaces & stretch.spaces() != 0)
+    }
+
+    /// For a leaf that [`Tree::rows`] has checked.
+    pub fn rows(&self) -> Read<&Rows> {
+        let Body::Leaf(_, rows, _) = self.page.body()? else { return Err(WRONG_KIND) };
+        Ok(rows)
+    }
+
+    fn branch(&self) -> Read<&[Child]> {
+        let Body::Branch(branch) = self.page.body()? else { return Err(WRONG_KIND) };
+        let (first, last) = (&branch[0].first, &branch[branch.len() - 1].first);
+        self.admits(first, last, branch::spaces(branch)).map(|()| &branch[..])
+    }
+
+    fn admits(&self, first: &Separator, last: &Separator, spaces: u64) -> Read<()> {
+        let starts = self.first.as_ref().is_none_or(|own| own.0 == *first && own.1 == spaces);
         let ends = self.next.as_ref().is_none_or(|next| last.order() < next.order());
         require(starts && ends, "a page is not within its separators")
     }

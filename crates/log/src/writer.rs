@@ -2,11 +2,12 @@
 
 use inquest_roster::Position;
 
+use crate::branch::{self, Child};
 use crate::chunk::ChunkWriter;
 use crate::header::Run;
-use crate::page::{Kind, content_of, hash_of};
+use crate::page::{Kind, hash_of};
 use crate::rows::Row;
-use crate::tree::{Child, Link, Separator, Top};
+use crate::tree::{Link, Top};
 use crate::{Packed, PageId, Record, run};
 
 const FANOUT: usize = 8;
@@ -19,13 +20,12 @@ pub(crate) struct PageWriter {
 }
 
 impl PageWriter {
-    pub fn run<'a>(&mut self, rows: impl Iterator<Item = Row<'a>>) -> Option<Run> {
-        let (mut spaces, mut leaves) = (0, Vec::new());
-        let mut rest = rows.inspect(|row| spaces |= Run::spaces_of(row.key));
-        while let Some(leaf) = run::encode(&mut rest) {
-            leaves.push(self.child(leaf));
+    pub fn run<'a>(&mut self, mut rows: impl Iterator<Item = Row<'a>>) -> Option<Run> {
+        let mut leaves = Vec::new();
+        while let Some((first, spaces, content)) = run::encode(&mut rows) {
+            leaves.push(Child { first, spaces, link: self.page(&content) });
         }
-        Some(Run { spaces, top: self.tree(leaves)? })
+        Some(Run { spaces: branch::spaces(&leaves), top: self.tree(leaves)? })
     }
 
     fn tree(&mut self, mut level: Vec<Child>) -> Option<Top> {
@@ -33,8 +33,10 @@ impl PageWriter {
         while level.len() > 1 {
             // Even branches keep proofs smaller than full ones and a remainder do.
             let width = level.len().div_ceil(level.len().div_ceil(FANOUT));
-            let branch = |children: &[Child]| {
-                self.child((children[0].first.clone(), content_of(Kind::Branch, &children)))
+            let branch = |children: &[Child]| Child {
+                first: children[0].first.clone(),
+                spaces: branch::spaces(children),
+                link: self.page(&branch::encode(children)),
             };
             level = level.chunks(width).map(branch).collect();
             height += 1;
@@ -42,11 +44,11 @@ impl PageWriter {
         Some(Top { height, link: level.pop()?.link })
     }
 
-    fn child(&mut self, (first, content): (Separator, Vec<u8>)) -> Child {
+    fn page(&mut self, content: &[u8]) -> Link {
         let id = self.next;
         self.next.index += 1;
-        self.pages.push(Packed::new(id, &content));
-        Child { first, link: Link { index: id.index, hash: hash_of(id, &content) } }
+        self.pages.push(Packed::new(id, content));
+        Link { index: id.index, hash: hash_of(id, content) }
     }
 }
 
@@ -76,6 +78,8 @@ impl ChunkTree {
     }
 
     fn cut(&mut self, out: &mut PageWriter) {
-        self.leaves.extend(self.chunk.take().map(|leaf| out.child(leaf)));
+        let child =
+            |(first, content): (_, Vec<u8>)| Child { first, spaces: 0, link: out.page(&content) };
+        self.leaves.extend(self.chunk.take().map(child));
     }
 }

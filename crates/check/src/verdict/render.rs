@@ -150,7 +150,7 @@ impl Graph<'_> {
             out.kind = kind_of(event);
             out.withdrawal = !event.present && matches!(out.kind, Kind::Send | Kind::Receive);
             self.describe_tuple(before.filter(|_| !event.present).unwrap_or(&event.tuple), out);
-            if let Some(Note::Author { who, why }) = note.as_deref() {
+            if let Some(Note { who, why }) = note.as_deref() {
                 out.note = Some([who, why].iter().filter(|part| !part.is_empty()).join(": "));
             }
         } else {

@@ -10,6 +10,7 @@ use foldhash::quality::RandomState;
 use inquest_roster::encode;
 use inquest_rules::{Cause, Event};
 
+use crate::filing::filed;
 use crate::{Entry, Record};
 
 static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::default);
@@ -26,7 +27,7 @@ impl Print {
     #[inline]
     pub fn of(record: &Record) -> Self {
         let print = |key: &[u8], live: bool| {
-            let listing = listing(key, live);
+            let listing = listing(&filed(key), live);
             Self {
                 listing: listing as u32,
                 content: if live { content(listing, record) } else { [0; 4] },

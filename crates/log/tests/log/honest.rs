@@ -229,6 +229,6 @@ fn the_format_is_pinned() {
     let root = Model::grown(10, 40, 1_500).head().root;
     assert_eq!(
         root.to_string(),
-        "8e3131db194561b6751b8dffdd31279dbeb1bbaa3a2d10a05283cab8526fcf3e"
+        "190e7e18e686ebba082e5f42b2c4fc1263e3ec81ea2b2222c8de28b30294393e"
     );
 }

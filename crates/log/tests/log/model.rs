@@ -144,7 +144,7 @@ impl Model {
             2 => Entry::Reset { peer, reason: ResetReason::Silent },
             3 => Entry::Open { peer },
             4 => Entry::Upgrade { roster_version: 1 },
-            5 => self.event(Some(Note::Author { who: "ada".into(), why: "a test".into() })),
+            5 => self.event(Some(Note { who: "ada".into(), why: "a test".into() })),
             _ => self.event(None),
         }
     }

@@ -46,8 +46,8 @@ impl Recorder {
             return Err(Refusal::Busy);
         }
         self.advance(now.clock);
-        let note = author
-            .map(|Author { who, why }| Box::new(Note::Author { who: clip(who), why: clip(why) }));
+        let note =
+            author.map(|Author { who, why }| Box::new(Note { who: clip(who), why: clip(why) }));
         let mut refused = Vec::new();
         for (index, (tuple, present)) in tuples.iter().enumerate() {
             if let Err(reason) = self.give(tuple, *present, note.clone()) {
