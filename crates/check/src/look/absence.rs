@@ -125,11 +125,14 @@ fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pa
     if !belief.is_message() || belief.is_outgoing() {
         return Ok(Vec::new());
     }
-    let mut peers = BTreeSet::from_iter(belief.peer());
-    for time in [scope.from, scope.to].into_iter().filter(|_| belief.peer().is_none()) {
+    let roster_at = |time| {
         let version = view.log.block_by_time(time)?.roster_version;
-        peers.extend(view.cluster.rosters().version(version).ok_or(Unread::Unsealed)?.active());
-    }
+        view.cluster.rosters().version(version).ok_or(Unread::Unsealed)
+    };
+    let peers: BTreeSet<_> = match belief.peer() {
+        None => roster_at(scope.from)?.active().chain(roster_at(scope.to)?.active()).collect(),
+        Some(peer) => roster_at(scope.to)?.member(peer).map(|_| peer).into_iter().collect(),
+    };
     let others = peers.into_iter().filter(|&peer| peer != view.node());
     Ok(others.map(|peer| (peer, belief.with_peer(peer).mirrored(view.node()))).collect())
 }

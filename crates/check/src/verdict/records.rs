@@ -147,7 +147,10 @@ impl<'w> Graph<'w> {
             }
         }
         let Some((peer, arrival)) = step.arrival(node) else { return };
-        let next = match self.look(peer, arrival, under) {
+        // A liar can address a node that the roster lacks. No later roster makes that arrive.
+        let is_member = self.cluster.roster().member(peer).is_some();
+        let nowhere = Some(&Finding::Position(None));
+        let next = match if is_member { self.look(peer, arrival, under) } else { nowhere } {
             Some(&Finding::Position(Some(receive))) => {
                 let receive = self.record(peer, receive, under);
                 self.vertices[at].next.extend(receive);

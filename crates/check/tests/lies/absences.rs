@@ -3,6 +3,7 @@
 use inquest_check::answer::{Kind, Outcome, Status};
 use inquest_check::{Remark, Scope, Subject};
 use inquest_log::{Entry, Message};
+use inquest_rules::{Cause, Event, Value};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -146,4 +147,16 @@ fn a_gap_shows_nothing_that_the_complete_answer_drops() {
     for vertex in &partial.vertices {
         assert!(whole.vertices.iter().any(|kept| kept.id == vertex.id), "{}", vertex.tuple);
     }
+}
+
+/// A link is the node's own word, so it can lead anywhere.
+#[test]
+fn a_link_to_a_node_that_does_not_exist_leaves_no_gap() {
+    let mut stage = Stage::new(&[]);
+    let values = [Value::Node(id(16)), Value::Int(1)];
+    let program = stage.cluster.latest_program();
+    let link = program.tuple(stage.pattern("link(_)").table(), &values).unwrap();
+    stage.forge(0, Event { tuple: link, present: true, cause: Cause::Input });
+    stage.close(1_000);
+    assert!(stage.why_not(0, ROUTE).is_clean());
 }

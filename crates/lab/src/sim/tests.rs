@@ -43,6 +43,7 @@ fn every_promise_holds_where_one_once_broke() {
         (9_007_648, None, "a restart from the journal indexed a record that a liar had hidden"),
         (9_005_573, None, "a send that was lost with a disk passed as not yet sealed"),
         (2_006_857, None, "the one correct copy of a stonewaller's log had to be repaired first"),
+        (7_200_595, None, "a liar's send to a node that does not exist was waited for"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, kind).violations, [], "{case}");
