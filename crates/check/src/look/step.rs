@@ -62,13 +62,13 @@ impl Step {
         if let Cause::Rule { rule, .. } | Cause::Choice { rule, .. } = event.cause {
             step.rule = view.rules_at(position)?.0.rule_name(rule).map(Box::from);
         }
-        if step.checked.offence.is_some() {
-            return Ok(step);
-        }
         let given_back =
             matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
         if given_back || matches!(event.cause, Cause::Rule { .. }) {
             step.before = changes::superseded(view, position, &event)?;
+        }
+        if step.checked.offence.is_some() {
+            return Ok(step);
         }
         let scrutiny = || {
             let mut scrutiny = Scrutiny::of_record(view, &step.record, rigour)?;

@@ -132,7 +132,7 @@ impl<'w> Graph<'w> {
     fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {
         // The cursor decides what the sender is asked, so it must be the sender's.
         if let Some(link) = &heard.link
-            && (link.commitment.body.time > heard.time || !self.is_genuine(node, link))
+            && !self.is_genuine(node, link)
         {
             return self.convict(node, &Claim::BadBatch { position: link.position }, under);
         }

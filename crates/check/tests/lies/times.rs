@@ -33,6 +33,22 @@ fn a_send_dated_after_its_commitment_is_the_senders_fault() {
     assert_eq!(answer.named(), ["r-0 unreached"]);
 }
 
+#[test]
+fn backdating_that_brings_a_later_batch_into_the_past_is_named() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.log(1, Entry::Flush);
+    let asked = stage.now.plus_ms(200);
+    stage.now = stage.now.plus_ms(500);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.settle();
+    stage.nodes[1].skew_ms = -400;
+    (0..1_100).for_each(|_| _ = stage.log(1, Entry::Flush));
+    stage.close(1_000);
+    let mut question = stage.question(Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) });
+    (question.scope.from, question.scope.to) = (asked, asked);
+    assert_eq!(stage.walk(question).1.answer.named(), ["r-1 misdated"]);
+}
+
 /// `r-0` logs an offer that no route supports.
 fn baseless_offer(stage: &mut Stage) {
     let link = stage.held(0, "link(r-1)");
