@@ -10,10 +10,43 @@ Link flaps move routes at times that no oracle can predict to the tick. I weighe
 load flaps only a few chosen links, and each planted prefix is filtered on those links at both ends. The load stays whole,
 and Dijkstra's algorithm is exact for the planted prefixes.
 
-A flip is planted as a second origin, and a disappearance as a real withdrawal. A filter next to the asked node would have
-been a cheaper way to lose a route, but its cause is one hop away. The withdrawal is chased round the network, which makes
-`everyday` harder than its target assumes: on 20 nodes the median answer had 317 vertices and the largest 678, against a
-nominal limit of 500.
+## Everyday questions of the right size
+
+A flip is planted as a second origin, and a disappearance as a real withdrawal. The target says "up to 500 vertices", and
+it took three tries to get there.
+
+| disappearance | answers | why it was dropped |
+|---|---|---|
+| The whole fleet chases the withdrawal. It is still there as `--unbounded`. | Median 317 on 20 nodes, up to 2,000 on 64 and 11,570 on 512. | Far harder than the target, and more so in a larger fleet. |
+| A filter one or two hops away (`--small`), or none at all (`--no-disappearances`). | A few dozen. | Far easier. |
+| Filters keep the prefix within a region (`cf19668`). | With the other two kinds: median 37, p90 291 and largest 445 on 64 nodes; 43, 300 and 472 on 150. | |
+
+I considered asking first and keeping the questions whose answers were small enough. That warms the nodes, and lets the
+product choose its own test. So a region is sized by its links. A throwaway model of path-vector routing showed that their
+number predicts the answer whatever the fleet: with 60 links the largest answers had 437, 455 and 446 vertices in fleets of
+64, 300 and 2,400. A region has to grow towards the node with the most links into it, or in a large fleet it is a tree.
+
+Why-nots were the same 32 small questions over and over, about causes planted within one second, so a warm asker soon had
+every page. They now cover regions of up to 500 vertices. There are 501 prefixes where there were 48, planted over 20 s.
+Drawing every question by Zipf would have made about half of them repeats (my estimate), and the median a cache hit. So
+only one in ten is.
+
+## Right answers that were judged wrong
+
+Four sets of wrong answers went unexplained for a while, because the benchmark printed five and kept none. Three were the
+benchmark's own fault. It believed the oracle about what had happened, and the oracle knows nothing of liars or outages.
+
+| what was seen | cause | how it was shown |
+|---|---|---|
+| At least five answers about one flip, on 300 idle nodes. | A `false-input` liar originates the first four prefixes that it sees. With no load those are planted ones, and nodes near the liar never flip. No liar is on the oracle's path, so "no flip" was judged wrong. | 30 nodes with that one liar: 8 wrong of 300, with the same complaint. Four other kinds of liar gave none. The output of the original run is gone, so the match is by symptom. |
+| 4 of 12 answers in the fleet. | These were all four disappearances, and each answer said, complete, that the route never went. I had guessed a slow chase. But one `stale-belief` liar keeps a withdrawn route alive for good, and a `withhold-acks` liar for 18 s, against a window of 16 s. The fleet had five of each. | 12 nodes with a `stale-belief` liar: 3 wrong of 50, with the same complaint. It is now a test. |
+| About 10% in three fleet runs. | A node that missed the first poll counted as down, and a write to such a node could fail in silence. Its filter was never given, and the route did arrive. | The printed answers verify that no filter stood at that node. With 4 of 60 nodes away during the filters, 27% of the planted changes do not happen. |
+| 27 questions with no answer in 120 s, while the asker grew to 18 GB. | Not established. 27 is about the 31 questions that one prefix got, and 18 GB is about 27 walks over the whole fleet. A why-not is one if a filter is missing and the prefix has not spread. | Not reproduced, with nodes paused or killed during the planting. The asker has since been given a bound on memory. |
+
+I could have excused "no change" wherever some liar might be to blame. That would count a trivial answer as a fast one,
+and excuse a real miss. Instead each node says what its engine holds, by a path that owes nothing to the log or the asker,
+and a case is dropped only if the change did not happen and a liar or an outage is on the true or the real path. The
+verdicts did not change. With 22 liars among 150 nodes, 1.4% of the cases were dropped and none of 1,000 answers was wrong.
 
 ## Large answers
 
