@@ -34,6 +34,8 @@ pub struct Version {
 pub struct Reach {
     /// The prefix is a whole key. Then a snapshot in which it is live says where it last changed.
     pub whole_key: bool,
+    /// Only each key's last version is needed, so a digest may stand for the blocks that it covers.
+    pub only_last: bool,
     /// The search ends after this many snapshots.
     pub snapshots: usize,
 }
@@ -47,7 +49,7 @@ pub struct Searched {
 }
 
 impl Reach {
-    pub const ALL: Self = Self { whole_key: false, snapshots: usize::MAX };
+    pub const ALL: Self = Self { whole_key: false, only_last: false, snapshots: usize::MAX };
 }
 
 impl Log<'_> {
@@ -118,7 +120,13 @@ impl Log<'_> {
             let (had, wanted) = (found.len(), positions.start..walk.cursor);
             let ((part, from), start) = (walk.widest(&block), block.info.positions.start);
             let mut next = walk.cursor;
-            if is_quiet && part == Part::Digest && start > walk.floor {
+            if reach.only_last && !reach.whole_key && part == Part::Digest {
+                let covered = from.max(wanted.start)..wanted.end;
+                walk.scan(&block, part, |row| {
+                    found.extend(covered.contains(&row.position).then(|| Version::of(row)));
+                })?;
+                next = from;
+            } else if is_quiet && part == Part::Digest && start > walk.floor {
                 // The digest says where the keys last changed, if they did.
                 let mut latest = None;
                 walk.scan(&block, part, |row| latest = latest.max(Some(row.position + 1)))?;

@@ -125,8 +125,13 @@ impl Search<'_> {
         let (mut until, mut limit, mut renewal) = (end, 1, None);
         loop {
             let positions = self.view.floor.min(until)..until;
-            let Searched { versions: newest, cut_at } =
-                under_prefix(self.view, self.pattern, positions, limit, snapshots)?;
+            let Searched { versions: newest, cut_at } = under_prefix(
+                self.view,
+                self.pattern,
+                positions,
+                limit,
+                Reach { snapshots, ..Reach::ALL },
+            )?;
             for version in newest.iter().rev().filter(|v| self.pattern.matches_key(&v.key)) {
                 match self.matching(version)? {
                     Some(change) if change.is_real() => return Ok(Some(change)),
@@ -181,7 +186,7 @@ pub(super) fn versions(
     positions: Range<Position>,
     limit: usize,
 ) -> Read<(Vec<Version>, bool)> {
-    let mut versions = under_prefix(view, pattern, positions, limit, usize::MAX)?.versions;
+    let mut versions = under_prefix(view, pattern, positions, limit, Reach::ALL)?.versions;
     let cut = versions.len() >= limit;
     versions.retain(|version| pattern.matches_key(&version.key));
     Ok((versions, cut))
@@ -189,10 +194,13 @@ pub(super) fn versions(
 
 /// Whether nothing under a pattern's prefix changed in a span.
 pub(super) fn is_quiet(view: &View, pattern: &Pattern, positions: Range<Position>) -> Read<bool> {
-    Ok(under_prefix(view, pattern, positions, 1, usize::MAX)?.versions.is_empty())
+    Ok(under_prefix(view, pattern, positions, 1, Reach { only_last: true, ..Reach::ALL })?
+        .versions
+        .is_empty())
 }
 
-/// The latest versions before `end`, going back no further than the lookback and `snapshots`.
+/// Each key's last version before `end`, and perhaps earlier ones, going back no further than the
+/// lookback and `snapshots`.
 /// If the snapshots ran out first, also the time up to which nothing was looked at.
 pub(super) fn recent_versions(
     view: &View,
@@ -201,7 +209,8 @@ pub(super) fn recent_versions(
     limit: usize,
     snapshots: usize,
 ) -> Read<(Vec<Version>, Option<Time>)> {
-    let mut found = under_prefix(view, pattern, view.floor..end, limit, snapshots)?;
+    let reach = Reach { only_last: true, snapshots, ..Reach::ALL };
+    let mut found = under_prefix(view, pattern, view.floor..end, limit, reach)?;
     found.versions.retain(|version| pattern.matches_key(&version.key));
     Ok((found.versions, unsearched(view, found.cut_at)?))
 }
@@ -239,12 +248,12 @@ fn under_prefix(
     pattern: &Pattern,
     positions: Range<Position>,
     limit: usize,
-    snapshots: usize,
+    reach: Reach,
 ) -> Read<Searched> {
     if positions.is_empty() {
         return Ok(Searched::default());
     }
-    let reach = Reach { whole_key: pattern.exact_key().is_some(), snapshots };
+    let reach = Reach { whole_key: pattern.exact_key().is_some(), ..reach };
     view.log.changes_within(&pattern.prefix(), positions, limit, reach)
 }
 

@@ -1,5 +1,7 @@
 //! An honest log answers as the model does.
 
+use std::collections::BTreeMap;
+
 use inquest_log::{
     Entry, Findings, Head, IndexAudit, Log, Opened, Packer, PageSet, Read, Record, Touched, Unread,
     decode_records, encode_records,
@@ -31,6 +33,11 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     let recent = inquest_log::Reach { snapshots: 2, ..whole };
     let recent = log.changes_within(&key, from..before, usize::MAX, recent).unwrap();
     assert_eq!(recent.versions, model.changes(&key, recent.cut_at.unwrap_or(from)..before));
+    let lasts = inquest_log::Reach { only_last: true, snapshots: 2, ..inquest_log::Reach::ALL };
+    let lasts = log.changes_within(&prefix, from..before, usize::MAX, lasts).unwrap();
+    let expected = model.last_changes(&prefix, lasts.cut_at.unwrap_or(from)..before);
+    let by_key: BTreeMap<_, _> = lasts.versions.into_iter().map(|v| (v.key.clone(), v)).collect();
+    assert_eq!(Vec::from_iter(by_key.into_values()), expected);
     for version in state.iter().take(3) {
         let record = &model.records[version.position as usize];
         assert_eq!(log.standing(version.position, before).as_ref(), Ok(record));
