@@ -1,11 +1,14 @@
 //! An answer as clients see it. docs/questions.md describes each field.
 
 use inquest_roster::{Hash, NodeId, Position, Roster};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{ChangeKind, Fault, FaultKind};
 
 pub const ANSWER_VERSION: u32 = 1;
+/// The digest hashes vertices in runs of this many, which cores can share.
+const DIGEST_RUN: usize = 2048;
 
 /// Times are RFC 3339 in UTC. Older files must still parse, so a new field needs a default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,11 +208,16 @@ impl Answer {
 
     /// Covers the question and what was found, but not how far it is trusted.
     pub(crate) fn digest(&self) -> Hash {
-        let vertices: Vec<_> = (self.vertices.iter())
-            .map(|v| {
+        let run = |run: &[Vertex]| {
+            let facts = run.iter().map(|v| {
                 (&v.id, &v.time, v.kind, &v.tuple, &v.before, v.withdrawal, &v.trigger, &v.causes)
-            })
-            .collect();
+            });
+            Hash::of_value("vertices", &facts.collect::<Vec<_>>())
+        };
+        let vertices: Vec<_> = match self.vertices.len() {
+            ..=DIGEST_RUN => self.vertices.chunks(DIGEST_RUN).map(run).collect(),
+            _ => self.vertices.par_chunks(DIGEST_RUN).map(run).collect(),
+        };
         let listed = (&self.tuples, &self.nodes, &self.changes, self.change_count);
         Hash::of_value("answer", &(&self.question, &self.root, vertices, listed))
     }

@@ -9,6 +9,7 @@
 //! pids/NAME, logs/NAME.log, sockets/NAME
 //! ```
 
+use std::borrow::Cow;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -134,12 +135,14 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), DirError> {
 /// Reads text in UTF-8, or in whatever its byte order mark names, with lines that end in `\n`.
 pub fn read_text(path: &Path) -> io::Result<String> {
     let bytes = fs::read(path)?;
-    let text = encoding_rs::UTF_8.decode(&bytes).0;
-    Ok(if text.contains('\r') {
-        text.replace("\r\n", "\n").replace('\r', "\n")
-    } else {
-        text.into()
-    })
+    let text = match encoding_rs::UTF_8.decode(&bytes).0 {
+        // A saved answer is too large to copy without need.
+        Cow::Borrowed(text) if text.len() == bytes.len() => {
+            String::from_utf8(bytes).map_err(io::Error::other)?
+        }
+        text => text.into_owned(),
+    };
+    Ok(if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text })
 }
 
 fn read(path: &Path, absent: fn(PathBuf) -> DirError) -> Result<String, DirError> {

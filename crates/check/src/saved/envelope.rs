@@ -7,6 +7,7 @@ use std::ops::Deref;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_roster::{Amendment, Hash, Rosters, decode, encode};
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ use crate::answer::ANSWER_VERSION;
 const HASHED_AS: &str = "saved file";
 /// The last field is within this many bytes of the end.
 const TAIL_BYTES: usize = 256;
+/// How many groups of base64 digits one thread decodes at a time.
+const PIECE: usize = 1 << 18;
 
 /// A JSON object that has yet to be closed.
 pub(super) struct Writer(String);
@@ -114,8 +117,10 @@ pub(super) fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Reject
 }
 
 pub(super) fn unpack<T: DeserializeOwned>(text: &str) -> Result<T, Rejected> {
-    let bytes = BASE64.decode(text).map_err(|_| Rejected::DamagedProof)?;
-    decode(&bytes).map_err(|_| Rejected::DamagedProof)
+    let mut bytes = vec![0; text.len().div_ceil(4) * 3];
+    let pieces = text.as_bytes().par_chunks(4 * PIECE).zip(bytes.par_chunks_mut(3 * PIECE));
+    let length: Option<usize> = pieces.map(|(text, out)| BASE64.decode_slice(text, out).ok()).sum();
+    length.and_then(|length| decode(&bytes[..length]).ok()).ok_or(Rejected::DamagedProof)
 }
 
 /// What comes before the value of a text field.

@@ -162,6 +162,23 @@ impl<'w> Graph<'w> {
         }
     }
 
+    /// A graph without vertices, on the same findings.
+    pub fn emptied(&self) -> Self {
+        Self::new(self.cluster, self.seal, self.question, self.jobs)
+    }
+
+    /// Whether it has met no gap, and held nothing against any node.
+    pub fn is_uneventful(&self) -> bool {
+        self.gaps.is_empty() && self.faults.is_empty() && self.convictions.is_empty()
+    }
+
+    /// Growing step by step would copy a large graph many times.
+    pub fn reserve(&mut self) {
+        let findings = self.jobs.values().map(|job| job.found.len()).sum();
+        self.vertices.reserve(findings);
+        self.index.reserve(findings);
+    }
+
     /// A finding. If it cannot be had, that is listed as a gap under a vertex.
     pub fn look(&mut self, node: NodeId, look: Look, under: Option<usize>) -> Option<&'w Finding> {
         let task = Task::Look(look);
@@ -262,18 +279,15 @@ impl<'w> Graph<'w> {
 
     pub fn add(&mut self, id: Id, body: Body<'w>, under: Option<usize>) -> usize {
         let depth = under.map_or(0, |under| self.vertices[under].depth + 1);
-        *self.index.entry(id).or_insert_with_key(|id| {
-            self.vertices.push(Vertex {
-                id: id.clone(),
-                body,
-                before: None,
-                next: Vec::new(),
-                trigger: None,
-                depth,
-                trust: Trust::Verified,
-                note: None,
-                live: None,
-            });
+        let (before, trigger, note, live) = Default::default();
+        let (next, trust) = (Vec::new(), Trust::Verified);
+        self.insert(Vertex { id, body, before, next, trigger, depth, trust, note, live })
+    }
+
+    /// Where the vertex is, or the earlier one with its id.
+    pub fn insert(&mut self, vertex: Vertex<'w>) -> usize {
+        *self.index.entry(vertex.id.clone()).or_insert_with(|| {
+            self.vertices.push(vertex);
             self.vertices.len() - 1
         })
     }

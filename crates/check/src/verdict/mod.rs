@@ -16,6 +16,7 @@ mod absences;
 mod agreement;
 mod confront;
 mod graph;
+mod levels;
 mod records;
 mod render;
 mod trust;
@@ -25,7 +26,7 @@ use std::collections::{BTreeMap, VecDeque};
 use inquest_roster::{NodeId, Standing};
 use inquest_rules::Pattern;
 
-use self::graph::{Body, Graph, Id, Trust};
+use self::graph::{Body, Graph, Trust};
 use crate::look::{Changes, Finding};
 use crate::{Certified, ChangeKind, Cluster, Job, Look, Question, Subject, Task, Verdict};
 
@@ -40,6 +41,7 @@ pub(crate) fn reach(
     jobs: &BTreeMap<NodeId, Job>,
 ) -> Result<Verdict, Vec<(NodeId, Task)>> {
     let mut graph = Graph::new(cluster, seal, question, jobs);
+    graph.reserve();
     graph.start();
     graph.expand_from(0);
     graph.follow_retracted();
@@ -58,19 +60,6 @@ pub(crate) fn reach(
 }
 
 impl<'w> Graph<'w> {
-    /// Gives edges to the vertices from `next` on, and to all that they lead to.
-    fn expand_from(&mut self, mut next: usize) {
-        while let Some(vertex) = self.vertices.get(next) {
-            match vertex.id.clone() {
-                Id::Record(node, _) => self.expand_record(next, node),
-                Id::Absent(node, pattern) => self.expand_absent(next, node, &pattern),
-                Id::Still(node, pattern) => self.expand_still(next, node, &pattern),
-                Id::Unlogged(..) | Id::InFlight(..) => {}
-            }
-            next += 1;
-        }
-    }
-
     /// Finds the vertices that the question starts from.
     fn start(&mut self) -> Option<()> {
         match &self.question.subject {

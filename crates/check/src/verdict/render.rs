@@ -15,7 +15,7 @@ use crate::look::{Changed, Step};
 use crate::{Answer, Subject, Verdict};
 
 /// Vertices are rendered on several cores in runs of this many.
-const RUN: usize = 2048;
+const RUN: usize = 1024;
 
 impl Graph<'_> {
     pub fn into_verdict(self) -> Verdict {

@@ -4,7 +4,7 @@ use inquest_check::{Claim, Evidence, Frame, Look, Subject, View};
 use inquest_log::{Key, Message, Touched, Unread};
 use inquest_roster::{Hash, Member, SecretKey};
 
-use crate::stage::{PREFIX, ROUTE, Stage};
+use crate::stage::{PREFIX, ROUTE, Stage, id};
 
 /// Any node can send any other an accusation against itself, and so pick the look that is run.
 fn test_absence(stage: &Stage, text: &str, since_ms: u64) -> Result<(), Unread> {
@@ -42,6 +42,35 @@ fn a_cross_product_is_cut_off() {
 fn a_window_that_reads_a_large_state_at_each_of_many_instants_is_cut_off() {
     assert_eq!(test_absence(&inflated(20), "job(_)", 1_500), Ok(()));
     assert_eq!(test_absence(&inflated(4_200), "job(_)", 1_500), Err(Unread::TooLarge));
+}
+
+/// `r-1` counts 300 routes, and one of them rests on a message that `r-0` never sent.
+#[test]
+fn a_wide_answer_is_the_same_on_one_core_and_on_several() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    stage.amend(|roster| {
+        roster.program +=
+            "derived total(n: int). rule sum: total(N) :- link(_, 2), N = count route(_, _, _, _).";
+    });
+    stage.upgrade(1);
+    let from = stage.now;
+    (0..300).for_each(|n| _ = stage.put(0, &format!("originate(10.{}.{}.0/24)", n / 256, n % 256)));
+    stage.wait(1);
+    let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 0, [r-0])"));
+    stage.receive(1, &Message { tuple, present: true, sent_at: 1 });
+    stage.put(1, "link(r-2, 2)");
+    stage.wait(1);
+    let why = Subject::Why { node: id(1), pattern: stage.pattern("total(_)"), change: None };
+    for subject in [why, Subject::Effects { node: id(0), pattern: None }] {
+        let mut question = stage.question(subject);
+        question.scope.from = from;
+        let proof = stage.walk(question).0.proof();
+        let [one, several] = [1, 4].map(|cores| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(cores).build().unwrap();
+            pool.install(|| proof.check(&stage.cluster).unwrap().answer)
+        });
+        assert!(one.vertices.len() > 1_200 && one == several, "{}", one.vertices.len());
+    }
 }
 
 #[test]
