@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use inquest_log::{Page, PageRef};
+use inquest_log::{Page, PageRef, Read};
 use inquest_roster::NodeId;
 use parking_lot::RwLock;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -107,12 +107,11 @@ impl Caches {
         &self,
         owner: NodeId,
         reference: &PageRef,
-        read: impl FnOnce() -> Option<Page>,
-    ) -> Option<Arc<Page>> {
+        read: impl FnOnce() -> Read<Arc<Page>>,
+    ) -> Read<Arc<Page>> {
         let key = (owner, *reference);
-        self.pages
-            .get(&key)
-            .or_else(|| read().map(Arc::new).inspect(|page| self.pages.insert(key, page.clone())))
+        let read = || read().inspect(|page| self.pages.insert(key, page.clone()));
+        self.pages.get(&key).map_or_else(read, Ok)
     }
 
     pub fn segment(

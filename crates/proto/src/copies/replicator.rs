@@ -167,7 +167,8 @@ impl Replicator {
         self.seats.iter_mut().for_each(|seat| seat.sealed(now, head));
         if head.blocks >= self.next_rebase {
             self.next_rebase = head.blocks + REBASE_BLOCKS;
-            if let Ok(snapshot) = Log::new(head, &self.store).snapshot_before(head.end) {
+            if let Ok(snapshot) = Log::new(head, &self.store.in_passing()).snapshot_before(head.end)
+            {
                 self.base = self.base.max(snapshot.block.map_or(snapshot.next_block, |b| b.number));
             }
         }
@@ -189,7 +190,8 @@ impl Replicator {
             CopyMessage::Decline => self.seats[rank].dismiss(now),
             CopyMessage::Sample(packed) => {
                 let page = packed.and_then(|packed| Page::unpack(&packed).ok());
-                let genuine = page.filter(|page| self.store.page(&page.reference()).is_ok());
+                let genuine =
+                    page.filter(|page| self.store.in_passing().page(&page.reference()).is_ok());
                 self.seats[rank].sampled(genuine.map(|page| page.id()));
             }
             _ => {}

@@ -115,7 +115,8 @@ impl Life {
         if head.blocks <= sealed {
             return Ok(None);
         }
-        let extension = Log::new(head, &self.store).extension(sealed).map_err(io::Error::other)?;
+        let pages = self.store.in_passing();
+        let extension = Log::new(head, &pages).extension(sealed).map_err(io::Error::other)?;
         Ok(Some((confirmed.clone(), extension)))
     }
 

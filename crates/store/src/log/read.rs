@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
+use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Touched, Unread};
 
 use super::LogStore;
 use crate::segment::Segment;
@@ -15,20 +15,31 @@ const MAX_DAMAGED_BLOCKS: usize = 4096;
 /// disk has damaged it; a page that the store never had, or has replaced, is [`Unread::Missing`].
 impl Pages for LogStore {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let page = self.0.caches.page(self.owner(), reference, || {
-            let stored = self.packed(reference.id).into_iter();
-            let rivals = stored.chain(self.pages_aside(reference.id));
-            let mut pages = rivals.filter_map(|packed| Page::unpack(&packed).ok());
-            pages.find(|page| page.reference() == *reference)
-        });
-        page.ok_or_else(|| match self.inspect(reference.id.block) {
-            true => Unread::Wrong(*reference),
-            false => Unread::Missing(*reference),
-        })
+        self.0.caches.page(self.owner(), reference, || Uncached(self).page(reference))
+    }
+}
+
+struct Uncached<'a>(&'a LogStore);
+
+impl Pages for Uncached<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let Self(store) = self;
+        let rivals = store.packed(reference.id).into_iter().chain(store.pages_aside(reference.id));
+        let mut pages = rivals.filter_map(|packed| Page::unpack(&packed).ok());
+        match pages.find(|page| page.reference() == *reference) {
+            Some(page) => Ok(Arc::new(page)),
+            None if store.inspect(reference.id.block) => Err(Unread::Wrong(*reference)),
+            None => Err(Unread::Missing(*reference)),
+        }
     }
 }
 
 impl LogStore {
+    /// For a few reads that will not be repeated. Routine work would otherwise fill the cache.
+    pub fn in_passing(&self) -> impl Pages {
+        Touched::new(Uncached(self))
+    }
+
     /// A page as it lies on the disk, unchecked.
     pub fn packed(&self, id: PageId) -> Option<Packed> {
         self.read(id.block, |segment| segment.page(id))
