@@ -19,8 +19,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from itertools import cycle, takewhile
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).parent.parent / "clients/python"))
+from inquest_client import Node, drop, put  # noqa: E402
 
 TUPLES_A_WRITE = 10_000
 
@@ -176,14 +180,19 @@ def flap(cluster, prefixes=1_000_000):
 def most(cluster, peers=16):
     cluster.up(star(peers))
 
-    def churn(first):
-        tuples, until = originations(range(first, first + 2_500)), time.time() + 20
-        while time.time() < until:
-            cluster.run("put", "r-0", *tuples)
-            cluster.run("drop", "r-0", *tuples)
+    def churn():
+        """Keeps a few writes waiting, and ends when the witnesses hold the last."""
+        groups = [originations(range(first, first + 1_000)) for first in range(0, 10_000, 1_000)]
+        writes = [list(map(change, group)) for change in (put, drop) for group in groups]
+        with Node(cluster.folder / "sockets/r-0") as node:
+            tickets, until = deque(), time.time() + 20
+            for write in takewhile(lambda _: time.time() < until, cycle(writes)):
+                tickets.append(node.submit(write))
+                if len(tickets) > 4:
+                    tickets.popleft().logged()
+            tickets[-1].confirmed(timeout=60)
 
-    with ThreadPoolExecutor(4) as pool:
-        cluster.measure("most", ["r-0"], lambda: list(pool.map(churn, range(0, 10_000, 2_500))))
+    cluster.measure("most", ["r-0"], churn)
 
 
 def overload(cluster, rate=1_000_000):

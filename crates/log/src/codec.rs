@@ -7,7 +7,7 @@ use crate::wire::{Input, Put};
 use crate::{Damaged, Entry, Record};
 
 /// Records as the journal holds them, uncompressed.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Encoded {
     bytes: Vec<u8>,
     previous: Position,
@@ -20,6 +20,19 @@ impl Encoded {
         self.bytes.sized(record.entry.event().map_or(&[], |event| event.tuple.key()));
         put_body(record, &mut self.bytes);
         (self.previous, self.records) = (record.position, self.records + 1);
+    }
+
+    pub fn extend(&mut self, later: &Self) {
+        let mut rest = Input(&later.bytes);
+        if let Some(first) = rest.delta(0) {
+            self.bytes.delta(first, self.previous);
+            self.bytes.extend_from_slice(rest.0);
+            (self.previous, self.records) = (later.previous, self.records + later.records);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Record> {
+        records_in(&self.bytes).map(|record| record.expect("we wrote this record"))
     }
 
     /// The number of records.
@@ -38,8 +51,9 @@ impl Encoded {
     /// Also gives back the memory that one huge step took.
     pub fn clear(&mut self) {
         const KEPT_BYTES: usize = 1 << 20;
+        let kept = (3 * self.bytes.len()).clamp(KEPT_BYTES, 4 * KEPT_BYTES);
         self.bytes.clear();
-        self.bytes.shrink_to(KEPT_BYTES);
+        self.bytes.shrink_to(kept);
         (self.previous, self.records) = (0, 0);
     }
 }
@@ -52,13 +66,18 @@ pub fn encode_records(records: &[Record]) -> Vec<u8> {
 
 /// The inverse of [`encode_records`].
 pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, Damaged> {
-    let (mut input, mut records) = (Input(bytes), Vec::<Record>::new());
-    while !input.is_empty() {
-        let previous = records.last().map_or(0, |record| record.position);
-        let (position, key) = input.delta(previous).zip(input.sized()).ok_or(Damaged)?;
-        records.push(read_body(position, key, &mut input).ok_or(Damaged)?);
-    }
-    Ok(records)
+    records_in(bytes).collect::<Option<_>>().ok_or(Damaged)
+}
+
+/// Of no use after the first None.
+fn records_in(bytes: &[u8]) -> impl Iterator<Item = Option<Record>> {
+    let (mut input, mut position) = (Input(bytes), 0);
+    std::iter::from_fn(move || {
+        (!input.is_empty()).then(|| {
+            position = input.delta(position)?;
+            read_body(position, input.sized()?, &mut input)
+        })
+    })
 }
 
 /// The low three bits of a record's tag give its kind, and the others are flags.

@@ -64,7 +64,7 @@ impl Message {
     }
 
     pub fn hash_all(messages: &[Self]) -> Hash {
-        Hash::of_value("messages", messages)
+        Hash::of("messages", &inquest_roster::encode_about(messages, 32 * messages.len() + 8))
     }
 }
 

@@ -26,7 +26,12 @@ pub use time::Time;
 
 /// The canonical bytes of a value, as signed, hashed and sent.
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_io(value, Vec::with_capacity(256)).expect("our types always serialize")
+    encode_about(value, 256)
+}
+
+/// As [`encode`], for a value that takes about this many `bytes`.
+pub fn encode_about<T: serde::Serialize + ?Sized>(value: &T, bytes: usize) -> Vec<u8> {
+    postcard::to_io(value, Vec::with_capacity(bytes)).expect("our types always serialize")
 }
 
 /// The inverse of [`encode`]. Trailing bytes are an error.

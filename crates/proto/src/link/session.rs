@@ -7,7 +7,7 @@ use inquest_log::{Cursor, Message};
 use inquest_roster::{Position, Time, Timing};
 
 use super::window::Window;
-use super::{MAX_BATCH_BYTES, MAX_BATCH_MESSAGES, heartbeat_ms};
+use super::{MAX_BATCH_BYTES, MAX_BATCH_MESSAGES, WINDOW_MESSAGES, heartbeat_ms};
 
 /// The wait before a repeat grows by this much with each one that brings no acknowledgement.
 const REPEAT_BACKOFF_MS: u64 = 50;
@@ -79,7 +79,8 @@ impl Session {
             fits
         };
         let unsent = self.queue.range(first..).take(room.min(MAX_BATCH_MESSAGES));
-        let messages: Vec<_> = unsent.take_while(fits).cloned().collect();
+        let mut messages = Vec::with_capacity(unsent.len());
+        messages.extend(unsent.take_while(fits).cloned());
         let in_flight = first + messages.len();
         let until = self.queue.get(in_flight).map_or(end, |message| message.sent_at);
         let span = std::mem::replace(&mut self.next, until)..until;
@@ -111,7 +112,7 @@ impl Session {
         let count = self.count_before(until);
         self.queue.drain(..count);
         if self.queue.is_empty() {
-            self.queue.shrink_to(MAX_BATCH_MESSAGES);
+            self.queue.shrink_to((4 * count).clamp(MAX_BATCH_MESSAGES / 4, WINDOW_MESSAGES));
         }
         while self.ages.pop_front_if(|(last, _)| *last < until).is_some() {}
         self.window.acknowledged(now.minus_ms(parked_ms), heartbeat_ms(timing), until);

@@ -39,7 +39,7 @@ use writes::Writes;
 
 /// The least time between two blocks, when a write waits to be confirmed.
 const EARLY_CLOSE_MS: u64 = 40;
-/// This many records in memory call for a tick, whatever the pace.
+/// This many records and pending sends call for a tick, whatever the pace.
 const MAX_TICK_RECORDS: usize = 32_768;
 /// Packing a block with more records than this would hold up the tick's messages.
 const QUICK_BLOCK_RECORDS: u64 = 4_096;
@@ -76,6 +76,8 @@ pub struct Tuning {
     pub snapshot_floor: Option<u64>,
     /// Where snapshots and large blocks are packed.
     pub aside: Aside,
+    /// From this many records in a tick on, they are packed there too.
+    pub inline_records: usize,
     /// The memory that a witness's replays may keep between them.
     pub replay_bytes: usize,
 }
@@ -83,7 +85,12 @@ pub struct Tuning {
 /// Starts no thread, so that one seed gives one run.
 impl Default for Tuning {
     fn default() -> Self {
-        Self { snapshot_floor: None, aside: |job| job(), replay_bytes: 1 << 30 }
+        Self {
+            snapshot_floor: None,
+            aside: |job| job(),
+            inline_records: 8_192,
+            replay_bytes: 1 << 30,
+        }
     }
 }
 
@@ -146,7 +153,7 @@ impl Recorder {
         if let Some(until) = self.breath_until {
             return until;
         }
-        if self.hurried || self.scribe.unsynced.len() >= MAX_TICK_RECORDS {
+        if self.hurried || self.scribe.owed() >= MAX_TICK_RECORDS {
             return Time(0);
         }
         let close = self.next_poll.unwrap_or(self.next_close);
@@ -167,8 +174,7 @@ impl Recorder {
             self.upgrade();
             self.advance(now.clock);
         }
-        let work = self.scribe.engine.pending() + self.scribe.unsynced.len();
-        if self.breath_until.take().is_none() && work > self.limits.heavy_work {
+        if self.breath_until.take().is_none() && self.scribe.owed() > self.limits.heavy_work {
             self.breath_until = Some(now.steady.plus_ms(BREATH_MS));
             self.pulse(now, out);
             return Ok(());
@@ -194,7 +200,10 @@ impl Recorder {
         let time = self.scribe.time;
         let wants_record = self.scribe.packer.here().is_some_and(|it| it.wants_record(time));
         self.flush(now, wants_record);
-        self.store_packed(now, true, storage)?;
+        self.scribe.packer.feed(&self.scribe.unsynced)?;
+        self.scribe.packer.wait_until_idle()?;
+        self.store_packed(now, storage)?;
+        self.scribe.packer.recall(&self.scribe.unsynced);
         self.schedule_close(now);
         storage.block(self.scribe.close(), &Encoded::default())
     }
@@ -225,20 +234,14 @@ impl Recorder {
 
     /// Makes every record durable, in the journal or in a block. No send is pending.
     fn save(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
-        let is_due = now.steady >= self.next_close;
-        if self.next_poll.is_some_and(|poll| now.steady >= poll) {
-            self.store_packed(now, false, storage)?;
-        } else if let Some(packer) = self.scribe.packer.here().filter(|_| is_due) {
-            let records = packer.next_position() - packer.head().end;
-            if packer.is_slow_to_close(self.scribe.time, LARGE_BLOCK_ROWS) {
-                self.schedule_close(now);
-                self.next_poll = Some(now.steady.plus_ms(PACKING_POLL_MS));
-                self.scribe.close_aside();
-            } else if records <= QUICK_BLOCK_RECORDS || self.close_deferred {
-                self.close(now, storage)?;
-            } else {
-                self.close_deferred = true;
-            }
+        if self.scribe.unsynced.len() < self.scribe.inline_records / 2 {
+            self.scribe.packer.recall(&self.scribe.unsynced);
+        }
+        self.scribe.packer.feed(&self.scribe.unsynced)?;
+        match self.next_poll {
+            Some(poll) if now.steady >= poll => self.store_packed(now, storage)?,
+            None if now.steady >= self.next_close => self.start_closing(now, storage)?,
+            _ => {}
         }
         if !self.scribe.unsynced.is_empty() {
             storage.journal(&self.scribe.unsynced)?;
@@ -248,18 +251,28 @@ impl Recorder {
         Ok(())
     }
 
+    fn start_closing(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        let (time, records) = (self.scribe.time, self.scribe.position() - self.head().end);
+        if self.scribe.packer.here().is_none_or(|it| it.is_slow_to_close(time, LARGE_BLOCK_ROWS)) {
+            self.schedule_close(now);
+            self.next_poll = Some(now.steady.plus_ms(PACKING_POLL_MS));
+            self.scribe.close_aside();
+        } else if records <= QUICK_BLOCK_RECORDS || self.close_deferred {
+            self.close(now, storage)?;
+        } else {
+            self.close_deferred = true;
+        }
+        Ok(())
+    }
+
     /// Stores the block that was being packed, if it is ready. No send is pending.
-    fn store_packed(
-        &mut self,
-        now: Moment,
-        wait: bool,
-        storage: &mut dyn Storage,
-    ) -> io::Result<()> {
-        if let Some((block, after)) = self.scribe.packer.take_back(wait)? {
+    fn store_packed(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        if let Some((block, after)) = self.scribe.packer.take_block()? {
             storage.block(block, &after)?;
             self.scribe.unsynced.clear();
         }
-        self.next_poll = self.scribe.packer.is_away().then(|| now.steady.plus_ms(PACKING_POLL_MS));
+        let is_closing = self.scribe.packer.is_closing();
+        self.next_poll = is_closing.then(|| now.steady.plus_ms(PACKING_POLL_MS));
         Ok(())
     }
 

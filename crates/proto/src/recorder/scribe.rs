@@ -7,10 +7,10 @@ use inquest_log::{Block, Encoded, Entry, Note, Packer, Record};
 use inquest_roster::{Position, Signer, Time};
 use inquest_rules::{Engine, Event, Refused, TableId};
 
-use super::packing::{Aside, Packing};
+use super::packing::Packing;
 use crate::{Change, Conduct, Scene, Step};
 
-/// After a step with more events than this, their memory is given back.
+/// Room for more events than this is kept only while flushes need it.
 const KEPT_EVENTS: usize = 8_192;
 
 pub(super) struct Scribe {
@@ -19,7 +19,7 @@ pub(super) struct Scribe {
     pub conduct: Arc<dyn Conduct>,
     pub engine: Engine,
     pub packer: Packing,
-    aside: Aside,
+    pub inline_records: usize,
     /// The roster version of the open block, whose program the engine runs.
     pub version: u32,
     /// The date of the next step. It never decreases.
@@ -61,8 +61,8 @@ impl Scribe {
             conduct,
             engine,
             step: packer.next_position(),
-            packer: Packing::Here(Box::new(packer)),
-            aside: tuning.aside,
+            packer: Packing::new(packer, tuning.aside),
+            inline_records: tuning.inline_records,
             version,
             time: closed,
             closed,
@@ -75,6 +75,11 @@ impl Scribe {
 
     pub fn position(&self) -> Position {
         self.packer.next_position()
+    }
+
+    /// About how many records the next tick has to make durable.
+    pub fn owed(&self) -> usize {
+        self.unsynced.len() + self.engine.pending()
     }
 
     /// Dates the next steps at `time`, or as soon after it as the log allows.
@@ -105,6 +110,7 @@ impl Scribe {
     ) -> Result<(), Refused> {
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
+        let count = events.len();
         for event in events.drain(..) {
             if self.watched & bit(event.tuple.table()) != 0 && !event.tuple.is_outgoing() {
                 let (tuple, present) = (event.tuple.clone(), event.present);
@@ -114,7 +120,9 @@ impl Scribe {
             self.log(&mut record);
             logged(&record);
         }
-        events.shrink_to(KEPT_EVENTS);
+        if matches!(step, Step::Flush) {
+            events.shrink_to(KEPT_EVENTS.max(3 * count).min(8 * KEPT_EVENTS));
+        }
         self.events = events;
         result
     }
@@ -144,6 +152,9 @@ impl Scribe {
         let indexed = self.conduct.indexes(scene!(self), record);
         self.packer.push(record, indexed);
         self.unsynced.push(record);
+        if self.unsynced.len() == self.inline_records {
+            self.packer.send_away();
+        }
     }
 
     /// The caller has flushed, and has logged every reset that is due by `self.time`.
@@ -155,11 +166,11 @@ impl Scribe {
         packer.close(self.closed, self.signer.incarnation, self.version)
     }
 
-    /// As `close`, but the block comes later, from [`Packing::take_back`].
+    /// As `close`, but the block comes later, from [`Packing::take_block`].
     pub fn close_aside(&mut self) {
         self.date(self.time);
         self.closed = self.time;
-        self.packer.send_away(self.aside, self.closed, self.signer.incarnation, self.version);
+        self.packer.close_aside(self.closed, self.signer.incarnation, self.version);
     }
 }
 

@@ -33,7 +33,7 @@ pub(super) struct Writes {
 impl Recorder {
     pub fn has_room(&self) -> bool {
         !self.writes.resting
-            && self.scribe.unsynced.len() < MAX_TICK_RECORDS
+            && self.scribe.owed() < MAX_TICK_RECORDS
             && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
     }
 

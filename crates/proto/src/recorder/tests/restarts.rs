@@ -105,11 +105,11 @@ fn a_node_goes_on_while_a_snapshot_is_packed_and_a_restart_then_loses_nothing() 
         let mut wire = Wire::line(2, 0);
         wire.write(0, originations(0..100), true);
         for _ in 0..1_000 {
-            wire.run(u64::from(!wire.ends[0].recorder.scribe.packer.is_away()));
+            wire.run(u64::from(!wire.ends[0].recorder.scribe.packer.is_closing()));
         }
         wire.write(0, originations(100..101), true);
         wire.run(3);
-        assert!(wire.ends[0].recorder.scribe.packer.is_away() && wire.holds(1, &route(100)));
+        assert!(wire.ends[0].recorder.scribe.packer.is_closing() && wire.holds(1, &route(100)));
         wire.run(restart_after_ms);
         let before = wire.records(0);
         wire.restart(0);

@@ -253,7 +253,11 @@ impl Wire {
         let signer =
             Signer::new(key(index), self.cluster.rosters(), NodeId(index as u16), incarnation);
         let identity = Identity {
-            tuning: Tuning { snapshot_floor: Some(SNAPSHOT_FLOOR), ..Tuning::default() },
+            tuning: Tuning {
+                snapshot_floor: Some(SNAPSHOT_FLOOR),
+                inline_records: 24,
+                ..Tuning::default()
+            },
             cluster: self.cluster.clone(),
             signer: signer.clone(),
             conduct: self.conduct.clone(),
