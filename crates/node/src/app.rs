@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Subscription;
-use crate::hub::Hub;
+use crate::hub::{Burden, Hub};
 
 /// How many changes may wait for the recorder before [`App::submit`] waits too.
 const MAX_QUEUED_CHANGES: usize = 2 * MAX_WRITE_TUPLES;
@@ -49,6 +49,10 @@ impl App {
     /// The same as [`Request::Status`](inquest_net::Request::Status) gives. Cheap.
     pub fn status(&self) -> Status {
         self.0.report()
+    }
+
+    pub fn burden(&self) -> Burden {
+        self.0.burden()
     }
 
     /// Waits until the node records.

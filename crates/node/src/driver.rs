@@ -117,6 +117,7 @@ fn dispatch(hub: &Hub, outputs: &mut Vec<Output>) {
                 }
                 hub.writes.forget_abandoned();
             }
+            Output::Replays(replays) => *hub.replays.lock() = replays,
             Output::Evidence(evidence) => hub.inboxes.gossip.push_own(Chore::Found(evidence)),
             Output::Seal(seal) => drop(hub.seal.send_if_modified(|known| {
                 let newer = known.as_ref().is_none_or(|old| old.height() < seal.height());

@@ -36,10 +36,20 @@ pub(crate) struct Hub {
     /// Held while the roster changes.
     pub adopting: parking_lot::Mutex<()>,
     pub status: watch::Sender<proto::Status>,
+    pub replays: parking_lot::Mutex<proto::copies::Replays>,
     /// The highest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
     /// Set once: to `Ok` if the node was told to stop, otherwise to why it had to.
     pub stopped: watch::Sender<Option<Result<(), String>>>,
+}
+
+/// What takes a node's memory, by its own rough count, and how far its replays are behind.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Burden {
+    pub state_bytes: u64,
+    pub replay_bytes: u64,
+    pub cached_bytes: u64,
+    pub unreplayed_blocks: u64,
 }
 
 /// Each thread's queue.
@@ -81,6 +91,16 @@ impl Hub {
             faults: self.faults.count() as u64,
             bytes_sent: traffic.bytes_sent.load(Relaxed),
             bytes_received: traffic.bytes_received.load(Relaxed),
+        }
+    }
+
+    pub fn burden(&self) -> Burden {
+        let replays = *self.replays.lock();
+        Burden {
+            state_bytes: self.status.borrow().state_bytes as u64,
+            replay_bytes: replays.bytes as u64,
+            cached_bytes: self.shelf.cached_bytes(),
+            unreplayed_blocks: replays.waiting_blocks,
         }
     }
 

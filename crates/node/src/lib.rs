@@ -30,6 +30,7 @@ mod thrifty;
 pub use app::{App, Applied, Ticket};
 pub use config::Config;
 pub use desk::Desk;
+pub use hub::Burden;
 pub use inquest_proto::{Author, Change as Changed};
 pub use serving::{Plainly, Reply, Serving};
 pub use start::{Hooks, Node, raise_open_file_limit, run, start};

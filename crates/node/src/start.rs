@@ -97,6 +97,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         cluster: watch::Sender::new(cluster),
         adopting: Default::default(),
         status: Default::default(),
+        replays: Default::default(),
         seal: Default::default(),
         stopped: Default::default(),
     });

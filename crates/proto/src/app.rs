@@ -89,6 +89,8 @@ pub struct Status {
     ///
     /// [`MAX_STANDING_BYTES`]: crate::MAX_STANDING_BYTES
     pub most_standing_bytes: usize,
+    /// Roughly the memory of the engine.
+    pub state_bytes: usize,
     pub counters: Counters,
 }
 

@@ -6,7 +6,7 @@ use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
-use crate::copies::Grown;
+use crate::copies::{Grown, Replays};
 use crate::{Change, Message, Now, Outcome, Status, Write};
 
 /// The deadline of a machine that waits for nothing.
@@ -97,6 +97,8 @@ pub enum Output {
     Interrupted,
     /// Comes with every block, and whenever the phase changes.
     Status(Box<Status>),
+    /// Comes with every round of the auditor.
+    Replays(Replays),
     /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),
     /// Proof of a fault, to be kept and passed on.

@@ -61,6 +61,11 @@ impl Shelf {
         self.logs.read().values().cloned().collect()
     }
 
+    /// The memory that decoded pages take.
+    pub fn cached_bytes(&self) -> u64 {
+        self.caches.pages.weight()
+    }
+
     /// Whether the disk has space for copies, beyond what is held back for the node's own log.
     pub fn has_room(&self) -> bool {
         self.folder.has_room()

@@ -101,9 +101,10 @@ impl Agent {
             }
             Order::Tally(tally) => return Ok(Report::Pace(self.application.lock().count(*tally))),
             Order::Usage => {
-                let status = self.app.get().ok_or("the node is starting")?.status();
+                let app = self.app.get().ok_or("the node is starting")?;
                 let data = self.lab.dir.data_path(&self.lab.name(self.me));
-                let mut usage = usage::measure(&status, &data, self.me);
+                let mut usage = usage::measure(&app.status(), &data, self.me);
+                usage.burden = app.burden();
                 usage.filling = self.application.lock().is_filling();
                 let standing = self.standing.lock();
                 usage.rate = standing.rate;

@@ -226,6 +226,7 @@ impl World {
             }
             Output::Standing { tuples, .. } => host.application.restore(now, tuples),
             Output::Changed(changes) => host.application.observe(now, changes),
+            Output::Replays(_) => {}
             Output::Interrupted => {
                 let greeting = host.application.greeting();
                 self.tell(node, greeting);

@@ -39,6 +39,15 @@ pub struct Grown {
     pub(super) unpacked: Weak<PageSet>,
 }
 
+/// How a node's replays are doing, all together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Replays {
+    /// Roughly the memory that they keep.
+    pub bytes: usize,
+    /// Blocks that are stored and wait for their replay.
+    pub waiting_blocks: u64,
+}
+
 struct Audit {
     auditor: Auditor,
     store: LogStore,
@@ -88,8 +97,13 @@ impl Audits {
         }
     }
 
-    /// Roughly the bytes of memory that the replays keep.
-    pub fn weight(&self) -> usize {
+    pub fn describe(&self) -> Replays {
+        let waiting = |audit: &Audit| audit.stored_blocks().saturating_sub(audit.next);
+        let waiting_blocks = self.audits.values().map(waiting).fold(0, u64::saturating_add);
+        Replays { bytes: self.weight(), waiting_blocks }
+    }
+
+    fn weight(&self) -> usize {
         self.audits.values().map(|audit| audit.auditor.weight()).sum()
     }
 
@@ -121,9 +135,12 @@ impl Grown {
 }
 
 impl Audit {
+    fn stored_blocks(&self) -> u64 {
+        self.store.head().map_or(0, |head| head.body.blocks)
+    }
+
     fn has_work(&self) -> bool {
-        let (from, blocks) =
-            (self.store.whole_from(), self.store.head().map_or(0, |h| h.body.blocks));
+        let (from, blocks) = (self.store.whole_from(), self.stored_blocks());
         self.rests_until.is_none()
             && (self.last.is_some() || from <= self.grown.base)
             && (from..blocks).contains(&self.next)

@@ -12,7 +12,7 @@ mod recovery;
 mod replicator;
 mod witness;
 
-pub use audits::{Audits, Grown};
+pub use audits::{Audits, Grown, Replays};
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
 pub use recovery::{Recovery, Resume};
 pub use replicator::{Copied, Replicator};

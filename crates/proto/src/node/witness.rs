@@ -36,7 +36,10 @@ impl Machine for Audits {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let mut found = Vec::new();
         match input {
-            Input::Timer => self.tick(now.steady, &mut found),
+            Input::Timer => {
+                self.tick(now.steady, &mut found);
+                out.push(Output::Replays(self.describe()));
+            }
             Input::Grown(grown) => self.grown(now.steady, grown),
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}

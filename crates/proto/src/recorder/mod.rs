@@ -229,7 +229,7 @@ impl Recorder {
         status.unacknowledged = self.links.values().map(|link| link.sender.unacknowledged()).sum();
         let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));
         status.most_standing_bytes = weights.max().unwrap_or(0);
-        status.counters = self.counters;
+        (status.state_bytes, status.counters) = (self.scribe.engine.weight(), self.counters);
     }
 
     /// Makes every record durable, in the journal or in a block. No send is pending.

@@ -153,7 +153,7 @@ impl Fleet {
     }
 
     pub fn replay_weight(&self, node: u16) -> usize {
-        self.nodes[usize::from(node)].process.as_ref().map_or(0, |it| it.audits.weight())
+        self.nodes[usize::from(node)].process.as_ref().map_or(0, |it| it.audits.describe().bytes)
     }
 
     /// Gives a recording node's replicator to `act`.
