@@ -31,7 +31,4 @@ We checked that the fork test can fail. With the waking rule off, it reports a d
 and voters, it reports a fork. With locks ignored by voters alone it passed its 30 seeds, so that rule has its own test in
 `tendermint.rs`. At `4a8231f`, 1,000 seeds each of the fork, cold start and wiped notary tests passed.
 
-## Not solved
-
-The next leader is drawn from the last seal's hash, which a lying leader can grind. An order that nobody can foresee or
-bend needs a verifiable random function or a threshold signature, and so another kind of key.
+[bad-leaders.md](bad-leaders.md) is about who leads next.

@@ -37,7 +37,9 @@ pub struct Header {
     /// The round in which `leader` first proposed this seal.
     pub round: u32,
     pub leader: NodeId,
-    /// Notaries that failed as leader, the latest last.
+    /// What the leader's successors are drawn from. Only notaries use it.
+    pub lot: Hash,
+    /// Nodes that failed as leader, the latest last.
     pub passed_over: Vec<NodeId>,
 }
 
@@ -125,6 +127,7 @@ impl Seal {
             changes: Hash::default(),
             round: 0,
             leader: NodeId(0),
+            lot: Hash::default(),
             passed_over: Vec::new(),
         };
         let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };

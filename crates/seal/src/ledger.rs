@@ -15,6 +15,7 @@ use crate::{Holding, Report};
 /// A row lists this many holders at most, present and earlier ones together.
 pub(crate) const MAX_HOLDERS: usize = 9;
 const MAX_LATE_SPANS: usize = 8;
+const LOT_PROOF_BYTES: usize = 80;
 const LATE_MS: u64 = 10_000;
 
 /// A seal, with what it takes to check the next one.
@@ -39,6 +40,8 @@ pub(crate) struct Tip {
 pub(crate) struct Changes {
     pub heads: Vec<(Signed<Head>, Abridged)>,
     pub holdings: Vec<Signed<Holding>>,
+    /// Empty while the leader and the roster stay the same.
+    pub lot_proof: Vec<u8>,
 }
 
 /// The table with a leader's changes in it.
@@ -60,6 +63,7 @@ impl Tip {
             changes: rosters.cluster(),
             round: 0,
             leader: NodeId(0),
+            lot: rosters.cluster(),
             passed_over: Vec::new(),
         };
         let table = Table::default();
@@ -131,8 +135,9 @@ impl Tip {
 
     /// The table of a seal at `time`, if every change is admitted. Signatures are not checked.
     pub fn draft(&self, changes: &Changes, time: Time) -> Option<Draft> {
-        let Changes { heads, holdings } = changes;
-        let sound = heads.is_sorted_by(|(a, _), (b, _)| a.signer < b.signer)
+        let Changes { heads, holdings, lot_proof } = changes;
+        let sound = lot_proof.len() <= LOT_PROOF_BYTES
+            && heads.is_sorted_by(|(a, _), (b, _)| a.signer < b.signer)
             && holdings.is_sorted_by(|a, b| a.signer < b.signer)
             && holdings.iter().all(|holding| self.admits_holding(holding));
         let (mut table, mut peaks) =

@@ -1,7 +1,8 @@
 //! The notary: agreement on one table of every node's head.
 //!
 //! Every node runs a [`Reporter`] and a [`Notary`]; the notary sleeps unless the roster gives it a
-//! seat. Both are state machines without I/O. Call `tick` once at the start, and whenever
+//! seat, or it is drawn as a guest, to lead without a vote.
+//! Both are state machines without I/O. Call `tick` once at the start, and whenever
 //! `next_deadline` has passed. Deadlines are on the steady clock. `docs/seal.md` has the protocol.
 //!
 //! A bad notary needs no hook here. Dropping a [`Message::Forward`] on its way in leaves out heads,
@@ -11,11 +12,13 @@
 mod clock;
 mod committee;
 mod ledger;
+mod lot;
 mod lots;
 mod message;
 mod notary;
 mod offers;
 mod pace;
+mod punctuality;
 mod reporter;
 mod reports;
 mod saved;

@@ -21,6 +21,7 @@ use crate::clock::Clocks;
 use crate::ledger::Tip;
 use crate::lots::Lots;
 use crate::offers::Offers;
+use crate::punctuality::Punctuality;
 use crate::reports::Reports;
 use crate::saved::{Entry, Journal};
 use crate::waking::Waking;
@@ -46,6 +47,7 @@ pub struct Notary {
     current: bool,
     height: Height,
     handover: leading::Handover,
+    punctuality: Punctuality,
 
     /// Each notary's latest wish, as a height and a round.
     wishes: BTreeMap<NodeId, (u64, u32)>,
@@ -97,6 +99,7 @@ impl Notary {
             waking: Some(Waking::new(height.number, height.wished)),
             greeting: greeting::Greeting::new(lots.draw(), now.steady),
             handover: leading::Handover::new(now.steady),
+            punctuality: Punctuality::default(),
             signer,
             rosters,
             now,
@@ -148,7 +151,7 @@ impl Notary {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let catch_up = self.wants_catch_up().then_some(self.catch_up_at);
-        if !self.is_seated() {
+        if !self.takes_part() {
             return catch_up;
         }
         let own =
@@ -171,13 +174,13 @@ impl Notary {
             Message::Report(report) => self.on_report(from, report),
             Message::AskRow { node, after } => self.on_ask_row(from, node, after),
             Message::AskSeal { after } => self.on_ask_seal(from, after),
+            Message::Behind { after } => self.on_behind(from, after),
             Message::Row(_) | Message::Seal(_) => {}
 
-            _ if !self.was_ever_notary(from) => {}
+            _ if !self.height.committee.includes(from) && !self.is_notary_since(0, from) => {}
             Message::Hello { nonce, height, locked } => {
                 self.on_hello(from, nonce, (height, locked))
             }
-            Message::Behind { after } => self.on_behind(from, after),
             Message::Latest(ledger) => self.on_latest(from, ledger),
             Message::Standing(standing) => self.on_standing(from, *standing),
             Message::Wish { height, round } => self.on_wish(from, height, round),
@@ -185,22 +188,25 @@ impl Notary {
             Message::Ready { height, phase } => self.on_ready(from, height, phase),
             Message::Want { height, item } => self.on_want(from, height, item),
 
-            _ if !self.is_seated() || !self.height.committee.seats(from) => {}
-            Message::Forward(reports) => self.on_forward(from, reports),
-            Message::Overlooked(report) => self.on_overlooked(from, &report),
-            Message::Vote(vote) => self.on_vote(from, vote),
+            _ if !self.takes_part() || !self.height.committee.includes(from) => {}
             Message::Changes(changes) => self.on_changes(from, changes),
             Message::Quorum(phase, quorum) => self.on_quorum(from, phase, quorum),
+
+            _ if !self.height.committee.seats(from) => {}
+            Message::Forward(reports) => self.on_forward(from, reports),
+            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::Overlooked(report) if self.is_seated() => self.on_overlooked(from, &report),
+            Message::Overlooked(_) => {}
         }
     }
 
     /// Does whatever has become possible or due.
     fn advance(&mut self) {
-        if self.is_seated() {
+        if self.takes_part() {
             self.decide();
         }
         self.catch_up();
-        if self.is_seated() {
+        if self.takes_part() {
             self.greet();
             self.keep_time();
             self.forward();
@@ -218,8 +224,9 @@ impl Notary {
         self.height.committee.seats(self.me())
     }
 
-    fn was_ever_notary(&self, node: NodeId) -> bool {
-        self.height.committee.seats(node) || self.is_notary_since(0, node)
+    /// As a notary, or as a guest.
+    fn takes_part(&self) -> bool {
+        self.height.committee.includes(self.me())
     }
 
     fn is_notary_since(&self, version: u32, node: NodeId) -> bool {
@@ -245,8 +252,8 @@ impl Notary {
     }
 
     fn broadcast(&mut self, message: &Message) {
-        for &notary in self.height.committee.notaries.clone().iter() {
-            self.send(notary, message.clone());
+        for member in self.height.committee.members() {
+            self.send(member, message.clone());
         }
     }
 

@@ -63,11 +63,12 @@ impl Offers {
         forgers
     }
 
-    pub fn changes(&self, tip: &Tip) -> Changes {
+    pub fn changes(&self, tip: &Tip, lot_proof: Vec<u8>) -> Changes {
         let heads = self.heads.values().map(|report| &**report);
         let heads = heads
             .map(|Report { head, extension, .. }| (head.clone(), tip.abridge(head, extension)));
-        Changes { heads: heads.collect(), holdings: self.holdings.values().cloned().collect() }
+        let holdings = self.holdings.values().cloned().collect();
+        Changes { heads: heads.collect(), holdings, lot_proof }
     }
 
     /// Forgets what the new `tip` has settled or ruled out.

@@ -11,6 +11,8 @@ pub(crate) struct Pace {
 
 /// Up to this size a seal is cheap enough to bring one forward for a node that waits to start.
 const SMALL_FLEET: u64 = 256;
+/// Up to this round, timeouts do not grow.
+const STEADY_ROUNDS: u32 = 2;
 /// After this round, timeouts stop growing.
 const SLOWEST_ROUND: u32 = 32;
 
@@ -45,14 +47,19 @@ impl Pace {
         grown(500 + self.nodes / 10, round)
     }
 
-    /// How long a proposal may take to become a seal.
+    /// How long a round may take from when its proposal is due, or from its start after a failure.
     pub fn decide_ms(self, round: u32) -> u64 {
         grown(1_000 + self.nodes * 3 / 10, round)
     }
 
+    /// How far behind now the last seal's time may fall, before its leader is given up on.
+    pub fn stale_ms(self) -> u64 {
+        self.seal_ms + self.decide_ms(0) + self.propose_ms(0) / 2
+    }
+
     /// How far a proposed time may be from a notary's median clock.
     pub fn tolerance_ms(self, round: u32) -> u64 {
-        grown(750 + self.nodes / 10, round.saturating_mul(2))
+        grown(750 + self.nodes / 10, round.saturating_mul(2).saturating_add(STEADY_ROUNDS))
     }
 
     /// How long to wait for one source before asking another.
@@ -67,5 +74,5 @@ impl Pace {
 }
 
 fn grown(ms: u64, round: u32) -> u64 {
-    ms + ms * u64::from(round.min(SLOWEST_ROUND)) / 8
+    ms + ms * u64::from(round.min(SLOWEST_ROUND).saturating_sub(STEADY_ROUNDS)) / 8
 }

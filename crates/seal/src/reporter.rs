@@ -45,7 +45,7 @@ pub enum ReporterOutput {
     Send(NodeId, Message),
     /// This node's row in a certified seal later than any before, or the proof that it has none.
     /// Comes with every seal until the reported incarnation is sealed, then every 1 or 2 s.
-    Sealed { header: Header, row: Option<Row> },
+    Sealed { header: Box<Header>, row: Option<Row> },
     /// Answers [`Reporter::fetch_seal`].
     Seal(Certified),
 }
@@ -215,7 +215,10 @@ impl Reporter {
             return;
         }
         (self.height, self.row) = (excerpt.header.height, excerpt.row.clone());
-        out.push(ReporterOutput::Sealed { header: excerpt.header.clone(), row: self.row.clone() });
+        out.push(ReporterOutput::Sealed {
+            header: Box::new(excerpt.header.clone()),
+            row: self.row.clone(),
+        });
 
         let sealed = self.row.as_ref().map(|row| &row.head);
         let blocks = sealed.map_or(0, |head| head.body.blocks);

@@ -34,7 +34,8 @@ impl Tendermint {
     pub fn enter(committee: &Committee, me: NodeId, round: u32, lock: Option<&Quorum>) -> Self {
         let notaries = Notaries(committee.notaries.iter().copied().map(Seat).collect());
         let driver = Driver::new(Sealing, Height, notaries, Seat(me), ThresholdParams::default());
-        let mut this = Self { driver, leader: Seat(committee.leader(round)) };
+        // The driver wants a proposer with a seat. The true one has been checked already.
+        let mut this = Self { driver, leader: Seat(committee.notaries[0]) };
         if let Some(Quorum { header, votes }) = lock.filter(|lock| lock.votes.round < round) {
             // Replays the round of the lock. Its votes were cast then, or not at all.
             let (earlier, hash) = (Round::new(votes.round), header.hash());
@@ -115,7 +116,7 @@ mod tests {
             signatures: vec![(NodeId(0), Default::default(), Default::default())],
         };
         let lock = Quorum { header: header(1), votes: votes(2) };
-        let committee = Committee::after(tip.header(), rosters.duties());
+        let committee = Committee::after(tip.seal(), rosters.latest(), rosters.duties());
         let proposal =
             Proposal { round: 5, header: header(proposed), prevotes: prevoted_in.map(votes) };
         let casts =

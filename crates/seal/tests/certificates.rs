@@ -75,5 +75,5 @@ fn an_excerpt_proves_a_row_or_its_absence() {
 #[test]
 fn the_format_is_pinned() {
     let digest = Hash::of_value("pinned", &sealed().2).to_string();
-    assert_eq!(digest, "98472d725fd8d96012e1a9788177831716dcc209e1199596a3ea1ad37003dbab");
+    assert_eq!(digest, "7afa00df39662187d344931fd4e4054289f08dd521e25ed839397893c659ab00");
 }

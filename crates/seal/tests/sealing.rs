@@ -44,7 +44,7 @@ fn a_report_that_overtakes_its_seal_is_not_lost() {
 #[test]
 fn one_seed_reproduces_a_run() {
     let last_header = || {
-        let mut fleet = healthy(20, 7);
+        let mut fleet = Fleet::healthy(20, 7);
         fleet.network.loss = 0.1;
         fleet.run(10_000);
         fleet.promises.latest().header.clone()
@@ -56,7 +56,7 @@ fn one_seed_reproduces_a_run() {
 fn a_bad_leader_is_passed_over_and_the_horizon_holds() {
     for lie in Lie::FILTERS.into_iter().filter(|&lie| lie != Lie::VotesTwice) {
         for seed in seeds(2) {
-            let mut fleet = healthy(20, seed);
+            let mut fleet = Fleet::healthy(20, seed);
             let (liar, dead) = (fleet.leader(), other_notary(&fleet));
             fleet.machine(liar).lie = Some(lie);
             fleet.machine(dead).crash();
@@ -70,7 +70,7 @@ fn a_bad_leader_is_passed_over_and_the_horizon_holds() {
 #[test]
 fn every_liar_a_notary_in_a_fleet_with_relays() {
     for seed in seeds(1) {
-        let mut fleet = healthy(160, seed);
+        let mut fleet = Fleet::healthy(160, seed);
         let mut notaries = fleet.notaries();
         notaries.shuffle(&mut fleet.rng);
         notaries.sort_by_key(|&notary| notary != fleet.leader());
@@ -85,7 +85,7 @@ fn every_liar_a_notary_in_a_fleet_with_relays() {
 
 #[test]
 fn a_node_whose_notaries_both_lie_is_soon_sealed_through_others() {
-    let mut fleet = healthy(60, 1);
+    let mut fleet = Fleet::healthy(60, 1);
     let mut notaries = fleet.notaries();
     notaries.retain(|&notary| notary != fleet.leader());
     notaries[..4].iter().for_each(|&liar| fleet.machine(liar).lie = Some(Lie::HoldsBack));
@@ -95,7 +95,7 @@ fn a_node_whose_notaries_both_lie_is_soon_sealed_through_others() {
 
 #[test]
 fn the_leader_shows_a_double_vote() {
-    let mut fleet = healthy(20, 1);
+    let mut fleet = Fleet::healthy(20, 1);
     let (leader, liar) = (fleet.leader(), other_notary(&fleet));
     fleet.machine(liar).lie = Some(Lie::VotesTwice);
     assert!(fleet.run(5_000) < 2_500);
@@ -122,7 +122,7 @@ fn a_minority_of_wrong_clocks_neither_skews_nor_stops_the_seal() {
 
 #[test]
 fn a_leader_cannot_date_a_seal_as_it_likes() {
-    let mut fleet = healthy(20, 1);
+    let mut fleet = Fleet::healthy(20, 1);
     let leader = fleet.leader();
     fleet.machine(leader).lie = Some(Lie::ReadsOnlyOwnClock);
     fleet.machine(leader).clock_error_ms = HOUR_MS;
@@ -134,7 +134,7 @@ fn a_leader_cannot_date_a_seal_as_it_likes() {
 #[test]
 fn the_horizon_stands_without_a_quorum_and_returns_with_one() {
     for seed in seeds(3) {
-        let mut fleet = healthy(20, seed);
+        let mut fleet = Fleet::healthy(20, seed);
         for notary in fleet.notaries().into_iter().take(3) {
             fleet.machine(notary).side = 1;
         }
@@ -150,7 +150,7 @@ fn the_horizon_stands_without_a_quorum_and_returns_with_one() {
 
 #[test]
 fn a_stuck_node_holds_up_only_its_own_row_and_is_marked_late() {
-    let mut fleet = healthy(20, 1);
+    let mut fleet = Fleet::healthy(20, 1);
     let (node, from) = (NodeId(3), fleet.now());
     fleet.machine(node).stuck = true;
     assert!(fleet.run(10_000) < 5_000);
@@ -165,7 +165,7 @@ fn a_stuck_node_holds_up_only_its_own_row_and_is_marked_late() {
 
 #[test]
 fn a_row_keeps_a_bounded_list_of_earlier_holders() {
-    let mut fleet = healthy(20, 1);
+    let mut fleet = Fleet::healthy(20, 1);
     for witness in 1..=12 {
         fleet.machine(NodeId(0)).witness = NodeId(witness);
         fleet.run(3_000);
@@ -176,7 +176,7 @@ fn a_row_keeps_a_bounded_list_of_earlier_holders() {
 
 #[test]
 fn only_a_head_that_extends_the_sealed_one_is_taken() {
-    let mut fleet = healthy(20, 1);
+    let mut fleet = Fleet::healthy(20, 1);
     let node = NodeId(4);
     let earlier = fleet.promises.latest().table.row(node).unwrap().clone();
     fleet.run(3_000);
@@ -191,7 +191,7 @@ fn only_a_head_that_extends_the_sealed_one_is_taken() {
 
 #[test]
 fn a_node_fetches_a_whole_seal() {
-    let mut fleet = healthy(20, 1);
+    let mut fleet = Fleet::healthy(20, 1);
     let (now, height) = (fleet.now(), fleet.promises.height());
     fleet.machine(NodeId(4)).fetch_seal(now);
     fleet.run(1_000);
@@ -201,7 +201,7 @@ fn a_node_fetches_a_whole_seal() {
 #[test]
 fn the_whole_fleet_starts_cold_at_any_moment() {
     for seed in seeds(12) {
-        let mut fleet = healthy([1, 3, 4, 20][seed as usize % 4], seed);
+        let mut fleet = Fleet::healthy([1, 3, 4, 20][seed as usize % 4], seed);
         fleet.network.delay_ms = 30..=120;
         for _ in 0..3 {
             let ms = fleet.rng.random_range(0..1_000);
@@ -217,7 +217,7 @@ fn the_whole_fleet_starts_cold_at_any_moment() {
 #[test]
 fn a_wiped_notary_makes_up_the_quorum() {
     for seed in seeds(4) {
-        let mut fleet = healthy(20, seed);
+        let mut fleet = Fleet::healthy(20, seed);
         let notaries = fleet.notaries();
         notaries[..3].iter().for_each(|&notary| fleet.machine(notary).crash());
         fleet.run(12_000);
@@ -229,7 +229,7 @@ fn a_wiped_notary_makes_up_the_quorum() {
 
 #[test]
 fn a_notary_keeps_a_bounded_amount() {
-    let mut fleet = healthy(7, 1);
+    let mut fleet = Fleet::healthy(7, 1);
     fleet.run(200_000);
     let Saved { base, appended } = &fleet.machine(NodeId(0)).disk;
     assert!(base.iter().chain(appended).map(Vec::len).sum::<usize>() < 300_000);
@@ -239,7 +239,7 @@ fn a_notary_keeps_a_bounded_amount() {
 #[test]
 fn the_committee_follows_the_roster() {
     for seed in seeds(3) {
-        let mut fleet = healthy(7, seed);
+        let mut fleet = Fleet::healthy(7, seed);
         fleet.change_roster(|roster| roster.nodes.extend((7..30).map(NodeId).map(fleet::member)));
         fleet.start_all();
         fleet.run_until(10_000, Fleet::is_healthy);
@@ -260,7 +260,7 @@ fn the_committee_follows_the_roster() {
 /// Of 20 nodes one may lie, and that one was the whole of the first committee.
 #[test]
 fn notaries_that_have_handed_over_can_seal_no_more() {
-    let (mut fleet, founder) = (healthy(1, 1), NodeId(0));
+    let (mut fleet, founder) = (Fleet::healthy(1, 1), NodeId(0));
     let first = fleet.rosters.clone();
     fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
     fleet.start_all();
@@ -287,7 +287,7 @@ fn notaries_that_have_handed_over_can_seal_no_more() {
 #[test]
 fn former_notaries_cannot_lead_a_wiped_notary_astray() {
     for next_roster_version in [0, 1] {
-        let (mut fleet, founder) = (healthy(1, 1), NodeId(0));
+        let (mut fleet, founder) = (Fleet::healthy(1, 1), NodeId(0));
         let first = fleet.rosters.clone();
         fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
         fleet.start_all();
@@ -346,12 +346,6 @@ fn nothing_forks_and_no_correct_notary_votes_twice() {
 
 fn seeds(usual: u64) -> Range<u64> {
     0..std::env::var("SEAL_SEEDS").map_or(usual, |count| count.parse().unwrap())
-}
-
-fn healthy(nodes: u16, seed: u64) -> Fleet {
-    let mut fleet = Fleet::started(nodes, seed);
-    fleet.run_until(5_000, Fleet::is_healthy);
-    fleet
 }
 
 fn other_notary(fleet: &Fleet) -> NodeId {

@@ -228,7 +228,7 @@ impl Owner {
                 ReporterOutput::Sealed { header, row } => {
                     self.clock.observe_seal(now, header.time);
                     self.sealed(now, header.time, row.as_ref(), out);
-                    self.seal = Some((header, row));
+                    self.seal = Some((*header, row));
                 }
             }
         }

@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 
-use inquest_check::seal::Header;
+use inquest_check::seal::{Header, Seal};
 use inquest_roster::NodeId;
 
 use super::Notary;
+use crate::committee::Committee;
 use crate::ledger::{Ledger, Tip};
 use crate::{Message, Saved};
 
@@ -22,12 +23,11 @@ impl Notary {
 
     pub(super) fn on_latest(&mut self, from: NodeId, ledger: Arc<Ledger>) {
         let header = &ledger.seal.header;
-        let known = self.rosters.version(header.next_roster_version).is_some();
         let overrules = header.roster_version > self.tip.header().roster_version
             && !self.tip.seal().has_correct_signer(&self.rosters)
             && ledger.seal.has_correct_signer(&self.rosters);
         let follows = header.height >= self.height.number && !self.is_usurped(header);
-        if !known || !(follows || overrules) {
+        if !(follows || overrules) || !self.has_use_for(&ledger.seal) {
             return;
         }
         match Tip::checked(ledger, &self.rosters) {
@@ -73,11 +73,25 @@ impl Notary {
     pub(super) fn wants_catch_up(&self) -> bool {
         if self.doubts_tip() {
             true
-        } else if self.is_seated() {
-            !self.ahead.is_empty()
         } else {
-            self.is_notary_since(self.height.roster_version, self.me())
+            !self.ahead.is_empty() || (!self.is_seated() && self.has_seat_ahead())
         }
+    }
+
+    fn has_seat_ahead(&self) -> bool {
+        self.is_notary_since(self.height.roster_version, self.me())
+    }
+
+    /// Most nodes need a ledger only if it makes them a guest.
+    fn has_use_for(&self, seal: &Seal) -> bool {
+        let version = seal.header.next_roster_version;
+        let known = self.rosters.version(version).zip(self.rosters.duties_at(version));
+        known.is_some_and(|(roster, duties)| {
+            self.takes_part()
+                || self.has_seat_ahead()
+                || self.doubts_tip()
+                || Committee::after(seal, roster, duties).includes(self.me())
+        })
     }
 
     /// Asks one of those who claim to be ahead, by lot, so that liars cannot take every turn.

@@ -102,7 +102,7 @@ impl Notary {
     pub(super) fn adopt_shown_lock(&mut self) {
         let shown = self.waking.as_ref().and_then(|waking| waking.lock.clone());
         if let Some(lock) = shown.filter(|lock| lock.header.height == self.height.number)
-            && self.is_seated()
+            && self.takes_part()
         {
             self.lock_on(lock);
         }

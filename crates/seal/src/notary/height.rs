@@ -44,6 +44,8 @@ pub(super) struct Round {
     pub began: Time,
     /// When to wish for the next round.
     pub give_up_at: Time,
+    /// The latest that a proposal can put that off.
+    pub ends_at: Time,
     /// At the leader, until it has proposed.
     pub propose_at: Option<Time>,
     /// The proposal, when it came, and the cluster's time then.
@@ -72,7 +74,7 @@ impl Height {
         let roster_version = tip.header().next_roster_version;
         let known = rosters.version(roster_version).zip(rosters.duties_at(roster_version));
         let (roster, duties) = known.expect("a tip's versions are checked before it is taken");
-        let (committee, pace) = (Committee::after(tip.header(), duties), Pace::of(roster));
+        let (committee, pace) = (Committee::after(tip.seal(), roster, duties), Pace::of(roster));
         Self {
             number: tip.header().height + 1,
             roster_version,
@@ -152,12 +154,14 @@ impl Round {
     pub fn new(committee: &Committee, pace: Pace, number: u32, now: Time) -> Self {
         let leader = committee.leader(number);
         let due_ms = if number == 0 { pace.seal_ms } else { pace.gather_ms() };
+        let length_ms = if number == 0 { pace.stale_ms() } else { pace.decide_ms(number) };
         Self {
             number,
             leader,
             relays: committee.relays(leader),
             began: now,
             give_up_at: now.plus_ms(due_ms + pace.propose_ms(number)),
+            ends_at: now.plus_ms(length_ms),
             propose_at: None,
             proposal: None,
             changes: None,

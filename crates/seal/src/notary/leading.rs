@@ -7,9 +7,9 @@ use inquest_check::seal::{Header, Vote};
 use inquest_roster::{Hash, NodeId, Signed, Time, encode};
 
 use super::Notary;
-use crate::ledger::{Draft, hash_changes};
+use crate::ledger::{Changes, Draft, hash_changes};
 use crate::tally::{Tallied, Tally};
-use crate::{Message, Proposal, Quorum, Report};
+use crate::{Message, Proposal, Quorum, Report, lot};
 
 /// The move to the notaries of a newer roster, which the present ones must seal first.
 pub(super) struct Handover {
@@ -67,7 +67,7 @@ impl Notary {
         if self.height.round.propose_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        if !self.may_vote() {
+        if self.is_seated() && !self.may_vote() {
             return self.give_up();
         }
         let (header, prevotes) = match &self.height.lock {
@@ -117,12 +117,15 @@ impl Notary {
     pub(super) fn header_for(
         &self,
         draft: &Draft,
-        changes: Hash,
+        (changes, Changes { lot_proof, .. }): (Hash, &Changes),
         time: Time,
         next_roster_version: u32,
         round: u32,
     ) -> Option<Header> {
         let roster = self.rosters.version(next_roster_version)?;
+        let (leader, version) = (self.height.committee.leader(round), self.height.roster_version);
+        let lot =
+            self.known_lot(leader).or_else(|| lot::open(lot_proof, leader, &self.rosters, version));
         Some(Header {
             height: self.height.number,
             time,
@@ -132,7 +135,8 @@ impl Notary {
             table: draft.tree.root(),
             changes,
             round,
-            leader: self.height.committee.leader(round),
+            leader,
+            lot: lot?,
             passed_over: self.height.committee.passed_over(round),
         })
     }
@@ -142,6 +146,12 @@ impl Notary {
         header.round == 0
             && header.next_roster_version < self.handover.version
             && self.now.steady.ms_since(self.handover.since) > HANDOVER_PATIENCE_MS
+    }
+
+    fn known_lot(&self, leader: NodeId) -> Option<Hash> {
+        let last = self.tip.header();
+        let same = (last.leader, last.roster_version) == (leader, self.height.roster_version);
+        (same && last.height > 0).then_some(last.lot)
     }
 
     /// Returns who forwarded forgeries.
@@ -170,10 +180,14 @@ impl Notary {
         }
         self.check_offers();
         let time = self.cluster_time().max(self.tip.header().time.plus_ms(1));
-        let changes = self.offers.changes(&self.tip);
+        let lot_proof = match self.known_lot(self.me()) {
+            Some(_) => Vec::new(),
+            None => lot::prove(&self.signer.key, &self.rosters, self.height.roster_version)?,
+        };
+        let changes = self.offers.changes(&self.tip, lot_proof);
         let encoded = Bytes::from(encode(&changes));
         let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
-        let header = self.header_for(&draft, hash, time, version, round)?;
+        let header = self.header_for(&draft, (hash, &changes), time, version, round)?;
         self.height.round.changes = Some((hash, encoded));
         self.height.checked = Some((header.hash(), draft));
         Some(header)

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::Phase;
+use inquest_check::seal::{Header, Phase};
 use inquest_roster::{NodeId, decode};
 
 use super::Notary;
@@ -42,7 +42,16 @@ impl Notary {
         if round > self.height.wished {
             self.height.wished = round;
             self.save(&Entry::Wished(round));
-            self.broadcast(&Message::Wish { height: self.height.number, round });
+            self.tell_wish();
+        }
+    }
+
+    fn tell_wish(&mut self) {
+        if self.is_seated() {
+            self.broadcast(&Message::Wish {
+                height: self.height.number,
+                round: self.height.wished,
+            });
         }
     }
 
@@ -51,14 +60,13 @@ impl Notary {
     }
 
     pub(super) fn keep_time(&mut self) {
-        let Height { number, wished, round, pace, .. } = &mut self.height;
+        let Height { wished, round, pace, .. } = &mut self.height;
         if self.now.steady < round.give_up_at {
             return;
         }
         round.give_up_at = self.now.steady.plus_ms(pace.repeat_ms());
         if *wished > round.number {
-            let again = Message::Wish { height: *number, round: *wished };
-            self.broadcast(&again);
+            self.tell_wish();
             self.suspect_behind();
         } else {
             self.give_up();
@@ -103,13 +111,19 @@ impl Notary {
     pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>) {
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
-        (self.tip, self.tip_changes, self.current) = (tip, changes, true);
+        let followed = changes.is_some();
+        let before = std::mem::replace(&mut self.tip, tip);
+        (self.tip_changes, self.current) = (changes, true);
         self.ahead.clear();
         self.offers.sealed(&self.tip);
-        if !self.is_seated() {
+        if !self.takes_part() {
             return;
         }
         self.sealed(last.round.leader);
+        self.tell_guests();
+        if followed {
+            self.time_leader(before.header());
+        }
         // A leader whose seal had to be finished by a later round has failed too.
         if self.tip.seal().certificate.round > self.tip.header().round {
             self.give_up();
@@ -117,6 +131,23 @@ impl Notary {
         self.begin_round();
         self.count_wishes();
         self.adopt_shown_lock();
+    }
+
+    /// Goes by the seals' own times, so that delays and backdating cannot add up.
+    fn time_leader(&mut self, before: &Header) {
+        let (now, pace, header) = (self.cluster_time(), self.height.pace, self.tip.header());
+        let round = &mut self.height.round;
+        round.ends_at = round.ends_at.minus_ms(now.ms_since(header.time));
+        round.give_up_at = round.give_up_at.min(round.ends_at);
+        match header.round {
+            0 => self
+                .punctuality
+                .sealed(now.ms_since(before.time) > pace.seal_ms + pace.propose_ms(0)),
+            _ => self.punctuality.leader_changed(),
+        }
+        if self.punctuality.has_run_out() {
+            self.give_up();
+        }
     }
 
     fn begin_round(&mut self) {
@@ -129,7 +160,7 @@ impl Notary {
     }
 
     fn count_wishes(&mut self) {
-        if !self.is_seated() {
+        if !self.takes_part() {
             return;
         }
         let Height { number, committee, .. } = &self.height;

@@ -18,6 +18,8 @@ use crate::{Item, Message, Quorum};
 const MAX_WANTS: usize = 3;
 /// After this many relays, any notary may be asked.
 const RELAY_TRIES: usize = 4;
+/// How many notaries, on average, tell the guests of a seal.
+const HERALDS: u64 = 12;
 
 impl Notary {
     pub(super) fn send_to_relays(&mut self, message: &Message) {
@@ -31,15 +33,26 @@ impl Notary {
         self.send_to_relays(&message);
         self.send(self.me(), message);
         let ready = Message::Ready { height: self.height.number, phase };
-        for &notary in self.height.committee.notaries.clone().iter() {
+        for notary in self.height.committee.members() {
             if notary != self.me() && !self.height.round.relays.contains(&notary) {
                 self.send(notary, ready.clone());
             }
         }
     }
 
+    /// A few notaries tell the guests of each seal, because a lying leader would not.
+    pub(super) fn tell_guests(&mut self) {
+        let (committee, height) = (&self.height.committee, self.tip.header().height);
+        if self.is_seated() && self.lots.draw() % (committee.notaries.len() as u64) < HERALDS {
+            for guest in committee.guests.clone() {
+                self.send(guest, Message::Ready { height, phase: Phase::Precommit });
+            }
+        }
+    }
+
     pub(super) fn on_ready(&mut self, from: NodeId, height: u64, phase: Phase) {
-        if height == self.height.number && from == self.height.round.leader && self.is_seated() {
+        let heeded = from == self.height.round.leader || !self.is_seated();
+        if height == self.height.number && heeded && self.takes_part() {
             self.need(Item::Quorum(phase));
         } else if (height, phase) > (self.height.number, Phase::Prevote) {
             self.ahead.insert(from);

@@ -7,7 +7,7 @@ use inquest_check::seal::{Header, Phase, Vote};
 use inquest_roster::{Hash, NodeId, Signer, Time, decode};
 
 use super::Notary;
-use super::height::Verdict;
+use super::height::{Height, Verdict};
 use crate::ledger::{Changes, Draft};
 use crate::saved::Entry;
 use crate::tendermint::{Cast, Tendermint};
@@ -30,7 +30,7 @@ impl Notary {
             }
             return;
         }
-        if theirs < ours || from != round.leader || round.proposal.is_some() || !self.is_seated() {
+        if theirs < ours || from != round.leader || round.proposal.is_some() || !self.takes_part() {
             return;
         }
         let justified = match proposal.prevotes.clone() {
@@ -50,8 +50,9 @@ impl Notary {
             return self.give_up();
         }
         let (now, cluster_time) = (self.now.steady, self.cluster_time());
-        self.height.round.give_up_at = now.plus_ms(self.height.pace.decide_ms(proposal.round));
-        self.height.round.proposal = Some((proposal, now, cluster_time));
+        let Height { round, pace, .. } = &mut self.height;
+        round.give_up_at = now.plus_ms(pace.decide_ms(round.number)).min(round.ends_at);
+        round.proposal = Some((proposal, now, cluster_time));
     }
 
     pub(super) fn on_quorum(&mut self, from: NodeId, phase: Phase, quorum: Arc<Quorum>) {
@@ -136,7 +137,7 @@ impl Notary {
             return self.give_up();
         }
         self.keep(header.changes, changes);
-        if !self.may_vote() {
+        if !self.may_vote() || !self.is_seated() {
             return;
         }
         // A header that has won a quorum of prevotes may be decided, so it stands as it is.
@@ -170,9 +171,10 @@ impl Notary {
         let &Header { time, next_roster_version: version, round, .. } = header;
         let forward = time > self.tip.header().time && version >= self.height.roster_version;
         let Some(draft) = self.tip.draft(&changes, time).filter(|_| forward) else { return false };
-        let valid = self.header_for(&draft, header.changes, time, version, round).as_ref()
-            == Some(header)
-            && changes.are_signed(&self.rosters);
+        let valid =
+            self.header_for(&draft, (header.changes, &changes), time, version, round).as_ref()
+                == Some(header)
+                && changes.are_signed(&self.rosters);
         if valid {
             self.height.checked = Some((hash, draft));
         }

@@ -26,6 +26,10 @@ pub enum Lie {
     Forges,
     /// Takes every other clock to say what its own does.
     ReadsOnlyOwnClock,
+    /// As leader, proposes this many milliseconds late, and is otherwise correct.
+    Slow(u64),
+    /// As leader, proposes this many milliseconds late, and never finishes.
+    Stalls(u64),
     /// See [`Fleet::add_twin`](super::Fleet::add_twin). It also ignores the locks of others.
     Twin,
 }
@@ -53,10 +57,18 @@ impl Lie {
             (Self::LeavesOutHeads | Self::Dawdles, Message::Forward(all)) => {
                 !all.iter().any(|one| shunned(one))
             }
+            (Self::Stalls(_), Message::Vote(_)) => false,
             (Self::NeverFinishes, Message::Vote(vote)) => vote.body.phase == Phase::Prevote,
             (Self::Twin, Message::Quorum(phase, _)) => *phase == Phase::Precommit,
             (Self::Twin, Message::Propose(proposal)) => proposal.prevotes.is_none(),
             _ => true,
+        }
+    }
+
+    pub fn delay_ms(self, message: &Message) -> u64 {
+        match (self, message) {
+            (Self::Slow(ms) | Self::Stalls(ms), Message::Propose(_) | Message::Changes(_)) => ms,
+            _ => 0,
         }
     }
 

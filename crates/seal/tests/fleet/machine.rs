@@ -24,6 +24,8 @@ pub struct Machine {
     pub clock_error_ms: i64,
     /// Whether the log stands still, as when its witnesses are gone.
     pub stuck: bool,
+    /// How far its heads are behind when it reports them.
+    pub closes_early_ms: u64,
     /// The node that this one names as its first witness.
     pub witness: NodeId,
     pub usage: Usage,
@@ -75,6 +77,7 @@ impl Machine {
             side: 0,
             clock_error_ms: 0,
             stuck: false,
+            closes_early_ms: 0,
             witness: NodeId(0),
             usage: Usage::default(),
             double_voters: BTreeSet::new(),
@@ -168,7 +171,8 @@ impl Machine {
                 if metered && to != self.node {
                     process.sending_us += self.usage.count(to, &message) / BYTES_PER_US;
                 }
-                all.push((process.sending_us, to, message));
+                let delay_us = self.lie.map_or(0, |lie| lie.delay_ms(&message)) * 1_000;
+                all.push((process.sending_us + delay_us, to, message));
             }
             self.process = Some(process);
         }
@@ -220,7 +224,11 @@ impl Machine {
         process.next_block_us += BLOCK_US;
         let Signer { incarnation, roster_version, .. } = process.signer;
         (!self.stuck).then(|| {
-            let block = self.log.close(Time(at_us / 1_000), incarnation, roster_version);
+            let block = self.log.close(
+                Time(at_us / 1_000 - self.closes_early_ms),
+                incarnation,
+                roster_version,
+            );
             self.extension.push(&block);
             self.pages.extend(block.pages);
             process.signer.sign(block.head)

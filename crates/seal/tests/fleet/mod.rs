@@ -78,6 +78,12 @@ impl Fleet {
         fleet
     }
 
+    pub fn healthy(nodes: u16, seed: u64) -> Self {
+        let mut fleet = Self::started(nodes, seed);
+        fleet.run_until(5_000, Self::is_healthy);
+        fleet
+    }
+
     pub fn now(&self) -> Time {
         Time(self.now_us / 1_000)
     }

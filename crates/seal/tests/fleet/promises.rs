@@ -11,6 +11,8 @@ use super::machine::{Machine, Send};
 
 #[derive(Default)]
 pub struct Promises {
+    /// Who has been seen to propose, until a test clears it.
+    pub proposers: Vec<NodeId>,
     /// By height: the seal, and when a notary first sent anything after having it.
     pub seals: BTreeMap<u64, (Arc<Seal>, Time)>,
     votes: BTreeMap<(NodeId, u64, u32, Phase), Hash>,
@@ -44,6 +46,9 @@ impl Promises {
         for (.., message) in sends.iter().filter(|_| machine.lie.is_none()) {
             match message {
                 Message::Vote(vote) => self.no_second_vote(vote.signer, vote.body),
+                Message::Propose(_) if self.proposers.last() != Some(&machine.node) => {
+                    self.proposers.push(machine.node);
+                }
                 // A leader's own vote shows only in its certificate.
                 Message::Quorum(phase, quorum)
                     if quorum.votes.signers().any(|n| n == machine.node) =>

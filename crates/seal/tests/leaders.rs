@@ -1,0 +1,129 @@
+//! Leaders that stall, and who comes after them.
+
+mod fleet;
+
+use std::collections::BTreeSet;
+
+use fleet::{Fleet, Lie};
+use inquest_roster::NodeId;
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+
+/// Just within the time for a proposal.
+const LATE_MS: u64 = 440;
+
+#[test]
+fn nodes_without_a_seat_take_over_and_nobody_is_passed_by() {
+    let mut fleet = Fleet::healthy(60, 1);
+    let mut leaders = BTreeSet::new();
+    for _ in 0..5 {
+        fleet.run(2_000);
+        let leader = fleet.leader();
+        leaders.insert(leader);
+        fleet.machine(leader).crash();
+        let height = fleet.promises.height();
+        fleet.run_until(2_500, |fleet| fleet.leader() != leader);
+        fleet.start(leader);
+        for (seal, _) in fleet.promises.seals.range(height..).map(|(_, entry)| entry) {
+            let mut others = seal.table.rows().filter(|row| row.head.signer != leader);
+            assert!(others.all(|row| row.head.body.closed >= seal.header.horizon));
+        }
+    }
+    assert!(leaders.difference(&fleet.notaries().into_iter().collect()).count() >= 2);
+    assert!(fleet.run(3_000) < 5_000);
+}
+
+#[test]
+fn notaries_alone_get_the_horizon_back() {
+    let mut fleet = Fleet::healthy(60, 2);
+    let first = fleet.leader();
+    fleet.run(2_000);
+    fleet.machine(first).crash();
+    fleet.run_until(3_000, |fleet| fleet.leader() != first);
+    fleet.machines.iter_mut().for_each(|machine| machine.crash());
+    fleet.run(12_000);
+    fleet.notaries().into_iter().for_each(|notary| fleet.start(notary));
+    fleet.run_until(6_000, |fleet| fleet.lag_ms() < 5_000);
+}
+
+#[test]
+fn a_leader_has_one_lot_whatever_it_seals() {
+    let lots = |seed| {
+        let mut fleet = Fleet::healthy(20, seed);
+        fleet.run(3_000);
+        let headers = fleet.promises.seals.values().map(|(seal, _)| &seal.header);
+        headers.map(|header| (header.leader, header.lot)).collect::<Vec<_>>()
+    };
+    let all: BTreeSet<_> = (0..4).flat_map(lots).collect();
+    let (leaders, lots): (BTreeSet<_>, BTreeSet<_>) = all.iter().copied().unzip();
+    assert_eq!((leaders.len(), lots.len()), (all.len(), all.len()));
+}
+
+#[test]
+fn a_leader_that_is_late_within_the_timeouts_is_replaced() {
+    let mut fleet = Fleet::healthy(20, 1);
+    let liar = fleet.leader();
+    for late_ms in [400, 650] {
+        fleet.machine(liar).lie = Some(Lie::Slow(late_ms));
+        fleet.run(3_000);
+    }
+    assert_eq!(fleet.leader(), liar);
+    assert!(fleet.run(15_000) < 10_000);
+    assert_ne!(fleet.leader(), liar);
+    assert!(fleet.run(5_000) < 2_500);
+}
+
+#[test]
+fn the_horizon_outlasts_a_turn_of_every_liar_in_a_small_fleet() {
+    let mut fleet = Fleet::healthy(59, 1);
+    fleet.promises.proposers.clear();
+    let mut liars = Vec::new();
+    let mut worst_ms = 0;
+    // Each liar is whoever proposes next.
+    while liars.len() < fleet.rosters.duties().max_liars() {
+        let next = fleet.promises.proposers.iter().find(|&node| !liars.contains(node)).copied();
+        fleet.promises.proposers.clear();
+        if let Some(liar) = next {
+            fleet.machine(liar).lie = Some(Lie::Stalls(LATE_MS));
+            liars.push(liar);
+        }
+        worst_ms = worst_ms.max(fleet.run(2));
+    }
+    assert!(worst_ms.max(fleet.run(8_000)) < 7_000);
+    assert!(liars.iter().all(|liar| fleet.promises.latest().header.passed_over.contains(liar)));
+}
+
+/// Prints figures for docs/seal.md. All liars are notaries, one of them leads, and all stall.
+#[test]
+#[ignore = "a measurement"]
+fn measure_runs_of_bad_leaders() {
+    let run = |seed| {
+        let mut fleet = Fleet::with_history(200, seed, 0);
+        fleet.change_roster(|roster| roster.program = seed.to_string());
+        fleet.start_all();
+        fleet.run_until(10_000, |fleet| fleet.is_healthy());
+        fleet.run(2_000);
+        let mut liars: Vec<NodeId> = fleet.notaries();
+        liars.shuffle(&mut fleet.rng);
+        liars.retain(|&notary| notary != fleet.leader());
+        liars.insert(0, fleet.leader());
+        liars.truncate(fleet.rosters.duties().max_liars());
+        liars.iter().for_each(|&liar| fleet.machine(liar).closes_early_ms = 2_400);
+        fleet.run(3_500);
+        liars.iter().for_each(|&liar| fleet.machine(liar).lie = Some(Lie::Stalls(LATE_MS)));
+        let mut worst_ms = fleet.run(2_000);
+        while liars.contains(&fleet.leader()) {
+            worst_ms = worst_ms.max(fleet.run(100));
+        }
+        worst_ms
+    };
+    let mut worst_ms: Vec<u64> = (0..200).into_par_iter().map(run).collect();
+    worst_ms.sort_unstable();
+    let over = |ms| worst_ms.iter().filter(|&&worst| worst > ms).count();
+    let (median, worst) = (worst_ms[100], worst_ms[199]);
+    println!(
+        "median {median} ms, worst {worst} ms; {} of 200 over 8 s, {} over 10 s",
+        over(8_000),
+        over(10_000)
+    );
+}
