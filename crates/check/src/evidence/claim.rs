@@ -108,6 +108,15 @@ impl Claim {
         }
     }
 
+    /// The accused's own statement that it holds against the log, if any.
+    pub(super) fn commitment(&self) -> Option<&Signed<Commitment>> {
+        match self {
+            Self::SentOtherwise { batch, .. } => Some(&batch.commitment),
+            Self::FalseAck { commitment } | Self::Unreached { commitment } => Some(commitment),
+            _ => None,
+        }
+    }
+
     pub(super) fn test(&self, view: &View) -> Read<Option<Fault>> {
         let (offence, finding) = match self.find(view) {
             Err(Unread::Malformed(flaw)) => (MALFORMED, Some(index::malformed(flaw))),

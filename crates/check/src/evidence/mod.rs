@@ -144,10 +144,15 @@ impl Evidence {
         }
     }
 
-    /// The roster version that lists the key under which the accused signed.
+    /// The roster version that lists the key under which the accused signed, or the older key
+    /// if there are two.
     pub fn roster_version(&self) -> u32 {
         match self {
-            Self::Log { head, .. } | Self::FalseReply { head, .. } => head.roster_version,
+            Self::Log { head, claim, .. } => {
+                let other = claim.commitment().map(|commitment| commitment.roster_version);
+                other.unwrap_or(u32::MAX).min(head.roster_version)
+            }
+            Self::FalseReply { head, .. } => head.roster_version,
             Self::TwoHeads(heads) => heads[0].roster_version,
             Self::TwoCommitments(commitments) => commitments[0].roster_version,
             Self::TwoVotes(votes) => votes[0].roster_version,

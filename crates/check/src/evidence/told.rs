@@ -109,9 +109,8 @@ pub(super) fn unreached(view: &View, commitment: &Signed<Commitment>) -> Found {
     Ok(Some(Finding::lie(deed, statements).between(commitment.incarnation, block.incarnation)))
 }
 
-/// Whether the log's owner signed the statement, with a key that it had not given up by this head.
+/// Whether a key of the log's owner signed the statement. If that key has been replaced, the
+/// evidence counts against it and not against the head's.
 fn own<T: Statement>(view: &View, statement: &Signed<T>) -> bool {
-    statement.signer == view.node()
-        && !view.cluster.key_was_replaced(statement, view.head.roster_version)
-        && statement.verify(view.cluster.rosters()).is_ok()
+    statement.signer == view.node() && statement.verify(view.cluster.rosters()).is_ok()
 }

@@ -74,8 +74,10 @@ impl Words<'_> {
             let (count, from, until, session) = (span.count, span.from, span.until, span.session);
             format!(" for {count} messages at positions {from}..{until} of session {session}")
         });
+        let is_former = self.0.key_was_replaced(commitment, self.0.roster().version);
+        let key = if is_former { ", under a key that has since been replaced" } else { "" };
         format!(
-            "{}'s commitment to {} of {time}{span}",
+            "{}'s commitment to {} of {time}{span}{key}",
             self.node(commitment.signer),
             self.node(to)
         )

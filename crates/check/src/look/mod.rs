@@ -82,6 +82,8 @@ pub enum Look {
     Arrival { message: Box<Message>, time: Time },
     /// How far the node had logged the messages of `peer`.
     Reached { peer: NodeId, before: Position },
+    /// The roster version that the node was under.
+    Version(Time),
 }
 
 /// How a node's beliefs are held against their senders. Either way the causes are proven.
@@ -115,6 +117,7 @@ pub(crate) enum Finding {
     Receipt(Box<Receipt>),
     Later(Option<Box<Changed>>),
     Kin(kin::Kin),
+    Version(u32),
     Effects(Effects),
     Proof(Option<Box<Evidence>>),
 }
@@ -266,6 +269,7 @@ impl Look {
             Self::Reached { peer, before } => {
                 Finding::Reached(view.link(*peer, *before)?.map(|link| link.cursor))
             }
+            Self::Version(time) => Finding::Version(sent::version_by(view, *time, *time)?),
             Self::Kin(family) => Finding::Kin(kin::Kin::read(view, family)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),

@@ -1,7 +1,7 @@
 //! A receiver's side of a disagreement: the sender's signature, or the lack of one.
 
 use inquest_log::{Batch, Cursor, Key, LinkKey, Read};
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Tuple;
 
 use super::first_that_holds;
@@ -14,6 +14,8 @@ pub(crate) enum Receipt {
     Signed {
         batch: Batch,
         sent_at: Position,
+        /// When the receiver logged it.
+        time: Time,
     },
     /// The receiver has no such signature, or ignored it.
     Offence(Claim),
@@ -36,7 +38,7 @@ impl Receipt {
                     && batch.commitment.body.time <= record.time
                     && batch.commitment.signer == message.tuple.peer() =>
             {
-                Ok(Self::Signed { batch, sent_at: message.sent_at })
+                Ok(Self::Signed { batch, sent_at: message.sent_at, time: record.time })
             }
             _ => Self::offence(view, [Claim::BadBatch { position: link.position }, unbatched]),
         }
@@ -119,7 +121,7 @@ impl Receipt {
                 return Self::of(view, later.position);
             }
         }
-        Ok(Self::Signed { batch, sent_at })
+        Ok(Self::Signed { batch, sent_at, time: view.log.record(position)?.time })
     }
 
     fn offence(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Self> {

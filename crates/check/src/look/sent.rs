@@ -51,7 +51,8 @@ impl Sent {
             sent.behind = !view.live(pattern, now)?.is_empty();
         }
         if let Some(peer) = pattern.peer().filter(|_| sent.behind) {
-            sent.roster_version = version_a_hold_before(view, time, now)?;
+            let hold_ms = view.cluster.longest_hold_ms(view.head.roster_version);
+            sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
             for key in [LinkKey::Incoming, LinkKey::Acks] {
                 let Some(version) = view.log.version(&key.of(peer), now)? else { continue };
                 if let Entry::Batch(ack) | Entry::Ack(ack) =
@@ -65,15 +66,15 @@ impl Sent {
     }
 }
 
-/// The roster version of the last block that closed a hold time before `time`, where the log is at
-/// `now`. If that block may be lost, the version of `now` has to do.
-fn version_a_hold_before(view: &View, time: Time, now: Position) -> Read<u32> {
-    let version_before =
-        |end: Position| Ok(view.log.block_at(end.saturating_sub(1))?.roster_version);
-    let (version, time) = (version_before(now)?, time.min(view.head.body.closed));
-    let held_from = time.minus_ms(view.cluster.longest_hold_ms(version));
-    if version == 0 || view.log.loss_before(time)?.is_some_and(|loss| held_from <= loss) {
-        return Ok(version);
+/// The roster version of the last block that closed before `time`. If the log was lost between
+/// then and `now`, that of the first block since has to do.
+pub(super) fn version_by(view: &View, time: Time, now: Time) -> Read<u32> {
+    let (log, closed) = (&view.log, view.head.body.closed);
+    if view.head.roster_version == 0 || closed < time {
+        return Ok(view.head.roster_version);
     }
-    version_before(view.block_by_time(held_from)?.start)
+    let loss = log.loss_before(now.min(closed))?;
+    let block = log.block_by_time(loss.map_or(time, |loss| time.max(loss.plus_ms(1))))?;
+    let is_first = block.number == 0 || loss == Some(block.opened);
+    Ok(if is_first { block } else { log.block(block.number - 1)? }.roster_version)
 }

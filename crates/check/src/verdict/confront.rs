@@ -3,8 +3,8 @@
 //! A disagreement is settled by the sender's signature. If the receiver holds one for what it
 //! logged, the sender's log is false; if not, the receiver's is.
 
-use inquest_log::{Batch, Cursor, Key, Message};
-use inquest_roster::{NodeId, Position};
+use inquest_log::{Batch, Commitment, Cursor, Key, Message};
+use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Pattern, Tuple};
 
 use super::graph::{Graph, Trust};
@@ -70,7 +70,12 @@ impl<'w> Graph<'w> {
             return Err(unsettled());
         };
         match &**receipt {
-            Receipt::Signed { batch, sent_at } => Ok((batch, *sent_at)),
+            Receipt::Signed { batch, time, .. }
+                if self.is_void(&batch.commitment, *time, under) =>
+            {
+                Err(self.old_key(batch.commitment.signer))
+            }
+            Receipt::Signed { batch, sent_at, .. } => Ok((batch, *sent_at)),
             Receipt::Offence(claim) => Err(self.convict(node, claim, under)),
             Receipt::Unsettled => Err(unsettled()),
         }
@@ -110,15 +115,29 @@ impl<'w> Graph<'w> {
         ];
         // The peer's fault clears the node only if the node kept to what the peer signed for it.
         let signed = batch.commitment.body.sent.is_some_and(|span| span.session == cursor.session);
-        let version = self.cluster.roster().version;
         match self.prove(peer, against_peer, under) {
             Some(_) if signed => Trust::Verified,
-            None if self.cluster.key_was_replaced(&batch.commitment, version) => self.old_key(peer),
             _ => unsettled,
         }
     }
 
-    pub fn old_key(&self, peer: NodeId) -> Trust {
+    /// Whether its signer had moved to another key by `logged`, when its peer logged it. What a
+    /// peer logged earlier goes on counting, so that replacing a key does not change the past.
+    fn is_void(
+        &mut self,
+        commitment: &Signed<Commitment>,
+        logged: Time,
+        under: Option<usize>,
+    ) -> bool {
+        let cluster = self.cluster;
+        cluster.key_was_replaced(commitment, cluster.roster().version)
+            && match self.look(commitment.signer, Look::Version(logged), under) {
+                Some(&Finding::Version(then)) => cluster.key_was_replaced(commitment, then),
+                _ => true,
+            }
+    }
+
+    fn old_key(&self, peer: NodeId) -> Trust {
         Trust::unverified(format!(
             "only a key that {} has replaced vouches for it",
             self.name(peer)
@@ -209,7 +228,10 @@ impl<'w> Graph<'w> {
             let further =
                 held.is_some_and(|held| (acked.session, acked.until) > (held.session, held.until));
             let earlier = ack.body.position <= heard.before;
-            if !(further || held.is_none()) || !(earlier || ack.body.time < heard.time) {
+            if !(further || held.is_none())
+                || !(earlier || ack.body.time < heard.time)
+                || self.is_void(ack, heard.time, under)
+            {
                 continue;
             }
             let commitment = Box::new(ack.clone());

@@ -113,10 +113,6 @@ impl<'w> Graph<'w> {
             }
             return Some(vertex);
         }
-        if self.cluster.key_was_replaced(&batch.commitment, self.cluster.roster().version) {
-            let trust = self.old_key(peer);
-            self.vertices[at].trust.lower_to(trust);
-        }
         if logged.is_err() && !is_past_end {
             return None;
         }

@@ -6,7 +6,7 @@ use inquest_check::{
     Answer, Content, Proof, Rejected, Remark, Row, Seal, Subject, Walk, check_file, save_answer,
     serve,
 };
-use inquest_log::{Head, Message};
+use inquest_log::{Batch, Head, Message};
 use inquest_roster::{Member, Signed, Signer, Standing};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key, operator};
@@ -66,19 +66,23 @@ fn former_notaries_speak_neither_for_a_correct_node_nor_for_a_later_roster() {
 }
 
 /// Gives `r-0` a new key, and returns the old one.
-fn rotated(links: &[(usize, usize, u32)]) -> (Stage, Signer) {
-    let mut stage = Stage::new(links);
+fn rotate(stage: &mut Stage) -> Signer {
     let stolen = stage.nodes[0].signer.clone();
     stage.amend(|roster| roster.nodes[0].key = key(50).public());
     stage.nodes[0].signer.key = key(50);
     stage.nodes.iter_mut().for_each(|node| node.signer.roster_version = 1);
     stage.wait(1);
+    stolen
+}
+
+fn rotated(links: &[(usize, usize, u32)]) -> (Stage, Signer) {
+    let mut stage = Stage::new(links);
+    let stolen = rotate(&mut stage);
     (stage, stolen)
 }
 
-#[test]
-fn a_replaced_key_does_not_frame_its_node() {
-    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+/// A batch for `r-1` with an offer that `r-0` has not logged, under its key or a stolen one.
+fn unlogged_offer(stage: &mut Stage, stolen: Option<&Signer>) -> Batch {
     stage.open(0, 1);
     stage.flush(0);
     let mut forged = stage.batch(0, 1);
@@ -86,12 +90,34 @@ fn a_replaced_key_does_not_frame_its_node() {
     let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 0, [r-0])"));
     forged.messages = vec![Message { tuple, present: true, sent_at: span.until - 1 }];
     (span.count, span.hash) = (1, Message::hash_all(&forged.messages));
-    forged.commitment = stolen.sign(forged.commitment.body);
+    forged.commitment = stolen.unwrap_or(&stage.nodes[0].signer).sign(forged.commitment.body);
+    forged
+}
+
+#[test]
+fn a_replaced_key_does_not_frame_its_node() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+    let forged = unlogged_offer(&mut stage, Some(&stolen));
     stage.accept(1, &forged);
     stage.close(1_000);
     let answer = stage.why_event(1, stage.held(1, "advert(r-0)"));
     assert!(answer.faults.is_empty(), "{:?}", answer.named());
     assert_eq!(answer.vertex(1, Kind::Receive).status, Status::Unverified);
+}
+
+#[test]
+fn replacing_a_liars_key_does_not_change_an_older_answer() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    let batch = unlogged_offer(&mut stage, None);
+    stage.accept(1, &batch);
+    stage.close(1_000);
+    let question = stage.question(Subject::Event { node: id(1), position: stage.held(1, ROUTE) });
+    let before = stage.walk(question.clone()).1;
+    rotate(&mut stage);
+    let after = stage.walk(question).1;
+    assert_eq!(after.answer.named(), ["r-0 sent-otherwise"]);
+    assert_eq!(before.answer.vertices, after.answer.vertices);
+    assert_eq!(after.evidence[0].roster_version(), 0, "it counts against the old key only");
 }
 
 #[test]
