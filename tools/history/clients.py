@@ -9,11 +9,12 @@ import itertools
 import random
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from typing import TypeVar
 
 from .product import Product
 from .record import SETTLE, TOO_OLD, Call, Json, Setup, rfc3339
@@ -28,8 +29,10 @@ CENSUS_PHASES_S = (7, 11)
 RETRY_AFTER_S = 15
 #: The last audit of every node covers the run, or this much of its end.
 LAST_AUDIT_S = 120
+LAST_CLIENTS = 8
 
 Question = tuple[str, Json]
+T = TypeVar("T")
 
 
 @dataclass
@@ -53,6 +56,8 @@ class Clients:
         self.asked: list[Question] = []
         #: The questions that failed or lack a correct node's log, and when each was last asked.
         self.open: dict[str, tuple[float, Question]] = {}
+        #: How often a question has been told that asking again will not help.
+        self.tries: Counter[str] = Counter()
         self.named: set[tuple[str, str]] = set()
         #: The nodes that were lately overdue, which audits favour.
         self.troubled: deque[str] = deque(maxlen=50)
@@ -83,28 +88,25 @@ class Clients:
         """Once all is healed: reads back every write, fills every gap and audits every node."""
         end = time.time()
         window = self._since_start(end)
-        again = self.random.sample(self.asked, min(len(self.asked), 100))
-        questions = [question for _, question in self.open.values()] + again
+        ledgers = [{"node": node, **window} for node in self.setup.nodes]
         for row in self.product.call("status", {}).reply.get("nodes", []):
             if window["from"] < (row["sealed_until"] or "") < rfc3339(end - RETRY_AFTER_S):
-                past = {**window, "to": row["sealed_until"]}
-                questions.append(("history", {"node": row["name"], "tuple": LEDGER, **past}))
-        for node in self.setup.nodes:
-            questions.append(("history", {"node": node, "tuple": LEDGER, **window}))
-            questions.append(("get", {"node": node, "tuple": "originate(_)", **_at(end)}))
+                ledgers.append({"node": row["name"], **window, "to": row["sealed_until"]})
+        _at_once(self._ask, [("history", {**one, "tuple": LEDGER}) for one in ledgers])
+        done = Call(SETTLE, window, self.product.machine, end, time.time(), 0)
+        self.product.recorder.call(done)
+
         instant = next(t for t in itertools.count(int(end) - 4) if _is_census(t))
         time.sleep(max(0, instant - time.time()))
-        questions += _census(instant)
-        jobs = [partial(self._ask, question) for question in questions]
+        state = {"tuple": "originate(_)", **_at(end)}
+        questions = _census(instant) + [("get", {"node": n, **state}) for n in self.setup.nodes]
+        questions += [question for _, question in self.open.values()]
+        _at_once(self._ask, questions + self.random.sample(self.asked, min(len(self.asked), 100)))
         window = {**window, "from": max(window["from"], rfc3339(end - LAST_AUDIT_S))}
-        for node in self.setup.nodes:
-            jobs.append(partial(self.product.call, "audit", {"node": node, **window}, save=True))
-        with ThreadPoolExecutor(4) as pool:
-            list(pool.map(lambda job: job(), jobs))
+        audits = [{"node": node, **window} for node in self.setup.nodes]
+        _at_once(partial(self.product.call, "audit", save=True), audits)
         self._watch()
         self.product.call("faults", {}, save=True)
-        done = Call(SETTLE, self._since_start(end), self.product.machine, end, time.time(), 0)
-        self.product.recorder.call(done)
 
     def _since_start(self, end: float) -> Json:
         since = max(self.setup.started, end - self.setup.retention_s / 2)
@@ -217,11 +219,18 @@ class Clients:
             call = self.product.call(*question, save=self.random.random() < 0.45, relayed=relayed)
         gaps = [gap for gap in call.reply.get("missing", []) if gap["node"] not in self.setup.liars]
         with self.lock:
-            if call.code == TOO_OLD or (call.reply and not gaps):
+            for_good = call.reply and not any(gap["retry"] for gap in gaps)
+            self.tries[call.question] += bool(for_good)
+            if call.code == TOO_OLD or (for_good and (not gaps or self.tries[call.question] > 2)):
                 self.open.pop(call.question, None)
             else:
                 self.open[call.question] = (call.end, question)
         return call
+
+
+def _at_once(job: Callable[[T], object], inputs: list[T]) -> None:
+    with ThreadPoolExecutor(LAST_CLIENTS) as pool:
+        list(pool.map(job, inputs))
 
 
 def _at(instant: float) -> Json:

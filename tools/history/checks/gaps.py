@@ -11,11 +11,19 @@ from .blame import HIDING
 
 
 def gaps_fill_after_healing(history: History) -> Findings:
-    """Once nothing has changed for 20 s, each gap is one that cannot be helped."""
+    """Once nothing has changed for 20 s, each gap is one that cannot be helped.
+
+    So is one that calls itself permanent, at any time, unless its node is in quarantine.
+    """
     timeline = Timeline(history)
     for call in history.of(*QUESTIONS, "audit"):
-        if call.reply and not timeline.changing(call.start - RECOVERY_S, call.end):
-            gaps = [gap for gap in call.reply["missing"] if not _may_stay(gap, call, timeline)]
+        faults = timeline.changing(call.start - RECOVERY_S, call.end)
+        gaps = call.reply.get("missing", [])
+        if faults:
+            barred = timeline.struck({"quarantine"}, call.end, call.start - RECOVERY_S)
+            gaps = [gap for gap in gaps if gap.get("retry") is False and gap["node"] not in barred]
+        if call.reply and (gaps or not faults):
+            gaps = [gap for gap in gaps if not _may_stay(gap, call, timeline)]
             yield f"[{call}] still lacks {gaps[0]}" if gaps else None
 
 

@@ -276,6 +276,10 @@ class JudgeTest(unittest.TestCase):
             with mock.patch.dict(fields, {name: wrong}):
                 self.caught_by("gaps_fill_after_healing")
 
+    def test_a_gap_for_good_needs_a_culprit_even_during_a_fault(self) -> None:
+        self.calls["partial"].reply["missing"][0]["retry"] = False
+        self.caught_by("gaps_fill_after_healing")
+
     def test_a_gap_may_stay_at_a_liar_only_if_it_hides_its_log(self) -> None:
         self.calls["partial"].start = self.calls["partial"].end = 161
         self.calls["partial"].reply["missing"] = [{**GAP, "node": "r-7"}]
