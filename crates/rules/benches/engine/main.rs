@@ -2,6 +2,8 @@
 //!
 //! Tuples are built beforehand, so the figures cover only the engine's own calls.
 
+mod fleet;
+
 use std::alloc::System;
 use std::sync::Arc;
 use std::time::Instant;
@@ -26,7 +28,10 @@ type Change = (Tuple, bool);
 fn main() {
     let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     println!("workload                  events  ns/event  allocations/event  live keys  bytes/key");
-    let workloads: [(_, fn()); 5] = [
+    let workloads: [(_, fn()); 8] = [
+        ("fleet", || fleet::run("fleet", 4, 20)),
+        ("fleet-routes", || fleet::run("fleet: routes", 4, 0)),
+        ("fleet-jobs", || fleet::run("fleet: jobs", 0, 20)),
         ("churn", || churn("churn", 8, 10_000, 2_000_000)),
         ("hub", || churn("hub", 600, 500, 1_000_000)),
         ("flap", flap),
@@ -57,6 +62,8 @@ fn flap() {
     let link = bench.tuple("link", &[Value::Node(NodeId(1)), Value::Int(1)]);
     bench.measure("flap: down", &[(link.key_only(), false)]);
     bench.measure("flap: up", &[(link, true)]);
+    let records = bench.records();
+    bench.report("flap: restore", |bench| bench.restored(&records).live_keys() as u64);
 }
 
 /// A coordinator places 50,000 tasks on 300 workers, each reading two others, and hears them finish.
@@ -110,6 +117,16 @@ fn check() {
         let keys = derived.iter().filter_map(|event| program.pattern_of_key(event.tuple.key()));
         keys.filter(|key| program.evaluate(ME, key, &mut bench.engine).is_ok()).count() as u64
     });
+}
+
+/// Gives a change to an engine whose events from position `first` on are in `out`.
+fn take(engine: &mut Engine, first: u64, (tuple, present): &Change, out: &mut Vec<Event>) {
+    let (at, tuple) = (first + out.len() as u64, tuple.clone());
+    match engine.program().table(tuple.table()).unwrap().kind {
+        Kind::Input => engine.input(at, tuple, *present, out).unwrap(),
+        Kind::Choice => engine.choose(at, tuple, *present, out).unwrap(),
+        _ => engine.receive(at, tuple, *present, 0, out),
+    }
 }
 
 struct Bench {
@@ -173,16 +190,11 @@ impl Bench {
     fn run(&mut self, changes: &[Change], mut log: impl FnMut(Event)) {
         let Self { engine, position, out, .. } = self;
         for tick in changes.chunks(CHANGES_A_TICK) {
-            for (index, (tuple, present)) in tick.iter().enumerate() {
+            for (index, change) in tick.iter().enumerate() {
                 if index % PREFETCHED_KEYS == 0 {
                     engine.expect(tick[index..].iter().take(PREFETCHED_KEYS).map(|it| &it.0));
                 }
-                let (at, tuple) = (*position + out.len() as u64, tuple.clone());
-                match engine.program().table(tuple.table()).unwrap().kind {
-                    Kind::Input => engine.input(at, tuple, *present, out).unwrap(),
-                    Kind::Choice => engine.choose(at, tuple, *present, out).unwrap(),
-                    _ => engine.receive(at, tuple, *present, 0, out),
-                }
+                take(engine, *position, change, out);
             }
             engine.flush(*position + out.len() as u64, out);
             *position += out.len() as u64;
@@ -214,24 +226,32 @@ impl Bench {
 
     /// The size of an engine with the same tuples.
     fn bytes_held(&self) -> usize {
-        let mut copy = Engine::new(self.engine.program().clone(), ME);
-        let region = Region::new(ALLOCATOR);
-        for table in self.engine.program().tables() {
-            let all = self.engine.program().pattern(table.id, &[]).unwrap();
-            for (at, tuple) in [all.outgoing(), all].iter().flat_map(|it| self.engine.select(it)) {
-                let support = [at, at].into_iter().collect();
+        let (records, region) = (self.records(), Region::new(ALLOCATOR));
+        let _copy = self.restored(&records);
+        region.change().bytes_allocated - region.change().bytes_deallocated
+    }
+
+    /// A record for each live tuple, in key order as in a snapshot.
+    fn records(&self) -> Vec<(u64, Event)> {
+        let (program, mut records) = (self.engine.program(), Vec::new());
+        for table in program.tables() {
+            let all = program.pattern(table.id, &[]).unwrap();
+            let sent = (table.kind == Kind::Message).then(|| all.outgoing());
+            for (at, tuple) in [all].iter().chain(&sent).flat_map(|it| self.engine.select(it)) {
+                let (rule, support) = (inquest_rules::RuleId(0), [at, at].into_iter().collect());
                 let cause = match table.kind == Kind::Derived || tuple.is_outgoing() {
-                    true => Cause::Rule {
-                        rule: inquest_rules::RuleId(0),
-                        trigger: at,
-                        support,
-                        replaces: None,
-                    },
+                    true => Cause::Rule { rule, trigger: at, support, replaces: None },
                     false => Cause::Input,
                 };
-                copy.restore(at, &Event { tuple, present: true, cause });
+                records.push((at, Event { tuple, present: true, cause }));
             }
         }
-        region.change().bytes_allocated - region.change().bytes_deallocated
+        records
+    }
+
+    fn restored(&self, records: &[(u64, Event)]) -> Engine {
+        let mut copy = Engine::new(self.engine.program().clone(), ME);
+        records.iter().for_each(|(at, event)| copy.restore(*at, event));
+        copy
     }
 }
