@@ -114,6 +114,23 @@ impl Short {
         }
     }
 
+    /// Appends the first `len` of eight bytes. It copies all eight, which takes no branch on `len`.
+    #[inline(always)]
+    pub fn append_leading(&mut self, eight: [u8; 8], len: usize) {
+        match &mut self.0 {
+            Kept::Inline(old, bytes) if usize::from(*old) + 8 <= INLINE_BYTES => {
+                bytes[usize::from(*old)..][..8].copy_from_slice(&eight);
+                *old += len.min(8) as u8;
+            }
+            _ => self.append_near_end(&eight[..len.min(8)]),
+        }
+    }
+
+    #[inline(never)]
+    fn append_near_end(&mut self, more: &[u8]) {
+        self.append(more);
+    }
+
     #[inline(never)]
     fn append_on_heap(&mut self, more: &[u8]) {
         if let Kept::Heap(bytes) = &mut self.0 {
@@ -251,6 +268,9 @@ mod tests {
             let mut grown = Short::from(front);
             grown.append(back);
             assert_eq!((&*grown, &*Short::joined(front, back)), (&whole[..], &whole[..]));
+            let mut longer = grown.clone();
+            longer.append_leading([7; 8], front.len() % 9);
+            assert_eq!(*longer, [&whole[..], &[7; 8][..front.len() % 9]].concat());
             assert_eq!(crate::encode(&grown), crate::encode(&whole));
             assert_eq!(crate::decode(&crate::encode(&whole)), Ok(grown.clone()));
             let json = serde_json::to_string(&grown).unwrap();

@@ -9,9 +9,8 @@ use inquest_roster::{NodeId, Position};
 
 use crate::expr::Env;
 use crate::plan::{Goal, Probe, Start};
-use crate::row::Row;
 use crate::rule::Rule;
-use crate::solve::{Rows, Scratch, Solver, Source};
+use crate::solve::{Row, Rows, Scratch, Solver, Source};
 use crate::{Derivation, Kind, Pattern, Program, Tuple};
 
 /// When an `every` ranges over more rows than this, their partners are listed in one lookup.
@@ -217,6 +216,8 @@ impl<F: Facts> Source for Reader<'_, F> {
 
 impl Rows for Listed {
     fn next_row(&mut self) -> Option<Row<'_>> {
-        self.unread.next().map(|at| Row::of(self.listing[at].0, &self.listing[at].1))
+        self.unread
+            .next()
+            .map(|at| Row { position: self.listing[at].0, tuple: &self.listing[at].1 })
     }
 }

@@ -186,28 +186,34 @@ impl Function {
         }
         let a = arguments.first()?.eval(env)?;
         let b = arguments.get(1).map_or(Some(a), |argument| argument.eval(env))?;
-        let mut arithmetic = |operation: fn(u64, u64) -> Option<u64>| {
-            let number = operation(read_int(env.at(a)), read_int(env.at(b)))?;
-            Some(env.push_int(number))
-        };
         let has_nodes = a.end - a.start > 1;
         match self {
-            Self::Add => arithmetic(u64::checked_add),
-            Self::Subtract => arithmetic(u64::checked_sub),
-            Self::Multiply => arithmetic(u64::checked_mul),
-            Self::Divide => arithmetic(u64::checked_div),
-            Self::Remainder => arithmetic(u64::checked_rem),
             Self::Min => Some(if env.at(a) <= env.at(b) { a } else { b }),
             Self::Max => Some(if env.at(a) >= env.at(b) { a } else { b }),
             Self::Len => Some(env.push_int(u64::from(*env.at(a).first()?))),
             Self::First => has_nodes.then(|| Span { start: a.start + 1, end: a.start + 3 }),
             Self::Last => has_nodes.then(|| Span { start: a.end - 2, end: a.end }),
             Self::List | Self::Concat => env.push_path(&[a.nodes(), b.nodes()]),
+            _ => Some(env.push_int(self.calculate(read_int(env.at(a)), read_int(env.at(b)))?)),
+        }
+    }
+
+    /// For the functions from two ints to an int.
+    #[inline]
+    pub fn calculate(self, a: u64, b: u64) -> Option<u64> {
+        match self {
+            Self::Add => a.checked_add(b),
+            Self::Subtract => a.checked_sub(b),
+            Self::Multiply => a.checked_mul(b),
+            Self::Divide => a.checked_div(b),
+            Self::Remainder => a.checked_rem(b),
+            _ => None,
         }
     }
 }
 
 impl Relation {
+    #[inline]
     pub fn holds(self, left: &[u8], right: &[u8]) -> bool {
         match self {
             Self::Order(Ordering::Equal) => same(left, right),

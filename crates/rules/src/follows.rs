@@ -6,9 +6,8 @@ use smallvec::SmallVec;
 
 use crate::expr::Env;
 use crate::plan::Probe;
-use crate::row::Row;
 use crate::rule::Role;
-use crate::solve::{Rows, Scratch, Solver, Source};
+use crate::solve::{Row, Rows, Scratch, Solver, Source};
 use crate::{Cause, Event, Invalid, Kind, MAX_SUPPORT, Pattern, Program, RuleId, Tuple};
 
 /// Why no correct node would have logged an event.
@@ -281,6 +280,6 @@ impl Source for Cited<'_> {
 
 impl Rows for std::slice::Iter<'_, Record<'_>> {
     fn next_row(&mut self) -> Option<Row<'_>> {
-        self.next().map(|&(at, tuple)| Row::of(at, tuple))
+        self.next().map(|&(position, tuple)| Row { position, tuple })
     }
 }

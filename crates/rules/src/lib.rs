@@ -2,8 +2,8 @@
 //!
 //! A [`Program`] is parsed once. An [`Engine`] runs it bottom-up and emits [`Event`]s. A checker
 //! runs it top-down on somebody else's state, with [`Program::evaluate`], [`Program::follows`] and
-//! [`Program::obstacles`]. Both directions use one solver and differ only in the order of joins and
-//! in where rows come from, because a disagreement between them would convict a correct node.
+//! [`Program::obstacles`]. The two directions share plans, and the tests compare them on random
+//! programs, because a disagreement between them would convict a correct node.
 
 mod compile;
 mod engine;
@@ -15,7 +15,6 @@ mod obstacles;
 mod pattern;
 mod plan;
 mod program;
-mod row;
 mod rule;
 mod solve;
 mod syntax;

@@ -6,10 +6,9 @@ use std::cmp::Reverse;
 
 use inquest_roster::short::same;
 
-use crate::Type;
 use crate::expr::{Env, Slot, Slots};
-use crate::row::Row;
 use crate::rule::{Atom, Body, Check};
+use crate::{Tuple, Type};
 
 pub(crate) type Plan = Vec<Step>;
 
@@ -34,11 +33,12 @@ pub(crate) struct Probe {
     /// The columns by which the engine finds the rows: the given part of the key or, if there is
     /// none, the given values of a table that is not a message.
     pub index: u32,
-    ops: Vec<(Type, Op)>,
+    ops: Vec<(Type, Term)>,
 }
 
+/// What a probe does with a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Op {
+pub(crate) enum Term {
     Skip,
     Bind(Slot),
     Compare(Slot),
@@ -84,16 +84,25 @@ impl Probe {
             given
         };
         let mut op = |slot: Option<Slot>| match slot {
-            None => Op::Skip,
-            Some(slot) if bound >> slot & 1 == 1 => Op::Compare(slot),
+            None => Term::Skip,
+            Some(slot) if bound >> slot & 1 == 1 => Term::Compare(slot),
             Some(slot) => {
                 bound |= 1 << slot;
-                Op::Bind(slot)
+                Term::Bind(slot)
             }
         };
         let mut ops: Vec<_> = atom.terms.iter().map(|&(ty, slot)| (ty, op(slot))).collect();
-        while ops.pop_if(|(_, op)| *op == Op::Skip).is_some() {}
+        while ops.pop_if(|(_, op)| *op == Term::Skip).is_some() {}
         Self { atom: atom.clone(), place, given, index, ops }
+    }
+
+    /// In stored order. Those left off the end are skipped.
+    pub fn terms(&self) -> impl Iterator<Item = Term> {
+        self.ops.iter().map(|&(_, term)| term)
+    }
+
+    pub fn binds(&self, slot: Slot) -> bool {
+        self.terms().any(|term| term == Term::Bind(slot))
     }
 
     /// Whether the whole key is given.
@@ -103,21 +112,21 @@ impl Probe {
 
     /// Whether every row under the index matches.
     pub fn takes_whole_group(&self) -> bool {
-        let compared = self.ops.iter().filter(|(_, op)| matches!(op, Op::Compare(_))).count();
+        let compared = self.ops.iter().filter(|(_, op)| matches!(op, Term::Compare(_))).count();
         compared == self.index.count_ones() as usize
     }
 
-    /// Whether `row` matches. If so, the atom's other variables are bound.
+    /// Whether `tuple` matches. If so, the atom's other variables are bound.
     #[inline]
-    pub fn unify(&self, row: Row, env: &mut Env) -> bool {
-        let mut columns = row.columns();
+    pub fn unify(&self, tuple: &Tuple, env: &mut Env) -> bool {
+        let mut columns = tuple.columns();
         for &(ty, op) in &self.ops {
-            let Some(bytes) = columns.take(ty) else { return false };
+            let Some(bytes) = ty.take(&mut columns) else { return false };
             match op {
-                Op::Skip => {}
-                Op::Bind(slot) => env.bind(slot, bytes),
-                Op::Compare(slot) if same(env.get(slot), bytes) => {}
-                Op::Compare(_) => return false,
+                Term::Skip => {}
+                Term::Bind(slot) => env.bind(slot, bytes),
+                Term::Compare(slot) if same(env.get(slot), bytes) => {}
+                Term::Compare(_) => return false,
             }
         }
         true

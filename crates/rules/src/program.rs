@@ -178,7 +178,7 @@ fn encode(ty: Type, value: &Value) -> Result<Vec<u8>, Invalid> {
 
 fn validate_columns(types: &[Type], mut rest: &[u8]) -> Result<(), Invalid> {
     for &ty in types {
-        if !ty.admits(ty.take(&mut rest).ok_or(Invalid::Columns)?) {
+        if !ty.is_canonical(ty.take(&mut rest).ok_or(Invalid::Columns)?) {
             return Err(Invalid::Value(ty));
         }
     }

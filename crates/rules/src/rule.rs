@@ -210,15 +210,6 @@ impl Atom {
         }
     }
 
-    /// The key of a head whose key's slots are bound.
-    #[inline]
-    pub fn key(&self, env: &Env) -> Tuple {
-        let mut bytes = Short::new();
-        self.project(self.key_mask(), env, &mut bytes);
-        let key_len = bytes.len();
-        Tuple::from_parts(bytes, key_len)
-    }
-
     /// The tuple of a head whose slots are all bound.
     pub fn tuple(&self, env: &Env) -> Tuple {
         let mut bytes = Short::new();

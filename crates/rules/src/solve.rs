@@ -1,22 +1,15 @@
-//! Runs a plan over some rows. This is the only place that says what a rule means.
+//! Runs a plan over rows of bytes, for a checker. This is the definition of what a rule means; the
+//! engine's [machine](crate::engine) is tested against it.
 
-use std::hash::BuildHasher;
-
-use foldhash::HashMap;
-use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position};
+use smallvec::SmallVec;
 
 use crate::expr::Env;
 use crate::plan::{Probe, Step};
-use crate::row::Row;
 use crate::rule::{Check, Rule};
 use crate::{Derivation, MAX_SUPPORT, Support, Tuple};
 
-/// In a group larger than this, `every` remembers what it found missing.
-const SMALL_GROUP: usize = 32;
-const MAX_REMEMBERED_GROUPS: usize = 4096;
-
-/// Where rows come from: the engine's tables, a log, or the records that an event cites.
+/// Where rows come from: a log, or the records that an event cites.
 pub(crate) trait Source {
     type Rows<'a>: Rows
     where
@@ -24,16 +17,6 @@ pub(crate) trait Source {
 
     /// Valid tuples of the probe's table, in any order, among them all that match.
     fn rows(&self, probe: &Probe, env: &Env) -> Self::Rows<'_>;
-
-    /// How many rows have the probe's index columns, if that is known without reading them.
-    fn size(&self, _probe: &Probe, _env: &Env) -> Option<Size> {
-        None
-    }
-
-    /// The row under a key. Only a source that knows sizes is asked.
-    fn get(&self, _key: &[u8]) -> Option<Row<'_>> {
-        None
-    }
 
     /// Says that `has` is about to be looked up for each of `rows`.
     fn expect(&self, _rows: &Probe, _has: &Probe, _rule: &Rule, _env: &Env) {}
@@ -43,9 +26,11 @@ pub(crate) trait Rows {
     fn next_row(&mut self) -> Option<Row<'_>>;
 }
 
-pub(crate) struct Size {
-    pub rows: usize,
-    pub is_exact: bool,
+/// A live tuple, wherever it is kept.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub position: Position,
+    pub tuple: &'a Tuple,
 }
 
 /// Memory that outlasts one solution. It never affects a result.
@@ -53,10 +38,7 @@ pub(crate) struct Size {
 pub(crate) struct Scratch {
     pub env: Env,
     /// The record of each plain atom, or `UNMATCHED`.
-    matched: Vec<Position>,
-    /// For large groups, the keys that failed an `every` when it last ran. While one of them
-    /// still fails there is no need to read the group, so filling it takes linear time.
-    suspects: HashMap<u64, Vec<Tuple>>,
+    matched: SmallVec<[Position; 4]>,
 }
 
 const UNMATCHED: Position = Position::MAX;
@@ -81,7 +63,7 @@ impl<'a, S: Source> Solver<'a, S> {
         Self { rule, source, scratch }
     }
 
-    pub fn set_matched(&mut self, place: usize, position: Position) {
+    fn set_matched(&mut self, place: usize, position: Position) {
         self.scratch.matched[place] = position;
     }
 
@@ -99,11 +81,6 @@ impl<'a, S: Source> Solver<'a, S> {
         self.descend(plan, MAX_SUPPORT - self.rule.body.atoms.len(), ended);
     }
 
-    /// The part of a solution's support that tells it from the rule's other solutions.
-    pub fn plain_support(&self) -> &[Position] {
-        &self.scratch.matched
-    }
-
     /// The records matched so far on a branch that failed.
     pub fn partial_support(&self) -> Support {
         self.scratch.matched.iter().copied().filter(|&position| position != UNMATCHED).collect()
@@ -111,10 +88,6 @@ impl<'a, S: Source> Solver<'a, S> {
 
     pub fn head(&self) -> Tuple {
         self.rule.head.tuple(&self.scratch.env)
-    }
-
-    pub fn head_key(&self) -> Tuple {
-        self.rule.head.key(&self.scratch.env)
     }
 
     pub fn derivation(&mut self) -> Derivation {
@@ -132,7 +105,7 @@ impl<'a, S: Source> Solver<'a, S> {
             let mut gathered = Vec::new();
             self.each(rows, |solver, row| {
                 let partner = has.and_then(|has| solver.first(has));
-                gathered.push((row.key(), row.position, partner));
+                gathered.push((row.tuple.key_only(), row.position, partner));
                 true
             });
             gathered.sort_unstable_by(|a, b| a.0.key().cmp(b.0.key()));
@@ -151,7 +124,7 @@ impl<'a, S: Source> Solver<'a, S> {
         let source = self.source;
         let mut rows = source.rows(probe, &self.scratch.env);
         while let Some(row) = rows.next_row() {
-            let go_on = !probe.unify(row, &mut self.scratch.env) || visit(self, row);
+            let go_on = !probe.unify(row.tuple, &mut self.scratch.env) || visit(self, row);
             self.scratch.env.cut(height);
             if !go_on {
                 break;
@@ -221,11 +194,6 @@ impl<'a, S: Source> Solver<'a, S> {
     }
 
     pub fn count(&mut self, rows: &Probe) -> usize {
-        if rows.takes_whole_group()
-            && let Some(Size { rows, is_exact: true }) = self.source.size(rows, &self.scratch.env)
-        {
-            return rows;
-        }
         let mut count = 0;
         self.each(rows, |_, _| {
             count += 1;
@@ -236,46 +204,13 @@ impl<'a, S: Source> Solver<'a, S> {
 
     /// The number of rows, if each has its partner.
     fn every(&mut self, rows: &Probe, has: &Probe) -> Option<usize> {
-        let size = self.source.size(rows, &self.scratch.env);
-        let group = size.filter(|size| size.rows > SMALL_GROUP).map(|_| self.group_id(rows));
-        let remembered = group.and_then(|group| self.scratch.suspects.remove(&group));
-        let mut suspects = remembered.unwrap_or_default();
-        while suspects.pop_if(|key| !self.still_fails(key, rows, has)).is_some() {}
-
-        let (mut count, mut holds) = (0, suspects.is_empty());
-        if holds {
-            self.source.expect(rows, has, self.rule, &self.scratch.env);
-            self.each(rows, |solver, row| {
-                count += 1;
-                if solver.first(has).is_none() {
-                    holds = false;
-                    suspects.extend(group.map(|_| row.key()));
-                }
-                holds || group.is_some()
-            });
-        }
-        if let Some(group) = group.filter(|_| !holds) {
-            if self.scratch.suspects.len() >= MAX_REMEMBERED_GROUPS {
-                self.scratch.suspects.clear();
-            }
-            self.scratch.suspects.insert(group, suspects);
-        }
+        let (mut count, mut holds) = (0, true);
+        self.source.expect(rows, has, self.rule, &self.scratch.env);
+        self.each(rows, |solver, _| {
+            count += 1;
+            holds = solver.first(has).is_some();
+            holds
+        });
         holds.then_some(count)
-    }
-
-    /// Two groups may share an id, because a suspect is checked in full before it counts.
-    fn group_id(&self, rows: &Probe) -> u64 {
-        let mut columns = Short::new();
-        rows.atom.project(rows.given, &self.scratch.env, &mut columns);
-        self.scratch.suspects.hasher().hash_one((self.rule.id, columns))
-    }
-
-    fn still_fails(&mut self, key: &Tuple, rows: &Probe, has: &Probe) -> bool {
-        let (source, height) = (self.source, self.scratch.env.height());
-        let row = source.get(key.key()).filter(|row| row.stem[0] == rows.atom.space);
-        let is_member = row.is_some_and(|row| rows.unify(row, &mut self.scratch.env));
-        let fails = is_member && self.first(has).is_none();
-        self.scratch.env.cut(height);
-        fails
     }
 }

@@ -103,6 +103,11 @@ impl Tuple {
     }
 
     #[inline]
+    pub(crate) fn stated_key_len(&self) -> usize {
+        self.key_len.into()
+    }
+
+    #[inline]
     pub(crate) fn space(&self) -> u8 {
         self.key().first().copied().unwrap_or(0)
     }

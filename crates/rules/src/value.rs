@@ -18,7 +18,7 @@ use inquest_roster::NodeId;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-const FIRST_LONG_INT: u8 = 248;
+pub(crate) const FIRST_LONG_INT: u8 = 248;
 const IPV6_OFFSET: u8 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,9 +80,19 @@ impl Type {
     }
 
     /// Whether `bytes` are exactly the encoding of one value.
-    pub(crate) fn admits(self, bytes: &[u8]) -> bool {
-        let mut rest = bytes;
-        let (Some([first, tail @ ..]), []) = (self.take(&mut rest), rest) else { return false };
+    pub(crate) fn admits(self, mut bytes: &[u8]) -> bool {
+        self.take_valid(&mut bytes).is_some() && bytes.is_empty()
+    }
+
+    /// As [`Self::take`], unless the bytes are not the encoding of a value.
+    #[inline(always)]
+    pub(crate) fn take_valid<'a>(self, rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+        self.take(rest).filter(|bytes| self.is_canonical(bytes))
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_canonical(self, taken: &[u8]) -> bool {
+        let [first, tail @ ..] = taken else { return false };
         match self {
             Self::Int => match tail {
                 [] => true,

@@ -9,7 +9,7 @@ use crate::rule::{Atom, Body, Check, Filter, Rule};
 use crate::syntax::{Call, Clause, Comparison, Form, Literal, Mistake, Term, Word};
 use crate::{Kind, RuleId, Table, Type};
 
-const MAX_LITERALS: usize = 32;
+pub(crate) const MAX_LITERALS: usize = 32;
 
 struct Compiler<'a> {
     tables: &'a [Table],

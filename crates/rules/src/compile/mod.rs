@@ -4,6 +4,7 @@ mod clause;
 mod declaration;
 mod scope;
 
+pub(crate) use self::clause::MAX_LITERALS;
 use crate::plan::{Goal, Probe, Start};
 use crate::rule::{Occurrence, Role, Rule};
 use crate::syntax::{self, File, Mistake};

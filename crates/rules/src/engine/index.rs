@@ -1,34 +1,31 @@
 //! Finds the buckets that agree in some columns, by threading them on a doubly linked list.
 
-use std::hash::BuildHasher;
-
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use inquest_roster::short::{Short, same};
 
-use super::bucket::Bucket;
-use crate::{Table, Type};
+use super::fact::Shape;
+use super::word::{Mixer, Word};
 
 pub(super) const NONE: u32 = u32::MAX;
 
-/// A space's byte, and then some columns of a tuple.
-pub(super) type Projection = Short;
+/// A space's records, one for each bucket.
+#[derive(Clone, Copy)]
+pub(super) struct Records<'a> {
+    pub words: &'a [Word],
+    pub stride: usize,
+}
 
 pub(super) struct Index {
-    pub columns: Columns,
+    /// Its columns, one bit each.
+    pub mask: u32,
     /// Whether a new value can move a row to another group.
     pub covers_values: bool,
     /// Beside the space's buckets.
     pub links: Vec<Link>,
+    /// Of its columns, in a record.
+    offsets: Vec<usize>,
     groups: HashTable<Group>,
-    hasher: RandomState,
-}
-
-pub(super) struct Columns {
-    pub mask: u32,
-    /// The types up to the last column in `mask`.
-    types: Vec<Type>,
+    mixer: Mixer,
 }
 
 #[derive(Clone, Copy)]
@@ -43,40 +40,62 @@ struct Group {
     size: u32,
 }
 
+impl<'a> Records<'a> {
+    #[inline]
+    fn columns(self, id: u32, offsets: &'a [usize]) -> impl Iterator<Item = Word> + Clone + 'a {
+        let record = &self.words[id as usize * self.stride..];
+        offsets.iter().map(|&offset| record[offset])
+    }
+}
+
 impl Index {
-    pub fn new(table: &Table, mask: u32) -> Self {
-        let types = table.types[..(u32::BITS - mask.leading_zeros()) as usize].to_vec();
-        let covers_values = types.len() > table.key_columns;
-        let (links, groups, hasher) = Default::default();
-        Self { columns: Columns { mask, types }, covers_values, links, groups, hasher }
+    pub fn new(shape: &Shape, mask: u32) -> Self {
+        let columns = (0..u32::BITS as usize).filter(|column| mask >> column & 1 == 1);
+        let offsets = columns.map(|column| shape.offset(column)).collect();
+        let (links, groups, mixer) = Default::default();
+        Self {
+            mask,
+            covers_values: mask >> shape.key_columns() != 0,
+            links,
+            offsets,
+            groups,
+            mixer,
+        }
     }
 
     /// The first bucket that has these columns, and how many there are.
-    pub fn group(&self, buckets: &[Bucket], wanted: &[u8]) -> (u32, usize) {
-        let hash = self.hasher.hash_one(wanted) as u32;
+    #[inline]
+    pub fn group(
+        &self,
+        records: Records,
+        wanted: impl Iterator<Item = Word> + Clone,
+    ) -> (u32, usize) {
+        let hash = self.mixer.hash(wanted.clone()) as u32;
         let is_it = |group: &Group| {
-            group.hash == hash && same(&self.columns.of(buckets, group.first), wanted)
+            group.hash == hash && records.columns(group.first, &self.offsets).eq(wanted.clone())
         };
         self.groups.find(spread(hash), is_it).map_or((NONE, 0), |it| (it.first, it.size as usize))
     }
 
-    /// For a bucket that has a row.
-    pub fn insert(&mut self, buckets: &[Bucket], id: u32) {
-        let (hash, entry) = self.entry(buckets, id);
+    /// For a bucket whose record is filled in.
+    pub fn insert(&mut self, records: Records, id: u32) {
+        let (hash, entry) = self.entry(records, id);
         let group = entry.or_insert(Group { hash, first: NONE, size: 0 }).into_mut();
         let next = std::mem::replace(&mut group.first, id);
         group.size += 1;
-        self.links.resize(buckets.len(), Link { previous: NONE, next: NONE });
+        if self.links.len() <= id as usize {
+            self.links.resize(id as usize + 1, Link { previous: NONE, next: NONE });
+        }
         self.links[id as usize] = Link { previous: NONE, next };
         if let Some(link) = self.links.get_mut(next as usize) {
             link.previous = id;
         }
     }
 
-    /// For a bucket that still has a row.
-    pub fn remove(&mut self, buckets: &[Bucket], id: u32) {
+    /// For a bucket whose record is still filled in.
+    pub fn remove(&mut self, records: Records, id: u32) {
         let Link { previous, next } = self.links[id as usize];
-        if let (_, Entry::Occupied(mut entry)) = self.entry(buckets, id) {
+        if let (_, Entry::Occupied(mut entry)) = self.entry(records, id) {
             let group = entry.get_mut();
             group.size -= 1;
             if group.size == 0 {
@@ -94,28 +113,14 @@ impl Index {
     }
 
     /// The group that bucket `id` belongs in.
-    fn entry(&mut self, buckets: &[Bucket], id: u32) -> (u32, Entry<'_, Group>) {
-        let wanted = self.columns.of(buckets, id);
-        let hash = self.hasher.hash_one(&wanted[..]) as u32;
+    #[inline]
+    fn entry(&mut self, records: Records, id: u32) -> (u32, Entry<'_, Group>) {
+        let wanted = records.columns(id, &self.offsets);
+        let hash = self.mixer.hash(wanted.clone()) as u32;
         let is_it = |group: &Group| {
-            group.first == id
-                || (group.hash == hash && self.columns.of(buckets, group.first) == wanted)
+            group.hash == hash && records.columns(group.first, &self.offsets).eq(wanted.clone())
         };
         (hash, self.groups.entry(spread(hash), is_it, |group| spread(group.hash)))
-    }
-}
-
-impl Columns {
-    fn of(&self, buckets: &[Bucket], id: u32) -> Projection {
-        let row = buckets[id as usize].row(0);
-        let (mut projection, mut columns) = (Projection::from(&row.stem[..1]), row.columns());
-        for (column, &ty) in self.types.iter().enumerate() {
-            let bytes = columns.take(ty).unwrap_or_default();
-            if self.mask >> column & 1 == 1 {
-                projection.append(bytes);
-            }
-        }
-        projection
     }
 }
 

@@ -1,158 +1,220 @@
 //! The keys that may have to change, each with the changes that touched it.
 
-use inquest_roster::short::{self, same};
-use inquest_roster::{NodeId, Position};
-use smallvec::SmallVec;
+use inquest_roster::NodeId;
 
-use super::PREFETCHED_KEYS;
-use super::step::State;
-use crate::follows::Trigger;
-use crate::{Derivation, Tuple};
+use super::fact::same;
+use super::index::NONE;
+use super::origin::Origin;
+use super::word::{Values, Word, lead};
+use crate::RuleId;
 
 /// Keys to evaluate again: those of one derived table in this step, or the sends of this tick.
 #[derive(Default)]
 pub(super) struct Marks {
-    marks: Vec<Mark>,
-    keys: Vec<u8>,
-    derivations: Vec<Option<Derivation>>,
+    pub marks: Vec<Mark>,
+    pub stems: Vec<Stem>,
+    /// The stems' columns, and the derivations that marks saw.
+    pub words: Vec<Word>,
     /// Whether the state has changed behind the marks' back, so that what they saw may not hold.
     pub is_stale: bool,
+    /// Those that have marks. A table of the node's own counts as peer 0.
+    peers: Vec<u16>,
+    /// How many marks each peer has.
+    counts: Vec<u32>,
+    sorted: Vec<Mark>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Mark {
-    /// The leading bytes of the sort key, which settle most comparisons.
-    order: u64,
-    start: usize,
-    len: u32,
+    /// An index into the stems.
+    pub stem: u32,
     /// An index into the engine's changes.
     pub change: u32,
-    pub seen: Seen<u32>,
+    pub seen: Seen,
+    pub peer: u16,
+    /// A rule whose every derivation of this key reads the change's key, or `NO_RULE`.
+    pub pins: u16,
 }
 
-/// What became of a derivation of the key. A [`Mark`] has the number of the derivation.
+pub(super) const NO_RULE: u16 = u16::MAX;
+
+/// What became of a derivation of the key. Any other value says where in the words one that began is.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Seen(u32);
+
+/// A run of marks whose keys differ only in their peers.
 #[derive(Clone, Copy)]
-pub(super) enum Seen<D> {
-    Ended,
-    Began(D),
-    /// Only evaluating the key can tell.
-    Something,
+pub(super) struct Stem {
+    /// The space and the first column, as far as they fit, which settle most comparisons.
+    order: u64,
+    start: u32,
+    len: u8,
+    first_mark: u32,
+    marks: u32,
+    /// Its bucket, while the marks are drained.
+    pub bucket: u32,
 }
 
-/// A record that left marks.
-pub(super) struct Change {
-    pub position: Position,
-    /// `None` for a record that is not an event.
-    pub key: Option<Tuple>,
-    pub present: bool,
+/// A derivation of a known key: its rule and the length of its support, its values, its support.
+#[derive(Clone, Copy)]
+pub(super) struct Derived<'a> {
+    pub values: &'a [Word],
+    pub origin: Origin<'a>,
+}
+
+impl Mark {
+    /// One that has seen nothing.
+    pub fn unknown(change: u32, peer: u16) -> Self {
+        Self { stem: 0, change, seen: Seen::SOMETHING, peer, pins: NO_RULE }
+    }
+}
+
+impl Seen {
+    pub const ENDED: Self = Self(u32::MAX);
+    /// Only evaluating the key can tell.
+    pub const SOMETHING: Self = Self(u32::MAX - 1);
+
+    /// For a derivation that is about to be appended to the words.
+    #[inline]
+    pub fn beginning(marks: &Marks) -> Self {
+        Self(marks.words.len() as u32)
+    }
+}
+
+impl Stem {
+    #[inline]
+    pub fn space(&self) -> u8 {
+        (self.order >> 56) as u8
+    }
+
+    #[inline]
+    pub fn words<'a>(&self, words: &'a [Word]) -> &'a [Word] {
+        &words[self.start as usize..][..usize::from(self.len)]
+    }
+}
+
+impl<'a> Derived<'a> {
+    /// The first word of a derivation.
+    #[inline]
+    pub fn header(rule: RuleId, values: usize, support: usize) -> Word {
+        (support as Word) << 32 | (values as Word) << 16 | Word::from(rule.0)
+    }
+
+    #[inline]
+    pub fn read(words: &'a [Word]) -> Option<Self> {
+        let (&header, rest) = words.split_first()?;
+        let (values, rest) = rest.split_at(usize::from((header >> 16) as u16));
+        let origin =
+            Origin { rule: RuleId(header as u16), support: &rest[..(header >> 32) as usize] };
+        Some(Self { values, origin })
+    }
 }
 
 impl Marks {
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.marks.is_empty()
     }
 
-    pub fn len(&self) -> usize {
-        self.marks.len()
-    }
-
-    pub fn push_began(&mut self, derivation: Derivation, change: u32) {
-        self.push(derivation.tuple.key(), change, Seen::Began(self.derivations.len() as u32));
-        self.derivations.push(Some(derivation));
-    }
-
-    #[inline]
-    pub fn push(&mut self, key: &[u8], change: u32, seen: Seen<u32>) {
-        let mut order = [0; 8];
-        let leading = match key {
-            [space, .., high, low] if space % 2 == 1 => {
-                [order[0], order[1]] = [*high, *low];
-                &mut order[2..]
+    /// Adds a mark, whose `stem` it fills in.
+    #[inline(always)]
+    pub fn push(
+        &mut self,
+        space: u8,
+        stem: impl ExactSizeIterator<Item = Word> + Clone,
+        mark: Mark,
+    ) {
+        match self.stems.last_mut() {
+            Some(last) if last.space() == space && same(stem.clone(), last.words(&self.words)) => {
+                last.marks += 1;
             }
-            _ => &mut order[..],
-        };
-        leading.iter_mut().zip(key).for_each(|(place, &byte)| *place = byte);
-        let (start, len) = (self.keys.len(), key.len() as u32);
-        self.marks.push(Mark { order: u64::from_be_bytes(order), start, len, change, seen });
-        self.keys.extend_from_slice(key);
+            _ => {
+                self.stems.push(Stem {
+                    order: u64::from(space) << 56 | stem.clone().next().map_or(0, lead),
+                    start: self.words.len() as u32,
+                    len: stem.len() as u8,
+                    first_mark: self.marks.len() as u32,
+                    marks: 1,
+                    bucket: NONE,
+                });
+                stem.for_each(|word| self.words.push(word));
+            }
+        }
+        self.marks.push(Mark { stem: self.stems.len() as u32 - 1, ..mark });
+        let peer = usize::from(mark.peer);
+        if self.counts.len() <= peer {
+            self.counts.resize(peer + 1, 0);
+        }
+        if self.counts[peer] == 0 {
+            self.peers.push(mark.peer);
+        }
+        self.counts[peer] += 1;
+    }
+
+    /// The derivation that a mark saw begin.
+    #[inline]
+    pub fn began(words: &[Word], seen: Seen) -> Option<Derived<'_>> {
+        Derived::read(words.get(seen.0 as usize..)?)
     }
 
     /// The peers of marked sends, ascending.
     pub fn peers(&self) -> Vec<NodeId> {
-        let mut peers = Vec::new();
-        for peer in self.marks.iter().map(Mark::peer) {
-            if let Err(at) = peers.binary_search(&peer) {
-                peers.insert(at, peer);
-            }
-        }
+        let mut peers: Vec<_> = self.peers.iter().map(|&peer| NodeId(peer)).collect();
+        peers.sort_unstable();
         peers
     }
 
-    /// Visits each key once, with its marks from the oldest on and what the last one saw, and forgets
-    /// them. Sends come by peer and then by key; others by key.
-    pub fn drain(
-        &mut self,
-        state: &mut State,
-        mut visit: impl FnMut(&mut State, &[u8], &[Mark], Seen<Derivation>),
-    ) {
-        let key = |mark: &Mark| &self.keys[mark.start..][..mark.len as usize];
-        self.marks.sort_unstable_by(|a, b| {
-            let by_key = || short::order(key(a), key(b)).then(a.start.cmp(&b.start));
-            a.order.cmp(&b.order).then_with(by_key)
-        });
-        let mut groups = self.marks.chunk_by(|a, b| a.order == b.order && same(key(a), key(b)));
-        let mut coming = SmallVec::<[&[Mark]; PREFETCHED_KEYS]>::new();
-        loop {
-            coming.clear();
-            coming.extend(groups.by_ref().take(PREFETCHED_KEYS));
-            match coming.len() {
-                0 => break,
-                1..4 => {}
-                _ => state.store.prefetch(coming.iter().map(|marks| key(&marks[0]))),
-            }
-            for &marks in &coming {
-                let last = marks[marks.len() - 1];
-                let seen = match last.seen {
-                    _ if self.is_stale => Seen::Something,
-                    Seen::Ended => Seen::Ended,
-                    Seen::Began(at) => {
-                        self.derivations[at as usize].take().map_or(Seen::Something, Seen::Began)
-                    }
-                    Seen::Something => Seen::Something,
-                };
-                visit(state, key(&last), marks, seen);
-            }
+    /// Puts the marks in order of peer, key and age, and leaves each stem once. No more may be added.
+    ///
+    /// Only the stems are compared. Their marks are then dealt out to the peers.
+    #[inline]
+    pub fn sort(&mut self, values: &Values) {
+        if self.stems.len() > 1 || self.peers.len() > 1 {
+            self.sort_many(values);
         }
-        drop(coming);
-        self.clear();
     }
 
+    fn sort_many(&mut self, values: &Values) {
+        let Self { marks, stems, words, peers, counts, sorted, .. } = self;
+        let by_key = |a: &Stem, b: &Stem| {
+            let columns = || values.order_all(a.words(words).iter().copied(), b.words(words));
+            a.order.cmp(&b.order).then_with(columns)
+        };
+        stems.sort_unstable_by(|a, b| by_key(a, b).then(a.first_mark.cmp(&b.first_mark)));
+        peers.sort_unstable();
+        peers.iter().fold(0, |start, &peer| {
+            start + std::mem::replace(&mut counts[usize::from(peer)], start)
+        });
+        sorted.resize(marks.len(), Mark::default());
+        let mut kept = 0;
+        for at in 0..stems.len() {
+            let stem = stems[at];
+            kept += usize::from(by_key(&stems[kept], &stem).is_ne());
+            stems[kept] = stem;
+            for mark in &marks[stem.first_mark as usize..][..stem.marks as usize] {
+                let next = &mut counts[usize::from(mark.peer)];
+                sorted[*next as usize] = Mark { stem: kept as u32, ..*mark };
+                *next += 1;
+            }
+        }
+        stems.truncate(kept + 1);
+        std::mem::swap(marks, sorted);
+        release(sorted);
+    }
+
+    #[inline]
     pub fn clear(&mut self) {
+        self.peers.iter().for_each(|&peer| self.counts[usize::from(peer)] = 0);
+        self.peers.clear();
         release(&mut self.marks);
-        release(&mut self.keys);
-        release(&mut self.derivations);
+        release(&mut self.stems);
+        release(&mut self.words);
         self.is_stale = false;
     }
 }
 
-impl Mark {
-    /// For a send.
-    pub fn peer(&self) -> NodeId {
-        NodeId((self.order >> 48) as u16)
-    }
-}
-
-impl Change {
-    pub fn trigger(&self) -> Option<Trigger<'_>> {
-        Some(Trigger {
-            position: self.position,
-            key: self.key.as_ref()?.key(),
-            present: self.present,
-        })
-    }
-}
-
 /// Empties a buffer, and gives back the memory that one huge step took.
+#[inline]
 pub(super) fn release<T>(buffer: &mut Vec<T>) {
     const KEPT_BYTES: usize = 1 << 18;
     buffer.clear();

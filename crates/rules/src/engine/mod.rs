@@ -1,23 +1,33 @@
 //! Runs a program at one node, bottom-up.
 
-mod bucket;
+mod code;
+mod compute;
+mod fact;
 mod index;
+mod lookup;
+mod machine;
 mod marks;
+mod origin;
+mod restore;
 mod space;
+mod spread;
 mod step;
 mod store;
+mod trigger;
+mod word;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use inquest_roster::{NodeId, Position};
 
-use self::marks::{Change, Seen};
+use self::code::{Code, SENDS};
+use self::fact::{Fact, same};
+use self::marks::Marks;
 use self::space::{Place, Space};
-use self::step::{Output, Phase, State};
-use crate::row::Row;
-use crate::rule::Role;
-use crate::solve::Source;
+use self::step::{State, Step};
+use self::store::Store;
+use self::word::{Values, lead};
 use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Table, Tuple};
 
 /// How many keys to give [`Engine::expect`] at a time.
@@ -30,7 +40,10 @@ pub const PREFETCHED_KEYS: usize = 32;
 /// [restored](Self::restore) from the live records at the end of a tick continues identically.
 pub struct Engine {
     program: Arc<Program>,
+    code: Code,
     state: State,
+    /// By level.
+    marks: Vec<Marks>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,62 +61,11 @@ pub enum Refused {
 
 impl Engine {
     pub fn new(program: Arc<Program>, me: NodeId) -> Self {
-        Self { state: State::new(&program, me), program }
+        Self::with_values(program, me, Values::default())
     }
 
     pub fn program(&self) -> &Arc<Program> {
         &self.program
-    }
-
-    /// Takes a logged event as it is, and evaluates nothing. One whose tuple is invalid, or does not
-    /// go with its kind of cause, leaves the key empty.
-    pub fn restore(&mut self, at: Position, event: &Event) {
-        self.state.sends.is_stale |= self.has_pending();
-        let tuple = &event.tuple;
-        let is_derived = |table: &Table| table.kind == Kind::Derived || tuple.is_outgoing();
-        let Some(is_derived) = self.program.table(tuple.table()).map(is_derived) else { return };
-        let place = self.place(tuple);
-        let is_sound = self.program.validate(tuple, event.present).is_ok()
-            && is_derived == matches!(event.cause, Cause::Rule { .. });
-        if is_sound {
-            self.state.store(at, event, place);
-        } else {
-            self.state.store.space_mut(tuple.space()).remove(place);
-        }
-    }
-
-    /// Takes a logged flush: no send is pending afterwards.
-    pub fn restore_flush(&mut self) {
-        self.state.end_tick();
-    }
-
-    /// Takes a logged upgrade: changes the program, and evaluates nothing.
-    pub fn restore_program(&mut self, program: Arc<Program>) {
-        let mut state = State::new(&program, self.state.me);
-        let mut keeps_all = true;
-        for (space, rows) in (0..=u8::MAX).zip(&self.state.store.spaces).skip(2) {
-            let old = self.program.table_at(space);
-            if program
-                .table(old.id)
-                .is_none_or(|new| (new.kind, &new.columns) != (old.kind, &old.columns))
-            {
-                keeps_all = false;
-                continue;
-            }
-            for (row, origin) in rows.live() {
-                let (tuple, space) = (row.tuple(), state.store.space_mut(space));
-                let support: Support = origin.iter().flat_map(|origin| origin.support()).collect();
-                let origin = origin.map(|origin| (origin.rule, &support[..]));
-                space.put(space.find(tuple.key()), &tuple, row.position, origin);
-            }
-        }
-        let old = std::mem::replace(&mut self.state, state);
-        if keeps_all {
-            (self.state.sends, self.state.changes) = (old.sends, old.changes);
-            self.state.opened = old.opened;
-            self.state.sends.is_stale = true;
-        }
-        self.program = program;
     }
 
     /// Gives an input, or retracts the one with this key. If that changes nothing, there is no event.
@@ -114,8 +76,9 @@ impl Engine {
         present: bool,
         out: &mut Vec<Event>,
     ) -> Result<(), Refused> {
-        if let Some(tuple) = self.admit(tuple, present, Kind::Input)? {
-            self.step(at, Event { tuple, present, cause: Cause::Input }, out);
+        let fact = &mut Fact::default();
+        if let Some((tuple, place)) = self.admit(tuple, present, Kind::Input, fact)? {
+            self.take(at, Event { tuple, present, cause: Cause::Input }, place, fact, out);
         }
         Ok(())
     }
@@ -128,16 +91,22 @@ impl Engine {
         present: bool,
         out: &mut Vec<Event>,
     ) -> Result<(), Refused> {
-        let Some(tuple) = self.admit(tuple, present, Kind::Choice)? else { return Ok(()) };
-        let (program, space) = (&*self.program, tuple.space());
-        let grounds = if present {
-            self.state.best(program, space, tuple.columns()).map(|it| (it.rule, it.support))
-        } else {
-            program.writers_of(space).next().map(|rule| (rule.id, Support::new()))
+        let fact = &mut Fact::default();
+        let Some((tuple, place)) = self.admit(tuple, present, Kind::Choice, fact)? else {
+            return Ok(());
         };
-        let unmet = || Refused::Unmet { table: program.table_at(space).name.clone() };
-        let (rule, support) = grounds.ok_or_else(unmet)?;
-        self.step(at, Event { tuple, present, cause: Cause::Choice { rule, support } }, out);
+        let (space, words) = (tuple.space(), &mut Vec::new());
+        let grounds = if present {
+            let best = self.step(at, out).best(space, fact.row(), words);
+            best.map(|best| (best.origin.rule, step::support(best.origin.support)))
+        } else {
+            self.program.writers_of(space).next().map(|rule| (rule.id, Support::new()))
+        };
+        let Some((rule, support)) = grounds else {
+            return Err(Refused::Unmet { table: self.program.table_at(space).name.clone() });
+        };
+        let event = Event { tuple, present, cause: Cause::Choice { rule, support } };
+        self.take(at, event, place, fact, out);
         Ok(())
     }
 
@@ -151,106 +120,98 @@ impl Engine {
         sent_at: Position,
         out: &mut Vec<Event>,
     ) {
-        let is_belief = self.program.validate(&tuple, present).is_ok()
-            && self.program.table_at(tuple.space()).kind == Kind::Message
-            && !tuple.is_outgoing();
+        let fact = &mut Fact::default();
+        let place =
+            self.read(&tuple, present, Kind::Message, fact).filter(|_| !tuple.is_outgoing());
         let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
-        if is_belief { self.step(at, event, out) } else { out.push(event) }
+        match place {
+            Some(place) => self.take(at, event, place, fact, out),
+            None => out.push(event),
+        }
     }
 
     /// Says that these tuples come next. It changes nothing but how soon their steps are done.
     pub fn expect<'a>(&mut self, tuples: impl Iterator<Item = &'a Tuple>) {
-        self.state.store.prefetch(tuples.map(Tuple::key));
+        let (State { store, values, .. }, mut fact) = (&mut self.state, Fact::default());
+        for key in tuples.map(Tuple::key) {
+            let Some(space) = store.space_of(key).filter(|_| store.is_large(key[0])) else {
+                continue;
+            };
+            if space.shape.read_key(&key[1..], &mut fact, |bytes| values.known(bytes)).is_some() {
+                store.expect(&self.code.uses(key[0]).companions, fact.row().stem);
+            }
+        }
+        store.prefetch();
     }
 
     /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
     pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
-        let mut keys = self.message_keys(peer, Table::space);
-        keys.sort_unstable_by(|a, b| a.key().cmp(b.key()));
-        let out = &mut Output { events: out, next: at };
-        for keys in keys.chunks(PREFETCHED_KEYS) {
-            self.expect(keys.iter());
-            for tuple in keys.iter().cloned() {
-                let place = self.place(&tuple);
-                let event = Event { tuple, present: false, cause: Cause::Reset { reset } };
-                self.state.apply(&self.program, event, place, out);
-            }
-        }
-        self.state.settle(&self.program, out);
-    }
-
-    /// Changes the rules, because of the record at `upgrade`, and evaluates every key again.
-    /// `program` must pass [`Program::check_upgrade_from`].
-    pub fn upgrade(
-        &mut self,
-        at: Position,
-        program: Arc<Program>,
-        upgrade: Position,
-        out: &mut Vec<Event>,
-    ) {
-        self.restore_program(program);
-        let (program, state) = (&*self.program, &mut self.state);
-        let change = state.changes.len() as u32;
-        for (space, readers) in (0..=u8::MAX).zip(&program.readers) {
-            let mut rows = Vec::new();
-            for (row, origin) in state.store.space(space).live() {
-                let tuple = row.tuple();
-                match origin {
-                    Some(_) if tuple.is_outgoing() => {
-                        state.sends.push(tuple.key(), change, Seen::Something)
-                    }
-                    Some(_) => state.dirty[usize::from(space / 2)].push(
-                        tuple.key(),
-                        change,
-                        Seen::Something,
-                    ),
-                    None => {}
+        let (mut step, mut fact) = (self.step(at, out), Fact::default());
+        for space in step.program.messages().map(Table::space) {
+            let buckets = step.state.store.space_mut(space).buckets_of(peer.0);
+            for buckets in in_key_order(buckets, step.state.store.space(space), &step.state.values)
+                .chunks(PREFETCHED_KEYS)
+            {
+                let store = &mut step.state.store;
+                for &(_, bucket) in buckets {
+                    fact.set(store.space(space).bucket(bucket).0, peer.0, &[]);
+                    store.expect(&step.code.uses(space).companions, fact.row().stem);
                 }
-                rows.push((row.position, tuple));
-            }
-            for reader in readers.iter().filter(|reader| reader.role == Role::Plain(0)) {
-                for (position, tuple) in &rows {
-                    state.mark(program, reader, Phase::After, Row::of(*position, tuple));
+                store.prefetch();
+                for &(_, bucket) in buckets {
+                    let rows = step.state.store.space(space);
+                    fact.set(rows.bucket(bucket).0, peer.0, &[]);
+                    let tuple = rows.shape.tuple(fact.row().stem, peer.0, &[], &step.state.values);
+                    step.apply(space, rows.place(bucket, peer.0), &mut fact, false, None);
+                    step.log(Event { tuple, present: false, cause: Cause::Reset { reset } });
                 }
             }
         }
-        state.changes.push(Change { position: upgrade, key: None, present: true });
-        state.settle(program, &mut Output { events: out, next: at });
+        step.settle();
+        self.tidy();
     }
 
     /// Whether the next flush may send anything.
     pub fn has_pending(&self) -> bool {
-        !self.state.sends.is_empty()
+        !self.marks[SENDS].is_empty()
     }
 
     /// At least as many as the next flush will send.
     pub fn pending(&self) -> usize {
-        self.state.sends.len()
+        self.marks[SENDS].marks.len()
     }
 
     /// The peers that the next flush may send to, ascending. Changes may still cancel out.
     pub fn pending_peers(&self) -> Vec<NodeId> {
-        self.state.sends.peers()
+        self.marks[SENDS].peers()
     }
 
     /// Has the next flush send everything that stands for `peer`. A send that has not changed takes
     /// the record at `open` as its trigger.
     pub fn reopen(&mut self, peer: NodeId, open: Position) {
-        let standing = self.message_keys(peer, Table::head_space);
-        let state = &mut self.state;
-        let change = state.changes.len() as u32;
-        standing.iter().for_each(|send| state.sends.push(send.key(), change, Seen::Something));
-        state.changes.push(Change { position: open, key: None, present: true });
-        match state.opened.binary_search_by_key(&peer, |&(peer, _)| peer) {
-            Ok(at) => state.opened[at] = (peer, open),
-            Err(at) => state.opened.insert(at, (peer, open)),
+        let State { store, changes, .. } = &mut self.state;
+        let mark = marks::Mark::unknown(changes.next(), peer.0);
+        for space in self.program.messages().map(Table::head_space) {
+            for bucket in store.space_mut(space).buckets_of(peer.0) {
+                self.marks[SENDS].push(
+                    space,
+                    store.space(space).bucket(bucket).0.iter().copied(),
+                    mark,
+                );
+            }
+        }
+        changes.push_record(open);
+        match changes.opened.binary_search_by_key(&peer, |&(peer, _)| peer) {
+            Ok(at) => changes.opened[at] = (peer, open),
+            Err(at) => changes.opened.insert(at, (peer, open)),
         }
     }
 
     /// Ends a tick with one send for each key that differs from what was last sent, by peer and then
     /// by key.
     pub fn flush(&mut self, at: Position, out: &mut Vec<Event>) {
-        self.state.flush(&self.program, &mut Output { events: out, next: at });
+        self.step(at, out).drain(SENDS);
+        self.restore_flush();
     }
 
     pub fn has_beliefs(&self, peer: NodeId) -> bool {
@@ -270,7 +231,8 @@ impl Engine {
 
     /// The live tuple under a key.
     pub fn get(&self, key: &[u8]) -> Option<(Position, Tuple)> {
-        self.state.store.get(key).map(|row| (row.position, row.tuple()))
+        let (space, place) = self.state.store.find(key, &self.state.values)?;
+        space.at(place).map(|row| (row.position(), space.shape.tuple_of(row, &self.state.values)))
     }
 
     /// The live tuples that match, in key order.
@@ -278,56 +240,111 @@ impl Engine {
         if self.program.table_of(pattern).is_none() {
             return Vec::new();
         }
-        let rows = self.state.store.space(pattern.space).narrowed(pattern);
-        let rows = rows.map(|row| (row.position, row.tuple()));
-        let mut found: Vec<_> = rows.filter(|(_, tuple)| pattern.matches(tuple)).collect();
-        found.sort_unstable_by(|(_, a), (_, b)| a.key().cmp(b.key()));
-        found
+        self.state.store.select(pattern, &self.state.values)
     }
 
     /// Roughly the bytes of memory that the state takes, pending sends included. Cheap.
     pub fn weight(&self) -> usize {
-        self.state.store.spaces.iter().map(Space::weight).sum::<usize>() + 48 * self.pending()
+        64 * self.live_keys() + 48 * self.pending()
     }
 
     pub fn live_keys(&self) -> usize {
-        self.state.store.spaces.iter().map(Space::len).sum()
+        self.state.store.spaces().iter().map(Space::len).sum()
+    }
+
+    fn with_values(program: Arc<Program>, me: NodeId, mut values: Values) -> Self {
+        let mut store = Store::new(&program);
+        let code = Code::new(&program, &mut store, &mut values);
+        let marks = (0..=program.strata.len()).map(|_| Marks::default()).collect();
+        Self { program, code, state: State::new(me, store, values), marks }
+    }
+
+    /// Reads a tuple into `fact`, and finds its key. `None` unless it is valid and of that kind.
+    #[inline]
+    fn read(&mut self, tuple: &Tuple, present: bool, kind: Kind, fact: &mut Fact) -> Option<Place> {
+        self.tidy();
+        let space = self.state.store.space_of(tuple.key()).filter(|it| it.shape.kind == kind)?;
+        space.shape.read(tuple, present, fact, &mut self.state.values)?;
+        Some(space.find(fact.row().stem, fact.row().peer()))
     }
 
     /// The tuple as it would be logged, unless it changes nothing.
-    fn admit(&self, tuple: Tuple, present: bool, wanted: Kind) -> Result<Option<Tuple>, Refused> {
+    fn admit(
+        &mut self,
+        tuple: Tuple,
+        present: bool,
+        wanted: Kind,
+        fact: &mut Fact,
+    ) -> Result<Option<(Tuple, Place)>, Refused> {
         let tuple = if present { tuple } else { tuple.key_only() };
-        self.program.validate(&tuple, present)?;
-        let table = self.program.table_at(tuple.space());
-        if table.kind != wanted {
+        let Some(place) = self.read(&tuple, present, wanted, fact) else {
+            self.program.validate(&tuple, present)?;
+            let table = self.program.table_at(tuple.space());
             return Err(Refused::WrongKind { table: table.name.clone(), is: table.kind, wanted });
+        };
+        let space = self.state.store.space(tuple.space());
+        let changes = space.at(place).map_or(present, |held| {
+            let values = space.shape.values_of(fact.row()).iter().copied();
+            !present || !same(values, space.shape.values_of(held))
+        });
+        Ok(changes.then_some((tuple, place)))
+    }
+
+    /// Runs the step that `event` opens.
+    #[inline]
+    fn take(
+        &mut self,
+        at: Position,
+        event: Event,
+        place: Place,
+        fact: &mut Fact,
+        out: &mut Vec<Event>,
+    ) {
+        let mut step = self.step(at, out);
+        step.apply(event.tuple.space(), place, fact, event.present, None);
+        step.log(event);
+        step.settle();
+    }
+
+    #[inline]
+    fn step<'a>(&'a mut self, at: Position, out: &'a mut Vec<Event>) -> Step<'a> {
+        let Self { program, code, state, marks } = self;
+        Step { program, code, state, marks, out, next: at }
+    }
+
+    /// Forgets the long values that nothing holds, if that is due. Only between steps.
+    #[inline]
+    fn tidy(&mut self) {
+        if self.state.values.is_sweep_due() && !self.has_pending() {
+            self.sweep();
         }
-        let held = self.state.store.get(tuple.key()).map(|row| row.value());
-        Ok((held != present.then(|| tuple.value())).then_some(tuple))
     }
 
-    fn step(&mut self, at: Position, event: Event, out: &mut Vec<Event>) {
-        let (place, out) = (self.place(&event.tuple), &mut Output { events: out, next: at });
-        self.state.apply(&self.program, event, place, out);
-        self.state.settle(&self.program, out);
-    }
-
-    fn place(&self, tuple: &Tuple) -> Place {
-        self.state.store.space(tuple.space()).find(tuple.key())
+    #[cold]
+    fn sweep(&mut self) {
+        let State { store, values, changes, .. } = &mut self.state;
+        changes.clear();
+        values.sweep(|show| {
+            let constants = self.code.rules.iter().flat_map(|rule| &rule.constants);
+            constants.for_each(|&(_, word)| show(&[word]));
+            store.show_values(show)
+        });
     }
 
     fn has_messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> bool {
-        self.program.messages().any(|table| self.state.store.space(space(table)).has_peer(peer))
+        self.program.messages().any(|table| self.state.store.space(space(table)).has_peer(peer.0))
     }
+}
 
-    /// The keys with `peer` in one `space` of each message table.
-    fn message_keys(&mut self, peer: NodeId, space: fn(&Table) -> u8) -> Vec<Tuple> {
-        let store = &mut self.state.store;
-        self.program
-            .messages()
-            .flat_map(|table| store.space_mut(space(table)).keys_of(peer))
-            .collect()
-    }
+/// The buckets in the order of their stems, each after the lead of its first column.
+fn in_key_order(buckets: Vec<u32>, space: &Space, values: &Values) -> Vec<(u64, u32)> {
+    let stem = |bucket| space.bucket(bucket).0;
+    let led = |bucket| (stem(bucket).first().map_or(0, |&word| lead(word)), bucket);
+    let mut buckets: Vec<_> = buckets.into_iter().map(led).collect();
+    buckets.sort_unstable_by(|a, b| {
+        a.0.cmp(&b.0).then_with(|| values.order_all(stem(a.1).iter().copied(), stem(b.1)))
+    });
+    buckets
 }
 
 impl Facts for Engine {

@@ -1,338 +1,349 @@
-//! The live tuples of one table in one direction, and cursors over them.
+//! The live rows of one table in one direction.
+//!
+//! The rows that share a stem make a bucket, so one lookup finds what all peers say about one thing.
+//! Each bucket has a record in one array. In a table of the node's own that is the stem and the only
+//! row. In a message table it is the stem and the number of rows, which lie in a list, by peer.
 
-use std::hash::{BuildHasher, Hasher};
-use std::ops::Range;
-use std::sync::LazyLock;
-
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use inquest_roster::short::same;
-use inquest_roster::{NodeId, Position};
+use inquest_roster::NodeId;
 
-use super::bucket::{self, Bucket, Origin};
-use super::index::{Index, Link, NONE, Projection};
+use super::fact::{Row, Shape, VALUES, copy, same};
+use super::index::{Index, NONE, Records};
 use super::marks::release;
-use crate::row::Row;
-use crate::solve::Rows;
-use crate::{Kind, Pattern, RuleId, Table, Tuple};
+use super::origin::{LongSupports, Origin};
+use super::word::{self, Mixer, Word, from_node, to_node};
 
 /// About what a row takes besides its tuple.
 const ROW_BYTES: usize = 48;
 /// An emptied space with no more buckets than this keeps their memory for the next rows.
 const KEPT_BUCKETS: usize = 4_096;
+/// An emptied bucket keeps this much memory for the next stem.
+const KEPT_WORDS: usize = 128;
+/// The head in a free record of a table of the node's own.
+const FREE: Word = Word::MAX;
 
-/// The tuples of one table in one direction.
-#[derive(Default)]
 pub(super) struct Space {
-    /// A free bucket has no rows.
-    pub buckets: Vec<Bucket>,
-    free: Vec<u32>,
-    pub by_stem: HashTable<u32>,
-    pub indexes: Vec<Index>,
-    /// The stem's columns, one bit each.
-    pub stem_mask: u32,
-    pub peer_len: usize,
-    /// By peer. A table of the node's own counts as peer 0.
-    peers: Vec<Share>,
+    pub shape: Shape,
+    /// The cells in a row.
+    pub width: usize,
+    stride: usize,
     rows: usize,
-    /// The lengths of all tuples.
-    bytes: usize,
-    entry: Vec<u8>,
-    /// For [`Self::keys_of`], until the next row is added: peers and their buckets, sorted.
+    mixer: Mixer,
+    by_stem: HashTable<u32>,
+    records: Vec<Word>,
+    lists: Vec<Vec<Word>>,
+    pub indexes: Vec<Index>,
+    buckets: u32,
+    free: Vec<u32>,
+    supports: LongSupports,
+    /// By peer, in a message table.
+    shares: Vec<Share>,
+    /// For [`Self::buckets_of`], until the next row is added: peers and their buckets, sorted.
     by_peer: Vec<(u16, u32)>,
     was_scanned: bool,
-    /// The spaces in which a change here, or a new evaluation, looks up the same stem.
-    pub companions: Vec<u8>,
 }
 
 /// What one peer has in a space.
 #[derive(Clone, Copy, Default)]
 struct Share {
     rows: usize,
-    /// The lengths of its tuples.
+    /// The lengths of its columns, if they were received.
     bytes: usize,
 }
 
-/// Where a key's row is or would go, until its space next changes.
+/// Where a key's row is or would go, until its bucket next changes.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
-    bucket: Option<u32>,
-    row: Result<usize, usize>,
-    peer: u16,
-}
-
-/// The rows of one bucket, of an index's group, or of the whole space.
-pub(super) struct Cursor<'a> {
-    buckets: &'a [Bucket],
-    pub onward: Onward<'a>,
-    peer: Option<u16>,
-    current: usize,
-    next: u32,
-    unread: Range<usize>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Onward<'a> {
-    Stop,
-    Linked(&'a [Link]),
-    All,
+    /// `NONE` if no row has the stem.
+    pub bucket: u32,
+    /// Among the bucket's cells.
+    start: usize,
+    pub is_taken: bool,
 }
 
 impl Space {
-    pub fn new(table: &Table) -> Self {
-        let peers = usize::from(table.kind == Kind::Message);
+    /// A derived row gets `room` cells for its support.
+    pub fn new(shape: Shape, room: usize) -> Self {
+        let width = VALUES + shape.values + room;
+        let stride = shape.stem + if shape.is_message() { 1 } else { width };
+        let (mixer, by_stem, records, lists, indexes, free, supports, shares, by_peer) =
+            Default::default();
+        let (rows, buckets, was_scanned) = Default::default();
         Self {
-            stem_mask: (1 << (table.key_columns - peers)) - 1,
-            peer_len: 2 * peers,
-            ..Self::default()
+            shape,
+            width,
+            stride,
+            rows,
+            mixer,
+            by_stem,
+            records,
+            lists,
+            indexes,
+            buckets,
+            free,
+            supports,
+            shares,
+            by_peer,
+            was_scanned,
         }
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.rows
     }
 
+    /// Buckets are numbered below this. Some are free, and have no rows.
     #[inline]
-    pub fn find(&self, key: &[u8]) -> Place {
-        let (stem, peer) = split_peer(key, self.peer_len != 0);
-        let (bucket, peer) = (self.bucket_of(stem), peer.unwrap_or(0));
-        Place {
-            bucket,
-            row: bucket.map_or(Err(0), |id| self.buckets[id as usize].find(peer)),
-            peer,
+    pub fn buckets(&self) -> u32 {
+        self.buckets
+    }
+
+    #[inline]
+    pub fn records(&self) -> Records<'_> {
+        Records { words: &self.records, stride: self.stride }
+    }
+
+    /// The bucket with this stem, or `NONE`.
+    #[inline(always)]
+    pub fn bucket_of(&self, stem: impl Iterator<Item = Word> + Clone) -> u32 {
+        let is_it = |&id: &u32| same(stem.clone(), &self.records[id as usize * self.stride..]);
+        self.by_stem.find(self.mixer.hash(stem.clone()), is_it).copied().unwrap_or(NONE)
+    }
+
+    /// What [`Self::bucket_of`] probably gives, found without reading a record.
+    #[inline]
+    pub fn likely_bucket(&self, stem: &[Word]) -> Option<u32> {
+        self.by_stem.find(self.mixer.hash(stem.iter().copied()), |_| true).copied()
+    }
+
+    /// A bucket's stem, and the cells of all its rows.
+    #[inline(always)]
+    pub fn bucket(&self, id: u32) -> (&[Word], &[Word]) {
+        let record = &self.records[id as usize * self.stride..][..self.stride];
+        match record.split_at(self.shape.stem) {
+            (stem, _) if self.shape.is_message() => (stem, &self.lists[id as usize]),
+            (stem, [FREE, ..]) => (stem, &[]),
+            row => row,
         }
     }
 
     #[inline]
-    pub fn at(&self, place: Place) -> Option<(Row<'_>, Option<Origin<'_>>)> {
-        Some(self.buckets[place.bucket? as usize].row_with_origin(place.row.ok()?))
+    pub fn find(&self, stem: &[Word], peer: u16) -> Place {
+        self.place(self.bucket_of(stem.iter().copied()), peer)
     }
 
-    pub fn live(&self) -> impl Iterator<Item = (Row<'_>, Option<Origin<'_>>)> {
-        self.buckets
-            .iter()
-            .flat_map(|bucket| (0..bucket.len()).map(|row| bucket.row_with_origin(row)))
+    /// For a bucket that has rows, or `NONE`.
+    #[inline(always)]
+    pub fn place(&self, bucket: u32, peer: u16) -> Place {
+        if bucket == NONE || !self.shape.is_message() {
+            return Place { bucket, start: 0, is_taken: bucket != NONE };
+        }
+        let list = &self.lists[bucket as usize];
+        let (mut start, mut left) = (0, self.records[self.count_at(bucket)] as usize);
+        while left > 1 {
+            let middle = start + left / 2 * self.width;
+            start = std::hint::select_unpredictable(to_node(list[middle]) <= peer, middle, start);
+            left -= left / 2;
+        }
+        let found = list.get(start).map(|&head| to_node(head));
+        let start = start + self.width * usize::from(found.is_some_and(|found| found < peer));
+        Place { bucket, start, is_taken: found == Some(peer) }
     }
 
-    pub fn has_peer(&self, peer: NodeId) -> bool {
-        self.rows_of(peer.0) > 0
+    #[inline(always)]
+    pub fn at(&self, place: Place) -> Option<Row<'_>> {
+        let (stem, cells) = place.is_taken.then(|| self.bucket(place.bucket))?;
+        Some(Row { stem, cells: cells.get(place.start..place.start + self.width)? })
     }
 
-    pub fn weight(&self) -> usize {
-        self.bytes + ROW_BYTES * self.rows
+    /// For a row of a derived space.
+    #[inline]
+    pub fn origin<'a>(&'a self, row: Row<'a>) -> Origin<'a> {
+        self.supports.read(row.cells[0], &row.cells[VALUES + self.shape.values..])
+    }
+
+    pub fn rows_in(&self, bucket: u32) -> impl Iterator<Item = Row<'_>> {
+        let (stem, cells) = self.bucket(bucket);
+        cells.chunks_exact(self.width).map(move |cells| Row { stem, cells })
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = Row<'_>> {
+        (0..self.buckets).flat_map(|bucket| self.rows_in(bucket))
+    }
+
+    #[inline]
+    pub fn has_peer(&self, peer: u16) -> bool {
+        self.shares.get(usize::from(peer)).is_some_and(|share| share.rows > 0)
     }
 
     /// See [`Engine::weight_of_beliefs`](super::Engine::weight_of_beliefs).
     pub fn weight_of(&self, peer: NodeId) -> usize {
-        self.peers.get(peer.index()).map_or(0, |share| share.bytes + ROW_BYTES * share.rows)
+        let space_and_peer = 3;
+        let weight = |share: &Share| share.bytes + (space_and_peer + ROW_BYTES) * share.rows;
+        self.shares.get(peer.index()).map_or(0, weight)
     }
 
-    /// The keys of the messages to or from `peer`.
+    /// The buckets with a message to or from `peer`.
     ///
     /// There is no index by peer, which every change would pay for. But a restart asks for each peer
     /// in turn, so where peers share few stems, a second call in a row lists them all at once.
-    pub fn keys_of(&mut self, peer: NodeId) -> Vec<Tuple> {
+    pub fn buckets_of(&mut self, peer: u16) -> Vec<u32> {
         if !self.has_peer(peer) {
             return Vec::new();
         }
         let is_sparse = self.rows < 2 * self.by_stem.len();
         if !is_sparse || !std::mem::replace(&mut self.was_scanned, true) {
-            return self.cursor(0, Onward::All, Some(peer.0)).map(|row| row.key()).collect();
+            return (0..self.buckets).filter(|&id| self.place(id, peer).is_taken).collect();
         }
         if self.by_peer.is_empty() {
-            for (id, bucket) in (0..).zip(&self.buckets) {
-                self.by_peer.extend(bucket.peers().map(|peer| (peer, id)));
-            }
+            let peers = |id| self.rows_in(id).map(move |row| (row.peer(), id));
+            self.by_peer = (0..self.buckets).flat_map(peers).collect();
             self.by_peer.sort_unstable();
         }
-        let listed = &self.by_peer[self.by_peer.partition_point(|&(other, _)| other < peer.0)..];
-        let ids = listed.iter().take_while(|(other, _)| *other == peer.0);
-        ids.flat_map(|&(_, id)| self.cursor(id, Onward::Stop, Some(peer.0)))
-            .map(|row| row.key())
-            .collect()
+        let listed = &self.by_peer[self.by_peer.partition_point(|&(other, _)| other < peer)..];
+        let ids = listed.iter().take_while(|(other, _)| *other == peer).map(|&(_, id)| id);
+        ids.filter(|&id| self.place(id, peer).is_taken).collect()
     }
 
-    /// Rows that include all that match, by the narrowest index that there is.
-    pub fn narrowed(&self, pattern: &Pattern) -> Cursor<'_> {
-        let peer_mask = if pattern.peer().is_some() { self.stem_mask + 1 } else { 0 };
-        let masks = self.indexes.iter().map(|index| index.columns.mask).chain([0, self.stem_mask]);
-        let lookups = masks.filter_map(|mask| {
-            let mut columns = Projection::from(&[pattern.space][..]);
-            for (column, given) in pattern.given().enumerate() {
-                if (mask | peer_mask) >> column & 1 == 1 {
-                    columns.append(given?);
-                }
+    /// Stores a row at the `place` of its key, and returns its bucket.
+    pub fn put(&mut self, place: Place, row: Row, origin: Option<Origin>) -> u32 {
+        let (peer, values, is_new) = (row.peer(), self.shape.values_of(row), place.bucket == NONE);
+        let id = if is_new { self.new_bucket(row.stem) } else { place.bucket };
+        let moves = |index: &Index| is_new || index.covers_values;
+        if !is_new {
+            self.reindex(id, moves, Index::remove);
+        }
+        if !place.is_taken {
+            self.add_row(id, place.start, peer);
+        }
+        let cells = match self.shape.is_message() {
+            true => &mut self.lists[id as usize][place.start..],
+            false => &mut self.records[id as usize * self.stride + self.shape.stem..],
+        };
+        let (cells, room) = cells[..self.width].split_at_mut(VALUES + values.len());
+        if let Some(origin) = origin {
+            self.supports.forget(if place.is_taken { cells[0] } else { 0 });
+            cells[0] = self.supports.write(peer, origin, room);
+        } else {
+            cells[0] = from_node(peer);
+            if let Some(share) = self.shares.get_mut(usize::from(peer)) {
+                share.bytes += bytes(values) + if place.is_taken { 0 } else { bytes(row.stem) };
+                share.bytes -= if place.is_taken { bytes(&cells[VALUES..]) } else { 0 };
             }
-            Some(self.lookup(mask | peer_mask, &columns))
-        });
-        let narrowest =
-            lookups.min_by_key(|(cursor, size)| (matches!(cursor.onward, Onward::All), *size));
-        narrowest.map_or_else(|| self.cursor(0, Onward::All, None), |(cursor, _)| cursor)
+        }
+        cells[1] = row.position();
+        copy(&mut cells[VALUES..], values);
+        self.reindex(id, moves, Index::insert);
+        id
     }
 
-    /// Stores a tuple at the `place` of its key.
-    pub fn put(
-        &mut self,
-        place: Place,
-        tuple: &Tuple,
-        position: Position,
-        origin: Option<(RuleId, &[Position])>,
-    ) {
-        let (stem, tail) = tuple.bytes().split_at(tuple.key().len() - self.peer_len);
-        bucket::encode(&mut self.entry, tail, position, origin);
-        let id = place.bucket.unwrap_or_else(|| self.new_bucket(stem));
-        let moves = |index: &&mut Index| place.bucket.is_none() || index.covers_values;
-        if place.bucket.is_some() {
-            self.indexes.iter_mut().filter(moves).for_each(|index| index.remove(&self.buckets, id));
-        }
-        let (bucket, peer) = (&mut self.buckets[id as usize], usize::from(place.peer));
-        let old_bytes = place.row.map_or(0, |row| bucket.row(row).len());
-        bucket.put(place.row, place.peer, &self.entry);
-        if self.peers.len() <= peer {
-            self.peers.resize(peer + 1, Share::default());
-        }
-        self.peers[peer].bytes = self.peers[peer].bytes + tuple.bytes().len() - old_bytes;
-        self.bytes = self.bytes + tuple.bytes().len() - old_bytes;
-        self.indexes.iter_mut().filter(moves).for_each(|index| index.insert(&self.buckets, id));
-        if place.row.is_err() {
-            self.peers[peer].rows += 1;
-            self.rows += 1;
-            if std::mem::take(&mut self.was_scanned) {
-                self.by_peer = Vec::new();
-            }
-        }
-    }
-
-    /// Removes the row at `place`, if there is one.
-    pub fn remove(&mut self, place: Place) {
-        let Place { bucket: Some(id), row: Ok(row), peer } = place else { return };
-        let is_last = self.buckets[id as usize].len() == 1;
-        if is_last {
-            self.indexes.iter_mut().for_each(|index| index.remove(&self.buckets, id));
-            let hash = hash_stem(self.buckets[id as usize].stem());
-            if let Ok(entry) = self.by_stem.find_entry(hash, |&other| other == id) {
-                entry.remove();
-            }
-            self.free.push(id);
-        }
-        let (bucket, share) = (&mut self.buckets[id as usize], &mut self.peers[usize::from(peer)]);
-        (share.rows, share.bytes) = (share.rows - 1, share.bytes - bucket.row(row).len());
-        self.bytes -= bucket.row(row).len();
-        bucket.remove(row);
+    /// Removes the row at `place`, if there is one. Returns its bucket, unless that goes too.
+    pub fn remove(&mut self, place: Place) -> u32 {
+        let (Some(row), id) = (self.at(place), place.bucket) else { return place.bucket };
+        let (head, is_received) =
+            (row.cells[0], self.shape.is_message() && !self.shape.is_derived());
+        let weight = if is_received { bytes(row.stem) + bytes(&row.cells[VALUES..]) } else { 0 };
+        self.supports.forget(head);
         self.rows -= 1;
-        if is_last {
-            self.buckets[id as usize].release();
+        if self.shape.is_message() {
+            let share = &mut self.shares[usize::from(to_node(head))];
+            (share.rows, share.bytes) = (share.rows - 1, share.bytes - weight);
+            let count = self.count_at(id);
+            self.records[count] -= 1;
+            let list = &mut self.lists[id as usize];
+            if list.len() > place.start + self.width {
+                list.copy_within(place.start + self.width.., place.start);
+            }
+            list.truncate(list.len() - self.width);
+            if !list.is_empty() {
+                return id;
+            }
         }
-        if self.rows == 0 && self.buckets.len() > KEPT_BUCKETS {
-            release(&mut self.buckets);
-            release(&mut self.free);
+        self.free_bucket(id);
+        NONE
+    }
+
+    #[inline]
+    fn add_row(&mut self, id: u32, start: usize, peer: u16) {
+        self.rows += 1;
+        if !self.shape.is_message() {
+            return;
+        }
+        let count = self.count_at(id);
+        let (list, rows) = (&mut self.lists[id as usize], &mut self.records[count]);
+        let len = list.len();
+        if len + self.width > list.capacity() {
+            list.reserve_exact(self.width * (1 + *rows as usize / 4));
+        }
+        *rows += 1;
+        list.resize(len + self.width, 0);
+        if start < len {
+            list.copy_within(start..len, start + self.width);
+        }
+        if self.shares.len() <= usize::from(peer) {
+            self.shares.resize(usize::from(peer) + 1, Share::default());
+        }
+        self.shares[usize::from(peer)].rows += 1;
+        if std::mem::take(&mut self.was_scanned) {
+            self.by_peer = Vec::new();
         }
     }
 
-    fn new_bucket(&mut self, stem: &[u8]) -> u32 {
+    fn new_bucket(&mut self, stem: &[Word]) -> u32 {
         let id = self.free.pop().unwrap_or_else(|| {
-            self.buckets.push(Bucket::default());
-            self.buckets.len() as u32 - 1
+            self.records.resize(self.records.len() + self.stride, 0);
+            self.lists.extend(self.shape.is_message().then(Vec::new));
+            self.buckets += 1;
+            self.buckets - 1
         });
-        self.buckets[id as usize].start(stem, self.peer_len);
-        let hash = |&id: &u32| hash_stem(self.buckets[id as usize].stem());
+        copy(&mut self.records[id as usize * self.stride..], stem);
+        let hash = |&id: &u32| {
+            self.mixer.hash(self.records[id as usize * self.stride..][..stem.len()].iter().copied())
+        };
         self.by_stem.insert_unique(hash(&id), id, hash);
         id
     }
 
-    #[inline]
-    fn bucket_of(&self, stem: &[u8]) -> Option<u32> {
-        let is_it = |&id: &u32| same(self.buckets[id as usize].stem(), stem);
-        self.by_stem.find(hash_stem(stem), is_it).copied()
-    }
-
-    /// The rows that have `columns` under `mask`, and their number. Through an index, that counts
-    /// buckets instead.
-    #[inline]
-    pub fn lookup(&self, mask: u32, columns: &[u8]) -> (Cursor<'_>, usize) {
-        let stem_part = self.without_peer(mask);
-        let (columns, peer) = split_peer(columns, stem_part != mask);
-        if stem_part == self.stem_mask {
-            let mut cursor = self.cursor(NONE, Onward::Stop, peer);
-            self.bucket_of(columns).into_iter().for_each(|id| cursor.enter(id as usize));
-            let size = cursor.unread.len();
-            return (cursor, size);
+    fn free_bucket(&mut self, id: u32) {
+        self.reindex(id, |_| true, Index::remove);
+        let hash = self.mixer.hash(self.bucket(id).0.iter().copied());
+        if let Ok(entry) = self.by_stem.find_entry(hash, |&other| other == id) {
+            entry.remove();
         }
-        let Some(index) = self.indexes.iter().find(|index| index.columns.mask == stem_part) else {
-            let size = peer.map_or(self.rows, |peer| self.rows_of(peer));
-            return (self.cursor(if size == 0 { NONE } else { 0 }, Onward::All, peer), size);
-        };
-        let (first, size) = index.group(&self.buckets, columns);
-        (self.cursor(first, Onward::Linked(&index.links), peer), size)
-    }
-
-    #[inline]
-    pub fn cursor<'a>(&'a self, next: u32, onward: Onward<'a>, peer: Option<u16>) -> Cursor<'a> {
-        Cursor { buckets: &self.buckets, onward, peer, current: 0, next, unread: 0..0 }
-    }
-
-    #[inline]
-    pub fn without_peer(&self, mask: u32) -> u32 {
-        if self.peer_len == 0 { mask } else { mask & self.stem_mask }
-    }
-
-    fn rows_of(&self, peer: u16) -> usize {
-        self.peers.get(usize::from(peer)).map_or(0, |share| share.rows)
-    }
-}
-
-impl Cursor<'_> {
-    #[inline]
-    fn enter(&mut self, id: usize) {
-        let bucket = &self.buckets[id];
-        self.current = id;
-        self.unread = match self.peer {
-            None => 0..bucket.len(),
-            Some(peer) => bucket.find(peer).map_or(0..0, |row| row..row + 1),
-        };
-    }
-}
-
-impl<'a> Iterator for Cursor<'a> {
-    type Item = Row<'a>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Row<'a>> {
-        loop {
-            if let Some(row) = self.unread.next() {
-                return Some(self.buckets[self.current].row(row));
-            }
-            let id = Some(self.next as usize).filter(|&id| id < self.buckets.len())?;
-            self.enter(id);
-            self.next = match self.onward {
-                Onward::Stop => NONE,
-                Onward::Linked(links) => links[id].next,
-                Onward::All => self.next + 1,
-            };
+        match self.lists.get_mut(id as usize) {
+            Some(list) if list.capacity() > KEPT_WORDS => *list = Vec::new(),
+            Some(_) => {}
+            None => self.records[id as usize * self.stride + self.shape.stem] = FREE,
+        }
+        self.free.push(id);
+        if self.rows == 0 && self.buckets as usize > KEPT_BUCKETS {
+            release(&mut self.records);
+            release(&mut self.lists);
+            release(&mut self.free);
+            (self.buckets, self.by_stem, self.by_peer) = Default::default();
         }
     }
-}
 
-impl Rows for Cursor<'_> {
-    #[inline]
-    fn next_row(&mut self) -> Option<Row<'_>> {
-        self.next()
+    #[inline(always)]
+    fn reindex(
+        &mut self,
+        id: u32,
+        moves: impl Fn(&Index) -> bool,
+        change: impl Fn(&mut Index, Records, u32),
+    ) {
+        let records = Records { words: &self.records, stride: self.stride };
+        self.indexes.iter_mut().filter(|it| moves(it)).for_each(|it| change(it, records, id));
     }
-}
 
-/// Leaves out the space, so that one hash serves a key's companions too.
-#[inline]
-pub(super) fn hash_stem(stem: &[u8]) -> u64 {
-    static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::default);
-    let mut hasher = SEED.build_hasher();
-    hasher.write(stem.get(1..).unwrap_or_default());
-    hasher.finish()
+    /// Where the records of a message table hold a bucket's number of rows.
+    #[inline(always)]
+    fn count_at(&self, id: u32) -> usize {
+        id as usize * self.stride + self.shape.stem
+    }
 }
 
 #[inline]
-pub(super) fn split_peer(columns: &[u8], has_peer: bool) -> (&[u8], Option<u16>) {
-    match columns.split_last_chunk() {
-        Some((stem, &peer)) if has_peer => (stem, Some(u16::from_be_bytes(peer))),
-        _ => (columns, None),
-    }
+fn bytes(words: &[Word]) -> usize {
+    words.iter().map(|&word| word::len(word)).sum()
 }

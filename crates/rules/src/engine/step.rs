@@ -4,328 +4,280 @@
 //! and just after, those that it began, and marks their keys. Then it evaluates each marked key
 //! afresh, table by table in dependency order. So a key changes at most once in a step, and what it
 //! holds never depends on how the state came about. In two common cases the last mark already shows
-//! what an evaluation would give; see [`State::settle`] and [`State::flush`].
+//! what an evaluation would give; see [`Step::told`].
 
-use std::cmp::Ordering;
+use std::cell::RefCell;
 
-use inquest_roster::{NodeId, Position, short};
+use inquest_roster::{NodeId, Position};
 
-use super::marks::{Change, Mark, Marks, Seen, release};
+use super::PREFETCHED_KEYS;
+use super::code::{Code, SENDS};
+use super::fact::{Fact, Row, same};
+use super::machine::{Machine, Scratch};
+use super::marks::{Derived, Mark, Marks, Seen, Stem, release};
+use super::origin::Origin;
 use super::space::Place;
+use super::spread::{Marker, Phase, write_solution};
 use super::store::Store;
-use crate::row::Row;
-use crate::rule::{Occurrence, Role};
-use crate::solve::{Scratch, Solver};
-use crate::{Cause, Derivation, Event, Kind, Program, RuleId, Support, Table, Tuple};
+use super::trigger::Changes;
+use super::word::{Values, Word};
+use crate::expr::Env;
+use crate::{Cause, Event, Program, Support};
 
-/// Everything of an engine but its program.
+/// Everything of an engine but its program and its marks.
 pub(super) struct State {
     pub me: NodeId,
     pub store: Store,
-    /// By table.
-    pub dirty: Vec<Marks>,
-    pub sends: Marks,
-    pub changes: Vec<Change>,
-    /// The sessions opened in this tick, by peer.
-    pub opened: Vec<(NodeId, Position)>,
-    scratch: Scratch,
+    pub values: Values,
+    pub changes: Changes,
+    pub env: RefCell<Env>,
+    /// The levels that have marks, one bit each.
+    pub dirty: u128,
+    scratch: Box<Scratch>,
+    /// For [`Step::best`].
+    best: Vec<Word>,
 }
 
-/// The events of one step, and the position of the next.
-pub(super) struct Output<'a> {
-    pub events: &'a mut Vec<Event>,
+/// A step under way.
+pub(super) struct Step<'a> {
+    pub program: &'a Program,
+    pub code: &'a Code,
+    pub state: &'a mut State,
+    /// By level. While one level is drained, it and those above are left out.
+    pub marks: &'a mut [Marks],
+    pub out: &'a mut Vec<Event>,
+    /// The position of the next event.
     pub next: Position,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Phase {
-    Before,
-    After,
+impl State {
+    pub fn new(me: NodeId, store: Store, values: Values) -> Self {
+        let (changes, env, best) = Default::default();
+        Self { me, store, values, changes, env, dirty: 0, scratch: Scratch::new(me), best }
+    }
+
+    #[inline]
+    fn machine(&mut self) -> Machine<'_> {
+        Machine {
+            store: &self.store,
+            values: &mut self.values,
+            scratch: &mut self.scratch,
+            bar: None,
+        }
+    }
 }
 
-impl Output<'_> {
-    pub fn push(&mut self, event: Event) {
-        self.events.push(event);
+impl Step<'_> {
+    #[inline]
+    pub fn log(&mut self, event: Event) {
+        self.out.push(event);
         self.next = self.next.saturating_add(1);
     }
-}
 
-impl State {
-    pub fn new(program: &Program, me: NodeId) -> Self {
-        let dirty = (0..=program.tables.len()).map(|_| Marks::default()).collect();
-        let (sends, changes, opened, scratch) = Default::default();
-        Self { me, store: Store::new(program), dirty, sends, changes, opened, scratch }
-    }
-
-    /// Logs and stores a valid event, and marks the keys that it may change.
-    pub fn apply(&mut self, program: &Program, event: Event, place: Place, out: &mut Output) {
-        let space = event.tuple.space();
-        let readers = &program.readers[usize::from(space)];
-        if readers.is_empty() {
-            self.store(out.next, &event, place);
-            return out.push(event);
+    /// Stores the change that is logged next, and marks the keys that it may change. Returns the
+    /// bucket of its stem.
+    #[inline]
+    pub fn apply(
+        &mut self,
+        space: u8,
+        place: Place,
+        fact: &mut Fact,
+        present: bool,
+        origin: Option<Origin>,
+    ) -> u32 {
+        fact.set_position(self.next);
+        let (uses, new) = (self.code.uses(space), present.then(|| fact.row()));
+        if uses.readers.is_empty() {
+            return self.state.store.set(space, place, new, origin);
         }
-        let old = self.store.space(space).at(place).map(|(row, _)| (row.position, row.tuple()));
-        let old = old.as_ref().map(|(position, tuple)| Row::of(*position, tuple));
-        let new = event.present.then(|| Row::of(out.next, &event.tuple));
-
-        let mut marked = false;
-        for (phase, standing, other) in [(Phase::Before, old, new), (Phase::After, new, old)] {
-            if phase == Phase::After {
-                self.store(out.next, &event, place);
-            }
-            for reader in readers {
-                let seeds = match reader.role {
-                    Role::Plain(_) => [standing, None],
-                    Role::Negated => [other, None],
-                    Role::Gathered => [standing, other],
-                };
-                for row in seeds.into_iter().flatten() {
-                    marked |= self.mark(program, reader, phase, row);
-                }
-            }
+        let mut marker = self.marker();
+        let rows = marker.machine.store.space(space);
+        let old = rows.at(place);
+        let mut marked = (old.is_some() || uses.is_read_indirectly)
+            && marker.spread(&uses.readers, Phase::Before, old, new);
+        let old = old.filter(|_| uses.is_read_indirectly).map(|row| {
+            let mut old = Fact::default();
+            old.set(row.stem, row.peer(), rows.shape.values_of(row));
+            old
+        });
+        let bucket = self.state.store.set(space, place, new, origin);
+        if new.is_some() || old.is_some() {
+            marked |=
+                self.marker().spread(&uses.readers, Phase::After, new, old.as_ref().map(Fact::row));
         }
         if marked {
-            let key = Some(event.tuple.key_only());
-            self.changes.push(Change { position: out.next, key, present: event.present });
+            self.state.changes.push(space, fact.row(), present);
         }
-        out.push(event);
+        bucket
     }
 
-    /// Stores a valid event, and nothing follows from it.
-    pub fn store(&mut self, position: Position, event: &Event, place: Place) {
-        let space = self.store.space_mut(event.tuple.space());
-        match &event.cause {
-            _ if !event.present => space.remove(place),
-            Cause::Rule { rule, support, .. } => {
-                space.put(place, &event.tuple, position, Some((*rule, support)))
-            }
-            _ => space.put(place, &event.tuple, position, None),
-        }
-    }
-
-    /// Marks the keys of the derivations that a tuple bears on, for the change that comes next in
-    /// `changes`. Returns whether there were any.
-    pub fn mark(&mut self, program: &Program, reader: &Occurrence, phase: Phase, row: Row) -> bool {
-        let rule = &program.rules[usize::from(reader.rule.0)];
-        let mut solver = Solver::new(rule, self.me, &self.store, &mut self.scratch);
-        if !reader.seed.unify(row, &mut solver.scratch.env) {
-            return false;
-        }
-        if let Role::Plain(place) = reader.role {
-            solver.set_matched(place, row.position);
-        }
-        let (table, change) = (program.table_at(rule.head.space), self.changes.len() as u32);
-        let is_send = table.kind == Kind::Message;
-        if phase == Phase::Before
-            && !is_send
-            && reader.names_key
-            && !may_be_held(&solver, reader.role, row)
-        {
-            return false;
-        }
-        let is_telling = !rule.body.gathers() && (!is_send || program.is_functional(rule));
-        let marks =
-            if is_send { &mut self.sends } else { &mut self.dirty[usize::from(table.id.0)] };
-        let mut marked = false;
-        solver.solve(&reader.plan, |solver| {
-            let head = if phase == Phase::After { solver.head() } else { solver.head_key() };
-            // What a send holds is a tick old, so it says nothing about which change matters.
-            if !is_send && !matters(table, solver, &head, phase) {
-                return;
-            }
-            match phase {
-                _ if !is_telling => marks.push(head.key(), change, Seen::Something),
-                Phase::Before => marks.push(head.key(), change, Seen::Ended),
-                Phase::After => {
-                    let support = solver.plain_support().iter().copied().collect();
-                    marks.push_began(Derivation { tuple: head, rule: rule.id, support }, change);
-                }
-            }
-            marked = true;
-        });
-        marked
+    /// Marks for the change that comes next in `changes`.
+    #[inline]
+    pub fn marker(&mut self) -> Marker<'_> {
+        let State { store, values, scratch, dirty, changes, .. } = &mut *self.state;
+        let machine = Machine { store, values, scratch, bar: None };
+        Marker { machine, code: self.code, marks: self.marks, dirty, change: changes.next() }
     }
 
     /// Brings the derived tables up to date.
-    ///
-    /// A derivation leaves a mark only if it is at least as good as the one held. So if just one has
-    /// begun, and nothing has changed since, it is the best.
-    pub fn settle(&mut self, program: &Program, out: &mut Output) {
-        for &space in &program.strata {
-            let table = usize::from(space / 2);
-            if self.dirty[table].is_empty() {
+    #[inline]
+    pub fn settle(&mut self) {
+        while self.state.dirty >> 1 != 0 {
+            self.drain(self.state.dirty.ilog2() as usize);
+        }
+        if self.marks[SENDS].is_empty() {
+            self.state.changes.clear();
+        }
+    }
+
+    /// Makes each marked key of a level hold what the rules give, by peer and then by key.
+    pub fn drain(&mut self, level: usize) {
+        let Self { program, code, next, .. } = *self;
+        let (lower, rest) = self.marks.split_at_mut(level);
+        let mut step = Step { program, code, state: self.state, marks: lower, out: self.out, next };
+        step.state.dirty &= !(1 << level);
+        rest[0].sort(&step.state.values);
+        let Marks { marks, stems, words, is_stale, .. } = &mut rest[0];
+        for stem in stems.iter_mut() {
+            let columns = stem.words(words).iter().copied();
+            stem.bucket = step.state.store.space(stem.space()).bucket_of(columns);
+        }
+        let (mut done, mut expected, mut best) = (0, 0, std::mem::take(&mut step.state.best));
+        let mut fact = Fact::default();
+        for run in marks.chunk_by(|a, b| (a.stem, a.peer) == (b.stem, b.peer)) {
+            if done >= expected && stems.len() > 3 {
+                expected = marks.len().min(done + 2 * PREFETCHED_KEYS);
+                step.prefetch(&marks[done..expected], stems, words);
+            }
+            done += run.len();
+            let stem = &mut stems[run[0].stem as usize];
+            fact.set(stem.words(words), run[0].peer, &[]);
+            let told = if *is_stale { Seen::SOMETHING } else { step.told(run, level, next) };
+            let derived = match told {
+                Seen::SOMETHING => step.best(stem.space(), fact.row(), &mut best),
+                seen => Marks::began(words, seen),
+            };
+            step.revise(stem, &mut fact, run, *is_stale, derived);
+        }
+        release(&mut best);
+        step.state.best = best;
+        self.next = step.next;
+        rest[0].clear();
+    }
+
+    /// The best derivation of a key, or of the whole of a choice. It is kept in `words`.
+    pub fn best<'w>(
+        &mut self,
+        space: u8,
+        key: Row,
+        words: &'w mut Vec<Word>,
+    ) -> Option<Derived<'w>> {
+        words.clear();
+        let mut machine = self.state.machine();
+        for rule in self.program.writers[usize::from(space)].iter().map(|&id| self.code.rule(id)) {
+            if rule.needs & !machine.store.filled != 0 {
                 continue;
             }
-            let (mut marks, newest) =
-                (std::mem::take(&mut self.dirty[table]), out.next.wrapping_sub(1));
-            marks.drain(self, |state, key, marks, seen| {
-                let (last, earlier) = marks.split_last().expect("a marked key has a mark");
-                let is_alone = earlier.iter().all(|mark| matches!(mark.seen, Seen::Ended));
-                let is_fresh = state.changes[last.change as usize].position == newest;
-                let best = match seen {
-                    Seen::Began(derivation) if is_alone && is_fresh => Some(derivation),
-                    _ => state.best(program, space, &key[1..]),
-                };
-                state.revise(program, key, marks, best, None, out);
-            });
-            self.dirty[table] = marks;
-        }
-        if self.sends.is_empty() {
-            release(&mut self.changes);
-        }
-    }
-
-    /// Where a key can have only one derivation, the last mark tells whether it has one.
-    pub fn flush(&mut self, program: &Program, out: &mut Output) {
-        let mut sends = std::mem::take(&mut self.sends);
-        sends.drain(self, |state, key, marks, seen| {
-            let best = match seen {
-                Seen::Ended => None,
-                Seen::Began(derivation) => Some(derivation),
-                Seen::Something => state.best(program, key[0], &key[1..]),
-            };
-            let session = state.opened.binary_search_by_key(&marks[0].peer(), |&(peer, _)| peer);
-            state.revise(program, key, marks, best, session.ok().map(|at| state.opened[at].1), out);
-        });
-        self.sends = sends;
-        self.end_tick();
-    }
-
-    pub fn end_tick(&mut self) {
-        self.sends.clear();
-        self.opened.clear();
-        release(&mut self.changes);
-    }
-
-    /// The best derivation with these leading `columns`: a key's, or all of a choice's.
-    pub fn best(&mut self, program: &Program, space: u8, columns: &[u8]) -> Option<Derivation> {
-        let table = program.table_at(space);
-        let mut best: Option<Derivation> = None;
-        for rule in program.writers_of(space) {
-            let mut solver = Solver::new(rule, self.me, &self.store, &mut self.scratch);
-            if rule.head.assume_bytes(columns, rule.body.known, &mut solver.scratch.env).is_some() {
-                solver.solve(&rule.by_key, |solver| {
-                    let tuple = solver.head();
-                    let beats = |best: &Derivation| {
-                        let order = table.rank_values(tuple.value(), best.tuple.value());
-                        order
-                            .then_with(|| {
-                                rank_origin(solver, best.rule, best.support.iter().copied())
-                            })
-                            .is_lt()
-                    };
-                    if best.as_ref().is_none_or(beats) {
-                        best = Some(Derivation { tuple, rule: rule.id, support: solver.support() });
-                    }
-                });
+            machine.start(rule);
+            if !rule.head.unify(key, &mut machine.scratch.registers) {
+                continue;
             }
+            Derived::read(words).inspect(|best| machine.raise_bar(rule, best.values));
+            machine.solve(rule, &rule.by_key, &mut |machine| {
+                if Derived::read(words)
+                    .is_none_or(|it| machine.rank(rule, it.values, it.origin).is_lt())
+                {
+                    words.clear();
+                    write_solution(machine, rule, words);
+                    machine.raise_bar(rule, &words[1..]);
+                    if !rule.gathers.is_empty() {
+                        machine.gather(rule, words);
+                        let support = words.len() - 1 - rule.values.len();
+                        words[0] = Derived::header(rule.id, rule.values.len(), support);
+                    }
+                }
+            });
         }
-        best
+        Derived::read(words)
     }
 
-    /// Makes a marked key hold its `best` derivation. If its session was `opened` in this tick, a send
-    /// that stands is repeated.
+    /// What the marks on a key say that it now holds. The level's first event has position `first`.
+    ///
+    /// A send with a telling mark has at most one derivation, so the last mark shows whether it has
+    /// one. A derivation of any other key leaves a mark only if it is at least as good as the one
+    /// held. So if just one has begun, and nothing has changed since, it is the best.
+    #[inline]
+    fn told(&self, marks: &[Mark], level: usize, first: Position) -> Seen {
+        let (last, earlier) = marks.split_last().expect("a marked key has a mark");
+        let is_best = || {
+            last.seen != Seen::ENDED
+                && earlier.iter().all(|mark| mark.seen == Seen::ENDED)
+                && self.state.changes.position(last) == first.wrapping_sub(1)
+        };
+        if level == SENDS || is_best() { last.seen } else { Seen::SOMETHING }
+    }
+
+    /// Makes the key in `fact` hold its `best` derivation. If its session was opened in this tick, a
+    /// send that stands is repeated.
+    #[inline]
     fn revise(
         &mut self,
-        program: &Program,
-        key: &[u8],
+        stem: &mut Stem,
+        fact: &mut Fact,
         marks: &[Mark],
-        best: Option<Derivation>,
-        opened: Option<Position>,
-        out: &mut Output,
+        is_stale: bool,
+        best: Option<Derived>,
     ) {
-        let space = self.store.space(key[0]);
-        let place = space.find(key);
-        let old = space.at(place).and_then(|(row, origin)| Some((row, origin?)));
-        let replaces = old.map(|(row, _)| row.position);
-        let (rule, stands) = match (&best, old) {
+        let (space, peer) = (stem.space(), marks[0].peer);
+        let rows = self.state.store.space(space);
+        let place = rows.place(stem.bucket, peer);
+        let old = rows.at(place);
+        let (rule, stands) = match (best, old) {
             (None, None) => return,
-            (None, Some((_, origin))) => (origin.rule, false),
-            (Some(best), None) => (best.rule, false),
-            (Some(best), Some((row, origin))) => {
-                let same = origin.rule == best.rule && short::same(row.value(), best.tuple.value());
-                (best.rule, same && origin.support().eq(best.support.iter().copied()))
+            (None, Some(old)) => (rows.origin(old).rule, false),
+            (Some(best), None) => (best.origin.rule, false),
+            (Some(Derived { values, origin }), Some(old)) => {
+                let held = rows.origin(old);
+                let stands = (held.rule, held.support.len()) == (origin.rule, origin.support.len())
+                    && same(origin.support.iter().copied(), held.support)
+                    && same(values.iter().copied(), rows.shape.values_of(old));
+                (origin.rule, stands)
             }
         };
-        let trigger = match opened {
-            Some(open) if stands => open,
-            None if stands => return,
-            _ => self.trigger(program, marks, best.as_ref(), key[0], place),
-        };
-        let present = best.is_some();
-        let (tuple, support) = best
-            .map_or_else(|| (Tuple::new(key, &[]), Support::new()), |it| (it.tuple, it.support));
+        let opened = (stands && space % 2 == 1).then(|| self.state.changes.open(peer)).flatten();
+        if stands && opened.is_none() {
+            return;
+        }
+        let values = best.map_or(&[][..], |best| best.values);
+        let tuple = rows.shape.tuple(fact.row().stem, peer, values, &self.state.values);
+        let trigger = opened.unwrap_or_else(|| self.trigger(marks, is_stale, &tuple, best, old));
+        let (replaces, origin) = (old.map(|row| row.position()), best.map(|best| best.origin));
+        let support = support(origin.map_or(&[], |origin| origin.support));
+        fact.set_values(values);
+        stem.bucket = self.apply(space, place, fact, best.is_some(), origin);
         let cause = Cause::Rule { rule, trigger, support, replaces };
-        self.apply(program, Event { tuple, present, cause }, place, out);
+        self.log(Event { tuple, present: best.is_some(), cause });
     }
 
-    /// Of the changes that marked a key: the last that could have given the `new` derivation, or
-    /// else the last that could have ended the one at `place` in `space`, or else an upgrade.
-    fn trigger(
-        &mut self,
-        program: &Program,
-        marks: &[Mark],
-        new: Option<&Derivation>,
-        space: u8,
-        place: Place,
-    ) -> Position {
-        let changes = || marks.iter().rev().map(|mark| &self.changes[mark.change as usize]);
-        let last = marks[marks.len() - 1].change;
-        if marks[0].change == last {
-            return self.changes[last as usize].position;
+    fn prefetch(&mut self, marks: &[Mark], stems: &[Stem], words: &[Word]) {
+        let store = &mut self.state.store;
+        for run in marks.chunk_by(|a, b| a.stem == b.stem) {
+            let stem = &stems[run[0].stem as usize];
+            if store.is_large(stem.space()) {
+                store.expect_bucket(stem.space(), stem.bucket);
+                store.expect(&self.code.uses(stem.space()).companions[1..], stem.words(words));
+            }
         }
-        let (me, env) = (self.me, &mut self.scratch.env);
-        let gave = new.and_then(|Derivation { tuple, rule, support }| {
-            let mut triggers = changes().filter_map(Change::trigger);
-            triggers.find(|&trigger| program.may_give(me, trigger, tuple, *rule, support, env))
-        });
-        let ended = || {
-            let (row, origin) = self.store.space(space).at(place)?;
-            let (tuple, rule) = (&row.tuple(), origin?.rule);
-            let mut triggers = changes().filter_map(Change::trigger);
-            triggers.find(|&trigger| program.may_end(me, trigger, tuple, rule, env))
-        };
-        gave.or_else(ended).map(|trigger| trigger.position).unwrap_or_else(|| {
-            let upgrade = changes().rfind(|change| change.key.is_none());
-            upgrade.unwrap_or(&self.changes[last as usize]).position
-        })
+        store.prefetch();
     }
 }
 
-/// Whether the derivation that `solver` has found can change a derived key: it is the one held and
-/// may be ending, or it has begun and is at least as good.
-fn matters(table: &Table, solver: &Solver<Store>, head: &Tuple, phase: Phase) -> bool {
-    let space = solver.source.space(table.space());
-    let Some((row, Some(origin))) = space.at(space.find(head.key())) else {
-        return phase == Phase::After;
-    };
-    let by_origin = || rank_origin(solver, origin.rule, origin.support());
-    match phase {
-        Phase::Before => by_origin().is_eq(),
-        Phase::After => table.rank_values(head.value(), row.value()).then_with(by_origin).is_le(),
+#[inline]
+pub(super) fn support(positions: &[Position]) -> Support {
+    match *positions {
+        [] => Support::new(),
+        [a] => Support::from_buf_and_len([a, 0, 0], 1),
+        [a, b] => Support::from_buf_and_len([a, b, 0], 2),
+        _ => Support::from_slice(positions),
     }
-}
-
-/// Whether the derived key that `solver` has bound may rest on `row` in that `role`.
-fn may_be_held(solver: &Solver<Store>, role: Role, row: Row) -> bool {
-    let space = solver.source.space(solver.rule.head.space);
-    let Some((_, Some(origin))) = space.at(space.find(solver.head_key().key())) else {
-        return false;
-    };
-    origin.rule == solver.rule.id
-        && match role {
-            Role::Plain(place) => origin.support().nth(place) == Some(row.position),
-            Role::Negated | Role::Gathered => true,
-        }
-}
-
-/// The tie-break of [`Table::rank`], without gathering the whole support.
-fn rank_origin(
-    solver: &Solver<Store>,
-    rule: RuleId,
-    support: impl Iterator<Item = Position>,
-) -> Ordering {
-    let plain = solver.plain_support();
-    solver.rule.id.cmp(&rule).then_with(|| plain.iter().copied().cmp(support.take(plain.len())))
 }

@@ -1,0 +1,327 @@
+//! Runs compiled plans over the store. It must find what [`crate::solve`] finds.
+
+use std::cmp::Ordering;
+
+use foldhash::HashMap;
+use inquest_roster::{NodeId, Position};
+use smallvec::SmallVec;
+
+use super::code::{Op, RuleCode};
+use super::fact::Row;
+use super::index::NONE;
+use super::lookup::{Lookup, Register, Registers, Way};
+use super::origin::Origin;
+use super::space::Space;
+use super::store::Store;
+use super::word::{Mixer, Values, Word, first_byte, from_node, to_node};
+use crate::MAX_SUPPORT;
+use crate::compile::MAX_LITERALS;
+use crate::expr::ME;
+
+/// In a group larger than this, `every` remembers what it found missing.
+const SMALL_GROUP: usize = 32;
+const MAX_REMEMBERED_GROUPS: usize = 4096;
+
+/// Memory that outlasts one run. It never affects a result.
+pub(super) struct Scratch {
+    pub registers: Registers,
+    /// The record of each plain atom.
+    pub matched: [Position; MAX_LITERALS],
+    /// For large groups, the buckets and peers of the rows that failed an `every` when it last ran.
+    /// While one of them still fails there is no need to read the group, so filling it takes
+    /// linear time.
+    suspects: HashMap<u64, Vec<(u32, u16)>>,
+}
+
+pub(super) struct Machine<'a> {
+    pub store: &'a Store,
+    pub values: &'a mut Values,
+    pub scratch: &'a mut Scratch,
+    /// If set, solutions whose first preference is worse than this may be left out.
+    pub bar: Option<Word>,
+}
+
+impl Scratch {
+    pub fn new(me: NodeId) -> Box<Self> {
+        let (matched, suspects) = Default::default();
+        let mut scratch = Box::new(Self { registers: [0; _], matched, suspects });
+        scratch.registers[usize::from(ME)] = from_node(me.0);
+        scratch
+    }
+}
+
+impl<'a> Machine<'a> {
+    #[inline]
+    pub fn start(&mut self, rule: &RuleCode) {
+        self.bar = None;
+        for &(register, word) in &rule.constants {
+            self.set(register, word);
+        }
+    }
+
+    /// Calls `found` for each solution, with its variables bound.
+    #[inline]
+    pub fn solve(&mut self, rule: &RuleCode, plan: &[Op], found: &mut dyn FnMut(&mut Self)) {
+        self.run(plan, MAX_SUPPORT - rule.atoms, found);
+    }
+
+    #[inline(always)]
+    pub fn get(&self, register: Register) -> Word {
+        self.scratch.registers[usize::from(register)]
+    }
+
+    #[inline(always)]
+    pub fn all<'b>(
+        &'b self,
+        registers: &'b [Register],
+    ) -> impl ExactSizeIterator<Item = Word> + Clone + 'b {
+        registers.iter().map(|&register| self.get(register))
+    }
+
+    /// The row that a derived table holds under the key of a rule's head.
+    #[inline]
+    pub fn held(&self, rule: &RuleCode) -> Option<(&'a [Word], Origin<'a>)> {
+        let space = self.store.space(rule.space);
+        let row = space.at(space.place(space.bucket_of(self.all(&rule.stem)), 0))?;
+        Some((space.shape.values_of(row), space.origin(row)))
+    }
+
+    /// From now on, solutions that lose to these values on the first preference may be left out.
+    #[inline]
+    pub fn raise_bar(&mut self, rule: &RuleCode, values: &[Word]) {
+        self.bar = rule.preferences.first().map(|preference| values[preference.column]);
+    }
+
+    /// Orders this solution against another derivation, as [`crate::Table::rank`] does.
+    #[inline]
+    pub fn rank(&self, rule: &RuleCode, values: &[Word], origin: Origin) -> Ordering {
+        let mut orders = rule.preferences.iter().map(|it| {
+            self.prefer(
+                self.get(rule.values[it.column]),
+                values[it.column],
+                it.by_length,
+                it.highest,
+            )
+        });
+        let by_values = || self.values.order_all(self.all(&rule.values), values);
+        let order = orders.find(|order| order.is_ne()).unwrap_or_else(by_values);
+        order.then_with(|| self.rank_origin(rule, origin))
+    }
+
+    /// The tie-break of [`Self::rank`]. The plain atoms' records tell a rule's solutions apart.
+    #[inline]
+    pub fn rank_origin(&self, rule: &RuleCode, origin: Origin) -> Ordering {
+        let (plain, other) = (self.scratch.matched.iter(), origin.support.iter());
+        rule.id.cmp(&origin.rule).then_with(|| plain.take(rule.atoms).cmp(other.take(rule.atoms)))
+    }
+
+    /// Appends what a solution's `count` and `every` ranged over.
+    pub fn gather(&mut self, rule: &RuleCode, support: &mut Vec<Position>) {
+        for (rows, has) in &rule.gathers {
+            let mut gathered = SmallVec::<[_; 4]>::new();
+            self.each(rows, |machine, _, row| {
+                gathered.push((row, has.as_ref().and_then(|has| machine.first(has))));
+                true
+            });
+            gathered.sort_unstable_by(|(a, _), (b, _)| {
+                self.values.order_all(a.stem.iter().copied(), b.stem).then(a.peer().cmp(&b.peer()))
+            });
+            for (row, partner) in gathered {
+                support.push(row.position());
+                support.extend(partner);
+            }
+        }
+    }
+
+    /// `room` is how many more records the support may cite. Recurses once for each `Each`.
+    fn run(&mut self, mut plan: &[Op], mut room: usize, found: &mut dyn FnMut(&mut Self)) {
+        let mut cites = |count: usize| room.checked_sub(count).map(|left| room = left).is_some();
+        while let Some(op) = plan.split_off_first() {
+            let passes = match *op {
+                Op::Get(ref atom) => {
+                    self.one(atom).map(|position| self.set_matched(atom, position)).is_some()
+                }
+                Op::Each(ref atom) => {
+                    return self.each(atom, |machine, _, row| {
+                        machine.set_matched(atom, row.position());
+                        machine.run(plan, room, found);
+                        true
+                    });
+                }
+                Op::Not(ref rows) => {
+                    self.store.space(rows.space).len() == 0 || self.first(rows).is_none()
+                }
+                Op::Count { ref rows, to } => {
+                    let count = self.count(rows);
+                    let word = self.values.int(count as u64);
+                    self.set(to, word) && cites(count)
+                }
+                Op::Every(ref atoms) => {
+                    self.every(&atoms.0, &atoms.1).is_some_and(|it| cites(2 * it))
+                }
+                Op::Load { word, to } => self.set(to, word),
+                Op::Copy { from, to } => self.set(to, self.get(from)),
+                Op::Apply { function, a, b, to } => {
+                    let (a, b) = (self.get(a), self.get(b));
+                    self.values.apply(function, a, b).is_some_and(|word| self.set(to, word))
+                }
+                Op::Equal { a, b, expected } => (self.get(a) == self.get(b)) == expected,
+                Op::Test { relation, a, b, expected } => {
+                    self.values.relates(relation, self.get(a), self.get(b)) == expected
+                }
+                Op::Contend { column, by_length, highest } => self.bar.is_none_or(|bar| {
+                    self.prefer(self.get(column), bar, by_length, highest).is_le()
+                }),
+            };
+            if !passes {
+                return;
+            }
+        }
+        found(self);
+    }
+
+    /// Calls `visit` for each row that matches, with its bucket, while that returns true.
+    #[inline(always)]
+    fn each(&mut self, atom: &Lookup, mut visit: impl FnMut(&mut Self, u32, Row<'a>) -> bool) {
+        let space = self.store.space(atom.space);
+        let peer = atom.peer.map(|register| to_node(self.get(register)));
+        let (mut bucket, _) = self.group(space, atom);
+        while bucket < space.buckets() {
+            let (stem, mut unread) = space.bucket(bucket);
+            if let Some(peer) = peer {
+                unread = space.at(space.place(bucket, peer)).map_or(&[], |row| row.cells);
+            }
+            while let Some(cells) = unread.split_off(..space.width) {
+                let row = Row { stem, cells };
+                if atom.rest.unify(row, &mut self.scratch.registers) && !visit(self, bucket, row) {
+                    return;
+                }
+            }
+            bucket = match atom.way {
+                Way::Stem => NONE,
+                Way::Index(index) => space.indexes[usize::from(index)].links[bucket as usize].next,
+                Way::All => bucket + 1,
+            };
+        }
+    }
+
+    /// The first bucket that may match, or `NONE`, and about how many there are.
+    #[inline(always)]
+    fn group(&self, space: &Space, atom: &Lookup) -> (u32, usize) {
+        match atom.way {
+            _ if space.len() == 0 => (NONE, 0),
+            Way::Stem => {
+                let bucket = space.bucket_of(self.all(&atom.key));
+                (bucket, usize::from(bucket != NONE))
+            }
+            Way::Index(index) => {
+                space.indexes[usize::from(index)].group(space.records(), self.all(&atom.key))
+            }
+            Way::All if atom.peer.is_some_and(|it| !space.has_peer(to_node(self.get(it)))) => {
+                (NONE, 0)
+            }
+            Way::All => (0, space.len()),
+        }
+    }
+
+    /// The record that matches an atom whose whole key is given.
+    #[inline(always)]
+    fn one(&mut self, atom: &Lookup) -> Option<Position> {
+        let space = self.store.space(atom.space);
+        let peer = atom.peer.map_or(0, |register| to_node(self.get(register)));
+        let row = space.at(space.place(space.bucket_of(self.all(&atom.key)), peer))?;
+        atom.rest.unify(row, &mut self.scratch.registers).then(|| row.position())
+    }
+
+    /// Some record that matches.
+    #[inline(never)]
+    fn first(&mut self, atom: &Lookup) -> Option<Position> {
+        let mut first = None;
+        self.each(atom, |_, _, row| {
+            first = Some(row.position());
+            false
+        });
+        first
+    }
+
+    #[inline(never)]
+    fn count(&mut self, rows: &Lookup) -> usize {
+        if rows.counts_buckets {
+            return self.group(self.store.space(rows.space), rows).1;
+        }
+        let mut count = 0;
+        self.each(rows, |_, _, _| {
+            count += 1;
+            true
+        });
+        count
+    }
+
+    /// The number of rows, if each has its partner.
+    #[inline(never)]
+    fn every(&mut self, rows: &Lookup, has: &Lookup) -> Option<usize> {
+        let space = self.store.space(rows.space);
+        // Two groups may share an id, because a suspect is checked in full before it counts.
+        let id = || {
+            Mixer::default()
+                .hash(self.all(&rows.given).chain([std::ptr::from_ref(rows).addr() as Word]))
+        };
+        let is_large = space.len() > SMALL_GROUP
+            && match self.group(space, rows) {
+                (bucket, 1) if space.shape.is_message() => {
+                    space.bucket(bucket).1.len() > SMALL_GROUP * space.width
+                }
+                (_, buckets) => buckets > SMALL_GROUP,
+            };
+        let group = is_large.then(id);
+        let remembered = group.and_then(|group| self.scratch.suspects.remove(&group));
+        let mut suspects = remembered.unwrap_or_default();
+        while suspects.pop_if(|suspect| !self.still_fails(*suspect, rows, has)).is_some() {}
+
+        let (mut count, mut holds) = (0, suspects.is_empty());
+        if holds {
+            self.each(rows, |machine, bucket, row| {
+                count += 1;
+                if machine.one(has).is_none() {
+                    holds = false;
+                    suspects.extend(group.map(|_| (bucket, row.peer())));
+                }
+                holds || group.is_some()
+            });
+        }
+        if let Some(group) = group.filter(|_| !holds) {
+            if self.scratch.suspects.len() >= MAX_REMEMBERED_GROUPS {
+                self.scratch.suspects.clear();
+            }
+            self.scratch.suspects.insert(group, suspects);
+        }
+        holds.then_some(count)
+    }
+
+    fn still_fails(&mut self, (bucket, peer): (u32, u16), rows: &Lookup, has: &Lookup) -> bool {
+        let space = self.store.space(rows.space);
+        let row = (bucket < space.buckets()).then(|| space.at(space.place(bucket, peer))).flatten();
+        row.is_some_and(|row| rows.all.unify(row, &mut self.scratch.registers))
+            && self.one(has).is_none()
+    }
+
+    /// `Less` if `a` is the better.
+    #[inline(always)]
+    fn prefer(&self, a: Word, b: Word, by_length: bool, highest: bool) -> Ordering {
+        let order =
+            if by_length { first_byte(a).cmp(&first_byte(b)) } else { self.values.order(a, b) };
+        if highest { order.reverse() } else { order }
+    }
+
+    /// Always passes.
+    #[inline(always)]
+    fn set(&mut self, register: Register, word: Word) -> bool {
+        self.scratch.registers[usize::from(register)] = word;
+        true
+    }
+
+    #[inline(always)]
+    fn set_matched(&mut self, atom: &Lookup, position: Position) {
+        self.scratch.matched[usize::from(atom.place) % MAX_LITERALS] = position;
+    }
+}
