@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 
 use super::compute::EMPTY_PATH;
-use super::index::Index;
 use super::lookup::{Lookup, Matcher, Register};
 use super::store::Store;
 use super::word::{Values, Word};
@@ -30,8 +29,6 @@ pub(super) struct Uses {
     pub readers: Vec<Reader>,
     /// Whether a body reads it other than in a plain atom.
     pub is_read_indirectly: bool,
-    /// The spaces in which a change here, or a new evaluation, looks up the same stem. It is one.
-    pub companions: Vec<u8>,
 }
 
 pub(super) struct RuleCode {
@@ -125,20 +122,11 @@ impl Code {
         let mut compiler = Compiler { program, store };
         let rules = program.rules.iter().map(|rule| compiler.rule(rule, values)).collect();
         let mut uses = Vec::new();
-        for (space, readers) in (0..=u8::MAX).zip(&program.readers) {
+        for readers in &program.readers {
             uses.push(Uses {
                 is_read_indirectly: readers.iter().any(|it| !matches!(it.role, Role::Plain(_))),
                 readers: readers.iter().map(|reader| compiler.reader(reader)).collect(),
-                companions: vec![space],
             });
-        }
-        for Rule { head, body, .. } in program.rules.iter().filter(|rule| !rule.head.is_message) {
-            for atom in body.atoms.iter().filter(|atom| atom.stem() == head.stem()) {
-                for (one, other) in [(atom.space, head.space), (head.space, atom.space)] {
-                    let companions = &mut uses[usize::from(one)].companions;
-                    companions.extend((!companions.contains(&other)).then_some(other));
-                }
-            }
         }
         Self { rules, uses }
     }
@@ -287,14 +275,8 @@ impl Compiler<'_> {
     }
 
     fn lookup(&mut self, probe: &Probe) -> Lookup {
-        let space = self.store.space_mut(probe.atom.space);
-        let shape = space.shape;
-        Lookup::new(probe, &shape, |mask| {
-            space.indexes.iter().position(|index| index.mask == mask).unwrap_or_else(|| {
-                space.indexes.push(Index::new(&shape, mask));
-                space.indexes.len() - 1
-            })
-        })
+        let (space, shape) = (probe.atom.space, self.store.space(probe.atom.space).shape);
+        Lookup::new(probe, &shape, |mask| self.store.index(space, mask))
     }
 
     fn matcher(&self, probe: &Probe) -> Matcher {

@@ -20,8 +20,8 @@ pub(super) const VALUES: usize = 2;
 pub(super) struct Shape {
     pub space: u8,
     pub kind: Kind,
-    pub stem: usize,
-    pub values: usize,
+    stem: u8,
+    values: u8,
     types: [Type; MAX_COLUMNS],
 }
 
@@ -44,7 +44,19 @@ impl Shape {
         let mut types = [Type::Int; MAX_COLUMNS];
         types[..table.types.len()].copy_from_slice(&table.types);
         let stem = table.key_columns - usize::from(table.kind == Kind::Message);
-        Self { space, kind: table.kind, stem, values: table.types.len() - table.key_columns, types }
+        let (stem, values) = (stem as u8, (table.types.len() - table.key_columns) as u8);
+        Self { space, kind: table.kind, stem, values, types }
+    }
+
+    /// How many columns the stem has.
+    #[inline(always)]
+    pub fn stem(&self) -> usize {
+        self.stem.into()
+    }
+
+    #[inline(always)]
+    pub fn values(&self) -> usize {
+        self.values.into()
     }
 
     #[inline]
@@ -60,12 +72,12 @@ impl Shape {
 
     #[inline]
     pub fn key_columns(&self) -> usize {
-        self.stem + usize::from(self.is_message())
+        self.stem() + usize::from(self.is_message())
     }
 
     /// Where a column lies in a row whose cells follow its stem.
     pub fn offset(&self, column: usize) -> usize {
-        column.checked_sub(self.key_columns()).map_or(column, |value| self.stem + VALUES + value)
+        column.checked_sub(self.key_columns()).map_or(column, |value| self.stem() + VALUES + value)
     }
 
     /// Reads a key, without its space, into `fact`. `None` if it is not valid or `word` gives up.
@@ -76,8 +88,23 @@ impl Shape {
         fact: &mut Fact,
         word: impl FnMut(&[u8]) -> Option<Word>,
     ) -> Option<()> {
-        (fact.stem, fact.words[self.stem]) = (self.stem, from_node(0));
+        (fact.stem, fact.words[self.stem()]) = (self.stem(), from_node(0));
         read_columns(&self.types[..self.key_columns()], bytes, &mut fact.words, word)
+    }
+
+    /// The stem of a key, without its space, if rows may have it. It is not checked.
+    #[inline]
+    pub fn read_stem<'a>(
+        &self,
+        mut bytes: &[u8],
+        fact: &'a mut Fact,
+        values: &Values,
+    ) -> Option<&'a [Word]> {
+        let stem = &mut fact.words[..self.stem()];
+        for (word, ty) in stem.iter_mut().zip(self.types) {
+            *word = values.known(ty.take(&mut bytes)?)?;
+        }
+        Some(stem)
     }
 
     /// Reads a tuple of this space into `fact`. `None` if [`crate::Program::validate`] refuses it.
@@ -91,8 +118,8 @@ impl Shape {
     ) -> Option<()> {
         let (key, value) = tuple.bytes().split_at_checked(tuple.stated_key_len())?;
         self.read_key(key.get(1..)?, fact, |bytes| Some(values.word(bytes)))?;
-        let types = &self.types[self.key_columns()..][..if present { self.values } else { 0 }];
-        read_columns(types, value, &mut fact.words[self.stem + VALUES..], |it| {
+        let types = &self.types[self.key_columns()..][..if present { self.values() } else { 0 }];
+        read_columns(types, value, &mut fact.words[self.stem() + VALUES..], |it| {
             Some(values.word(it))
         })
     }
@@ -117,7 +144,7 @@ impl Shape {
 
     #[inline]
     pub fn values_of<'a>(&self, row: Row<'a>) -> &'a [Word] {
-        &row.cells[VALUES..][..self.values]
+        &row.cells[VALUES..][..self.values()]
     }
 }
 

@@ -47,7 +47,7 @@ struct Move {
 impl Lookup {
     /// `index` gives the number of an index on some columns.
     pub fn new(probe: &Probe, shape: &Shape, index: impl FnOnce(u32) -> usize) -> Self {
-        let stem = (1 << shape.stem) - 1;
+        let stem = (1 << shape.stem()) - 1;
         let peer = if shape.is_message() { probe.index & (stem + 1) } else { 0 };
         let registers = |mask: u32| {
             let terms = probe.atom.terms.iter().enumerate();
@@ -81,7 +81,7 @@ impl Matcher {
                 Term::Bind(slot) => (slot, true),
                 Term::Compare(slot) => (slot, false),
             };
-            let cell = shape.offset(column).checked_sub(shape.stem);
+            let cell = shape.offset(column).checked_sub(shape.stem());
             Some(Move {
                 is_in_stem: cell.is_none(),
                 offset: cell.unwrap_or(column) as u8,

@@ -8,10 +8,10 @@ use smallvec::SmallVec;
 
 use super::code::{Op, RuleCode};
 use super::fact::Row;
-use super::index::NONE;
 use super::lookup::{Lookup, Register, Registers, Way};
 use super::origin::Origin;
-use super::space::Space;
+use super::slots::NONE;
+use super::space::Rows;
 use super::store::Store;
 use super::word::{Mixer, Values, Word, first_byte, from_node, to_node};
 use crate::MAX_SUPPORT;
@@ -30,7 +30,7 @@ pub(super) struct Scratch {
     /// For large groups, the buckets and peers of the rows that failed an `every` when it last ran.
     /// While one of them still fails there is no need to read the group, so filling it takes
     /// linear time.
-    suspects: HashMap<u64, Vec<(u32, u16)>>,
+    suspects: HashMap<u32, Vec<(u32, u16)>>,
 }
 
 pub(super) struct Machine<'a> {
@@ -81,9 +81,9 @@ impl<'a> Machine<'a> {
     /// The row that a derived table holds under the key of a rule's head.
     #[inline]
     pub fn held(&self, rule: &RuleCode) -> Option<(&'a [Word], Origin<'a>)> {
-        let space = self.store.space(rule.space);
-        let row = space.at(space.place(space.bucket_of(self.all(&rule.stem)), 0))?;
-        Some((space.shape.values_of(row), space.origin(row)))
+        let rows = self.store.rows(rule.space);
+        let row = rows.at(rows.find(self.all(&rule.stem), 0))?;
+        Some((rows.shape().values_of(row), rows.origin(row)))
     }
 
     /// From now on, solutions that lose to these values on the first preference may be left out.
@@ -119,15 +119,21 @@ impl<'a> Machine<'a> {
     pub fn gather(&mut self, rule: &RuleCode, support: &mut Vec<Position>) {
         for (rows, has) in &rule.gathers {
             let mut gathered = SmallVec::<[_; 4]>::new();
-            self.each(rows, |machine, _, row| {
-                gathered.push((row, has.as_ref().and_then(|has| machine.first(has))));
+            let family = self.store.rows(rows.space).family;
+            self.each(rows, |machine, bucket, position, peer| {
+                gathered.push((
+                    family.stem(bucket),
+                    peer,
+                    position,
+                    has.as_ref().and_then(|has| machine.first(has)),
+                ));
                 true
             });
-            gathered.sort_unstable_by(|(a, _), (b, _)| {
-                self.values.order_all(a.stem.iter().copied(), b.stem).then(a.peer().cmp(&b.peer()))
+            gathered.sort_unstable_by(|a, b| {
+                self.values.order_all(a.0.iter().copied(), b.0).then(a.1.cmp(&b.1))
             });
-            for (row, partner) in gathered {
-                support.push(row.position());
+            for (_, _, position, partner) in gathered {
+                support.push(position);
                 support.extend(partner);
             }
         }
@@ -142,8 +148,8 @@ impl<'a> Machine<'a> {
                     self.one(atom).map(|position| self.set_matched(atom, position)).is_some()
                 }
                 Op::Each(ref atom) => {
-                    return self.each(atom, |machine, _, row| {
-                        machine.set_matched(atom, row.position());
+                    return self.each(atom, |machine, _, position, _| {
+                        machine.set_matched(atom, position);
                         machine.run(plan, room, found);
                         true
                     });
@@ -180,56 +186,70 @@ impl<'a> Machine<'a> {
         found(self);
     }
 
-    /// Calls `visit` for each row that matches, with its bucket, while that returns true.
+    /// Calls `visit` for each row that matches, with its bucket, position and peer, while that returns true.
     #[inline(always)]
-    fn each(&mut self, atom: &Lookup, mut visit: impl FnMut(&mut Self, u32, Row<'a>) -> bool) {
-        let space = self.store.space(atom.space);
+    fn each(
+        &mut self,
+        atom: &Lookup,
+        mut visit: impl FnMut(&mut Self, u32, Position, u16) -> bool,
+    ) {
+        let rows @ Rows { space, family } = self.store.rows(atom.space);
         let peer = atom.peer.map(|register| to_node(self.get(register)));
-        let (mut bucket, _) = self.group(space, atom);
-        while bucket < space.buckets() {
-            let (stem, mut unread) = space.bucket(bucket);
-            if let Some(peer) = peer {
-                unread = space.at(space.place(bucket, peer)).map_or(&[], |row| row.cells);
-            }
-            while let Some(cells) = unread.split_off(..space.width) {
-                let row = Row { stem, cells };
-                if atom.rest.unify(row, &mut self.scratch.registers) && !visit(self, bucket, row) {
+        let mut bucket = self.first_bucket(rows, atom);
+        while bucket != NONE {
+            let mut unread = match peer {
+                Some(peer) => rows.at(rows.place(bucket, peer)).map_or(&[][..], |row| row.cells),
+                None => family.rows(space.member, bucket),
+            };
+            family.remember(bucket);
+            while let Some(cells) = unread.split_off(..usize::from(space.member.width)) {
+                let row = Row { stem: family.words(bucket), cells };
+                if atom.rest.unify(row, &mut self.scratch.registers)
+                    && !visit(self, bucket, row.position(), row.peer())
+                {
                     return;
                 }
             }
             bucket = match atom.way {
                 Way::Stem => NONE,
-                Way::Index(index) => space.indexes[usize::from(index)].links[bucket as usize].next,
-                Way::All => bucket + 1,
+                Way::Index(index) => space.indexes[usize::from(index)].next(bucket),
+                Way::All => family.next_with(space.member, bucket + 1),
             };
         }
     }
 
-    /// The first bucket that may match, or `NONE`, and about how many there are.
+    /// The first bucket that may match, or `NONE`.
     #[inline(always)]
-    fn group(&self, space: &Space, atom: &Lookup) -> (u32, usize) {
+    fn first_bucket(&self, Rows { space, family }: Rows, atom: &Lookup) -> u32 {
         match atom.way {
-            _ if space.len() == 0 => (NONE, 0),
-            Way::Stem => {
-                let bucket = space.bucket_of(self.all(&atom.key));
-                (bucket, usize::from(bucket != NONE))
-            }
+            _ if space.len() == 0 => NONE,
+            Way::Stem => family.bucket_of(self.all(&atom.key)),
             Way::Index(index) => {
-                space.indexes[usize::from(index)].group(space.records(), self.all(&atom.key))
+                space.indexes[usize::from(index)].first(family, self.all(&atom.key))
             }
-            Way::All if atom.peer.is_some_and(|it| !space.has_peer(to_node(self.get(it)))) => {
-                (NONE, 0)
+            Way::All if atom.peer.is_some_and(|it| !space.has_peer(to_node(self.get(it)))) => NONE,
+            Way::All => family.next_with(space.member, 0),
+        }
+    }
+
+    /// How many rows may match, counting one for each bucket of an index.
+    fn size(&self, atom: &Lookup) -> usize {
+        let rows = self.store.rows(atom.space);
+        match atom.way {
+            Way::Stem => rows.in_bucket(self.first_bucket(rows, atom)).count(),
+            Way::Index(index) => {
+                rows.space.indexes[usize::from(index)].size(self.first_bucket(rows, atom))
             }
-            Way::All => (0, space.len()),
+            Way::All => rows.space.len(),
         }
     }
 
     /// The record that matches an atom whose whole key is given.
     #[inline(always)]
     fn one(&mut self, atom: &Lookup) -> Option<Position> {
-        let space = self.store.space(atom.space);
+        let rows = self.store.rows(atom.space);
         let peer = atom.peer.map_or(0, |register| to_node(self.get(register)));
-        let row = space.at(space.place(space.bucket_of(self.all(&atom.key)), peer))?;
+        let row = rows.at(rows.find(self.all(&atom.key), peer))?;
         atom.rest.unify(row, &mut self.scratch.registers).then(|| row.position())
     }
 
@@ -237,8 +257,8 @@ impl<'a> Machine<'a> {
     #[inline(never)]
     fn first(&mut self, atom: &Lookup) -> Option<Position> {
         let mut first = None;
-        self.each(atom, |_, _, row| {
-            first = Some(row.position());
+        self.each(atom, |_, _, position, _| {
+            first = Some(position);
             false
         });
         first
@@ -247,10 +267,10 @@ impl<'a> Machine<'a> {
     #[inline(never)]
     fn count(&mut self, rows: &Lookup) -> usize {
         if rows.counts_buckets {
-            return self.group(self.store.space(rows.space), rows).1;
+            return self.size(rows);
         }
         let mut count = 0;
-        self.each(rows, |_, _, _| {
+        self.each(rows, |_, _, _, _| {
             count += 1;
             true
         });
@@ -260,19 +280,13 @@ impl<'a> Machine<'a> {
     /// The number of rows, if each has its partner.
     #[inline(never)]
     fn every(&mut self, rows: &Lookup, has: &Lookup) -> Option<usize> {
-        let space = self.store.space(rows.space);
         // Two groups may share an id, because a suspect is checked in full before it counts.
         let id = || {
             Mixer::default()
                 .hash(self.all(&rows.given).chain([std::ptr::from_ref(rows).addr() as Word]))
         };
-        let is_large = space.len() > SMALL_GROUP
-            && match self.group(space, rows) {
-                (bucket, 1) if space.shape.is_message() => {
-                    space.bucket(bucket).1.len() > SMALL_GROUP * space.width
-                }
-                (_, buckets) => buckets > SMALL_GROUP,
-            };
+        let is_large =
+            self.store.space(rows.space).len() > SMALL_GROUP && self.size(rows) > SMALL_GROUP;
         let group = is_large.then(id);
         let remembered = group.and_then(|group| self.scratch.suspects.remove(&group));
         let mut suspects = remembered.unwrap_or_default();
@@ -280,11 +294,11 @@ impl<'a> Machine<'a> {
 
         let (mut count, mut holds) = (0, suspects.is_empty());
         if holds {
-            self.each(rows, |machine, bucket, row| {
+            self.each(rows, |machine, bucket, _, peer| {
                 count += 1;
                 if machine.one(has).is_none() {
                     holds = false;
-                    suspects.extend(group.map(|_| (bucket, row.peer())));
+                    suspects.extend(group.map(|_| (bucket, peer)));
                 }
                 holds || group.is_some()
             });
@@ -299,8 +313,8 @@ impl<'a> Machine<'a> {
     }
 
     fn still_fails(&mut self, (bucket, peer): (u32, u16), rows: &Lookup, has: &Lookup) -> bool {
-        let space = self.store.space(rows.space);
-        let row = (bucket < space.buckets()).then(|| space.at(space.place(bucket, peer))).flatten();
+        let space = self.store.rows(rows.space);
+        let row = space.at(space.place(bucket, peer));
         row.is_some_and(|row| rows.all.unify(row, &mut self.scratch.registers))
             && self.one(has).is_none()
     }

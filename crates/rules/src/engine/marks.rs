@@ -3,7 +3,6 @@
 use inquest_roster::NodeId;
 
 use super::fact::same;
-use super::index::NONE;
 use super::origin::Origin;
 use super::word::{Values, Word, lead};
 use crate::RuleId;
@@ -51,8 +50,6 @@ pub(super) struct Stem {
     len: u8,
     first_mark: u32,
     marks: u32,
-    /// Its bucket, while the marks are drained.
-    pub bucket: u32,
 }
 
 /// A derivation of a known key: its rule and the length of its support, its values, its support.
@@ -135,7 +132,6 @@ impl Marks {
                     len: stem.len() as u8,
                     first_mark: self.marks.len() as u32,
                     marks: 1,
-                    bucket: NONE,
                 });
                 stem.for_each(|word| self.words.push(word));
             }

@@ -3,12 +3,15 @@
 mod code;
 mod compute;
 mod fact;
+mod family;
 mod index;
+mod layout;
 mod lookup;
 mod machine;
 mod marks;
 mod origin;
 mod restore;
+mod slots;
 mod space;
 mod spread;
 mod step;
@@ -23,8 +26,8 @@ use inquest_roster::{NodeId, Position};
 
 use self::code::{Code, SENDS};
 use self::fact::{Fact, same};
+use self::family::{Family, Place};
 use self::marks::Marks;
-use self::space::{Place, Space};
 use self::step::{State, Step};
 use self::store::Store;
 use self::word::{Values, lead};
@@ -134,11 +137,11 @@ impl Engine {
     pub fn expect<'a>(&mut self, tuples: impl Iterator<Item = &'a Tuple>) {
         let (State { store, values, .. }, mut fact) = (&mut self.state, Fact::default());
         for key in tuples.map(Tuple::key) {
-            let Some(space) = store.space_of(key).filter(|_| store.is_large(key[0])) else {
-                continue;
-            };
-            if space.shape.read_key(&key[1..], &mut fact, |bytes| values.known(bytes)).is_some() {
-                store.expect(&self.code.uses(key[0]).companions, fact.row().stem);
+            let stem = store
+                .rows_for(key)
+                .and_then(|rows| rows.shape().read_stem(&key[1..], &mut fact, values));
+            if let Some(stem) = stem {
+                store.expect(key[0], stem);
             }
         }
         store.prefetch();
@@ -148,20 +151,21 @@ impl Engine {
     pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
         let (mut step, mut fact) = (self.step(at, out), Fact::default());
         for space in step.program.messages().map(Table::space) {
-            let buckets = step.state.store.space_mut(space).buckets_of(peer.0);
-            for buckets in in_key_order(buckets, step.state.store.space(space), &step.state.values)
-                .chunks(PREFETCHED_KEYS)
-            {
-                let store = &mut step.state.store;
+            let buckets = step.state.store.buckets_of(space, peer.0);
+            let buckets =
+                in_key_order(buckets, step.state.store.rows(space).family, &step.state.values);
+            for buckets in buckets.chunks(PREFETCHED_KEYS) {
+                step.state
+                    .store
+                    .rows(space)
+                    .family
+                    .prefetch(buckets.iter().map(|&(_, bucket)| bucket));
                 for &(_, bucket) in buckets {
-                    fact.set(store.space(space).bucket(bucket).0, peer.0, &[]);
-                    store.expect(&step.code.uses(space).companions, fact.row().stem);
-                }
-                store.prefetch();
-                for &(_, bucket) in buckets {
-                    let rows = step.state.store.space(space);
-                    fact.set(rows.bucket(bucket).0, peer.0, &[]);
-                    let tuple = rows.shape.tuple(fact.row().stem, peer.0, &[], &step.state.values);
+                    let rows = step.state.store.rows(space);
+                    fact.set(rows.family.stem(bucket), peer.0, &[]);
+                    rows.family.remember(bucket);
+                    let tuple =
+                        rows.shape().tuple(fact.row().stem, peer.0, &[], &step.state.values);
                     step.apply(space, rows.place(bucket, peer.0), &mut fact, false, None);
                     step.log(Event { tuple, present: false, cause: Cause::Reset { reset } });
                 }
@@ -192,10 +196,10 @@ impl Engine {
         let State { store, changes, .. } = &mut self.state;
         let mark = marks::Mark::unknown(changes.next(), peer.0);
         for space in self.program.messages().map(Table::head_space) {
-            for bucket in store.space_mut(space).buckets_of(peer.0) {
+            for bucket in store.buckets_of(space, peer.0) {
                 self.marks[SENDS].push(
                     space,
-                    store.space(space).bucket(bucket).0.iter().copied(),
+                    store.rows(space).family.stem(bucket).iter().copied(),
                     mark,
                 );
             }
@@ -231,8 +235,8 @@ impl Engine {
 
     /// The live tuple under a key.
     pub fn get(&self, key: &[u8]) -> Option<(Position, Tuple)> {
-        let (space, place) = self.state.store.find(key, &self.state.values)?;
-        space.at(place).map(|row| (row.position(), space.shape.tuple_of(row, &self.state.values)))
+        let (rows, place) = self.state.store.find(key, &self.state.values)?;
+        rows.at(place).map(|row| (row.position(), rows.shape().tuple_of(row, &self.state.values)))
     }
 
     /// The live tuples that match, in key order.
@@ -245,11 +249,12 @@ impl Engine {
 
     /// Roughly the bytes of memory that the state takes, pending sends included. Cheap.
     pub fn weight(&self) -> usize {
-        64 * self.live_keys() + 48 * self.pending()
+        let rows: usize = self.state.store.spaces().map(|rows| rows.space.weight()).sum();
+        rows + self.state.values.weight() + 48 * self.pending()
     }
 
     pub fn live_keys(&self) -> usize {
-        self.state.store.spaces().iter().map(Space::len).sum()
+        self.state.store.spaces().map(|rows| rows.space.len()).sum()
     }
 
     fn with_values(program: Arc<Program>, me: NodeId, mut values: Values) -> Self {
@@ -263,9 +268,9 @@ impl Engine {
     #[inline]
     fn read(&mut self, tuple: &Tuple, present: bool, kind: Kind, fact: &mut Fact) -> Option<Place> {
         self.tidy();
-        let space = self.state.store.space_of(tuple.key()).filter(|it| it.shape.kind == kind)?;
-        space.shape.read(tuple, present, fact, &mut self.state.values)?;
-        Some(space.find(fact.row().stem, fact.row().peer()))
+        let rows = self.state.store.rows_for(tuple.key()).filter(|it| it.shape().kind == kind)?;
+        rows.shape().read(tuple, present, fact, &mut self.state.values)?;
+        Some(rows.place_of(fact.row()))
     }
 
     /// The tuple as it would be logged, unless it changes nothing.
@@ -282,10 +287,10 @@ impl Engine {
             let table = self.program.table_at(tuple.space());
             return Err(Refused::WrongKind { table: table.name.clone(), is: table.kind, wanted });
         };
-        let space = self.state.store.space(tuple.space());
-        let changes = space.at(place).map_or(present, |held| {
-            let values = space.shape.values_of(fact.row()).iter().copied();
-            !present || !same(values, space.shape.values_of(held))
+        let rows = self.state.store.rows(tuple.space());
+        let changes = rows.at(place).map_or(present, |held| {
+            let values = rows.shape().values_of(fact.row()).iter().copied();
+            !present || !same(values, rows.shape().values_of(held))
         });
         Ok(changes.then_some((tuple, place)))
     }
@@ -337,8 +342,8 @@ impl Engine {
 }
 
 /// The buckets in the order of their stems, each after the lead of its first column.
-fn in_key_order(buckets: Vec<u32>, space: &Space, values: &Values) -> Vec<(u64, u32)> {
-    let stem = |bucket| space.bucket(bucket).0;
+fn in_key_order(buckets: Vec<u32>, family: &Family, values: &Values) -> Vec<(u64, u32)> {
+    let stem = |bucket| family.stem(bucket);
     let led = |bucket| (stem(bucket).first().map_or(0, |&word| lead(word)), bucket);
     let mut buckets: Vec<_> = buckets.into_iter().map(led).collect();
     buckets.sort_unstable_by(|a, b| {

@@ -22,16 +22,16 @@ impl Engine {
         self.marks[SENDS].is_stale |= self.has_pending();
         let (State { store, values, .. }, mut fact) = (&mut self.state, Fact::default());
         let Event { tuple, present, cause } = event;
-        let Some(space) = store.space_of(tuple.key()) else { return };
+        let Some(rows) = store.rows_for(tuple.key()) else { return };
         let origin = match cause {
             Cause::Rule { rule, support, .. } => Some(Origin { rule: *rule, support }),
             _ => None,
         };
-        let is_sound = space.shape.is_derived() == origin.is_some()
-            && space.shape.read(tuple, *present, &mut fact, values).is_some();
+        let is_sound = rows.shape().is_derived() == origin.is_some()
+            && rows.shape().read(tuple, *present, &mut fact, values).is_some();
         if is_sound {
             fact.set_position(at);
-            let place = space.find(fact.row().stem, fact.row().peer());
+            let place = rows.place_of(fact.row());
             store.set(tuple.space(), place, present.then(|| fact.row()), origin);
         } else if let Some((_, place)) = store.find(tuple.key(), values) {
             store.set(tuple.space(), place, None, None);
@@ -52,15 +52,15 @@ impl Engine {
         let mut old = std::mem::replace(self, Self::with_values(program, self.state.me, values));
         let (store, mut keeps_all) = (&mut self.state.store, true);
         for rows in old.state.store.spaces() {
-            let (space, table) = (rows.shape.space, old.program.table_at(rows.shape.space));
+            let (space, table) = (rows.shape().space, old.program.table_at(rows.shape().space));
             let new = self.program.table(table.id);
             if new.is_none_or(|new| (new.kind, &new.columns) != (table.kind, &table.columns)) {
                 keeps_all = false;
                 continue;
             }
             for row in rows.live() {
-                let origin = rows.shape.is_derived().then(|| rows.origin(row));
-                store.set(space, store.space(space).find(row.stem, row.peer()), Some(row), origin);
+                let origin = rows.shape().is_derived().then(|| rows.origin(row));
+                store.set(space, store.rows(space).place_of(row), Some(row), origin);
             }
         }
         if keeps_all {
@@ -82,9 +82,9 @@ impl Engine {
         self.restore_program(program);
         let mut step = self.step(at, out);
         let (program, mut marker) = (step.program, step.marker());
-        for rows in marker.machine.store.spaces().iter().filter(|rows| rows.len() > 0) {
-            let space = rows.shape.space;
-            if rows.shape.is_derived() {
+        for rows in marker.machine.store.spaces().filter(|rows| rows.space.len() > 0) {
+            let space = rows.shape().space;
+            if rows.shape().is_derived() {
                 let level = Code::level(program, space);
                 *marker.dirty |= 1 << level;
                 for row in rows.live() {

@@ -13,16 +13,20 @@ use inquest_roster::{NodeId, Position};
 use super::PREFETCHED_KEYS;
 use super::code::{Code, SENDS};
 use super::fact::{Fact, Row, same};
+use super::family::Place;
 use super::machine::{Machine, Scratch};
 use super::marks::{Derived, Mark, Marks, Seen, Stem, release};
 use super::origin::Origin;
-use super::space::Place;
 use super::spread::{Marker, Phase, write_solution};
 use super::store::Store;
 use super::trigger::Changes;
 use super::word::{Values, Word};
 use crate::expr::Env;
 use crate::{Cause, Event, Program, Support};
+
+const MIN_PREFETCHED_STEMS: usize = 4;
+/// The buckets of so many stems fit in a core's own cache.
+const CACHED_STEMS: usize = 512;
 
 /// Everything of an engine but its program and its marks.
 pub(super) struct State {
@@ -74,8 +78,7 @@ impl Step<'_> {
         self.next = self.next.saturating_add(1);
     }
 
-    /// Stores the change that is logged next, and marks the keys that it may change. Returns the
-    /// bucket of its stem.
+    /// Stores the change that is logged next, and marks the keys that it may change.
     #[inline]
     pub fn apply(
         &mut self,
@@ -84,23 +87,23 @@ impl Step<'_> {
         fact: &mut Fact,
         present: bool,
         origin: Option<Origin>,
-    ) -> u32 {
+    ) {
         fact.set_position(self.next);
         let (uses, new) = (self.code.uses(space), present.then(|| fact.row()));
         if uses.readers.is_empty() {
             return self.state.store.set(space, place, new, origin);
         }
         let mut marker = self.marker();
-        let rows = marker.machine.store.space(space);
+        let rows = marker.machine.store.rows(space);
         let old = rows.at(place);
         let mut marked = (old.is_some() || uses.is_read_indirectly)
             && marker.spread(&uses.readers, Phase::Before, old, new);
         let old = old.filter(|_| uses.is_read_indirectly).map(|row| {
             let mut old = Fact::default();
-            old.set(row.stem, row.peer(), rows.shape.values_of(row));
+            old.set(row.stem, row.peer(), rows.shape().values_of(row));
             old
         });
-        let bucket = self.state.store.set(space, place, new, origin);
+        self.state.store.set(space, place, new, origin);
         if new.is_some() || old.is_some() {
             marked |=
                 self.marker().spread(&uses.readers, Phase::After, new, old.as_ref().map(Fact::row));
@@ -108,7 +111,6 @@ impl Step<'_> {
         if marked {
             self.state.changes.push(space, fact.row(), present);
         }
-        bucket
     }
 
     /// Marks for the change that comes next in `changes`.
@@ -138,26 +140,29 @@ impl Step<'_> {
         step.state.dirty &= !(1 << level);
         rest[0].sort(&step.state.values);
         let Marks { marks, stems, words, is_stale, .. } = &mut rest[0];
-        for stem in stems.iter_mut() {
-            let columns = stem.words(words).iter().copied();
-            stem.bucket = step.state.store.space(stem.space()).bucket_of(columns);
+        // Sends visit a stem once for each peer. Unless they are many, it stays in the cache.
+        if (MIN_PREFETCHED_STEMS..=CACHED_STEMS).contains(&stems.len()) {
+            stems.chunks(PREFETCHED_KEYS).for_each(|stems| step.prefetch(stems.iter(), words));
         }
         let (mut done, mut expected, mut best) = (0, 0, std::mem::take(&mut step.state.best));
         let mut fact = Fact::default();
         for run in marks.chunk_by(|a, b| (a.stem, a.peer) == (b.stem, b.peer)) {
-            if done >= expected && stems.len() > 3 {
+            if done >= expected && stems.len() > CACHED_STEMS {
                 expected = marks.len().min(done + 2 * PREFETCHED_KEYS);
-                step.prefetch(&marks[done..expected], stems, words);
+                step.prefetch(
+                    marks[done..expected].iter().map(|it| &stems[it.stem as usize]),
+                    words,
+                );
             }
             done += run.len();
-            let stem = &mut stems[run[0].stem as usize];
+            let stem = &stems[run[0].stem as usize];
             fact.set(stem.words(words), run[0].peer, &[]);
             let told = if *is_stale { Seen::SOMETHING } else { step.told(run, level, next) };
             let derived = match told {
                 Seen::SOMETHING => step.best(stem.space(), fact.row(), &mut best),
                 seen => Marks::began(words, seen),
             };
-            step.revise(stem, &mut fact, run, *is_stale, derived);
+            step.revise(stem.space(), &mut fact, run, *is_stale, derived);
         }
         release(&mut best);
         step.state.best = best;
@@ -222,15 +227,14 @@ impl Step<'_> {
     #[inline]
     fn revise(
         &mut self,
-        stem: &mut Stem,
+        space: u8,
         fact: &mut Fact,
         marks: &[Mark],
         is_stale: bool,
         best: Option<Derived>,
     ) {
-        let (space, peer) = (stem.space(), marks[0].peer);
-        let rows = self.state.store.space(space);
-        let place = rows.place(stem.bucket, peer);
+        let (rows, peer) = (self.state.store.rows(space), marks[0].peer);
+        let place = rows.place_of(fact.row());
         let old = rows.at(place);
         let (rule, stands) = match (best, old) {
             (None, None) => return,
@@ -240,7 +244,7 @@ impl Step<'_> {
                 let held = rows.origin(old);
                 let stands = (held.rule, held.support.len()) == (origin.rule, origin.support.len())
                     && same(origin.support.iter().copied(), held.support)
-                    && same(values.iter().copied(), rows.shape.values_of(old));
+                    && same(values.iter().copied(), rows.shape().values_of(old));
                 (origin.rule, stands)
             }
         };
@@ -249,26 +253,19 @@ impl Step<'_> {
             return;
         }
         let values = best.map_or(&[][..], |best| best.values);
-        let tuple = rows.shape.tuple(fact.row().stem, peer, values, &self.state.values);
+        let tuple = rows.shape().tuple(fact.row().stem, peer, values, &self.state.values);
         let trigger = opened.unwrap_or_else(|| self.trigger(marks, is_stale, &tuple, best, old));
         let (replaces, origin) = (old.map(|row| row.position()), best.map(|best| best.origin));
         let support = support(origin.map_or(&[], |origin| origin.support));
         fact.set_values(values);
-        stem.bucket = self.apply(space, place, fact, best.is_some(), origin);
+        self.apply(space, place, fact, best.is_some(), origin);
         let cause = Cause::Rule { rule, trigger, support, replaces };
         self.log(Event { tuple, present: best.is_some(), cause });
     }
 
-    fn prefetch(&mut self, marks: &[Mark], stems: &[Stem], words: &[Word]) {
-        let store = &mut self.state.store;
-        for run in marks.chunk_by(|a, b| a.stem == b.stem) {
-            let stem = &stems[run[0].stem as usize];
-            if store.is_large(stem.space()) {
-                store.expect_bucket(stem.space(), stem.bucket);
-                store.expect(&self.code.uses(stem.space()).companions[1..], stem.words(words));
-            }
-        }
-        store.prefetch();
+    fn prefetch<'s>(&mut self, stems: impl Iterator<Item = &'s Stem>, words: &[Word]) {
+        stems.for_each(|stem| self.state.store.expect(stem.space(), stem.words(words)));
+        self.state.store.prefetch();
     }
 }
 

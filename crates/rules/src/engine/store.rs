@@ -6,44 +6,34 @@ use std::hint::black_box;
 
 use inquest_roster::Position;
 
-use super::fact::{Fact, Row, Shape};
-use super::index::NONE;
-use super::origin::{MAX_ROOM, Origin};
-use super::space::{Place, Space};
-use super::word::{Values, Word};
+use super::fact::{Fact, Row};
+use super::family::{Family, Place, touch};
+use super::index::Index;
+use super::layout::lay_out;
+use super::origin::Origin;
+use super::slots::NONE;
+use super::space::{Rows, Space};
+use super::word::{Values, Word, from_node};
 use crate::{Pattern, Program, Tuple};
-
-/// A space with fewer buckets than this is likely to be in the cache.
-const CACHED_BUCKETS: u32 = 512;
-const WORDS_PER_CACHE_LINE: usize = 8;
-/// Of a large bucket, only this many cache lines are read ahead.
-const TOUCHED_LINES: usize = 8;
 
 pub(super) struct Store {
     /// From space 2 on. The outgoing space of a table that is not a message stays empty.
     spaces: Vec<Space>,
+    families: Vec<Family>,
     /// The tables with rows that rules can read, one bit each.
     pub filled: u128,
-    /// Buckets on their way into the cache, by space and number.
+    /// Stems on their way into the cache: the family, and the hash or, later, the bucket.
     coming: Vec<(u8, u32)>,
 }
 
 impl Store {
     pub fn new(program: &Program) -> Self {
-        let spaces = program.tables.iter().flat_map(|table| {
-            [table.space(), table.space() + 1].map(|space| {
-                let shape = Shape::new(table, space);
-                let writers = program.writers_of(space).filter(|_| shape.is_derived());
-                let usual =
-                    writers.map(|it| it.body.atoms.len() + 2 * usize::from(it.body.gathers()));
-                Space::new(shape, usual.max().unwrap_or(0).min(MAX_ROOM))
-            })
-        });
-        Self { spaces: spaces.collect(), filled: 0, coming: Vec::new() }
+        let (spaces, families) = lay_out(program);
+        Self { spaces, families, filled: 0, coming: Vec::new() }
     }
 
-    pub fn spaces(&self) -> &[Space] {
-        &self.spaces
+    pub fn spaces(&self) -> impl Iterator<Item = Rows<'_>> {
+        self.spaces.iter().map(|space| self.rows_of(space))
     }
 
     /// For a space of the program's.
@@ -52,135 +42,132 @@ impl Store {
         &self.spaces[usize::from(space) - 2]
     }
 
+    /// For a space of the program's.
     #[inline(always)]
-    pub fn space_mut(&mut self, space: u8) -> &mut Space {
-        &mut self.spaces[usize::from(space) - 2]
+    pub fn rows(&self, space: u8) -> Rows<'_> {
+        self.rows_of(self.space(space))
     }
 
     /// The space of a key, which may be any bytes.
     #[inline]
-    pub fn space_of(&self, key: &[u8]) -> Option<&Space> {
+    pub fn rows_for(&self, key: &[u8]) -> Option<Rows<'_>> {
         let space = self.spaces.get(usize::from(*key.first()?).checked_sub(2)?)?;
-        (space.shape.is_message() || space.shape.space.is_multiple_of(2)).then_some(space)
+        (space.shape.is_message() || space.shape.space.is_multiple_of(2))
+            .then(|| self.rows_of(space))
     }
 
     /// Where a key is, which may be any bytes. `None` if no row can have it.
-    pub fn find(&self, key: &[u8], values: &Values) -> Option<(&Space, Place)> {
-        let (space, mut fact) = (self.space_of(key)?, Fact::default());
-        space.shape.read_key(&key[1..], &mut fact, |bytes| values.known(bytes))?;
-        Some((space, space.find(fact.row().stem, fact.row().peer())))
+    pub fn find(&self, key: &[u8], values: &Values) -> Option<(Rows<'_>, Place)> {
+        let (rows, mut fact) = (self.rows_for(key)?, Fact::default());
+        rows.shape().read_key(&key[1..], &mut fact, |bytes| values.known(bytes))?;
+        Some((rows, rows.place_of(fact.row())))
     }
 
-    /// Stores a row at the `place` of its key, or empties that. Returns the stem's bucket.
-    #[inline]
-    pub fn set(
-        &mut self,
-        space: u8,
-        place: Place,
-        row: Option<Row>,
-        origin: Option<Origin>,
-    ) -> u32 {
-        let rows = self.space_mut(space);
-        let was_empty = rows.len() == 0;
-        let bucket = match row {
-            Some(row) => rows.put(place, row, origin),
-            None => rows.remove(place),
-        };
-        if was_empty != (rows.len() == 0) && space.is_multiple_of(2) {
-            self.filled ^= 1 << (space / 2);
+    /// The number of an empty space's index on some columns, which is made if there is none.
+    pub fn index(&mut self, space: u8, mask: u32) -> usize {
+        let Space { indexes, shape, member, .. } = &mut self.spaces[usize::from(space) - 2];
+        indexes.iter().position(|index| index.mask == mask).unwrap_or_else(|| {
+            indexes.push(Index::new(shape, *member, mask));
+            indexes.len() - 1
+        })
+    }
+
+    /// See [`Space::buckets_of`].
+    pub fn buckets_of(&mut self, space: u8, peer: u16) -> Vec<u32> {
+        let space = &mut self.spaces[usize::from(space) - 2];
+        space.buckets_of(&self.families[usize::from(space.member.family)], peer)
+    }
+
+    /// Stores a row at the `place` of its key, or empties that.
+    pub fn set(&mut self, number: u8, place: Place, row: Option<Row>, origin: Option<Origin>) {
+        let space = &mut self.spaces[usize::from(number) - 2];
+        let (family, was_empty) =
+            (&mut self.families[usize::from(space.member.family)], space.len() == 0);
+        match row {
+            Some(row) => space.put(family, place, row, origin),
+            None => space.remove(family, place),
         }
-        bucket
+        if was_empty != (space.len() == 0) && number.is_multiple_of(2) {
+            self.filled ^= 1 << (number / 2);
+        }
     }
 
     /// The rows that match a pattern of the program's, found by the narrowest index that there is.
     pub fn select(&self, pattern: &Pattern, values: &Values) -> Vec<(Position, Tuple)> {
-        let space = self.space(pattern.space);
+        let rows = self.rows(pattern.space);
         let given = pattern.given().enumerate().filter_map(|(column, it)| Some((column, it?)));
         let given = given.map(|(column, bytes)| Some((column, values.known(bytes)?)));
-        let Some(given) = given.collect::<Option<Vec<_>>>() else { return Vec::new() };
+        let Some(given) = given.collect::<Option<smallvec::SmallVec<[_; 4]>>>() else {
+            return Vec::new();
+        };
         let columns = |mask: u32| {
             let words = given.iter().filter(move |(column, _)| mask >> column & 1 == 1);
             (words.clone().count() == mask.count_ones() as usize).then(|| words.map(|it| it.1))
         };
-        let groups = space.indexes.iter().filter_map(|index| {
-            Some((index.group(space.records(), columns(index.mask)?), &index.links))
-        });
+        let indexes = rows.space.indexes.iter();
+        let groups = indexes.filter_map(|it| Some((it, it.first(rows.family, columns(it.mask)?))));
+        let narrowest = groups.min_by_key(|(index, first)| index.size(*first));
         let buckets: &mut dyn Iterator<Item = u32> =
-            match (columns((1 << space.shape.stem) - 1), groups.min_by_key(|((_, size), _)| *size))
-            {
-                (Some(stem), _) => &mut [space.bucket_of(stem)].into_iter(),
-                (None, Some(((first, _), links))) => {
-                    &mut std::iter::successors(Some(first), |&id| {
-                        links.get(id as usize).map(|link| link.next)
-                    })
-                }
-                (None, None) => &mut (0..space.buckets()),
+            match (columns((1 << rows.shape().stem()) - 1), narrowest) {
+                (Some(stem), _) => &mut [rows.family.bucket_of(stem)].into_iter(),
+                (None, Some((index, first))) => &mut std::iter::successors(Some(first), |&id| {
+                    (id != NONE).then(|| index.next(id))
+                }),
+                (None, None) => &mut rows.buckets(),
             };
-        let matches = |row: &Row| {
-            given.iter().all(|&(column, word)| {
-                match space.shape.offset(column).checked_sub(row.stem.len()) {
-                    None => row.stem[column] == word,
-                    Some(0) => super::word::from_node(row.peer()) == word,
-                    Some(cell) => row.cells[cell] == word,
-                }
-            })
-        };
-        let rows =
-            buckets.filter(|&id| id != NONE).flat_map(|id| space.rows_in(id)).filter(matches);
+        let column =
+            |row: &Row, column| match rows.shape().offset(column).checked_sub(row.stem.len()) {
+                None => row.stem[column],
+                Some(0) => from_node(row.peer()),
+                Some(cell) => row.cells[cell],
+            };
+        let matches = |row: &Row| given.iter().all(|&(at, word)| column(row, at) == word);
+        let found = buckets.flat_map(|id| rows.in_bucket(id)).filter(matches);
         let mut found: Vec<_> =
-            rows.map(|row| (row.position(), space.shape.tuple_of(row, values))).collect();
+            found.map(|row| (row.position(), rows.shape().tuple_of(row, values))).collect();
         found.sort_unstable_by(|(_, a), (_, b)| a.key().cmp(b.key()));
         found
     }
 
     /// Shows every value that a row holds, and returns about how many rows that read.
     pub fn show_values(&self, show: &mut dyn FnMut(&[Word])) -> usize {
-        for space in &self.spaces {
-            for bucket in 0..space.buckets() {
-                let mut rows = space.rows_in(bucket).peekable();
-                rows.peek().into_iter().for_each(|row| show(row.stem));
-                rows.for_each(|row| show(space.shape.values_of(row)));
+        for (number, family) in (0..=u8::MAX).zip(&self.families) {
+            let members =
+                self.spaces().filter(|it| it.space.member.family == number && it.space.len() > 0);
+            let members: Vec<_> = members.collect();
+            for id in (0..family.buckets()).filter(|&id| !family.words(id).is_empty()) {
+                show(family.stem(id));
+                for rows in &members {
+                    rows.in_bucket(id).for_each(|row| show(rows.shape().values_of(row)));
+                }
             }
         }
-        self.spaces.iter().map(|space| space.len().max(space.buckets() as usize)).sum()
+        let buckets = self.families.iter().map(|family| family.buckets() as usize);
+        self.spaces.iter().map(Space::len).chain(buckets).sum()
     }
 
-    /// Whether it pays to read ahead in this space.
+    /// Adds a stem's bucket to those that [`Self::prefetch`] will read.
     #[inline]
-    pub fn is_large(&self, space: u8) -> bool {
-        self.space(space).buckets() >= CACHED_BUCKETS
-    }
-
-    /// Adds a stem's buckets in these spaces to those that [`Self::prefetch`] will read.
-    #[inline]
-    pub fn expect(&mut self, spaces: &[u8], stem: &[Word]) {
-        for &space in spaces {
-            let likely = self.space(space).likely_bucket(stem);
-            self.coming.extend(likely.map(|bucket| (space, bucket)));
-        }
-    }
-
-    #[inline]
-    pub fn expect_bucket(&mut self, space: u8, bucket: u32) {
-        if bucket < self.space(space).buckets() {
-            self.coming.push((space, bucket));
-        }
+    pub fn expect(&mut self, space: u8, stem: &[Word]) {
+        let family = self.space(space).member.family;
+        self.coming.push((family, self.families[usize::from(family)].hash(stem.iter().copied())));
     }
 
     /// Brings the expected buckets into the processor's cache.
     ///
-    /// Finding one row misses the cache three times, each after the last. Here the misses of all
-    /// the buckets overlap.
+    /// Finding one row misses the cache three times, each after the last. Here each loop is short
+    /// and has no such chain, so the misses of all the buckets overlap.
     pub fn prefetch(&mut self) {
-        let buckets = self.coming.iter().map(|&(space, id)| self.space(space).bucket(id));
-        let record =
-            |(stem, cells): (&[Word], &[Word])| stem.first().unwrap_or(&0) ^ cells.len() as u64;
-        black_box(buckets.clone().fold(0, |sum, bucket| sum ^ record(bucket)));
-        let lines = |cells: &[Word]| {
-            let lines = cells.iter().step_by(WORDS_PER_CACHE_LINE).take(TOUCHED_LINES);
-            lines.fold(*cells.last().unwrap_or(&0), |sum, word| sum ^ word)
-        };
-        black_box(buckets.fold(0, |sum, (_, cells)| sum ^ lines(cells)));
-        self.coming.clear();
+        let Self { families, coming, .. } = self;
+        let family = |number: u8| &families[usize::from(number)];
+        black_box(coming.iter().fold(0, |sum, &(it, hash)| sum ^ family(it).slots().touch(hash)));
+        coming.iter_mut().for_each(|(it, hash)| *hash = family(*it).slots().find(*hash, |_| true));
+        touch(coming.iter().map(|&(it, id)| family(it).words(id)));
+        coming.clear();
+    }
+
+    #[inline(always)]
+    fn rows_of<'a>(&'a self, space: &'a Space) -> Rows<'a> {
+        Rows { space, family: &self.families[usize::from(space.member.family)] }
     }
 }

@@ -88,7 +88,7 @@ impl Step<'_> {
         let events = changes.clone().filter_map(|(mark, it)| Some((mark, it, it.space?)));
         let ask = |change: &Change, space, predicate: &dyn Fn(Trigger) -> bool| {
             let shape = &state.store.space(space).shape;
-            let stem = &state.changes.words[change.stem as usize..][..shape.stem];
+            let stem = &state.changes.words[change.stem as usize..][..shape.stem()];
             let key = shape.tuple(stem, change.peer, &[], &state.values);
             predicate(Trigger {
                 position: change.position,
@@ -114,10 +114,10 @@ impl Step<'_> {
             })
         });
         let ended = || {
-            let (row, rows) = (old?, state.store.space(tuple.space()));
+            let (row, rows) = (old?, state.store.rows(tuple.space()));
             let rule = rows.origin(row).rule;
             let may_end = |it: Trigger| {
-                let tuple = rows.shape.tuple_of(row, &state.values);
+                let tuple = rows.shape().tuple_of(row, &state.values);
                 program.may_end(me, it, &tuple, rule, &mut state.env.borrow_mut())
             };
             events.clone().find(|&(mark, change, space)| {

@@ -9,20 +9,22 @@
 //! words are, and a join compares and hashes words alone. Short words sort as their values do.
 
 use std::cmp::Ordering;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use inquest_roster::short::{self, Short};
+
+use super::slots::{NONE, Slots};
 
 pub(super) type Word = u64;
 
 const SHORT_BYTES: usize = 7;
 const LONG: Word = 0x80;
-/// Long values start at multiples of this many bytes.
+/// Long values are kept at multiples of this many bytes, each after its length.
 const UNIT: usize = 16;
+const LENGTH_BYTES: usize = 2;
 const PLACE_SHIFT: u32 = 10;
 const PLACE_MASK: Word = ((1 << 30) - 1) << PLACE_SHIFT;
 /// No sweep is due until this many values are new.
@@ -35,7 +37,7 @@ const ROWS_PER_NEW_VALUE: usize = 8;
 #[derive(Default)]
 pub(super) struct Values {
     bytes: Vec<u8>,
-    words: HashTable<Word>,
+    places: Slots,
     hasher: RandomState,
     /// Unused runs of units, the lowest last.
     gaps: Vec<Range<usize>>,
@@ -91,9 +93,13 @@ impl Values {
         differing.map_or(Ordering::Equal, |(a, &b)| self.order(a, b))
     }
 
+    pub fn weight(&self) -> usize {
+        self.bytes.len()
+    }
+
     #[inline]
     pub fn is_sweep_due(&self) -> bool {
-        self.words.len() > self.sweep_at
+        self.places.len() > self.sweep_at
     }
 
     /// Forgets the long values that `held` does not show. It returns how many rows it has read.
@@ -107,7 +113,7 @@ impl Values {
                 }
             }
         });
-        self.words.retain(|&mut word| used[units(word).start]);
+        self.places.retain(|place| used[place as usize]);
         while used.pop_if(|used| !*used).is_some() {}
         self.bytes.truncate(used.len() * UNIT);
         self.bytes.shrink_to(4 * self.bytes.len());
@@ -117,7 +123,7 @@ impl Values {
             self.gaps.extend((!run[0]).then(|| end - run.len()..end));
             end -= run.len();
         }
-        let kept = self.words.len();
+        let kept = self.places.len();
         self.sweep_at = kept + kept.max(rows / ROWS_PER_NEW_VALUE).max(MIN_SWEEP_VALUES);
     }
 
@@ -125,22 +131,23 @@ impl Values {
     fn keep(&mut self, bytes: &[u8]) -> Word {
         let hash = self.hash(bytes);
         self.find(hash, bytes).unwrap_or_else(|| {
-            let word =
-                shape(bytes) | (self.allot(bytes.len().div_ceil(UNIT)) as Word) << PLACE_SHIFT;
-            self.bytes[span(word)].copy_from_slice(bytes);
-            let rehash = |&word: &Word| hash_bytes(&self.hasher, &self.bytes[span(word)]);
-            self.words.insert_unique(hash, word, rehash);
-            word
+            let place = self.allot((LENGTH_BYTES + bytes.len()).div_ceil(UNIT));
+            let (length, rest) = self.bytes[place * UNIT..].split_at_mut(LENGTH_BYTES);
+            length.copy_from_slice(&(bytes.len() as u16).to_le_bytes());
+            short::copy(rest, bytes);
+            self.places.insert(hash, place as u32);
+            long_word(bytes, place as u32)
         })
     }
 
     #[inline]
-    fn find(&self, hash: u64, bytes: &[u8]) -> Option<Word> {
-        let shape = shape(bytes);
-        let is_it = |&word: &Word| {
-            word & !PLACE_MASK == shape && short::same(&self.bytes[span(word)], bytes)
+    fn find(&self, hash: u32, bytes: &[u8]) -> Option<Word> {
+        let is_it = |place: u32| {
+            let (length, rest) = self.bytes[place as usize * UNIT..].split_at(LENGTH_BYTES);
+            length == (bytes.len() as u16).to_le_bytes() && short::same(&rest[..bytes.len()], bytes)
         };
-        self.words.find(hash, is_it).copied()
+        let place = self.places.find(hash, is_it);
+        (place != NONE).then(|| long_word(bytes, place))
     }
 
     /// The first of so many free units. Gaps that are too small wait for the next sweep.
@@ -157,8 +164,10 @@ impl Values {
     }
 
     #[inline]
-    fn hash(&self, bytes: &[u8]) -> u64 {
-        hash_bytes(&self.hasher, bytes)
+    fn hash(&self, bytes: &[u8]) -> u32 {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(bytes);
+        hasher.finish() as u32
     }
 }
 
@@ -175,12 +184,12 @@ impl Default for Mixer {
 
 impl Mixer {
     #[inline(always)]
-    pub fn hash(self, words: impl Iterator<Item = Word>) -> u64 {
+    pub fn hash(self, words: impl Iterator<Item = Word>) -> u32 {
         let fold = |word: u64| {
             let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
             product as u64 ^ (product >> 64) as u64
         };
-        fold(words.fold(self.0, |hash, word| fold(hash ^ word)))
+        fold(words.fold(self.0, |hash, word| fold(hash ^ word))) as u32
     }
 }
 
@@ -231,25 +240,21 @@ fn short_word(bytes: &[u8]) -> Word {
     leading | len as Word
 }
 
-/// A long value's word without its place.
 #[inline(always)]
-fn shape(bytes: &[u8]) -> Word {
+fn long_word(bytes: &[u8], place: u32) -> Word {
     let (leading, len) =
         (u32::from_be_bytes([bytes[0], bytes[1], bytes[2], 0]), bytes.len() as Word);
-    Word::from(leading) << 32 | (len & 0x180) << 1 | LONG | len & 0x7f
+    Word::from(leading) << 32
+        | Word::from(place) << PLACE_SHIFT
+        | (len & 0x180) << 1
+        | LONG
+        | len & 0x7f
 }
 
 #[inline(always)]
 fn span(word: Word) -> Range<usize> {
-    let start = ((word & PLACE_MASK) >> PLACE_SHIFT) as usize * UNIT;
+    let start = ((word & PLACE_MASK) >> PLACE_SHIFT) as usize * UNIT + LENGTH_BYTES;
     start..start + len(word)
-}
-
-#[inline(always)]
-fn hash_bytes(hasher: &RandomState, bytes: &[u8]) -> u64 {
-    let mut hasher = hasher.build_hasher();
-    std::hash::Hasher::write(&mut hasher, bytes);
-    std::hash::Hasher::finish(&hasher)
 }
 
 #[cfg(test)]
@@ -280,7 +285,7 @@ mod tests {
             if values.is_sweep_due() {
                 values.sweep(|show| held.iter().map(|(word, _)| show(&[*word])).count());
             }
-            assert!(values.words.len() < 60 && values.bytes.len() < 60 * 512);
+            assert!(values.places.len() < 60 && values.bytes.len() < 60 * 528);
         }
     }
 }
