@@ -213,15 +213,11 @@ impl Function {
 }
 
 impl Relation {
-    #[inline]
     pub fn holds(self, left: &[u8], right: &[u8]) -> bool {
         match self {
             Self::Order(Ordering::Equal) => same(left, right),
             Self::Order(wanted) => order(left, right) == wanted,
-            Self::OnPath => {
-                let nodes = right.get(1..).unwrap_or_default().as_chunks::<2>().0;
-                left.first_chunk().is_some_and(|node| nodes.iter().any(|other| other == node))
-            }
+            Self::OnPath => left.first_chunk().is_some_and(|&node| is_on_path(node, right)),
             Self::WithinPrefix => {
                 match (Value::decode(Type::Prefix, left), Value::decode(Type::Prefix, right)) {
                     (Some(Value::Prefix(inner)), Some(Value::Prefix(outer))) => {
@@ -232,4 +228,19 @@ impl Relation {
             }
         }
     }
+}
+
+/// Compares eight nodes at a time, so that the processor has few branches to guess.
+#[inline]
+pub(crate) fn is_on_path(node: [u8; 2], path: &[u8]) -> bool {
+    fn ends<const N: usize>(node: [u8; 2], nodes: &[[u8; 2]]) -> Option<bool> {
+        let has =
+            |some: &[[u8; 2]; N]| some.iter().fold(false, |found, &other| found | (other == node));
+        let last = has(nodes.last_chunk()?);
+        Some(nodes.as_chunks().0.iter().fold(last, |found, some| found | has(some)))
+    }
+    let nodes = path.get(1..).unwrap_or_default().as_chunks().0;
+    ends::<8>(node, nodes)
+        .or_else(|| ends::<4>(node, nodes))
+        .unwrap_or_else(|| nodes.contains(&node))
 }

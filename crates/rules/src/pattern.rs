@@ -147,7 +147,7 @@ impl Pattern {
         self.key().iter().all(|(_, given)| given.is_some())
     }
 
-    pub(crate) fn given(&self) -> impl Iterator<Item = Option<&[u8]>> {
+    pub(crate) fn given(&self) -> impl Iterator<Item = Option<&[u8]>> + Clone {
         self.columns.iter().map(|(_, given)| given.as_deref())
     }
 

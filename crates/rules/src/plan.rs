@@ -101,6 +101,10 @@ impl Probe {
         self.ops.iter().map(|&(_, term)| term)
     }
 
+    pub fn compares(&self, ty: Type) -> bool {
+        self.ops.iter().any(|op| op.0 == ty && matches!(op.1, Term::Compare(_)))
+    }
+
     pub fn binds(&self, slot: Slot) -> bool {
         self.terms().any(|term| term == Term::Bind(slot))
     }

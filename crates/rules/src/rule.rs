@@ -212,13 +212,13 @@ impl Atom {
 
     /// The tuple of a head whose slots are all bound.
     pub fn tuple(&self, env: &Env) -> Tuple {
-        let mut bytes = Short::new();
-        self.project(self.key_mask(), env, &mut bytes);
-        let key_len = bytes.len();
+        let mut tuple = Tuple::EMPTY;
+        self.project(self.key_mask(), env, tuple.bytes_mut());
+        tuple.end_key();
         for slot in self.terms[self.key_columns..].iter().filter_map(|&(_, slot)| slot) {
-            bytes.append(env.get(slot));
+            tuple.bytes_mut().append(env.get(slot));
         }
-        Tuple::from_parts(bytes, key_len)
+        tuple
     }
 }
 

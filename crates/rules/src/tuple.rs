@@ -33,7 +33,7 @@ pub struct Tuple {
 impl Tuple {
     #[inline]
     pub fn new(key: &[u8], value: &[u8]) -> Self {
-        Self::from_parts(Short::joined(key, value), key.len())
+        Self { bytes: Short::joined(key, value), key_len: key.len().try_into().unwrap_or(u16::MAX) }
     }
 
     #[inline]
@@ -79,10 +79,17 @@ impl Tuple {
         Self::new(self.key(), &[])
     }
 
-    /// Splits `bytes` after `key_len`.
+    pub(crate) const EMPTY: Self = Self { bytes: Short::new(), key_len: 0 };
+
     #[inline]
-    pub(crate) fn from_parts(bytes: Short, key_len: usize) -> Self {
-        Self { bytes, key_len: u16::try_from(key_len).unwrap_or(u16::MAX) }
+    pub(crate) fn bytes_mut(&mut self) -> &mut Short {
+        &mut self.bytes
+    }
+
+    /// Says that the bytes so far are the key.
+    #[inline]
+    pub(crate) fn end_key(&mut self) {
+        self.key_len = u16::try_from(self.bytes.len()).unwrap_or(u16::MAX);
     }
 
     #[inline]

@@ -5,12 +5,13 @@ use std::cmp::Ordering;
 use super::compute::EMPTY_PATH;
 use super::lookup::{Lookup, Matcher, Register};
 use super::store::Store;
-use super::word::{Values, Word};
+use super::values::Values;
+use super::word::Word;
 use crate::expr::{Expr, Function, MAX_SLOTS, Relation};
 use crate::plan::{Probe, Step};
 use crate::rule::{Atom, Check, Occurrence, Role, Rule};
 use crate::table::Preference;
-use crate::{Kind, Program, RuleId};
+use crate::{Kind, Program, RuleId, Table, Type};
 
 /// The level of the sends. Each derived table has one too, above those of the tables that read it.
 pub(super) const SENDS: usize = 0;
@@ -114,12 +115,14 @@ pub(super) enum Op {
 struct Compiler<'a> {
     program: &'a Program,
     store: &'a mut Store,
+    /// Whether any atom compares a path by its word.
+    compares_paths: bool,
 }
 
 impl Code {
     /// Also gives `store` an index on each set of columns that a plan looks up.
     pub fn new(program: &Program, store: &mut Store, values: &mut Values) -> Self {
-        let mut compiler = Compiler { program, store };
+        let mut compiler = Compiler { program, store, compares_paths: false };
         let rules = program.rules.iter().map(|rule| compiler.rule(rule, values)).collect();
         let mut uses = Vec::new();
         for readers in &program.readers {
@@ -128,6 +131,8 @@ impl Code {
                 readers: readers.iter().map(|reader| compiler.reader(reader)).collect(),
             });
         }
+        let has_path_key = |it: &Table| it.types[..it.key_columns].contains(&Type::Path);
+        values.allow_young(!compiler.compares_paths && !program.tables.iter().any(has_path_key));
         Self { rules, uses }
     }
 
@@ -275,11 +280,13 @@ impl Compiler<'_> {
     }
 
     fn lookup(&mut self, probe: &Probe) -> Lookup {
+        self.compares_paths |= probe.compares(Type::Path);
         let (space, shape) = (probe.atom.space, self.store.space(probe.atom.space).shape);
         Lookup::new(probe, &shape, |mask| self.store.index(space, mask))
     }
 
-    fn matcher(&self, probe: &Probe) -> Matcher {
+    fn matcher(&mut self, probe: &Probe) -> Matcher {
+        self.compares_paths |= probe.compares(Type::Path);
         Matcher::new(probe, &self.store.space(probe.atom.space).shape, 0)
     }
 }

@@ -2,8 +2,9 @@
 
 use inquest_roster::short::Short;
 
-use super::word::{Values, Word, first_byte, from_node, is_short, len, to_node};
-use crate::expr::{Function, Relation};
+use super::values::Values;
+use super::word::{Word, first_byte, from_node, is_short, len, to_node};
+use crate::expr::{Function, Relation, is_on_path};
 use crate::value::{FIRST_LONG_INT, int_bytes, read_int};
 
 /// The path without nodes.
@@ -38,9 +39,7 @@ impl Values {
             Relation::OnPath if is_short(b) => (0..SHORT_PATH).fold(false, |found, place| {
                 found | (place < first_byte(b)) & (to_node(b << (8 + 16 * place)) == to_node(a))
             }),
-            Relation::OnPath => {
-                self.with(b, |path| relation.holds(&to_node(a).to_be_bytes(), path))
-            }
+            Relation::OnPath => self.with(b, |path| is_on_path(to_node(a).to_be_bytes(), path)),
             Relation::WithinPrefix => self.with(a, |a| self.with(b, |b| relation.holds(a, b))),
         }
     }
@@ -73,7 +72,7 @@ impl Values {
         self.append(a, &mut joined);
         joined[0] = nodes;
         self.with(b, |path| joined.append(&path[1..]));
-        Some(self.word(&joined))
+        Some(self.path(&joined))
     }
 }
 
@@ -118,20 +117,21 @@ mod tests {
         ];
         let orders = [Ordering::Less, Ordering::Equal, Ordering::Greater].map(Relation::Order);
         let (mut values, mut env) = (Values::default(), Env::default());
+        values.allow_young(true);
         for (lefts, rights, functions, relations) in cases {
             for (left, right) in lefts.iter().flat_map(|a| rights.iter().map(move |b| (a, b))) {
-                let (a, b) = (values.word(left), values.word(right));
+                let a = if lefts == &paths { values.path(left) } else { values.word(left) };
+                let b = values.word(right);
                 env.start(NodeId(0), &[(1, left.clone()), (2, right.clone())]);
                 for &function in functions {
                     let slots = if function == List { 1..2 } else { 1..3 };
                     let span =
                         Expr::Apply(function, slots.map(Expr::Slot).collect()).eval(&mut env);
                     let expected = span.map(|span| values.word(env.at(span)));
-                    assert_eq!(
-                        values.apply(function, a, b),
-                        expected,
-                        "{function:?} {left:?} {right:?}"
-                    );
+                    let found = values.apply(function, a, b);
+                    let agrees =
+                        found.zip(expected).map_or(found == expected, |(a, b)| values.equal(a, b));
+                    assert!(agrees, "{function:?} {left:?} {right:?}");
                 }
                 for &relation in relations.iter().chain(orders.iter().filter(|_| lefts == rights)) {
                     assert_eq!(values.relates(relation, a, b), relation.holds(left, right));

@@ -6,9 +6,9 @@
 //! ```
 
 use inquest_roster::Position;
-use inquest_roster::short::Short;
 
-use super::word::{Values, Word, from_node, to_node};
+use super::values::Values;
+use super::word::{Word, from_node, to_node};
 use crate::table::MAX_COLUMNS;
 use crate::{Kind, Table, Tuple, Type};
 
@@ -64,6 +64,10 @@ impl Shape {
         self.kind == Kind::Message
     }
 
+    pub fn is_path(&self, column: usize) -> bool {
+        self.types[column] == Type::Path
+    }
+
     /// Whether rules give its rows.
     #[inline]
     pub fn is_derived(&self) -> bool {
@@ -86,7 +90,7 @@ impl Shape {
         &self,
         bytes: &[u8],
         fact: &mut Fact,
-        word: impl FnMut(&[u8]) -> Option<Word>,
+        word: impl FnMut(Type, &[u8]) -> Option<Word>,
     ) -> Option<()> {
         (fact.stem, fact.words[self.stem()]) = (self.stem(), from_node(0));
         read_columns(&self.types[..self.key_columns()], bytes, &mut fact.words, word)
@@ -117,25 +121,40 @@ impl Shape {
         values: &mut Values,
     ) -> Option<()> {
         let (key, value) = tuple.bytes().split_at_checked(tuple.stated_key_len())?;
-        self.read_key(key.get(1..)?, fact, |bytes| Some(values.word(bytes)))?;
+        self.read_key(key.get(1..)?, fact, |_, bytes| Some(values.word(bytes)))?;
         let types = &self.types[self.key_columns()..][..if present { self.values() } else { 0 }];
-        read_columns(types, value, &mut fact.words[self.stem() + VALUES..], |it| {
-            Some(values.word(it))
+        read_columns(types, value, &mut fact.words[self.stem() + VALUES..], |ty, bytes| {
+            Some(if ty == Type::Path { values.path(bytes) } else { values.word(bytes) })
         })
     }
 
     /// The tuple of a key and its values, or of a key alone.
     #[inline]
     pub fn tuple(&self, stem: &[Word], peer: u16, columns: &[Word], values: &Values) -> Tuple {
-        let mut bytes = Short::new();
+        let mut tuple = Tuple::EMPTY;
+        self.write(stem, peer, columns, values, &mut tuple);
+        tuple
+    }
+
+    /// As [`Self::tuple`], into an empty one where it will stay. Moving bytes that were just written
+    /// stalls the processor.
+    #[inline]
+    pub fn write(
+        &self,
+        stem: &[Word],
+        peer: u16,
+        columns: &[Word],
+        values: &Values,
+        to: &mut Tuple,
+    ) {
+        let bytes = to.bytes_mut();
         bytes.append_leading([self.space; 8], 1);
-        stem.iter().for_each(|&word| values.append(word, &mut bytes));
+        stem.iter().for_each(|&word| values.append(word, bytes));
         if self.is_message() {
-            values.append(from_node(peer), &mut bytes);
+            values.append(from_node(peer), bytes);
         }
-        let key_len = bytes.len();
-        columns.iter().for_each(|&word| values.append(word, &mut bytes));
-        Tuple::from_parts(bytes, key_len)
+        to.end_key();
+        columns.iter().for_each(|&word| values.append(word, to.bytes_mut()));
     }
 
     pub fn tuple_of(&self, row: Row, values: &Values) -> Tuple {
@@ -210,10 +229,10 @@ fn read_columns(
     types: &[Type],
     mut rest: &[u8],
     into: &mut [Word],
-    mut word: impl FnMut(&[u8]) -> Option<Word>,
+    mut word: impl FnMut(Type, &[u8]) -> Option<Word>,
 ) -> Option<()> {
     for (&ty, into) in types.iter().zip(into) {
-        *into = word(ty.take_valid(&mut rest)?)?;
+        *into = word(ty, ty.take_valid(&mut rest)?)?;
     }
     rest.is_empty().then_some(())
 }

@@ -12,10 +12,10 @@
 use std::cell::Cell;
 use std::hint::black_box;
 
-use super::fact::same;
+use super::fact::{VALUES, same};
 use super::marks::release;
 use super::slots::{NONE, Slots};
-use super::word::{Mixer, Word, to_node};
+use super::word::{Mixer, Word, is_young, to_node};
 
 pub(super) const MAX_MEMBERS: usize = u16::BITS as usize;
 /// An emptied family with no more buckets than this keeps their memory for the next rows.
@@ -36,6 +36,8 @@ pub(super) struct Family {
     mixer: Mixer,
     by_stem: Slots,
     free: Vec<u32>,
+    /// The buckets that may hold young words.
+    young: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -45,6 +47,7 @@ struct Bucket {
     /// The members that have rows, one bit each.
     members: u16,
     hash: u32,
+    is_young: bool,
 }
 
 /// A space as its family knows it.
@@ -67,8 +70,8 @@ pub(super) struct Place {
 
 impl Family {
     pub fn new(stem: usize, members: usize) -> Self {
-        let (buckets, recent, mixer, by_stem, free) = Default::default();
-        Self { stem, header: stem + members, buckets, recent, mixer, by_stem, free }
+        let (buckets, recent, mixer, by_stem, free, young) = Default::default();
+        Self { stem, header: stem + members, buckets, recent, mixer, by_stem, free, young }
     }
 
     /// Buckets are numbered below this. Some are free, and have no rows.
@@ -214,6 +217,41 @@ impl Family {
         }
     }
 
+    /// Says that a bucket has been given a young word.
+    #[inline]
+    pub fn note_young(&mut self, id: u32) {
+        if !std::mem::replace(&mut self.buckets[id as usize].is_young, true) {
+            self.young.push(id);
+        }
+    }
+
+    /// The buckets that have been given young words since the last call.
+    pub fn take_young(&mut self) -> Vec<u32> {
+        self.young.iter().for_each(|&id| self.buckets[id as usize].is_young = false);
+        std::mem::take(&mut self.young)
+    }
+
+    /// Visits the young values of some members, each of which comes with its number of values.
+    pub fn each_young(
+        &mut self,
+        buckets: &[u32],
+        members: &[(Member, usize)],
+        mut visit: impl FnMut(&mut Word),
+    ) {
+        for (&id, &(member, values)) in
+            buckets.iter().flat_map(|id| members.iter().map(move |it| (id, it)))
+        {
+            let (start, rows) = self.extent(member, self.words(id));
+            let cells = self.buckets[id as usize].words[start..].chunks_mut(member.width.into());
+            for row in cells.take(rows) {
+                row[VALUES..][..values]
+                    .iter_mut()
+                    .filter(|word| is_young(**word))
+                    .for_each(&mut visit);
+            }
+        }
+    }
+
     #[inline(always)]
     fn extent(&self, member: Member, words: &[Word]) -> (usize, usize) {
         let extent = words.get(self.stem + usize::from(member.number)).map_or(0, |&extent| extent);
@@ -246,6 +284,7 @@ impl Family {
         if self.by_stem.len() == 0 && self.buckets.len() > KEPT_BUCKETS {
             release(&mut self.buckets);
             release(&mut self.free);
+            release(&mut self.young);
             self.by_stem = Slots::default();
         }
     }

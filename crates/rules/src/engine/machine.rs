@@ -13,7 +13,8 @@ use super::origin::Origin;
 use super::slots::NONE;
 use super::space::Rows;
 use super::store::Store;
-use super::word::{Mixer, Values, Word, first_byte, from_node, to_node};
+use super::values::Values;
+use super::word::{Mixer, Word, first_byte, from_node, to_node};
 use crate::MAX_SUPPORT;
 use crate::compile::MAX_LITERALS;
 use crate::expr::ME;
@@ -171,7 +172,9 @@ impl<'a> Machine<'a> {
                     let (a, b) = (self.get(a), self.get(b));
                     self.values.apply(function, a, b).is_some_and(|word| self.set(to, word))
                 }
-                Op::Equal { a, b, expected } => (self.get(a) == self.get(b)) == expected,
+                Op::Equal { a, b, expected } => {
+                    self.values.equal(self.get(a), self.get(b)) == expected
+                }
                 Op::Test { relation, a, b, expected } => {
                     self.values.relates(relation, self.get(a), self.get(b)) == expected
                 }

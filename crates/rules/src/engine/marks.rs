@@ -4,7 +4,8 @@ use inquest_roster::NodeId;
 
 use super::fact::same;
 use super::origin::Origin;
-use super::word::{Values, Word, lead};
+use super::values::Values;
+use super::word::{Word, lead};
 use crate::RuleId;
 
 /// Keys to evaluate again: those of one derived table in this step, or the sends of this tick.

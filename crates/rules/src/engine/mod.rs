@@ -17,6 +17,7 @@ mod spread;
 mod step;
 mod store;
 mod trigger;
+mod values;
 mod word;
 
 use std::convert::Infallible;
@@ -25,12 +26,13 @@ use std::sync::Arc;
 use inquest_roster::{NodeId, Position};
 
 use self::code::{Code, SENDS};
-use self::fact::{Fact, same};
+use self::fact::Fact;
 use self::family::{Family, Place};
 use self::marks::Marks;
 use self::step::{State, Step};
 use self::store::Store;
-use self::word::{Values, lead};
+use self::values::Values;
+use self::word::lead;
 use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Table, Tuple};
 
 /// How many keys to give [`Engine::expect`] at a time.
@@ -167,7 +169,7 @@ impl Engine {
                     let tuple =
                         rows.shape().tuple(fact.row().stem, peer.0, &[], &step.state.values);
                     step.apply(space, rows.place(bucket, peer.0), &mut fact, false, None);
-                    step.log(Event { tuple, present: false, cause: Cause::Reset { reset } });
+                    step.out.push(Event { tuple, present: false, cause: Cause::Reset { reset } });
                 }
             }
         }
@@ -290,7 +292,7 @@ impl Engine {
         let rows = self.state.store.rows(tuple.space());
         let changes = rows.at(place).map_or(present, |held| {
             let values = rows.shape().values_of(fact.row()).iter().copied();
-            !present || !same(values, rows.shape().values_of(held))
+            !present || self.state.values.order_all(values, rows.shape().values_of(held)).is_ne()
         });
         Ok(changes.then_some((tuple, place)))
     }
@@ -307,7 +309,7 @@ impl Engine {
     ) {
         let mut step = self.step(at, out);
         step.apply(event.tuple.space(), place, fact, event.present, None);
-        step.log(event);
+        step.out.push(event);
         step.settle();
     }
 
@@ -320,7 +322,8 @@ impl Engine {
     /// Forgets the long values that nothing holds, if that is due. Only between steps.
     #[inline]
     fn tidy(&mut self) {
-        if self.state.values.is_sweep_due() && !self.has_pending() {
+        let values = &self.state.values;
+        if (values.is_nursery_full() || values.is_sweep_due()) && !self.has_pending() {
             self.sweep();
         }
     }
@@ -329,11 +332,16 @@ impl Engine {
     fn sweep(&mut self) {
         let State { store, values, changes, .. } = &mut self.state;
         changes.clear();
-        values.sweep(|show| {
-            let constants = self.code.rules.iter().flat_map(|rule| &rule.constants);
-            constants.for_each(|&(_, word)| show(&[word]));
-            store.show_values(show)
-        });
+        if values.is_nursery_full() {
+            store.tenure(values);
+        }
+        if values.is_sweep_due() {
+            values.sweep(|show| {
+                let constants = self.code.rules.iter().flat_map(|rule| &rule.constants);
+                constants.for_each(|&(_, word)| show(&[word]));
+                store.show_values(show)
+            });
+        }
     }
 
     fn has_messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> bool {

@@ -48,6 +48,8 @@ impl Engine {
 
     /// Takes a logged upgrade: changes the program, and evaluates nothing.
     pub fn restore_program(&mut self, program: Arc<Program>) {
+        // What pending marks saw goes stale, so only rows hold young words that matter.
+        self.state.store.tenure(&mut self.state.values);
         let values = std::mem::take(&mut self.state.values);
         let mut old = std::mem::replace(self, Self::with_values(program, self.state.me, values));
         let (store, mut keeps_all) = (&mut self.state.store, true);

@@ -122,6 +122,9 @@ impl Space {
         }
         cells[1] = row.position();
         copy(&mut cells[VALUES..], values);
+        if values.iter().any(|&word| word::is_young(word)) {
+            family.note_young(place.bucket);
+        }
         self.indexes.iter_mut().filter(moves).for_each(|it| it.insert(family, place.bucket));
     }
 

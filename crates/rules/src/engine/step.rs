@@ -20,9 +20,10 @@ use super::origin::Origin;
 use super::spread::{Marker, Phase, write_solution};
 use super::store::Store;
 use super::trigger::Changes;
-use super::word::{Values, Word};
+use super::values::Values;
+use super::word::Word;
 use crate::expr::Env;
-use crate::{Cause, Event, Program, Support};
+use crate::{Cause, Event, Program, Support, Tuple};
 
 const MIN_PREFETCHED_STEMS: usize = 4;
 /// The buckets of so many stems fit in a core's own cache.
@@ -72,13 +73,7 @@ impl State {
 }
 
 impl Step<'_> {
-    #[inline]
-    pub fn log(&mut self, event: Event) {
-        self.out.push(event);
-        self.next = self.next.saturating_add(1);
-    }
-
-    /// Stores the change that is logged next, and marks the keys that it may change.
+    /// Stores the change that has the next position, and marks the keys that it may change.
     #[inline]
     pub fn apply(
         &mut self,
@@ -89,6 +84,7 @@ impl Step<'_> {
         origin: Option<Origin>,
     ) {
         fact.set_position(self.next);
+        self.next = self.next.saturating_add(1);
         let (uses, new) = (self.code.uses(space), present.then(|| fact.row()));
         if uses.readers.is_empty() {
             return self.state.store.set(space, place, new, origin);
@@ -244,7 +240,11 @@ impl Step<'_> {
                 let held = rows.origin(old);
                 let stands = (held.rule, held.support.len()) == (origin.rule, origin.support.len())
                     && same(origin.support.iter().copied(), held.support)
-                    && same(values.iter().copied(), rows.shape().values_of(old));
+                    && self
+                        .state
+                        .values
+                        .order_all(values.iter().copied(), rows.shape().values_of(old))
+                        .is_eq();
                 (origin.rule, stands)
             }
         };
@@ -253,14 +253,16 @@ impl Step<'_> {
             return;
         }
         let values = best.map_or(&[][..], |best| best.values);
-        let tuple = rows.shape().tuple(fact.row().stem, peer, values, &self.state.values);
-        let trigger = opened.unwrap_or_else(|| self.trigger(marks, is_stale, &tuple, best, old));
-        let (replaces, origin) = (old.map(|row| row.position()), best.map(|best| best.origin));
-        let support = support(origin.map_or(&[], |origin| origin.support));
         fact.set_values(values);
-        self.apply(space, place, fact, best.is_some(), origin);
+        let (replaces, origin) = (old.map(|row| row.position()), best.map(|best| best.origin));
+        let new = origin.map(|origin| (fact.row(), origin));
+        let trigger = opened.unwrap_or_else(|| self.trigger(marks, is_stale, rows, new, old));
+        let support = support(origin.map_or(&[], |origin| origin.support));
         let cause = Cause::Rule { rule, trigger, support, replaces };
-        self.log(Event { tuple, present: best.is_some(), cause });
+        let event =
+            self.out.push_mut(Event { tuple: Tuple::EMPTY, present: best.is_some(), cause });
+        rows.shape().write(fact.row().stem, peer, values, &self.state.values, &mut event.tuple);
+        self.apply(space, place, fact, best.is_some(), origin);
     }
 
     fn prefetch<'s>(&mut self, stems: impl Iterator<Item = &'s Stem>, words: &[Word]) {

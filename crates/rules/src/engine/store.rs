@@ -6,6 +6,7 @@ use std::hint::black_box;
 
 use inquest_roster::Position;
 
+use super::PREFETCHED_KEYS;
 use super::fact::{Fact, Row};
 use super::family::{Family, Place, touch};
 use super::index::Index;
@@ -13,7 +14,8 @@ use super::layout::lay_out;
 use super::origin::Origin;
 use super::slots::NONE;
 use super::space::{Rows, Space};
-use super::word::{Values, Word, from_node};
+use super::values::Values;
+use super::word::{Word, from_node};
 use crate::{Pattern, Program, Tuple};
 
 pub(super) struct Store {
@@ -59,7 +61,7 @@ impl Store {
     /// Where a key is, which may be any bytes. `None` if no row can have it.
     pub fn find(&self, key: &[u8], values: &Values) -> Option<(Rows<'_>, Place)> {
         let (rows, mut fact) = (self.rows_for(key)?, Fact::default());
-        rows.shape().read_key(&key[1..], &mut fact, |bytes| values.known(bytes))?;
+        rows.shape().read_key(&key[1..], &mut fact, |_, bytes| values.known(bytes))?;
         Some((rows, rows.place_of(fact.row())))
     }
 
@@ -96,7 +98,13 @@ impl Store {
     pub fn select(&self, pattern: &Pattern, values: &Values) -> Vec<(Position, Tuple)> {
         let rows = self.rows(pattern.space);
         let given = pattern.given().enumerate().filter_map(|(column, it)| Some((column, it?)));
-        let given = given.map(|(column, bytes)| Some((column, values.known(bytes)?)));
+        // A young path has no word that could be looked up.
+        let is_loose =
+            |column| column >= rows.shape().key_columns() && rows.shape().is_path(column);
+        let has_loose = given.clone().any(|(column, _)| is_loose(column));
+        let given = given
+            .filter(|&(column, _)| !is_loose(column))
+            .map(|(column, bytes)| Some((column, values.known(bytes)?)));
         let Some(given) = given.collect::<Option<smallvec::SmallVec<[_; 4]>>>() else {
             return Vec::new();
         };
@@ -125,6 +133,7 @@ impl Store {
         let found = buckets.flat_map(|id| rows.in_bucket(id)).filter(matches);
         let mut found: Vec<_> =
             found.map(|row| (row.position(), rows.shape().tuple_of(row, values))).collect();
+        found.retain(|(_, tuple)| !has_loose || pattern.matches(tuple));
         found.sort_unstable_by(|(_, a), (_, b)| a.key().cmp(b.key()));
         found
     }
@@ -144,6 +153,26 @@ impl Store {
         }
         let buckets = self.families.iter().map(|family| family.buckets() as usize);
         self.spaces.iter().map(Space::len).chain(buckets).sum()
+    }
+
+    /// Empties the nursery. Nothing but rows may hold a word.
+    pub fn tenure(&mut self, values: &mut Values) {
+        let mut young = Vec::new();
+        for (number, family) in (0..=u8::MAX).zip(&mut self.families) {
+            let members =
+                self.spaces.iter().filter(|it| it.member.family == number && it.len() > 0);
+            let members: Vec<_> = members.map(|it| (it.member, it.shape.values())).collect();
+            for buckets in family.take_young().chunks(PREFETCHED_KEYS) {
+                family.prefetch(buckets.iter().copied());
+                young.clear();
+                family.each_young(buckets, &members, |word| young.push(*word));
+                values.tenure(&mut young);
+                let mut lasting = young.iter();
+                family
+                    .each_young(buckets, &members, |word| *word = *lasting.next().unwrap_or(word));
+            }
+        }
+        values.empty_nursery(self.spaces.iter().map(Space::len).sum());
     }
 
     /// Adds a stem's bucket to those that [`Self::prefetch`] will read.

@@ -3,10 +3,11 @@
 use inquest_roster::{NodeId, Position};
 
 use super::fact::Row;
-use super::marks::{Derived, Mark, release};
+use super::marks::{Mark, release};
+use super::origin::Origin;
+use super::space::Rows;
 use super::step::Step;
 use super::word::Word;
-use crate::Tuple;
 use crate::follows::Trigger;
 
 /// The records that left marks, since no mark was pending.
@@ -67,8 +68,8 @@ impl Changes {
 }
 
 impl Step<'_> {
-    /// Of the changes that marked a key: the last that could have given the `new` derivation of
-    /// `tuple`, or else the last that could have ended the `old` row, or else an upgrade.
+    /// Of the changes that marked a key: the last that could have given the `new` row,
+    /// or else the last that could have ended the `old` one, or else an upgrade.
     ///
     /// The predicates of [`crate::follows`] decide, unless the answer is plain without them.
     #[inline]
@@ -76,8 +77,8 @@ impl Step<'_> {
         &self,
         marks: &[Mark],
         is_stale: bool,
-        tuple: &Tuple,
-        new: Option<Derived>,
+        rows: Rows,
+        new: Option<(Row, Origin)>,
         old: Option<Row>,
     ) -> Position {
         let (state, last) = (&*self.state, &marks[marks.len() - 1]);
@@ -97,28 +98,20 @@ impl Step<'_> {
             })
         };
         let (program, me) = (self.program, state.me);
-        let gave = new.and_then(|Derived { origin, .. }| {
+        let tuple = |row| rows.shape().tuple_of(row, &state.values);
+        let gave = new.and_then(|(row, Origin { rule, support })| {
             let may_give = |it: Trigger| {
-                program.may_give(
-                    me,
-                    it,
-                    tuple,
-                    origin.rule,
-                    origin.support,
-                    &mut state.env.borrow_mut(),
-                )
+                program.may_give(me, it, &tuple(row), rule, support, &mut state.env.borrow_mut())
             };
             events.clone().find(|&(_, change, space)| {
-                origin.support.contains(&change.position)
+                support.contains(&change.position)
                     || self.code.uses(space).is_read_indirectly && ask(change, space, &may_give)
             })
         });
         let ended = || {
-            let (row, rows) = (old?, state.store.rows(tuple.space()));
-            let rule = rows.origin(row).rule;
+            let (row, rule) = (old?, rows.origin(old?).rule);
             let may_end = |it: Trigger| {
-                let tuple = rows.shape().tuple_of(row, &state.values);
-                program.may_end(me, it, &tuple, rule, &mut state.env.borrow_mut())
+                program.may_end(me, it, &tuple(row), rule, &mut state.env.borrow_mut())
             };
             events.clone().find(|&(mark, change, space)| {
                 mark.pins == rule.0 && !is_stale || ask(change, space, &may_end)

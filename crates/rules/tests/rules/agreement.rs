@@ -226,9 +226,9 @@ impl Trial {
     }
 
     fn random_tuple(&mut self, table: usize) -> (Vec<u64>, Tuple) {
-        let row = Vec::from_iter(
-            (0..self.model.tables[table].columns).map(|_| self.rng.random_range(0..DOMAIN)),
-        );
+        let unit = |column| if self.model.is_node(table, column) { 1 } else { self.model.unit };
+        let units = (0..self.model.tables[table].columns).map(unit);
+        let row = Vec::from_iter(units.map(|unit| unit * self.rng.random_range(0..DOMAIN)));
         let value = |(column, &number)| match self.model.is_node(table, column) {
             true => Value::Node(NodeId(number as u16)),
             false => Value::Int(number),

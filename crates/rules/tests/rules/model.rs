@@ -15,6 +15,8 @@ type Bindings = BTreeMap<char, u64>;
 
 pub struct Model {
     pub tables: Vec<Table>,
+    /// Ints are drawn as multiples of this, so that some programs have ones that no word holds.
+    pub unit: u64,
     rules: Vec<Rule>,
 }
 
@@ -63,7 +65,8 @@ impl Model {
             let keys = rng.random_range(0..3) + usize::from(kind == "message");
             Table { kind, keys, columns: keys + rng.random_range(0..2), prefers_max: rng.random() }
         });
-        Self { tables: tables.to_vec(), rules: Vec::new() }.with_new_rules(rng)
+        let unit = [1, 1, 1 << 47, 1 << 62][rng.random_range(0..4)];
+        Self { tables: tables.to_vec(), unit, rules: Vec::new() }.with_new_rules(rng)
     }
 
     pub fn with_new_rules(&self, rng: &mut ChaCha8Rng) -> Self {
@@ -71,7 +74,7 @@ impl Model {
         for head in (0..self.tables.len()).filter(|&head| self.tables[head].kind != "input") {
             rules.extend((0..rng.random_range(1..3)).map(|_| self.random_rule(head, rng)));
         }
-        Self { tables: self.tables.clone(), rules }
+        Self { tables: self.tables.clone(), unit: self.unit, rules }
     }
 
     pub fn text(&self) -> String {
@@ -151,7 +154,7 @@ impl Model {
         for _ in 0..rng.random_range(0..3) {
             let table = rng.random_range(0..readable);
             let mut atom = self.random_atom(table, &bound, 0, rng);
-            let [a, b] = [(); 2].map(|()| random_term(&bound, false, rng));
+            let [a, b] = [(); 2].map(|()| random_term(&bound, false, self.unit, rng));
             body.push(match rng.random_range(0..5) {
                 0 if !bound.contains('N') => {
                     bound.push('N');
@@ -182,18 +185,18 @@ impl Model {
     fn random_atom(&self, table: usize, names: &str, filled: usize, rng: &mut ChaCha8Rng) -> Atom {
         let term = |column| match column >= filled && rng.random_bool(0.3) {
             true => Term::Any,
-            false => random_term(names, self.is_node(table, column), rng),
+            false => random_term(names, self.is_node(table, column), self.unit, rng),
         };
         Atom(table, (0..self.tables[table].columns).map(term).collect())
     }
 }
 
-fn random_term(names: &str, is_node: bool, rng: &mut ChaCha8Rng) -> Term {
+fn random_term(names: &str, is_node: bool, unit: u64, rng: &mut ChaCha8Rng) -> Term {
     let names: Vec<_> = names.chars().filter(|&name| (name == 'P') == is_node).collect();
     match names.choose(rng) {
         Some(&name) if rng.random_bool(0.9) => Term::Variable(name),
         _ if is_node => Term::Me,
-        _ => Term::Constant(rng.random_range(0..DOMAIN)),
+        _ => Term::Constant(unit * rng.random_range(0..DOMAIN)),
     }
 }
 
