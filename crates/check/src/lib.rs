@@ -11,6 +11,7 @@ pub mod evidence;
 mod fetched;
 mod job;
 mod look;
+mod lookup;
 mod question;
 mod saved;
 pub mod seal;
@@ -22,10 +23,11 @@ mod word;
 
 pub use answer::Answer;
 pub use cluster::{BadProgram, Cluster};
-pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Lookup, Served, Unproven};
+pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Served, Unproven};
 pub use fetched::PageCache;
 pub use job::{Job, MAX_TASKS_PER_LOG, Progress};
 pub use look::{Family, Frame, Look, Rigour, Task, Told, Window};
+pub use lookup::{Lookup, Reader};
 pub use question::{ChangeKind, Question, Scope, Subject};
 pub use saved::{
     CHECKER, Checked, Content, Match, Proof, Rejected, check_file, save_answer, save_evidence,

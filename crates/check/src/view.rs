@@ -12,7 +12,7 @@ use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 use parking_lot::RwLock;
 
-use crate::{Cluster, Hearsay};
+use crate::{Cluster, Hearsay, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
 
@@ -20,7 +20,7 @@ pub struct View<'a> {
     pub cluster: &'a Cluster,
     pub head: &'a Signed<Head>,
     pub pages: &'a dyn Pages,
-    pub log: Log<'a>,
+    pub log: Reader<'a>,
     /// Causes before this position are read from a snapshot, so that their blocks may expire.
     pub floor: Position,
     /// Where remarks come from, if not from the pages. No claim reads them.
@@ -56,7 +56,7 @@ impl<'a> View<'a> {
             cluster,
             head,
             pages,
-            log: Log::new(&head.body, pages),
+            log: Reader::new(Log::new(&head.body, pages)),
             floor: 0,
             hearsay: None,
             memo: Memo::default(),
@@ -84,7 +84,8 @@ impl<'a> View<'a> {
             _ if version > self.head.roster_version
                 && position >= self.log.block_at(self.head.body.end - 1)?.origin =>
             {
-                Err(Unread::Malformed("a block names a newer roster version than its head"))
+                let flaw = Unread::Malformed("a block names a newer roster version than its head");
+                self.log.note(Err(flaw), || Lookup::Rules { position })
             }
             _ => Err(Unread::Unsealed),
         }

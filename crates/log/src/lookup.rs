@@ -30,7 +30,7 @@ pub struct Version {
 }
 
 /// How far a search for changes goes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Reach {
     /// The prefix is a whole key. Then a snapshot in which it is live says where it last changed.
     pub whole_key: bool,

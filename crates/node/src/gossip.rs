@@ -31,6 +31,10 @@ const MAX_OFFERED: usize = 4_096;
 const MAX_WANTED: usize = 32;
 /// A peer that brings nothing new gets one part in this many of the thread's time.
 const SHARE: u32 = 20;
+/// A correct node sends only evidence that it has verified and was asked for. So checking a piece
+/// that brings nothing new is charged at this rate, and one costly piece uses up the longest wait.
+const SHARE_FOR_EVIDENCE: u32 = 1_000;
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// How far ahead of its share a peer may get before it goes unheard.
 const CREDIT: Duration = Duration::from_secs(2);
 
@@ -123,11 +127,17 @@ impl Gossiper<'_> {
             return;
         }
         let heard = decode(bytes).map_err(|error| error.to_string());
+        let (share, most) = match &heard {
+            Ok(Gossip::Evidence(id, _)) if self.hub.faults.wants(id) => {
+                (SHARE_FOR_EVIDENCE, LONGEST_WAIT)
+            }
+            _ => (SHARE, CREDIT * 2),
+        };
         if let Err(reason) = heard.and_then(|gossip| self.hear(from, gossip)) {
             tracing::debug!("gossip from node {}: {reason}", from.0);
         }
         if self.hub.faults.count() == known {
-            self.owing.insert(from, owing + (started.elapsed() * SHARE).min(CREDIT * 2));
+            self.owing.insert(from, owing + (started.elapsed() * share).min(most));
         }
     }
 

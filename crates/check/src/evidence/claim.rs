@@ -1,12 +1,12 @@
 //! What can be held against one node's log.
 
-use inquest_log::{Batch, Commitment, Key, Probe, Read, Unread};
-use inquest_roster::{Position, Signed, Time};
+use inquest_log::{Batch, Commitment, Key, Read, Unread};
+use inquest_roster::{Position, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::fault::{Fault, Found};
 use super::{index, received, state, steps, told};
-use crate::{Frame, Look, View};
+use crate::{Lookup, View};
 
 /// A statement about one log that is false of every log that a correct node writes, whatever the
 /// accuser puts in its fields. Any claim also holds if testing it runs into a malformed page.
@@ -14,8 +14,6 @@ use crate::{Frame, Look, View};
 pub enum Claim {
     /// The committed tree is invalid, as this lookup shows.
     Malformed(Lookup),
-    /// The same, as a part of a question shows.
-    Unreadable { look: Box<Look>, frame: Frame },
     /// The record is dated before the one before it, or outside its block's time.
     Misdated { position: Position },
     /// The record is not what its own causes give.
@@ -57,21 +55,6 @@ pub enum Claim {
     Outdone { key: Key, before: Position, among: Vec<Key> },
 }
 
-/// One call of the log reader.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Lookup {
-    Record { position: Position },
-    Standing { position: Position, as_of: Position },
-    Block { number: u64 },
-    PositionAfter { time: Time },
-    Version { key: Key, before: Position },
-    State { prefix: Key, before: Position },
-    LastChanges { prefix: Key, before: Position, not_before: Position },
-    Changes { prefix: Key, from: Position, until: Position, limit: u32 },
-    Page(Probe),
-    Rules { position: Position },
-}
-
 impl std::hash::Hash for Claim {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
         state.write(&inquest_roster::encode(self));
@@ -87,7 +70,7 @@ impl Claim {
     /// The name that [`Fault::offence`](super::Fault::offence) has for it.
     pub fn offence(&self) -> &'static str {
         match self {
-            Self::Malformed(_) | Self::Unreadable { .. } => MALFORMED,
+            Self::Malformed(_) => MALFORMED,
             Self::Misdated { .. } => "misdated",
             Self::DoesNotFollow { .. } => "does-not-follow",
             Self::Inconsistent { .. } | Self::Outdone { .. } => "inconsistent",
@@ -128,11 +111,6 @@ impl Claim {
     fn find(&self, view: &View) -> Found {
         match self {
             Self::Malformed(lookup) => lookup.run(view).map(|()| None),
-            Self::Unreadable { look, frame } => {
-                let mut view = View::new(view.cluster, view.head, view.pages);
-                frame.focus(&mut view)?;
-                look.run(&view, frame).map(|_| None)
-            }
             Self::Misdated { position } => steps::misdated(view, *position),
             Self::DoesNotFollow { position } => steps::does_not_follow(view, *position),
             Self::Inconsistent { key, before } => state::inconsistent(view, key, *before, None),
@@ -153,28 +131,6 @@ impl Claim {
             Self::FalseAck { commitment } => told::false_ack(view, commitment),
             Self::Unreached { commitment } => told::unreached(view, commitment),
             Self::Disallowed { position } => state::disallowed(view, *position),
-        }
-    }
-}
-
-impl Lookup {
-    fn run(&self, view: &View) -> Read<()> {
-        let log = &view.log;
-        match self {
-            Self::Record { position } => log.record(*position).map(drop),
-            Self::Standing { position, as_of } => log.standing(*position, *as_of).map(drop),
-            Self::Block { number } => log.block(*number).map(drop),
-            Self::PositionAfter { time } => log.position_after(*time).map(drop),
-            Self::Version { key, before } => log.version(key, *before).map(drop),
-            Self::State { prefix, before } => log.state(prefix, *before).map(drop),
-            Self::LastChanges { prefix, before, not_before } => {
-                log.last_changes(prefix, *before, *not_before).map(drop)
-            }
-            Self::Changes { prefix, from, until, limit } => {
-                log.changes(prefix, *from..*until, *limit as usize).map(drop)
-            }
-            Self::Page(probe) => log.probe(probe),
-            Self::Rules { position } => view.rules_at(*position).map(drop),
         }
     }
 }

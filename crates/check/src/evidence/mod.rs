@@ -16,7 +16,7 @@ mod steps;
 mod told;
 mod words;
 
-pub use claim::{Claim, Lookup};
+pub use claim::Claim;
 pub use fault::{Fault, FaultKind};
 pub use statements::{Damaged, Served};
 

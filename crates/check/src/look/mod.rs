@@ -99,6 +99,8 @@ pub enum Rigour {
 pub enum Task {
     Look(Look),
     Prove(Box<Claim>),
+    /// Proves the flaw in the log that this look runs into, by the one lookup that fails.
+    Expose(Box<Look>),
 }
 
 #[derive(Debug)]
@@ -185,7 +187,7 @@ impl Frame {
 impl Task {
     /// Whether it reads causes, and so needs [`Frame::focus`].
     pub(crate) fn needs_focus(&self) -> bool {
-        !matches!(self, Self::Look(Look::Told { .. } | Look::Reached { .. }))
+        !matches!(self, Self::Look(Look::Told { .. } | Look::Reached { .. }) | Self::Expose(_))
     }
 
     fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
@@ -194,6 +196,16 @@ impl Task {
             Self::Prove(claim) => {
                 let evidence = Evidence::prove_in(view, (**claim).clone());
                 Ok(Finding::Proof(evidence?.map(Box::new)))
+            }
+            Self::Expose(look) => {
+                let mut view = View::new(view.cluster, view.head, view.pages);
+                let outcome = frame.focus(&mut view).and_then(|()| look.run(&view, frame));
+                match view.log.flaw().cloned() {
+                    Some(lookup) => {
+                        Self::Prove(Box::new(Claim::Malformed(lookup))).run(&view, frame)
+                    }
+                    None => outcome.map(|_| Finding::Proof(None)),
+                }
             }
         }
     }

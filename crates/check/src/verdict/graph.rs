@@ -230,8 +230,7 @@ impl<'w> Graph<'w> {
             }
             Unread::Malformed(flaw) => {
                 if let Task::Look(look) = task {
-                    let frame = self.jobs[&node].frame;
-                    self.convict(node, &Claim::Unreadable { look: Box::new(look), frame }, under);
+                    self.convict_by(node, Task::Expose(Box::new(look)), under);
                 }
                 self.gap(node, under, &format!("its sealed log is malformed: {flaw}"), false);
             }
@@ -294,6 +293,10 @@ impl<'w> Graph<'w> {
 
     /// The trust left to a step of `node`, given a claim that holds against it.
     pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
+        self.convict_by(node, Task::Prove(Box::new(claim.clone())), under)
+    }
+
+    fn convict_by(&mut self, node: NodeId, proof: Task, under: Option<usize>) -> Trust {
         let convictions = self.convictions.entry(node).or_default();
         *convictions += 1;
         let is_liar =
@@ -303,7 +306,7 @@ impl<'w> Graph<'w> {
         {
             return Trust::Faulty("one of many steps that contradict its own log".to_owned());
         }
-        self.prove(node, [claim.clone()], under).unwrap_or_else(|| {
+        self.prove_by(node, [proof].into_iter(), under).unwrap_or_else(|| {
             Trust::unverified("it contradicts its log, but the evidence is out of reach")
         })
     }
@@ -315,7 +318,15 @@ impl<'w> Graph<'w> {
         claims: impl IntoIterator<Item = Claim>,
         under: Option<usize>,
     ) -> Option<Trust> {
-        let tasks = claims.into_iter().map(|claim| Task::Prove(Box::new(claim)));
+        self.prove_by(node, claims.into_iter().map(|claim| Task::Prove(Box::new(claim))), under)
+    }
+
+    fn prove_by(
+        &mut self,
+        node: NodeId,
+        tasks: impl Iterator<Item = Task>,
+        under: Option<usize>,
+    ) -> Option<Trust> {
         let tried: Vec<_> =
             tasks.filter_map(|task| Some((self.find(node, &task)?, task))).collect();
         for (found, _) in &tried {

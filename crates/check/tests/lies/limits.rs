@@ -1,19 +1,20 @@
 //! Logs that are built to cost a checker dear.
 
-use inquest_check::{Claim, Evidence, Frame, Look, Subject, View};
-use inquest_log::{Key, Message, Touched, Unread};
+use inquest_check::{Claim, Evidence, Lookup, Reply, Subject, View};
+use inquest_log::{Key, Message, Touched};
 use inquest_roster::{Hash, Member, SecretKey};
 
-use crate::stage::{PREFIX, ROUTE, Stage, id};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
-/// Any node can send any other an accusation against itself, and so pick the look that is run.
-fn test_absence(stage: &Stage, text: &str, since_ms: u64) -> Result<(), Unread> {
-    let pattern = stage.pattern(text);
-    let mut scope = stage.question(Subject::Find { pattern: pattern.clone() }).scope;
-    scope.from = scope.to.minus_ms(since_ms);
-    let look = Box::new(Look::Absence(Box::new(pattern)));
-    let claim = Claim::Unreadable { look, frame: Frame { scope, forward: false } };
-    Evidence::prove(&stage.cluster, &stage.head(0), &stage.nodes[0].pages, claim).map(drop)
+/// Whether the look for an absence over the last `since_ms` is given up as too large.
+fn is_cut_off(stage: &Stage, text: &str, since_ms: u64) -> bool {
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(text) });
+    question.scope.from = question.scope.to.minus_ms(since_ms);
+    // Every page is at hand, so that the costly look runs once.
+    let reply = Reply { pages: stage.nodes[0].pages.packed(), ..Reply::default() };
+    let answer = stage.start(question).run(|_, _| Some(reply.clone())).answer;
+    answer.missing.iter().any(|gap| gap.reason.contains("too large"))
 }
 
 /// `r-0` under rules with a cross product, whose results it has left out.
@@ -33,15 +34,39 @@ fn inflated(rows: usize) -> Stage {
 }
 
 #[test]
+fn a_malformed_log_is_proven_by_the_one_lookup_that_fails() {
+    let flaw = |stage: &Stage| {
+        let subject = Subject::Why { node: id(1), pattern: stage.pattern(ROUTE), change: None };
+        let verdict = stage.walk(stage.question(subject)).1;
+        assert_eq!(verdict.answer.named(), ["r-0 malformed"]);
+        match &verdict.evidence[0] {
+            Evidence::Log { claim: Claim::Malformed(lookup), .. } => lookup.clone(),
+            other => panic!("{other:?}"),
+        }
+    };
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.settle();
+    stage.nodes[0].signer.roster_version = 7;
+    stage.close(1_000);
+    stage.nodes[0].signer.roster_version = 0;
+    assert!(matches!(flaw(&stage), Lookup::Rules { .. }));
+
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.nodes[0].extra_records = 1;
+    assert!(!matches!(flaw(&stage), Lookup::Rules { .. }));
+}
+
+#[test]
 fn a_cross_product_is_cut_off() {
-    assert_eq!(test_absence(&inflated(20), "pair(_, _)", 0), Ok(()));
-    assert_eq!(test_absence(&inflated(1_200), "pair(_, _)", 0), Err(Unread::TooLarge));
+    assert!(!is_cut_off(&inflated(20), "pair(_, _)", 0));
+    assert!(is_cut_off(&inflated(1_200), "pair(_, _)", 0));
 }
 
 #[test]
 fn a_window_that_reads_a_large_state_at_each_of_many_instants_is_cut_off() {
-    assert_eq!(test_absence(&inflated(20), "job(_)", 1_500), Ok(()));
-    assert_eq!(test_absence(&inflated(4_200), "job(_)", 1_500), Err(Unread::TooLarge));
+    assert!(!is_cut_off(&inflated(20), "job(_)", 1_500));
+    assert!(is_cut_off(&inflated(4_200), "job(_)", 1_500));
 }
 
 /// `r-1` counts 300 routes, and one of them rests on a message that `r-0` never sent.

@@ -39,6 +39,8 @@ pub struct Node {
     pub records: Vec<Record>,
     /// How far ahead of the stage's clock it dates its records.
     pub skew_ms: i64,
+    /// How many more records its head claims than its log has.
+    pub extra_records: u64,
     /// By peer: the session to it, with all that has not been delivered.
     pub outgoing: Vec<Option<(Cursor, Vec<Message>)>>,
     /// By peer: what it acknowledges.
@@ -66,6 +68,7 @@ impl Node {
             pages: PageSet::new(),
             records: Vec::new(),
             skew_ms: 0,
+            extra_records: 0,
             outgoing: vec![None; NODES],
             incoming: vec![None; NODES],
         }
@@ -355,14 +358,19 @@ impl Stage {
         Question { subject, scope: Scope { from: at, to: at, lookback_ms: self.lookback_ms } }
     }
 
-    /// Every answer must also check offline.
-    pub fn walk(&self, question: Question) -> (Walk, Verdict) {
+    /// A walk under a seal of every node's latest head.
+    pub fn start(&self, question: Question) -> Walk {
         let (rosters, signers) =
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
         let rows = (0..NODES).map(|node| Row::new(self.head(node), Vec::new()));
         let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);
-        let mut walk =
-            Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap();
+
+        Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
+    }
+
+    /// Every answer must also check offline.
+    pub fn walk(&self, question: Question) -> (Walk, Verdict) {
+        let mut walk = self.start(question);
         let verdict = walk.run(|source, request| {
             let signer = &self.nodes[source.index()].signer;
             let pages = &self.nodes[request.head.signer.index()].pages;
@@ -374,7 +382,8 @@ impl Stage {
     }
 
     pub fn head(&self, node: usize) -> inquest_roster::Signed<Head> {
-        self.nodes[node].signer.sign(self.nodes[node].packer.head())
+        let Node { signer, packer, extra_records, .. } = &self.nodes[node];
+        signer.sign(Head { end: packer.head().end + extra_records, ..packer.head() })
     }
 
     fn clock(&self, node: usize) -> Time {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use inquest_check::{Claim, Evidence, FaultKind, Lookup, View};
-use inquest_log::{Batch, Entry, Key, Record};
+use inquest_log::{Batch, Entry, Key, Reach, Record};
 use inquest_roster::{Position, Standing, Time};
 use inquest_rules::Cause;
 use rand::seq::IndexedRandom;
@@ -172,7 +172,7 @@ fn about_record(position: Position, others: impl Iterator<Item = Position>) -> V
     alone.into_iter().chain(others.flat_map(with)).collect()
 }
 
-fn about_key(key: Key, before: Position, other: Position) -> [Claim; 7] {
+fn about_key(key: Key, before: Position, other: Position) -> [Claim; 11] {
     let prefix = || key.clone();
     [
         Claim::Inconsistent { key: prefix(), before },
@@ -183,10 +183,14 @@ fn about_key(key: Key, before: Position, other: Position) -> [Claim; 7] {
         Claim::Malformed(Lookup::LastChanges { prefix: prefix(), before, not_before: other }),
         Claim::Malformed(Lookup::Changes {
             prefix: prefix(),
-            from: other,
-            until: before,
-            limit: other as u32 % 3,
+            positions: other..before,
+            limit: other as usize % 3,
+            reach: Reach { whole_key: other % 4 < 2, only_last: other % 5 < 2, snapshots: 3 },
         }),
+        Claim::Malformed(Lookup::LastChange { key: prefix(), before, not_before: other }),
+        Claim::Malformed(Lookup::BlockAt { position: before }),
+        Claim::Malformed(Lookup::BlockByTime { time: Time(other.wrapping_mul(1 << 31)) }),
+        Claim::Malformed(Lookup::LossBefore { time: Time(other.wrapping_mul(1 << 31)) }),
     ]
 }
 
