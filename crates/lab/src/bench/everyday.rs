@@ -171,7 +171,8 @@ impl Bench {
             let why =
                 |change| Subject::Why { node, pattern: pattern.clone(), change: Some(change) };
             let routes = before.due.iter().chain(&after.due);
-            let paths: Vec<_> = routes.flat_map(|route| route.path.iter().copied()).collect();
+            let paths = routes.flat_map(|route| &route.path).chain(&after.upstream);
+            let paths: Vec<_> = paths.copied().collect();
             let (subject, carriers, outcome) = match kind {
                 Kind::Flip => (why(ChangeKind::Flip), &paths, None),
                 Kind::Disappear => (why(ChangeKind::Disappear), &paths, None),

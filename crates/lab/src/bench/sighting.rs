@@ -28,22 +28,32 @@ pub struct Sighting {
     pub due: Option<Route>,
     /// From the node's own memory. The same as `due` until it has answered.
     pub held: Option<Route>,
+    /// The real paths of the nodes on the oracle's path, if `held` is not `due`. A node that a liar
+    /// has drawn onto a path through this one offers it nothing.
+    pub upstream: Vec<usize>,
 }
 
 impl Sighting {
     pub fn of(node: NodeId, prefix: IpNet, routes: &[Option<Route>]) -> Self {
         let due = routes[node.index()].clone();
-        Self { node, prefix, held: due.clone(), due }
+        Self { node, prefix, held: due.clone(), due, upstream: Vec::new() }
     }
 
-    /// The nodes on the oracle's path, and on the real one.
-    pub fn paths(&self) -> impl Iterator<Item = NodeId> {
-        self.due.iter().chain(&self.held).flat_map(|route| &route.path).copied().map(node_id)
+    /// The nodes that can have made the route other than the oracle's.
+    fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        let paths = self.due.iter().chain(&self.held).flat_map(|route| &route.path);
+        paths.chain(&self.upstream).copied().map(node_id)
+    }
+
+    /// The nodes whose routes are to be read: at first only this one, and then the oracle's path.
+    fn to_read(&self) -> impl Iterator<Item = NodeId> {
+        let strayed = self.due.iter().filter(|_| self.held != self.due);
+        strayed.flat_map(|due| &due.path[1..]).copied().map(node_id).chain([self.node])
     }
 
     /// Whether the route is not the oracle's, and a node outside `faithful` can be the reason.
     pub fn is_spoiled(&self, faithful: &[NodeId]) -> bool {
-        self.held != self.due && self.paths().any(|node| faithful.binary_search(&node).is_err())
+        self.held != self.due && self.suspects().any(|node| faithful.binary_search(&node).is_err())
     }
 }
 
@@ -55,12 +65,20 @@ impl Bench {
         let (mut open, mut clocks): (Vec<_>, _) = (sightings.iter_mut().collect(), Vec::new());
         loop {
             let mut wanted = BTreeMap::<_, Vec<_>>::new();
-            open.iter().for_each(|one| wanted.entry(one.node).or_default().push(one.prefix));
+            for one in &open {
+                one.to_read().for_each(|node| wanted.entry(node).or_default().push(one.prefix));
+            }
             let replies = self.routes_held(wanted).await;
             clocks.extend(replies.values().map(|(clock, _)| *clock));
             open.retain_mut(|one| {
                 let Some((_, routes)) = replies.get(&one.node) else { return true };
+                let held = |node| replies.get(&node)?.1.get(&one.prefix);
+                let upstream = one.to_read().filter(|&node| node != one.node).filter_map(held);
+                one.upstream = upstream.flat_map(|route| route.path.clone()).collect();
                 one.held = routes.get(&one.prefix).cloned();
+                if one.held == one.due {
+                    one.upstream.clear();
+                }
                 one.held != one.due && !one.is_spoiled(&faithful)
             });
             let Some(first) = open.first() else { break };
@@ -105,11 +123,18 @@ mod tests {
     fn only_a_liar_on_the_true_or_the_real_path_excuses_a_difference() {
         let via = |hop| Some(Route { next_hop: hop, cost: 2, path: vec![0, hop, 3] });
         let is_spoiled = |due, held| {
-            let sighting = Sighting { node: NodeId(0), prefix: IpNet::default(), due, held };
+            let sighting =
+                Sighting { node: NodeId(0), prefix: IpNet::default(), due, held, upstream: vec![] };
             sighting.is_spoiled(&[0, 1, 2, 3].map(NodeId))
         };
         assert!(is_spoiled(None, via(9)) && is_spoiled(via(9), None) && is_spoiled(via(1), via(9)));
         assert!(!is_spoiled(via(9), via(9)));
         assert!(!is_spoiled(None, via(1)) && !is_spoiled(via(1), via(2)));
+        let drawn_away =
+            Sighting { held: via(2), ..Sighting::of(NodeId(0), IpNet::default(), &[via(1)]) };
+        assert!(
+            Sighting { upstream: vec![1, 9, 0, 2, 3], ..drawn_away }
+                .is_spoiled(&[0, 1, 2, 3].map(NodeId))
+        );
     }
 }
