@@ -171,11 +171,10 @@ impl<'w> Graph<'w> {
         let mut cursor = link.cursor;
         if let Some(until) = sent.fell_short_at {
             cursor.until = until;
-            self.prove(
-                heard.peer,
-                [Claim::Unreached { commitment: link.commitment.clone() }],
-                under,
-            );
+            if !self.is_void(&link.commitment, heard.time, under) {
+                let commitment = link.commitment.clone();
+                self.prove(heard.peer, [Claim::Unreached { commitment }], under);
+            }
         }
         for (index, key) in heard.disagreements(&sent.standing).enumerate() {
             if index == MAX_DISPUTES || matches!(trust, Trust::Faulty(_)) {

@@ -106,6 +106,19 @@ fn a_replaced_key_does_not_frame_its_node() {
 }
 
 #[test]
+fn a_replaced_key_does_not_vouch_for_records_that_its_node_lacks() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+    let mut forged = unlogged_offer(&mut stage, None);
+    forged.commitment.body.sent.as_mut().unwrap().until += 1_000;
+    forged.commitment = stolen.sign(forged.commitment.body);
+    stage.accept(1, &forged);
+    stage.close(1_000);
+    let answer = stage.why(1, ROUTE);
+    assert!(answer.faults.is_empty(), "{:?}", answer.named());
+    assert_eq!(answer.root_status(), Status::Unverified);
+}
+
+#[test]
 fn replacing_a_liars_key_does_not_change_an_older_answer() {
     let mut stage = Stage::new(&[(0, 1, 1)]);
     let batch = unlogged_offer(&mut stage, None);
