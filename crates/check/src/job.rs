@@ -1,17 +1,14 @@
 //! The part of a walk that concerns one log. Jobs are independent, so any thread may work on one.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Head, PageId, PageRef, Unread};
 use inquest_roster::{Hash, NodeId, Signed};
-use inquest_rules::TableId;
 
 use crate::fetched::{Fetched, PageCache};
-use crate::look::{Finding, Found};
+use crate::look::Found;
 use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
-use crate::view::message_in;
 use crate::word::Listener;
 use crate::{Cluster, Evidence, Frame, Look, Reply, Request, Row, Served, Task, View, Word};
 
@@ -39,8 +36,6 @@ pub struct Job {
     pub(crate) counted: usize,
     /// What the findings lead to in other logs.
     pub(crate) leads: Vec<(NodeId, Look)>,
-    /// The last message of each table that a step received.
-    pub(crate) received: BTreeMap<TableId, Arc<Finding>>,
     /// What the owner's replies prove against it.
     pub(crate) evidence: Option<Evidence>,
     /// Why no more pages are to be had.
@@ -81,7 +76,6 @@ impl Job {
             found: HashMap::default(),
             counted: 0,
             leads: Vec::new(),
-            received: BTreeMap::new(),
             evidence: None,
             unheard: None,
             round_trips: 0,
@@ -187,18 +181,7 @@ impl Job {
 
     fn run_pending(&mut self) {
         let Self {
-            cluster,
-            head,
-            frame,
-            pages,
-            heard,
-            pending,
-            lacking,
-            seen,
-            found,
-            leads,
-            received,
-            ..
+            cluster, head, frame, pages, heard, pending, lacking, seen, found, leads, ..
         } = self;
         let node = head.signer;
         let mut view = View { hearsay: Some(heard), ..View::new(cluster, head, pages) };
@@ -209,12 +192,6 @@ impl Job {
                 pending.push(task);
                 lacking.push(page);
             } else {
-                if let Ok(finding) = &result
-                    && let Finding::Step(step) = &**finding
-                    && let Some(message) = message_in(&step.record)
-                {
-                    received.insert(message.tuple.table(), finding.clone());
-                }
                 found.insert(task, result);
                 leads.extend(led_to.iter().filter(|(other, _)| *other != node).cloned());
             }

@@ -12,6 +12,7 @@ mod fetched;
 mod job;
 mod look;
 mod lookup;
+mod pace;
 mod question;
 mod saved;
 pub mod seal;
@@ -26,7 +27,7 @@ pub use cluster::{BadProgram, Cluster};
 pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Served, Unproven};
 pub use fetched::PageCache;
 pub use job::{Job, MAX_TASKS_PER_LOG, Progress};
-pub use look::{Family, Frame, Look, Rigour, Task, Told, Window};
+pub use look::{Family, Frame, Look, Received, Rigour, Task, Told, Window};
 pub use lookup::{Lookup, Reader};
 pub use question::{ChangeKind, Question, Scope, Subject};
 pub use saved::{

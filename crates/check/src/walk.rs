@@ -1,25 +1,19 @@
 //! One question's way through the logs, without I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{TableId, Value};
 
 use crate::look::Finding;
+use crate::pace::Pace;
 use crate::{
-    Answer, Certified, Cluster, Evidence, Family, Frame, Job, Look, PageCache, Progress, Proof,
-    Question, Reply, Request, Subject, Task, verdict,
+    Answer, Certified, Cluster, Evidence, Frame, Job, Look, PageCache, Progress, Proof, Question,
+    Reply, Request, Subject, Task, verdict,
 };
 
 /// How often [`Walk::run`] asks a source that keeps giving a little.
 const MAX_PARTIAL_REPLIES: usize = 16;
-/// After this many sequential round trips, a walk prefetches up to so many families of messages.
-const DEEP_ROUND_TRIPS: u32 = 10;
-const MAX_FAMILIES: usize = 4;
-/// After this many, confrontations wait until the causes have been followed to their end. A long
-/// chain meets the same peers at hop after hop, and each then gets one request in place of dozens.
-const PATIENT_ROUND_TRIPS: u32 = 4;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -31,15 +25,12 @@ pub struct Walk {
     jobs: BTreeMap<NodeId, Job>,
     /// Tasks that wait for their log's job, with the round trips that led to them.
     waiting: BTreeMap<NodeId, (Vec<Task>, u32)>,
-    deferred: Vec<(NodeId, Look)>,
+    pace: Pace,
     out: foldhash::HashSet<NodeId>,
     round_trips: u32,
     findings: usize,
     bytes: u64,
     cache: Option<Arc<dyn PageCache>>,
-    /// The message tables that the walk has met, and the families that it has prefetched.
-    tables: BTreeSet<TableId>,
-    families: BTreeSet<Value>,
 }
 
 /// A checked answer.
@@ -72,7 +63,7 @@ impl Walk {
                 return Err(Refused::TooOld { oldest });
             }
         }
-        let (jobs, waiting, out, tables, families) = Default::default();
+        let (jobs, waiting, out) = Default::default();
         Ok(Self {
             cluster,
             seal,
@@ -83,10 +74,8 @@ impl Walk {
             round_trips: 0,
             findings: 0,
             bytes: 0,
-            deferred: Vec::new(),
+            pace: Pace::default(),
             cache: None,
-            tables,
-            families,
         })
     }
 
@@ -95,16 +84,23 @@ impl Walk {
         Self { cache: Some(cache), ..self }
     }
 
+    /// For a walk that has all its pages already, and so gains nothing from looking ahead.
+    pub(crate) fn at_hand(self) -> Self {
+        Self { pace: Pace::at_hand(), ..self }
+    }
+
     /// The jobs that have something to do and are not out already.
     pub fn jobs(&mut self) -> Vec<Job> {
-        let jobs = self.ready_jobs();
-        if !self.out.is_empty() {
-            return jobs;
+        let mut jobs = self.ready_jobs();
+        while self.out.is_empty()
+            && let Some(held) = self.pace.release()
+        {
+            for (node, look) in held {
+                self.queue(node, Task::Look(look), self.round_trips);
+            }
+            jobs = self.ready_jobs();
         }
-        for (node, look) in std::mem::take(&mut self.deferred) {
-            self.queue(node, Task::Look(look), self.round_trips);
-        }
-        self.ready_jobs()
+        jobs
     }
 
     fn queue(&mut self, node: NodeId, task: Task, after_round_trips: u32) {
@@ -140,14 +136,10 @@ impl Walk {
         self.round_trips = self.round_trips.max(job.round_trips);
         self.findings += job.found.len() - std::mem::replace(&mut job.counted, job.found.len());
         self.bytes += std::mem::take(&mut job.bytes);
-        self.prefetch(&mut job);
-        for (node, look) in job.leads.drain(..) {
-            let is_confrontation = matches!(look, Look::Told { .. } | Look::Reached { .. });
-            if is_confrontation && job.round_trips >= PATIENT_ROUND_TRIPS {
-                self.deferred.push((node, look));
-            } else {
-                self.queue(node, Task::Look(look), job.round_trips);
-            }
+        let leads = std::mem::take(&mut job.leads);
+        let scope = self.question.scope;
+        for (node, look) in self.pace.sort(leads, job.round_trips, &self.cluster, scope) {
+            self.queue(node, Task::Look(look), job.round_trips);
         }
         self.jobs.insert(job.node(), job);
         if let Some(Ok(time)) = self.event_time() {
@@ -235,26 +227,6 @@ impl Walk {
     /// All that it takes to repeat this walk offline.
     pub fn proof(&self) -> Proof {
         Proof::of(&self.cluster, &self.seal, &self.question, self.jobs.values())
-    }
-
-    /// Once the walk is deep, asks for the families of the messages that it is still following.
-    fn prefetch(&mut self, job: &mut Job) {
-        self.tables.extend(job.received.keys());
-        for finding in std::mem::take(&mut job.received).into_values() {
-            let Finding::Step(step) = &*finding else { continue };
-            if job.round_trips >= DEEP_ROUND_TRIPS
-                && !job.frame.forward
-                && self.families.len() < MAX_FAMILIES
-                && let Some(event) = step.record.entry.event()
-                && let Some(first_column) =
-                    Family::column_of(self.cluster.latest_program(), &event.tuple)
-                && self.families.insert(first_column.clone())
-            {
-                let tables = self.tables.iter().copied().collect();
-                let family = Family { first_column, tables, time: self.question.scope.to };
-                job.leads.push((job.node(), Look::Kin(Box::new(family))));
-            }
-        }
     }
 
     fn frame(&self) -> Frame {

@@ -32,11 +32,14 @@ pub(crate) struct Kin {
 }
 
 impl Family {
-    /// The first column of a message that has more key columns after it. Where that column is the
-    /// whole key, as a route's prefix is, its family is the whole fleet's business and no guide.
+    /// Whether a message has more key columns after its first. Where that column is the whole key,
+    /// as a route's prefix is, its family is the whole fleet's business and no guide.
+    pub(crate) fn includes(program: &Program, message: &Tuple) -> bool {
+        let second = program.table(message.table()).and_then(|table| table.columns.get(2));
+        second.is_some_and(|column| column.is_key)
+    }
+
     pub(crate) fn column_of(program: &Program, message: &Tuple) -> Option<Value> {
-        let columns = &program.table(message.table())?.columns;
-        columns.get(2).filter(|column| column.is_key)?;
         program.values(message).into_iter().nth(1)?
     }
 }

@@ -10,6 +10,7 @@ mod kin;
 mod receipt;
 mod scrutiny;
 mod sent;
+mod source;
 mod state;
 mod step;
 mod told;
@@ -31,6 +32,8 @@ pub use kin::Family;
 pub(crate) use receipt::Receipt;
 pub(crate) use scrutiny::{Heard, Scrutinised};
 pub(crate) use sent::Sent;
+pub use source::Received;
+pub(crate) use source::Source;
 pub(crate) use state::State;
 pub(crate) use step::Step;
 pub use told::{Told, Window};
@@ -84,6 +87,10 @@ pub enum Look {
     Reached { peer: NodeId, before: Position },
     /// The roster version that the node was under.
     Version(Time),
+    /// The record that a receive names as its send.
+    Source(Box<Received>),
+    /// The messages that that send goes back to. Only for prefetching.
+    Trail(Box<Received>),
 }
 
 /// How a node's beliefs are held against their senders. Either way the causes are proven.
@@ -120,6 +127,8 @@ pub(crate) enum Finding {
     Later(Option<Box<Changed>>),
     Kin(kin::Kin),
     Version(u32),
+    Source(Source),
+    Trail(Vec<Received>),
     Effects(Effects),
     Proof(Option<Box<Evidence>>),
 }
@@ -282,6 +291,8 @@ impl Look {
                 Finding::Reached(view.link(*peer, *before)?.map(|link| link.cursor))
             }
             Self::Version(time) => Finding::Version(sent::version_by(view, *time, *time)?),
+            Self::Source(received) => Finding::Source(Source::read(view, received)?),
+            Self::Trail(received) => Finding::Trail(source::trail(view, received)?),
             Self::Kin(family) => Finding::Kin(kin::Kin::read(view, family)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
@@ -313,6 +324,13 @@ impl Finding {
                 Task::Look(Look::Told { window, .. }) => Vec::from_iter(told.lead(node, window)),
                 _ => Vec::new(),
             },
+            Self::Source(Source { is_the_send: true, .. }) => match task {
+                Task::Look(Look::Source(received)) => vec![step(received.message.sent_at)],
+                _ => Vec::new(),
+            },
+            Self::Trail(behind) => {
+                behind.iter().map(|from| Received::source(node, from.message.clone())).collect()
+            }
             Self::Kin(kin) => kin.leads(node),
             _ => Vec::new(),
         }

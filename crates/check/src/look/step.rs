@@ -5,7 +5,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Tuple};
 
 use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Frame, Look, Rigour, changes, first_that_holds, trigger};
+use super::{Frame, Look, Received, Rigour, changes, first_that_holds, trigger};
 use crate::view::message_in;
 use crate::{Claim, View};
 
@@ -91,17 +91,7 @@ impl Step {
 
     /// The records of the same log that this one cites, its trigger first.
     pub fn local_causes(&self) -> Vec<Position> {
-        let (trigger, support) = match self.record.entry.event().map(|event| &event.cause) {
-            _ if self.standing => return Vec::new(),
-            Some(Cause::Rule { trigger, support, .. }) => (Some(*trigger), &support[..]),
-            // The last requirement to be met is what made a choice possible.
-            Some(Cause::Choice { support, .. }) => (support.iter().copied().max(), &support[..]),
-            Some(Cause::Reset { reset }) => (Some(*reset), &[][..]),
-            _ => return Vec::new(),
-        };
-        let others = support.iter().copied().filter(|&cause| Some(cause) != trigger);
-        let earlier = trigger.into_iter().chain(others).filter(|&c| c < self.record.position);
-        itertools::Itertools::unique(earlier).collect()
+        if self.standing { Vec::new() } else { causes_of(&self.record) }
     }
 
     /// For a send, the question that finds its receive.
@@ -118,12 +108,11 @@ impl Step {
             leads.extend(self.arrival(node));
             return leads;
         }
-        let step = |node, position| (node, Look::step(position));
         if !self.is_baseless() {
-            leads.extend(self.local_causes().into_iter().map(|cause| step(node, cause)));
+            leads.extend(self.local_causes().into_iter().map(|cause| (node, Look::step(cause))));
         }
         if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
-            leads.push(step(message.tuple.peer(), message.sent_at));
+            leads.push(Received::source(node, message));
         }
         leads
     }
@@ -179,6 +168,19 @@ impl Step {
         self.checked = scrutiny.finish(support)?;
         Ok(())
     }
+}
+
+pub(super) fn causes_of(record: &Record) -> Vec<Position> {
+    let (trigger, support) = match record.entry.event().map(|event| &event.cause) {
+        Some(Cause::Rule { trigger, support, .. }) => (Some(*trigger), &support[..]),
+        // The last requirement to be met is what made a choice possible.
+        Some(Cause::Choice { support, .. }) => (support.iter().copied().max(), &support[..]),
+        Some(Cause::Reset { reset }) => (Some(*reset), &[][..]),
+        _ => return Vec::new(),
+    };
+    let others = support.iter().copied().filter(|&cause| Some(cause) != trigger);
+    let earlier = trigger.into_iter().chain(others).filter(|&c| c < record.position);
+    itertools::Itertools::unique(earlier).collect()
 }
 
 /// When a send was next superseded, as far as a short search up to `end` shows.

@@ -79,7 +79,7 @@ impl Proof {
             return Err(Uncertified::Former.into());
         }
         let rosters = then.rosters().clone();
-        let mut walk = Walk::new(Arc::new(then), seal.clone(), self.question.clone())?;
+        let mut walk = Walk::new(Arc::new(then), seal.clone(), self.question.clone())?.at_hand();
         let pages = self.logs.values().flat_map(|excerpt| &excerpt.pages);
         let is_small = pages.map(|page| page.bytes.len()).sum::<usize>() < PARALLEL_BYTES;
         let mut read = BTreeSet::new();

@@ -2,13 +2,13 @@
 //!
 //! This can only pass a step. Anything else goes to `confront`, which reads both logs.
 
-use inquest_log::{Message, Record};
+use inquest_log::Message;
 use inquest_roster::{NodeId, Position};
 
 use super::graph::Graph;
+use super::records::Named;
 use crate::look::{Finding, Heard, Scrutinised};
-use crate::view::message_out;
-use crate::{Look, Task};
+use crate::{Look, Received, Task};
 
 impl<'w> Graph<'w> {
     /// Whether a quick look passes: nothing is amiss, and every peer agrees. None if a peer has
@@ -30,9 +30,8 @@ impl<'w> Graph<'w> {
 
     /// Whether the sender's own record of a belief shows that it stood.
     fn stood(&mut self, node: NodeId, heard: &Heard, belief: &Message) -> Option<bool> {
-        let send = self.find(heard.peer, &Task::Look(Look::step(belief.sent_at)))?;
-        let Ok(Finding::Step(send)) = send else { return Some(false) };
-        Some(heard.time < send.stood_before && is_send_of(&send.record, heard.peer, belief, node))
+        let named = self.named_send(&Received { receiver: node, message: belief.clone() })?;
+        Some(matches!(named, Ok(Named::Send(send)) if heard.time < send.stood_before))
     }
 
     /// Whether the beliefs are what the peer says that it had sent. Only the node's own log can
@@ -51,15 +50,4 @@ impl<'w> Graph<'w> {
         };
         Some(told.gives(&heard.beliefs, cursor.map_or(0, |cursor| cursor.until)))
     }
-}
-
-/// Whether a record of `sender` is the send of a message to `receiver`.
-pub(super) fn is_send_of(
-    send: &Record,
-    sender: NodeId,
-    message: &Message,
-    receiver: NodeId,
-) -> bool {
-    send.entry.event().is_some_and(|event| event.tuple.peer() == receiver)
-        && message_out(sender, send).as_ref() == Some(message)
 }

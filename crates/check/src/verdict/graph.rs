@@ -204,6 +204,12 @@ impl<'w> Graph<'w> {
         found.map(|found| found.as_deref().map_err(|error| *error))
     }
 
+    /// A finding that happens to be there. What is made of it must not depend on that.
+    pub fn at_hand(&mut self, node: NodeId, task: &Task) -> Option<&'w Finding> {
+        self.read.insert(node);
+        self.jobs.get(&node)?.found.get(task)?.as_deref().ok()
+    }
+
     pub fn unread(&mut self, node: NodeId, task: Task, error: Unread, under: Option<usize>) {
         match error {
             Unread::Missing(_) | Unread::Wrong(_) => {

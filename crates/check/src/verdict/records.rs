@@ -1,17 +1,24 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
-use inquest_log::Message;
-use inquest_roster::NodeId;
+use inquest_log::{Message, Unread};
+use inquest_roster::{NodeId, Time};
 
-use super::agreement::is_send_of;
 use super::graph::{Body, Graph, Id, Trust};
-use crate::look::{Finding, Step};
+use crate::look::{Finding, Source, Step};
 use crate::view::{message_in, message_out};
-use crate::{Claim, Look, Rigour, Task};
+use crate::{Claim, Look, Received, Rigour, Task};
 
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
 const PROMPT_MS: u64 = 1_000;
+
+/// The record that a receive names as its send.
+#[derive(Clone, Copy)]
+pub(super) enum Named<'w> {
+    Send(&'w Step),
+    /// Something else, logged at this time.
+    Other(Time),
+}
 
 impl<'w> Graph<'w> {
     pub fn expand_record(&mut self, at: usize, node: NodeId) {
@@ -60,6 +67,27 @@ impl<'w> Graph<'w> {
         Some(leaf)
     }
 
+    /// None if it has yet to be read. Its own checks are asked for only if it is the send.
+    pub fn named_send(&mut self, received: &Received) -> Option<Result<Named<'w>, Unread>> {
+        let Message { tuple, sent_at, .. } = &received.message;
+        let (peer, step) = (tuple.peer(), Task::Look(Look::step(*sent_at)));
+        if let Some(Finding::Step(send)) = self.at_hand(peer, &step)
+            && received.was_sent_by(&send.record)
+        {
+            return Some(Ok(Named::Send(send)));
+        }
+        let source = Task::Look(Look::Source(Box::new(received.clone())));
+        let found = match self.find(peer, &source)? {
+            Ok(Finding::Source(Source { is_the_send: true, .. })) => self.find(peer, &step)?,
+            other => other,
+        };
+        Some(found.and_then(|found| match found {
+            Finding::Step(send) => Ok(Named::Send(send)),
+            Finding::Source(other) => Ok(Named::Other(other.time)),
+            _ => Err(Unread::Unsealed),
+        }))
+    }
+
     fn judge_thoroughly(&mut self, at: usize, node: NodeId, quick: &Step) -> Trust {
         if let Some(claim) = &quick.checked.offence {
             return self.convict(node, claim, Some(at));
@@ -81,11 +109,12 @@ impl<'w> Graph<'w> {
         message: Message,
     ) -> Option<usize> {
         let (peer, sent_at, under) = (message.tuple.peer(), message.sent_at, Some(at));
-        let task = Task::Look(Look::step(sent_at));
-        let logged = self.find(peer, &task)?;
-        let matching = match logged {
-            Ok(Finding::Step(send)) if is_send_of(&send.record, peer, &message, node) => Some(send),
-            _ => None,
+        let received = Received { receiver: node, message };
+        let logged = self.named_send(&received)?;
+        let (matching, logged_at) = match logged {
+            Ok(Named::Send(send)) => (Some(send), Some(send.record.time)),
+            Ok(Named::Other(time)) => (None, Some(time)),
+            Err(_) => (None, None),
         };
         let delay = matching.and_then(|send| receive.record.time.0.checked_sub(send.record.time.0));
         if delay.is_some_and(|delay| delay <= PROMPT_MS) {
@@ -99,12 +128,11 @@ impl<'w> Graph<'w> {
         let is_past_end =
             head.map_or(forged, |head| head.closed >= receive.record.time && sent_at >= head.end);
         if let Some(error) = logged.err().filter(|_| !is_past_end) {
-            self.unread(peer, task, error, under);
+            self.unread(peer, Task::Look(Look::step(sent_at)), error, under);
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
         let signed = batch.commitment.body.time;
-        let is_unreached = is_past_end
-            || matches!(logged, Ok(Finding::Step(logged)) if logged.record.time > signed);
+        let is_unreached = is_past_end || logged_at > Some(signed);
         if matching.is_some() && !is_unreached {
             let vertex = self.record(peer, sent_at, under)?;
             if delay.is_some_and(|delay| delay > self.cluster.longest_transit_ms()) {
@@ -116,7 +144,7 @@ impl<'w> Graph<'w> {
         if logged.is_err() && !is_past_end {
             return None;
         }
-        let body = Body::Message { message, receiver: node, time: signed };
+        let body = Body::Message { message: received.message, receiver: node, time: signed };
         let send = self.add(Id::Unlogged(peer, sent_at, node), body, under);
         let claim = if is_unreached {
             Claim::Unreached { commitment: Box::new(batch.commitment.clone()) }

@@ -5,7 +5,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 
 use super::differences;
-use crate::{Claim, Link, Look, Rigour, Window};
+use crate::{Claim, Link, Look, Received, Rigour, Window};
 
 #[derive(Debug, Default)]
 pub(crate) struct Scrutinised {
@@ -37,11 +37,10 @@ pub(crate) struct Heard {
 
 impl Scrutinised {
     pub fn leads(&self, node: NodeId) -> impl Iterator<Item = (NodeId, Look)> {
-        let look = move |heard: &Heard| match heard.sole_cause() {
-            Some(belief) => Look::step(belief.sent_at),
-            None => heard.question(node),
-        };
-        self.heard.iter().map(move |heard| (heard.peer, look(heard)))
+        self.heard.iter().map(move |heard| match heard.sole_cause() {
+            Some(belief) => Received::source(node, belief.clone()),
+            None => (heard.peer, heard.question(node)),
+        })
     }
 }
 
