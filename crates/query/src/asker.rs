@@ -125,6 +125,10 @@ impl Asker {
 
     /// A seal whose horizon covers `time`, if one comes soon, and otherwise the newest.
     pub async fn seal_for(&self, time: Time) -> Result<Certified, AskError> {
+        if self.0.seals.take_refresh() {
+            let asker = self.clone();
+            tokio::spawn(async move { asker.seal().await });
+        }
         let soon = time.ms_since(Time::now()) <= FUTURE_MS;
         let wait = if soon { SEAL_WAIT } else { Duration::ZERO };
         self.0.seals.covering(self.client(), time, wait).await.ok_or(AskError::NoSeal)

@@ -18,9 +18,10 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 /// How long one job may take in all, however much its sources drip.
 const JOB_DEADLINE: Duration = Duration::from_secs(30);
-/// How long a slow or silent node is asked last.
-const GRUDGE: Duration = Duration::from_secs(20);
-/// The least head start of a source. A first call also pays for a handshake.
+/// How long a slow or silent node is asked last. It doubles each time that the node fails again.
+const FIRST_GRUDGE: Duration = Duration::from_millis(500);
+const LONGEST_GRUDGE: Duration = Duration::from_secs(32);
+/// The least head start of a source in good standing, and the one before any reply has been timed.
 const HEAD_START: Duration = Duration::from_millis(25);
 const FIRST_HEAD_START: Duration = Duration::from_millis(100);
 const HEAD_START_PER_TASK: Duration = Duration::from_micros(100);
@@ -34,16 +35,17 @@ pub(crate) struct Fetcher {
 
 #[derive(Default)]
 struct Memory {
-    records: HashMap<NodeId, Record>,
+    grudges: HashMap<NodeId, Grudge>,
     /// Tracks the median reply, which 5% of slow nodes cannot move.
     typical: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
-enum Record {
-    Prompt,
-    Slow { until: Instant },
-    Silent { until: Instant },
+struct Grudge {
+    until: Instant,
+    length: Duration,
+    /// Nobody answered for its log, so it was not merely beaten.
+    was_silent: bool,
 }
 
 impl Fetcher {
@@ -95,11 +97,7 @@ impl Fetcher {
                     }
                 }
                 Turn::Over => {
-                    let silent = Record::Silent { until: Instant::now() + GRUDGE };
-                    self.memory
-                        .lock()
-                        .records
-                        .extend(asked.iter().map(|(node, _)| (*node, silent)));
+                    self.memory.lock().resent(&asked, true);
                     return (job, advanced);
                 }
             }
@@ -107,21 +105,18 @@ impl Fetcher {
     }
 
     fn is_shunned(&self, node: NodeId) -> bool {
-        match self.memory.lock().records.get(&node) {
-            Some(Record::Slow { until } | Record::Silent { until }) => *until > Instant::now(),
-            _ => false,
-        }
+        self.memory.lock().grudges.get(&node).is_some_and(|grudge| grudge.until > Instant::now())
     }
 
     /// The head start and the patience that a source gets.
     fn allowance(&self, source: NodeId, tasks: usize) -> (Duration, Duration) {
         let memory = self.memory.lock();
-        let record = memory.records.get(&source);
-        let least = if record.is_some() { HEAD_START } else { FIRST_HEAD_START };
-        let usual = least + 3 * memory.typical.unwrap_or_default();
+        let grudge = memory.grudges.get(&source);
+        let least = if grudge.is_some() { Duration::ZERO } else { HEAD_START };
+        let usual = memory.typical.map_or(FIRST_HEAD_START, |typical| least + 3 * typical);
         let head_start = usual + HEAD_START_PER_TASK * u32::try_from(tasks).unwrap_or(u32::MAX);
-        match record {
-            Some(Record::Silent { until }) if *until > Instant::now() => {
+        match grudge {
+            Some(grudge) if grudge.was_silent && grudge.until > Instant::now() => {
                 (Duration::ZERO, SHORT_PATIENCE + head_start)
             }
             _ => (head_start, PATIENCE + head_start),
@@ -133,9 +128,23 @@ impl Fetcher {
         let mut memory = self.memory.lock();
         let typical = memory.typical.unwrap_or(took.min(FIRST_HEAD_START));
         memory.typical = Some(typical.mul_f64(if took > typical { 1.05 } else { 0.95 }));
-        memory.records.insert(winner, Record::Prompt);
-        let slow = Record::Slow { until: Instant::now() + GRUDGE };
-        memory.records.extend(beaten.iter().map(|(node, _)| (*node, slow)));
+        memory.grudges.remove(&winner);
+        memory.resent(beaten, false);
+    }
+}
+
+impl Memory {
+    fn resent(&mut self, asked: &[(NodeId, Instant)], was_silent: bool) {
+        let now = Instant::now();
+        for (node, _) in asked {
+            let length = match self.grudges.get(node) {
+                _ if was_silent => LONGEST_GRUDGE,
+                Some(old) if old.until > now => continue,
+                Some(old) => LONGEST_GRUDGE.min(2 * old.length),
+                None => FIRST_GRUDGE,
+            };
+            self.grudges.insert(*node, Grudge { until: now + length, length, was_silent });
+        }
     }
 }
 

@@ -47,6 +47,7 @@ struct Known {
     cluster: Arc<Cluster>,
     seal: Option<Certified>,
     refreshed: Option<Instant>,
+    is_refresh_taken: bool,
     canvassed: Option<Instant>,
     /// The notary that last gave a newer seal.
     helpful: Option<NodeId>,
@@ -54,8 +55,15 @@ struct Known {
 
 impl Seals {
     pub fn new(cluster: Cluster, dir: Option<Dir>) -> Self {
-        let (seal, refreshed, canvassed, helpful) = Default::default();
-        let known = Known { cluster: Arc::new(cluster), seal, refreshed, canvassed, helpful };
+        let (seal, refreshed, is_refresh_taken, canvassed, helpful) = Default::default();
+        let known = Known {
+            cluster: Arc::new(cluster),
+            seal,
+            refreshed,
+            is_refresh_taken,
+            canvassed,
+            helpful,
+        };
         Self { known: Mutex::new(known), refreshing: tokio::sync::Mutex::default(), dir }
     }
 
@@ -80,6 +88,13 @@ impl Seals {
         }
     }
 
+    /// Whether a refresh now would spare a later question the wait for one. True once a refresh.
+    pub fn take_refresh(&self) -> bool {
+        let mut known = self.known.lock();
+        let is_ageing = known.refreshed.is_some_and(|at| at.elapsed() > REUSE / 2);
+        is_ageing && !std::mem::replace(&mut known.is_refresh_taken, true)
+    }
+
     /// The newest seal that the notaries will give.
     pub async fn latest(&self, client: &Client) -> Option<Certified> {
         let _turn = self.refreshing.lock().await;
@@ -88,7 +103,8 @@ impl Seals {
             while self.doubts_roster() && self.canvass(client).await {
                 self.refresh(client).await;
             }
-            self.known.lock().refreshed = Some(Instant::now());
+            let mut known = self.known.lock();
+            (known.refreshed, known.is_refresh_taken) = (Some(Instant::now()), false);
         }
         self.known.lock().seal.clone()
     }

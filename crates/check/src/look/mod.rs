@@ -199,6 +199,15 @@ impl Task {
         !matches!(self, Self::Look(Look::Told { .. } | Look::Reached { .. }) | Self::Expose(_))
     }
 
+    fn is_second_look(&self) -> bool {
+        matches!(
+            self,
+            Self::Look(
+                Look::Step { rigour: Rigour::Thorough, .. } | Look::State(_, Rigour::Thorough)
+            )
+        )
+    }
+
     fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
         match self {
             Self::Look(look) => look.run(view, frame),
@@ -310,6 +319,8 @@ impl Finding {
         let node = view.node();
         let step = |position| (node, Look::step(position));
         match self {
+            // The quick look had the same leads, and the verdict knows which peers it left open.
+            _ if task.is_second_look() => Vec::new(),
             Self::Step(found) => found.leads(node, frame),
             Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
             Self::State(state) => {

@@ -2,6 +2,7 @@
 //!
 //! This can only pass a step. Anything else goes to `confront`, which reads both logs.
 
+use foldhash::HashSet;
 use inquest_log::Message;
 use inquest_roster::{NodeId, Position};
 
@@ -16,16 +17,30 @@ impl<'w> Graph<'w> {
     pub fn passes(&mut self, node: NodeId, checked: &'w Scrutinised) -> Option<bool> {
         let mut passes = Some(checked.offence.is_none() && !checked.doubtful);
         for heard in &checked.heard {
-            match heard.sole_cause().map_or(Some(false), |belief| self.stood(node, heard, belief)) {
-                Some(false) => {}
-                stood => {
-                    passes = passes.and_then(|passes| stood.map(|_| passes));
-                    continue;
-                }
-            }
-            passes = passes.zip(self.agrees(node, heard)).map(|(passes, agrees)| passes && agrees);
+            passes = passes.zip(self.confirms(node, heard)).map(|(so_far, this)| so_far && this);
         }
         passes
+    }
+
+    /// The part of a thorough look that the quick one left open. A peer that confirmed the node's
+    /// word need not be asked again, where the node's log bears that word out.
+    pub fn unconfirmed(
+        &mut self,
+        node: NodeId,
+        quick: &'w Scrutinised,
+        thorough: &'w Scrutinised,
+    ) -> Vec<&'w Heard> {
+        let gist = |heard: &'w Heard| (&heard.pattern, &heard.beliefs, heard.relied_on);
+        let trusted = quick.heard.iter().filter(|_| !quick.doubtful && !thorough.doubtful);
+        let confirmed: HashSet<_> =
+            trusted.filter(|heard| self.confirms(node, heard) == Some(true)).map(gist).collect();
+        thorough.heard.iter().filter(|heard| !confirmed.contains(&gist(heard))).collect()
+    }
+
+    fn confirms(&mut self, node: NodeId, heard: &Heard) -> Option<bool> {
+        let stood =
+            heard.sole_cause().map_or(Some(false), |belief| self.stood(node, heard, belief));
+        Some(stood? || self.agrees(node, heard)?)
     }
 
     /// Whether the sender's own record of a belief shows that it stood.

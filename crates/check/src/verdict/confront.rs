@@ -27,7 +27,7 @@ impl<'w> Graph<'w> {
             return Some((Trust::Verified, quick));
         }
         let thorough = self.thorough_state(node, pattern, under)?;
-        Some((self.judge(node, &thorough.checked, under), thorough))
+        Some((self.judge_again(node, &quick.checked, &thorough.checked, under), thorough))
     }
 
     pub fn thorough_state(
@@ -44,6 +44,28 @@ impl<'w> Graph<'w> {
 
     /// The trust that a thorough look leaves to a step of `node`, once its peers are confronted.
     pub fn judge(&mut self, node: NodeId, checked: &'w Scrutinised, under: Option<usize>) -> Trust {
+        self.judge_by(node, checked, checked.heard.iter().collect(), under)
+    }
+
+    /// The same after a quick look that did not pass.
+    pub fn judge_again(
+        &mut self,
+        node: NodeId,
+        quick: &'w Scrutinised,
+        thorough: &'w Scrutinised,
+        under: Option<usize>,
+    ) -> Trust {
+        let open = self.unconfirmed(node, quick, thorough);
+        self.judge_by(node, thorough, open, under)
+    }
+
+    fn judge_by(
+        &mut self,
+        node: NodeId,
+        checked: &'w Scrutinised,
+        open: Vec<&'w Heard>,
+        under: Option<usize>,
+    ) -> Trust {
         if let Some(claim) = &checked.offence {
             return self.convict(node, claim, under);
         }
@@ -51,7 +73,7 @@ impl<'w> Graph<'w> {
         if checked.doubtful {
             trust = Trust::unverified("it is not what the rules give for the node's state");
         }
-        for heard in &checked.heard {
+        for heard in open {
             trust.lower_to(self.confront(node, heard, under));
         }
         trust

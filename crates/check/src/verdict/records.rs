@@ -88,7 +88,7 @@ impl<'w> Graph<'w> {
         }))
     }
 
-    fn judge_thoroughly(&mut self, at: usize, node: NodeId, quick: &Step) -> Trust {
+    fn judge_thoroughly(&mut self, at: usize, node: NodeId, quick: &'w Step) -> Trust {
         if let Some(claim) = &quick.checked.offence {
             return self.convict(node, claim, Some(at));
         }
@@ -97,7 +97,7 @@ impl<'w> Graph<'w> {
             return Trust::unverified("its peers do not confirm it, and its log could not be read");
         };
         self.vertices[at].body = Body::Step(step);
-        self.judge(node, &step.checked, Some(at))
+        self.judge_again(node, &quick.checked, &step.checked, Some(at))
     }
 
     /// "Matches": the vertex of the send that a receive logs.
