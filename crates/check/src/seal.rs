@@ -151,7 +151,7 @@ impl Certified {
         self.0.header.horizon
     }
 
-    pub fn seal(&self) -> &Seal {
+    pub fn seal(&self) -> &Arc<Seal> {
         &self.0
     }
 

@@ -55,11 +55,11 @@ async fn ask(
 }
 
 async fn proof(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    let question: Question = decode(&body).map_err(|_| {
+    let (question, known_seal): (Question, _) = decode(&body).map_err(|_| {
         let fix = "use the same version of inquest as the gateway";
         Problem::new(Cause::Usage, "the body is not an encoded question", fix)
     })?;
-    gateway.answer(question, format::proven).await
+    gateway.answer(question, move |_, inquiry| format::proven(inquiry, known_seal)).await
 }
 
 async fn status(State(gateway): Shared) -> Result<Response, Problem> {

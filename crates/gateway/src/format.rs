@@ -3,10 +3,10 @@
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use inquest_check::answer::Stats;
-use inquest_check::{Answer, Proof, save_evidence};
+use inquest_check::{Answer, Proof, Seal, save_evidence};
 use inquest_query::screen::{self, Screen};
 use inquest_query::{Inquiry, export};
-use inquest_roster::encode;
+use inquest_roster::{Hash, encode};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -67,8 +67,15 @@ impl Format {
     }
 }
 
-pub(crate) fn proven(_: &Gateway, inquiry: &Inquiry) -> Vec<u8> {
-    encode(&Proven { proof: inquiry.proof(), stats: inquiry.answer.stats })
+/// A large fleet's seal outweighs most proofs, so one that the client has is only named.
+pub(crate) fn proven(inquiry: &Inquiry, known_seal: Option<Hash>) -> Vec<u8> {
+    let mut proof = inquiry.proof();
+    if known_seal == Some(proof.seal.header.hash()) {
+        let (header, certificate, table) =
+            (proof.seal.header.clone(), Default::default(), Default::default());
+        proof.seal = Seal { header, certificate, table }.into();
+    }
+    encode(&Proven { proof, stats: inquiry.answer.stats })
 }
 
 pub(crate) fn json(value: &impl Serialize) -> Response {

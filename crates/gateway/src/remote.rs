@@ -14,7 +14,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use inquest_check::seal::Uncertified;
-use inquest_check::{Answer, Cluster, Proof, Question, Rejected, Subject};
+use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
 use inquest_roster::{Rosters, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Remote {
     url: String,
     token: Option<Token>,
     cluster: Arc<Mutex<Arc<Cluster>>>,
+    /// The last that a proof came with.
+    seal: Arc<Mutex<Option<Certified>>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +73,13 @@ impl Remote {
         tcp.set_connect_timeout(Some(CONNECT_WAIT));
         let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
         let http = Client::builder(TokioExecutor::new()).build(connector);
-        Ok(Self { http, url, token, cluster: Arc::new(Mutex::new(Arc::new(cluster))) })
+        Ok(Self {
+            http,
+            url,
+            token,
+            seal: Arc::default(),
+            cluster: Arc::new(Mutex::new(Arc::new(cluster))),
+        })
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {
@@ -94,11 +102,13 @@ impl Remote {
     }
 
     pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {
-        let reply = self.call(Method::POST, "/api/proof", encode(question)).await?;
-        match self.check(question, reply.clone()).await {
+        let known = self.seal.lock().clone();
+        let body = encode(&(question, known.as_ref().map(|known| known.seal().header.hash())));
+        let reply = self.call(Method::POST, "/api/proof", body).await?;
+        match self.check(question, reply.clone(), known.clone()).await {
             Err(RemoteError::Rejected(Rejected::OldRoster(_))) => {
                 self.refresh_roster().await?;
-                self.check(question, reply).await
+                self.check(question, reply, known).await
             }
             checked => checked,
         }
@@ -108,8 +118,13 @@ impl Remote {
         &self,
         question: &Question,
         reply: Bytes,
+        known: Option<Certified>,
     ) -> Result<(Answer, Proof), RemoteError> {
-        let Proven { proof, stats } = decode(&reply).map_err(|_| self.garbled())?;
+        let Proven { mut proof, stats } = decode(&reply).map_err(|_| self.garbled())?;
+        if let Some(known) = known.as_ref().filter(|known| known.seal().header == proof.seal.header)
+        {
+            proof.seal = known.seal().clone();
+        }
         if !is_same(question, proof.question()) {
             return Err(RemoteError::OtherQuestion);
         }
@@ -117,8 +132,11 @@ impl Remote {
         if proof.has_former_notaries(cluster.rosters()) {
             return Err(RemoteError::Rejected(Uncertified::Former.into()));
         }
+        let last = self.seal.clone();
         let check = move || {
-            let mut answer = proof.check(&cluster).map_err(RemoteError::Rejected)?.answer;
+            let checked = proof.check_knowing(&cluster, known);
+            let (Verdict { mut answer, .. }, seal) = checked.map_err(RemoteError::Rejected)?;
+            *last.lock() = Some(seal);
             (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);
             Ok((answer, proof))
         };

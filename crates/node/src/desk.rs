@@ -118,7 +118,7 @@ impl Desk {
     fn seal(&self, after: Option<u64>) -> Answer {
         let respond = move |seal: Option<Certified>| {
             let seal = seal.filter(|seal| after < Some(seal.height()));
-            Response::Seal(seal.map(|seal| Box::new(seal.seal().clone())))
+            Response::Seal(seal.map(|seal| Box::new(seal.seal().as_ref().clone())))
         };
         let (hub, heard_of) = (self.hub.clone(), self.hub.status.borrow().seal_height);
         let current = move |seal: &Option<Certified>| {

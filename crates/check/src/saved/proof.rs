@@ -22,7 +22,8 @@ pub struct Proof {
     pub(super) cluster: Hash,
     roster_version: u32,
     question: Question,
-    seal: Seal,
+    /// A sender may empty it but for its header, if the receiver has it already.
+    pub seal: Arc<Seal>,
     logs: BTreeMap<NodeId, Excerpt>,
 }
 
@@ -69,12 +70,22 @@ impl Proof {
 
     /// Repeats the walk on the pages in the proof, trusting nothing but `cluster`.
     pub fn check(&self, cluster: &Cluster) -> Result<Verdict, Rejected> {
+        Ok(self.check_knowing(cluster, None)?.0)
+    }
+
+    /// The same, without certifying its seal again if that is `known`. Also returns the seal.
+    pub fn check_knowing(
+        &self,
+        cluster: &Cluster,
+        known: Option<Certified>,
+    ) -> Result<(Verdict, Certified), Rejected> {
         if self.cluster != cluster.rosters().cluster() {
             return Err(Rejected::OtherCluster);
         }
         let version = self.roster_version;
         let then = cluster.up_to(version).ok_or(Rejected::OldRoster(version))?;
-        let seal = self.seal.clone().certify(then.rosters())?;
+        let known = known.filter(|known| Arc::ptr_eq(known.seal(), &self.seal));
+        let seal = known.map_or_else(|| Seal::clone(&self.seal).certify(then.rosters()), Ok)?;
         if self.has_former_notaries(then.rosters()) {
             return Err(Uncertified::Former.into());
         }
@@ -95,7 +106,7 @@ impl Proof {
             rayon::spawn(move || drop(walk));
         }
         seal.check_heads(read.into_iter(), &rosters)?;
-        Ok(verdict)
+        Ok((verdict, seal))
     }
 
     fn supply(&self, job: &mut Job) {

@@ -137,8 +137,9 @@ fn a_false_gateway_cannot_change_an_answer() {
     let (node, tuple) = (Some("r-3".into()), Some(ROUTE.into()));
     let query = Query { node, tuple, at: Some(at.clone()), ..Query::default() };
     let question = query.question(Verb::Why, &trusted, &jiff::Zoned::now()).unwrap();
-    let proof =
-        Gateway::start(&cluster, &[]).post("/api/proof", &inquest_roster::encode(&question)).body;
+    let proof = Gateway::start(&cluster, &[])
+        .post("/api/proof", &inquest_roster::encode(&(&question, None::<()>)))
+        .body;
     let ask = |node, at, body| {
         cluster.ask(&["why", node, ROUTE, "--at", at, "--gateway", &replaying(body)])
     };

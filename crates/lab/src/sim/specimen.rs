@@ -104,7 +104,7 @@ impl Specimen {
             Target::Request => calls.map(|(it, _)| encode(&Request::Read(it.into()))).collect(),
             Target::Response => {
                 let reads = calls.take(2).map(|(_, reply)| Response::Read(reply.into()));
-                let seal = Response::Seal(Some(seal.seal().clone().into()));
+                let seal = Response::Seal(Some(seal.seal().as_ref().clone().into()));
                 reads.chain([seal]).map(|response| encode(&response)).collect()
             }
             Target::Page => {
