@@ -55,6 +55,8 @@ pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
         exit::print(&checked_text(&checked, &trusted));
     }
     let is_revised = matches!(checked.matches, Match::Revised(_));
+    // The process is about to end, which frees a large answer much sooner.
+    std::mem::forget(checked);
     Ok(if is_revised { exit::INCOMPLETE.into() } else { ExitCode::SUCCESS })
 }
 

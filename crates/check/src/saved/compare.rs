@@ -26,6 +26,7 @@ pub(super) fn answers(
     is_older: bool,
 ) -> Result<Match, Rejected> {
     let Some((_, in_words)) = difference(&saved, proven) else {
+        // Freeing a large answer takes a while, and nobody need wait for that.
         rayon::spawn(move || drop(saved));
         return Ok(Match::Exact);
     };

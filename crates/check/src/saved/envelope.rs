@@ -10,6 +10,7 @@ use inquest_roster::{Amendment, Hash, Rosters, decode, encode};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::{CHECKER, Rejected};
 use crate::Cluster;
@@ -47,11 +48,15 @@ pub(super) struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Writer {
     pub fn new(content: &impl Serialize, rosters: &Rosters) -> Self {
-        let mut json = serde_json::to_string(content).expect("our types always serialize");
-        json.pop();
-        let mut file = Self(json + &format!(r#","checker":{CHECKER}"#));
+        let mut file = Self::by(CHECKER, content);
         file.pack("rosters", &rosters.amendments().collect::<Vec<_>>());
         file
+    }
+
+    fn by(checker: u32, content: &impl Serialize) -> Self {
+        let mut json = serde_json::to_string(content).expect("our types always serialize");
+        json.pop();
+        Self(json + &format!(r#","checker":{checker}"#))
     }
 
     /// `value` must need no escapes.
@@ -93,12 +98,34 @@ impl<'a> Envelope<'a> {
     }
 
     /// Whether `name` is the last field, and the hash of all before it `passes`. A tool may have
-    /// indented the file, or escaped other characters.
-    pub fn is_closed_by(&self, name: &str, passes: impl Fn(Hash) -> bool) -> bool {
+    /// indented the file or sorted its keys; `T` is what it holds.
+    pub fn is_closed_by<T>(&self, name: &str, passes: impl Fn(Hash) -> bool) -> bool
+    where
+        T: Serialize + DeserializeOwned,
+    {
         let is_closed = |json: &[u8]| {
             before_last(json, name).is_some_and(|body| passes(Hash::of(HASHED_AS, body)))
         };
-        is_closed(self.json) || compact(self.json).is_some_and(|json| is_closed(&json))
+        let is_same = |json: &[u8]| parse::<Value>(json).ok() == parse(self.json).ok();
+        let rewritten = || parse::<T>(self.json).map(|content| self.rewrite(&content));
+        is_closed(self.json)
+            || rewritten().is_ok_and(|json| is_closed(json.as_bytes()) && is_same(json.as_bytes()))
+    }
+
+    /// The file as this version would lay it out.
+    fn rewrite(&self, content: &impl Serialize) -> String {
+        let mut file = Writer::by(self.checker, content);
+        for (name, value) in [
+            ("rosters", self.rosters.as_deref()),
+            ("proof", self.proof.as_deref()),
+            ("signed_by", self.signed_by.as_deref()),
+            ("signature", self.signature.as_deref()),
+            ("evidence", self.evidence.as_deref()),
+            ("checksum", self.checksum.as_deref()),
+        ] {
+            value.into_iter().for_each(|value| file.add(name, value));
+        }
+        file.0 + "}"
     }
 }
 
@@ -133,11 +160,4 @@ fn before_last<'a>(json: &'a [u8], name: &str) -> Option<&'a [u8]> {
     let open = json.strip_suffix(b"\"}")?;
     let digits = open.iter().rev().take(TAIL_BYTES).take_while(|byte| byte.is_ascii_hexdigit());
     open[..open.len() - digits.count()].strip_suffix(field(name).as_bytes())
-}
-
-fn compact(json: &[u8]) -> Option<Vec<u8>> {
-    let mut writer = serde_json::Serializer::new(Vec::new());
-    serde_transcode::transcode(&mut serde_json::Deserializer::from_slice(json), &mut writer)
-        .ok()?;
-    Some(writer.into_inner())
 }

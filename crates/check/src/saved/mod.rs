@@ -135,7 +135,8 @@ fn check_evidence(file: &Envelope, text: &str, trusted: &Cluster) -> Result<Chec
     let fault = unpack::<Evidence>(text)?.verify(&cluster)?;
     let proven = Accusation::of(&fault, cluster.roster());
     let checksum = file.checksum.as_deref();
-    let is_intact = file.is_closed_by("checksum", |hash| Some(&*hash.to_string()) == checksum);
+    let is_intact =
+        file.is_closed_by::<Charge>("checksum", |hash| Some(&*hash.to_string()) == checksum);
     let matches = compare::faults(&charge.fault, &proven, is_intact)?;
     if !is_intact {
         return Err(Rejected::Checksum);
@@ -154,8 +155,8 @@ fn check_answer(file: &Envelope, trusted: &Cluster) -> Result<Checked, Rejected>
         let operator = operators.find(|operator| hex::encode(operator.key.0) == signed_by)?;
         let bytes = hex::decode(signature).ok().filter(|bytes| hex::encode(bytes) == signature)?;
         let signature = Signature::from_bytes(&bytes)?;
-        let is_signed =
-            file.is_closed_by("signature", |hash| operator.key.verifies(&hash.0, &signature));
+        let is_signed = file
+            .is_closed_by::<Answer>("signature", |hash| operator.key.verifies(&hash.0, &signature));
         is_signed.then(|| operator.name.clone())
     };
     let prove = || {

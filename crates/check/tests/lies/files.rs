@@ -141,7 +141,10 @@ fn another_versions_wording_and_fields_pass_but_nobody_elses() {
         let added = text.replacen('{', r#"{"cleared":true,"#, 1);
         assert!(files.reason(&added).starts_with("the file was changed after"));
         let indented = text.replace(r#"":"#, "\": \r\n  ").replace("r-1", r"r\u002d1");
-        assert!(check_file(indented.as_bytes(), &files.stage.cluster).is_ok());
+        let sorted = serde_json::from_str::<Value>(text).unwrap().to_string();
+        for text in [indented, sorted] {
+            assert!(check_file(text.as_bytes(), &files.stage.cluster).is_ok());
+        }
     }
 }
 
