@@ -96,12 +96,14 @@ impl Fetched {
         self.keep(|held| held.source != source || held.is_used());
     }
 
-    /// Drops junk that came along with the pages that were needed.
-    pub fn tidy(&mut self, source: NodeId) {
+    /// Drops junk that came along with the pages that were needed. True if there was much.
+    pub fn tidy(&mut self, source: NodeId) -> bool {
         let unused = self.held().filter(|held| held.source == source && !held.is_used());
-        if unused.map(|held| held.page.weight()).sum::<usize>() > MAX_IDLE_WEIGHT {
+        let is_much = unused.map(|held| held.page.weight()).sum::<usize>() > MAX_IDLE_WEIGHT;
+        if is_much {
             self.forget_unused(source);
         }
+        is_much
     }
 
     /// What `source` need not send: genuine pages, and those that it has sent already.
@@ -220,7 +222,7 @@ mod tests {
         let mut fetched = Fetched::new(NodeId(0), None);
         let taken = fetched.add(NodeId(1), &(0..20_000).map(bomb).collect::<Vec<_>>());
         assert!(taken.len() * (32 << 10) < MAX_REPLY_WEIGHT);
-        fetched.tidy(NodeId(1));
+        assert!(fetched.tidy(NodeId(1)));
         assert_eq!(fetched.held().count(), 0);
     }
 

@@ -50,6 +50,8 @@ pub struct Job {
 pub enum Progress {
     /// As far as a correct node's would.
     Full,
+    /// As far, but with so much junk that other sources are cheaper.
+    Padded,
     /// Some way: worth asking again, but after the other sources.
     Partial,
     None,
@@ -140,12 +142,12 @@ impl Job {
         if source == self.node() && self.evidence.is_none() {
             self.evidence = self.evidence_in(reply, &listed);
         }
-        if self.is_done() {
-            self.pages.tidy(source);
-        }
+        let is_padded = self.is_done() && self.pages.tidy(source);
         let (used, finished) = (self.pages.used_bytes() - used, self.found.len() - finished);
         let sent: usize = reply.pages.iter().map(|page| page.bytes.len()).sum();
-        if self.is_done() || used > MAX_REPLY_BYTES / 4 || finished > MAX_REQUEST_TASKS / 4 {
+        if is_padded {
+            Progress::Padded
+        } else if self.is_done() || used > MAX_REPLY_BYTES / 4 || finished > MAX_REQUEST_TASKS / 4 {
             Progress::Full
         } else if used > 0
             || (heard && finished > 0)

@@ -211,7 +211,7 @@ impl Walk {
                         let Some(reply) = call(source, &job.request(source)) else { break };
                         let bytes = reply.pages.iter().map(|page| page.bytes.len()).sum();
                         match job.accept(source, &reply, bytes) {
-                            Progress::Full => {}
+                            Progress::Full | Progress::Padded => {}
                             Progress::Partial => partial += 1,
                             Progress::None => break,
                         }

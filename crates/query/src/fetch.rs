@@ -83,7 +83,14 @@ impl Fetcher {
                         continue;
                     };
                     let (_, since) = asked.remove(index);
-                    let Some((reply, bytes)) = reply else { continue };
+                    let (reply, bytes) = match reply {
+                        Ok(reply) => reply,
+                        Err(CallError::Garbled) => {
+                            self.memory.lock().resent(&[(source, since)], false);
+                            continue;
+                        }
+                        Err(_) => continue,
+                    };
                     let (took, pages) = (since.elapsed(), reply.pages.len());
                     let progress;
                     (job, progress) = lane
@@ -91,8 +98,14 @@ impl Fetcher {
                         .run(job, move |job| job.accept(source, &reply, bytes))
                         .await;
                     advanced |= progress != Progress::None;
-                    if progress == Progress::Full {
-                        self.note_win(source, took, &asked[..index]);
+                    match progress {
+                        Progress::Full => self.note_win(source, took, &asked[..index]),
+                        Progress::Partial => continue,
+                        Progress::None | Progress::Padded => {
+                            self.memory.lock().resent(&[(source, since)], false)
+                        }
+                    }
+                    if progress != Progress::None {
                         return (job, true);
                     }
                 }
@@ -152,13 +165,14 @@ async fn read(
     client: &Client,
     source: NodeId,
     request: inquest_check::Request,
-) -> (NodeId, Option<(Box<inquest_check::Reply>, usize)>) {
+) -> (NodeId, Result<(Box<inquest_check::Reply>, usize), CallError>) {
     let request = Request::Read(Box::new(request));
     loop {
         match client.call_counted(source, &request).await {
-            Ok((Response::Read(reply), bytes)) => return (source, Some((reply, bytes))),
+            Ok((Response::Read(reply), bytes)) => return (source, Ok((reply, bytes))),
             Err(CallError::Refused(Refusal::Busy)) => tokio::time::sleep(BUSY_PAUSE).await,
-            _ => return (source, None),
+            Ok(_) => return (source, Err(CallError::Garbled)),
+            Err(error) => return (source, Err(error)),
         }
     }
 }
