@@ -55,9 +55,9 @@ SWITCHES = [
         "conditions::matches_needs_the_send_or_its_signature",
         [
             (
-                "check/src/verdict/records.rs",
-                "if is_send_of(&send.record, peer, &message, node) =>",
-                "=>",
+                "check/src/look/source.rs",
+                "&& message_out(self.message.tuple.peer(), send).as_ref() == Some(&self.message)",
+                "|| true",
             )
         ],
     ),

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use inquest_roster::{Roster, Rosters, Signed, Timing};
+use inquest_roster::{NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
@@ -71,8 +71,13 @@ impl Cluster {
 
     /// Whether the key of a statement had been replaced by `version`, so that a thief may hold it.
     pub(crate) fn key_was_replaced<T>(&self, statement: &Signed<T>, version: u32) -> bool {
-        let key_in = |version| Some(self.rosters.version(version)?.member(statement.signer)?.key);
-        version > statement.roster_version && key_in(version) != key_in(statement.roster_version)
+        self.key_changed(statement.signer, statement.roster_version, version)
+    }
+
+    /// Whether `later` is the later roster version, and gives the node another key.
+    pub(crate) fn key_changed(&self, node: NodeId, earlier: u32, later: u32) -> bool {
+        let key_in = |version| Some(self.rosters.version(version)?.member(node)?.key);
+        later > earlier && key_in(later) != key_in(earlier)
     }
 
     pub fn latest_program(&self) -> &Arc<Program> {

@@ -171,6 +171,16 @@ impl Job {
         self.work();
     }
 
+    /// What came with its pages, if that is against the log's owner under the key of its head.
+    /// Whoever has a replaced key can make evidence against that key at will.
+    pub(crate) fn evidence_against_owner(&self) -> Option<&Evidence> {
+        self.evidence.as_ref().filter(|evidence| {
+            let (signed, sealed) = (evidence.roster_version(), self.head.roster_version);
+            evidence.accused() == self.node()
+                && !self.cluster.key_changed(self.node(), signed, sealed)
+        })
+    }
+
     pub(crate) fn hear(&mut self, word: &Signed<Word>) -> bool {
         self.takes_word && self.heard.hear(word, &self.head, &self.cluster)
     }

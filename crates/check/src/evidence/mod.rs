@@ -152,10 +152,10 @@ impl Evidence {
                 let other = claim.commitment().map(|commitment| commitment.roster_version);
                 other.unwrap_or(u32::MAX).min(head.roster_version)
             }
-            Self::FalseReply { head, .. } => head.roster_version,
-            Self::TwoHeads(heads) => heads[0].roster_version,
-            Self::TwoCommitments(commitments) => commitments[0].roster_version,
-            Self::TwoVotes(votes) => votes[0].roster_version,
+            Self::FalseReply { head, served, .. } => head.roster_version.min(served.roster_version),
+            Self::TwoHeads(heads) => older(heads),
+            Self::TwoCommitments(commitments) => older(commitments),
+            Self::TwoVotes(votes) => older(votes),
             Self::Damage(damaged) => damaged.roster_version,
         }
     }
@@ -192,8 +192,16 @@ impl Evidence {
             }
             Self::Damage(damaged) => ("damage", reply::damage(cluster, damaged)?),
         };
-        Ok(finding.against(cluster, self.accused(), offence))
+        let mut fault = finding.against(cluster, self.accused(), offence);
+        if cluster.key_changed(fault.node, self.roster_version(), cluster.roster().version) {
+            fault.summary += ", under a key that has since been replaced";
+        }
+        Ok(fault)
     }
+}
+
+fn older<T>([one, other]: &[Signed<T>; 2]) -> u32 {
+    one.roster_version.min(other.roster_version)
 }
 
 /// The pages of one piece of evidence, of which a checker unpacks only so much.

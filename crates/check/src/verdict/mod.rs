@@ -50,7 +50,7 @@ pub(crate) fn reach(
     }
     // A log that was only prefetched is left out, because an offline check may never get to it.
     let read: Vec<_> = jobs.values().filter(|job| graph.read.contains(&job.node())).collect();
-    for evidence in read.iter().filter_map(|job| job.evidence.as_ref()) {
+    for evidence in read.iter().filter_map(|job| job.evidence_against_owner()) {
         graph.admit(evidence, None);
     }
     graph.mark_disproved();

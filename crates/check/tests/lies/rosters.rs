@@ -3,11 +3,11 @@
 use inquest_check::answer::{Kind, Status};
 use inquest_check::seal::Uncertified;
 use inquest_check::{
-    Answer, Content, Proof, Rejected, Remark, Row, Seal, Subject, Walk, check_file, save_answer,
-    serve,
+    Answer, Content, Damaged, Evidence, Proof, Rejected, Remark, Reply, Row, Seal, Served, Subject,
+    Walk, check_file, save_answer, serve,
 };
 use inquest_log::{Batch, Head, Message};
-use inquest_roster::{Member, Signed, Signer, Standing};
+use inquest_roster::{Hash, Member, Signed, Signer, Standing};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key, operator};
 
@@ -116,6 +116,30 @@ fn a_replaced_key_does_not_vouch_for_records_that_its_node_lacks() {
     let answer = stage.why(1, ROUTE);
     assert!(answer.faults.is_empty(), "{:?}", answer.named());
     assert_eq!(answer.root_status(), Status::Unverified);
+}
+
+#[test]
+fn evidence_that_needs_a_replaced_key_counts_against_that_key() {
+    let (stage, stolen) = rotated(&[(0, 1, 1)]);
+    let (head, root) = (stage.head(0), Hash::of("made up", &[]));
+    let two_heads =
+        Evidence::TwoHeads([head.clone(), stolen.sign(Head { root, ..head.body })].into());
+    let listed = vec![(head.body.root_page().unwrap().id, root)];
+    let served = Box::new(stolen.sign(Served::of(head.body.root, &listed)));
+    for evidence in [two_heads, Evidence::FalseReply { head, served, listed, path: Vec::new() }] {
+        assert!(evidence.verify(&stage.cluster).unwrap().summary.ends_with("since been replaced"));
+        assert_eq!(evidence.roster_version(), 0);
+    }
+}
+
+#[test]
+fn a_reply_does_not_bring_in_what_a_replaced_key_admits() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+    let page = stage.head(0).body.root_page().unwrap();
+    let damaged = Some(stolen.sign(Damaged { owner: id(0), page }));
+    stage.meddle = Box::new(move |_, _, reply| Some(Reply { damaged: damaged.clone(), ..reply }));
+    let answer = stage.why_not(1, ROUTE);
+    assert!(answer.is_clean(), "{:?}", answer.named());
 }
 
 #[test]
