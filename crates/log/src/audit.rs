@@ -55,7 +55,7 @@ impl IndexAudit {
         max_bytes: usize,
         mut each: impl FnMut(&[Record]) -> Read<()>,
     ) -> Read<Self> {
-        let one = |record: &Record| each(std::slice::from_ref(record));
+        let one = |record| each(&[record]);
         let index = Index::at_snapshot(print::put_content, log, start, max_bytes, one)?;
         let (mut next, mut audit) = (index.epoch, Self { index, max_bytes });
         while next < start {

@@ -49,14 +49,24 @@ impl Index {
         Self { payload, origin: 0, epoch: 0, age: 0, since: Time(0), base, layers, open }
     }
 
-    /// The index of `log` at `end`, which is the end of a block.
-    pub fn resume(payload: Payload, log: &Log, end: Position) -> Read<Self> {
-        let mut index = Self::at_snapshot(payload, log, end, usize::MAX, |_| Ok(()))?;
+    /// The index of `log` at `end`, which is the end of a block. Hands on each record it reads.
+    pub fn resume(
+        payload: Payload,
+        log: &Log,
+        end: Position,
+        mut each: impl FnMut(Record),
+    ) -> Read<Self> {
+        let mut index = Self::at_snapshot(payload, log, end, usize::MAX, |record| {
+            each(record);
+            Ok(())
+        })?;
         let mut next = index.epoch;
         while next < end {
             let block = log.block_at(next)?;
             for record in log.records(block.positions.clone()) {
-                index.push(&record?);
+                let record = record?;
+                index.push(&record);
+                each(record);
             }
             index.close(next, block.closed);
             next = block.positions.end;
@@ -70,7 +80,7 @@ impl Index {
         log: &Log,
         end: Position,
         max_bytes: usize,
-        mut each: impl FnMut(&Record) -> Read<()>,
+        mut each: impl FnMut(Record) -> Read<()>,
     ) -> Read<Self> {
         let snapshot = log.snapshot_before(end)?;
         let origin = snapshot.block.map_or(snapshot.end, |block| block.origin);
@@ -81,7 +91,7 @@ impl Index {
             if index.open.weight() > max_bytes {
                 return Err(Unread::TooLarge);
             }
-            each(&record)?;
+            each(record)?;
         }
         index.open.sort_by_key();
         index.base = take(&mut index.open).lasts().collect();

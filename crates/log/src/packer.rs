@@ -17,7 +17,7 @@ use crate::{Block, Extension, Head, Log, Packed, PageId, Read, Record};
 const RECORDS_PER_LIVE_KEY: u64 = 8;
 const DEFAULT_SNAPSHOT_FLOOR: u64 = 1 << 18;
 /// A large state gets snapshots sooner than that, to keep a restart short.
-const SNAPSHOT_CEILING: u64 = 1 << 24;
+const SNAPSHOT_CEILING: u64 = 1 << 23;
 const MAX_EPOCH_MS: u64 = 6 * MAX_QUIET_MS;
 const MAX_QUIET_MS: u64 = 3_600_000;
 
@@ -51,8 +51,13 @@ impl Packer {
 
     /// Goes on from the log's head. Reads no block before the last snapshot.
     pub fn resume(log: &Log) -> Read<Self> {
+        Self::resume_with(log, drop)
+    }
+
+    /// Also gives `each` the snapshot's records, and then all later ones.
+    pub fn resume_with(log: &Log, each: impl FnMut(Record)) -> Read<Self> {
         let head = log.head();
-        let index = Index::resume(put_body, log, head.end)?;
+        let index = Index::resume(put_body, log, head.end, each)?;
         let mut packer = Self::at(head, peaks_of(head, log.pages)?, index);
         if let Some(last) = head.end.checked_sub(1) {
             packer.active = log.block_at(last)?.closed;

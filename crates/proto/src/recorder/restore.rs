@@ -1,11 +1,14 @@
 //! Rebuilds a recorder from the last snapshot, the blocks after it and the journal.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
+use std::sync::mpsc::{Receiver, channel};
 
 use inquest_log::{Entry, Head, Log, Packer, Read, Record, ResetReason, Unread};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::Engine;
+use inquest_rules::{Engine, PREFETCHED_KEYS};
 
+use super::packing::Aside;
 use super::scribe::Scribe;
 use super::{Identity, LIMITS, Link, Moment, Pace, Recorder, Writes};
 use crate::Counters;
@@ -19,22 +22,51 @@ pub(crate) enum Past<'a> {
     Lost(Head),
 }
 
+/// What is rebuilt from the records, besides the index.
+struct State {
+    engine: Engine,
+    links: BTreeMap<NodeId, Link>,
+}
+
+/// Rebuilds the state [aside](Aside), a batch behind the reading and indexing.
+struct Relay {
+    aside: Aside,
+    back: Receiver<State>,
+    batch: Vec<Record>,
+}
+
+const BATCH_RECORDS: usize = 1 << 15;
+
 impl Recorder {
     /// Resets every link. The caller then [closes](Recorder::close) the incarnation's first block.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<Self> {
         let latest = identity.cluster.roster().version;
-        let (packer, version) = match &past {
-            Past::Lost(head) => (Packer::after_loss(head), latest),
-            Past::Kept { log, .. } if log.head().blocks == 0 => (Packer::new(), latest),
-            Past::Kept { log, journal } => (Packer::resume(log)?, version_after(log, journal)?),
+        let version = match &past {
+            Past::Kept { log, journal } if log.head().blocks > 0 => version_after(log, journal)?,
+            _ => latest,
         };
         let program = identity.cluster.program(version);
         let program =
             program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
         let engine = Engine::new(program.clone(), identity.signer.node);
+        let mut state = State { engine, links: BTreeMap::new() };
+        let packer = match &past {
+            Past::Lost(head) => Packer::after_loss(head),
+            Past::Kept { log, .. } if log.head().blocks == 0 => Packer::new(),
+            Past::Kept { log, .. } => {
+                let mut relay = Relay::new(state, identity.tuning.aside);
+                let packer = Packer::resume_with(log, |record| relay.push(record))?;
+                state = relay.finish().ok_or(Unread::Malformed("the log cannot be replayed"))?;
+                packer
+            }
+        };
+        if let Past::Kept { journal, .. } = &past {
+            state.recall_all(journal);
+            state.engine.restore_flush();
+        }
         let mut recorder = Self {
-            scribe: Scribe::new(identity, engine, packer, version),
-            links: BTreeMap::new(),
+            scribe: Scribe::new(identity, state.engine, packer, version),
+            links: state.links,
             writes: Writes::default(),
             pace: Pace::default(),
             next_expiry: Time(0),
@@ -49,51 +81,84 @@ impl Recorder {
             counters: Counters::default(),
         };
         match past {
-            Past::Kept { log, journal } => recorder.replay(log, &journal)?,
+            Past::Kept { journal, .. } => recorder.repack(&journal)?,
             Past::Lost(_) => {
                 recorder.scribe.date(now.clock);
                 recorder.scribe.append(Entry::Lost);
             }
         }
         recorder.advance(now.clock);
+        // Nothing goes on until this block is closed, so packing it aside would only add work.
+        let inline_records = replace(&mut recorder.scribe.inline_records, usize::MAX);
         for peer in recorder.links.keys().copied().collect::<Vec<_>>() {
             recorder.reset(peer, ResetReason::Restarted);
         }
+        recorder.scribe.inline_records = inline_records;
         Ok(recorder)
     }
 
-    fn replay(&mut self, log: &Log, journal: &[Record]) -> Read<()> {
-        if log.head().blocks > 0 {
-            let snapshot = log.snapshot_before(log.head().end)?;
-            for record in snapshot.records.chain(log.records(snapshot.end..log.head().end)) {
-                self.recall(&record?);
-            }
-        }
+    fn repack(&mut self, journal: &[Record]) -> Read<()> {
         for record in journal {
             if record.position != self.scribe.position() {
                 return Err(Unread::Malformed("the journal does not continue the log"));
             }
-            self.recall(record);
             self.scribe.packer.push(record, self.scribe.conduct.indexed(record));
             self.scribe.date(record.time);
         }
-        self.scribe.engine.restore_flush();
         Ok(())
+    }
+}
+
+impl State {
+    fn recall_all(&mut self, records: &[Record]) {
+        for few in records.chunks(PREFETCHED_KEYS) {
+            self.engine.expect(few.iter().filter_map(|it| Some(&it.entry.event()?.tuple)));
+            few.iter().for_each(|record| self.recall(record));
+        }
     }
 
     fn recall(&mut self, record: &Record) {
         match &record.entry {
-            Entry::Event { event, .. } => self.scribe.engine.restore(record.position, event),
+            Entry::Event { event, .. } => self.engine.restore(record.position, event),
             Entry::Batch(commitment) => self.link(commitment.signer).receiver.hold(commitment),
             Entry::Reset { peer, .. } => self.link(*peer).receiver.reset(),
             Entry::Open { peer } => self.link(*peer).sender = Sender::knocking(),
-            Entry::Flush => self.scribe.engine.restore_flush(),
+            Entry::Flush => self.engine.restore_flush(),
             Entry::Ack(_) | Entry::Upgrade { .. } | Entry::Lost => {}
         }
     }
 
     fn link(&mut self, peer: NodeId) -> &mut Link {
         self.links.entry(peer).or_default()
+    }
+}
+
+impl Relay {
+    fn new(state: State, aside: Aside) -> Self {
+        let (done, back) = channel();
+        let _ = done.send(state);
+        Self { aside, back, batch: Vec::new() }
+    }
+
+    fn push(&mut self, record: Record) {
+        self.batch.push(record);
+        if self.batch.len() == BATCH_RECORDS {
+            let batch = replace(&mut self.batch, Vec::with_capacity(BATCH_RECORDS));
+            let Ok(mut state) = self.back.recv() else { return };
+            let done;
+            (done, self.back) = channel();
+            (self.aside)(Box::new(move || {
+                state.recall_all(&batch);
+                let _ = done.send(state);
+            }));
+        }
+    }
+
+    /// None if a job has failed.
+    fn finish(self) -> Option<State> {
+        let mut state = self.back.recv().ok()?;
+        state.recall_all(&self.batch);
+        Some(state)
     }
 }
 

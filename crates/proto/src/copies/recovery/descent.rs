@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use inquest_log::{BlockInfo, Head};
+use inquest_log::{BlockInfo, Head, Log};
 use inquest_roster::{NodeId, Rosters, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
@@ -130,8 +130,10 @@ impl Descent {
     fn take_stored(&mut self, store: &LogStore) -> bool {
         let block =
             store.block(self.wanted.blocks - 1).filter(|b| b.head().root == self.wanted.root);
-        let outlined = block.as_ref().and_then(|block| Some((&block.label, block.outline()?)));
-        outlined.map(|(label, info)| self.take(label, &info)).is_some()
+        // It has passed its checksum, and was checked in full before it was stored.
+        let Some(block) = block else { return false };
+        let info = Log::new(block.head(), &block.page_set()).block(block.number());
+        info.map(|info| self.take(&block.label, &info)).is_ok()
     }
 
     fn take(&mut self, label: &Label, info: &BlockInfo) {

@@ -25,6 +25,20 @@ fn a_restart_keeps_every_record_and_resets_every_link() {
 }
 
 #[test]
+fn a_restart_recalls_a_state_of_several_batches_in_order() {
+    let mut wire = Wire::line(2, 0);
+    wire.write(0, originations(0..9_000), true);
+    wire.run(100);
+    wire.write(0, originations(9_000..18_000), true);
+    wire.run(100);
+    wire.write(0, originations(0..9_000), false);
+    wire.run(2_000);
+    assert!(wire.records(0).len() > 70_000);
+    wire.restart(0);
+    assert!((0..18_000).step_by(97).all(|n| wire.holds(0, &route(n)) == (n >= 9_000)));
+}
+
+#[test]
 fn a_restart_after_a_long_outage_dates_its_resets_at_the_expiry() {
     let mut wire = Wire::line(2, 0);
     wire.write(0, originations(0..1), true);
