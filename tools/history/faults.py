@@ -13,12 +13,15 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
+from .checks import RECOVERY_S
 from .product import CommandFailed, Product
 from .record import Fault, Setup
 
 #: Shorter than a tick, than the hold time, than the horizon's bound, and longer than all of them.
 OUTAGES_S = (0, 0, 2, 7, 12, 24)
 CLOCK_OFFSETS_S = (2, -2, 60, -60, 3600, -3600)
+#: A smaller cluster would too often be left without a quorum.
+FEWEST_TO_LOSE_ONE = 10
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
@@ -43,6 +46,10 @@ class Faults:
             "quarantine": self._quarantine,
             "rules": self._rules,
         }
+        #: The nodes that have not gone for good.
+        self.nodes = list(setup.nodes)
+        if len(self.nodes) >= FEWEST_TO_LOSE_ONE:
+            self.kinds["gone"] = self._gone
         if FAKETIME:
             self.kinds["restart-with-wrong-clock"] = self._wrong_clock
 
@@ -62,12 +69,13 @@ class Faults:
                 self._make(kind, targets)
 
     def _targets(self, kind: str) -> list[str]:
-        nodes, notaries = self.setup.nodes, self.setup.notaries
+        nodes, notaries = self.nodes, [one for one in self.setup.notaries if one in self.nodes]
         return {
             "cold-start": nodes,
             "lost-quorum": self.random.sample(notaries, len(notaries) // 2),
             "kill": self.random.sample(nodes, self.random.choice((1, 1, 3))),
             "rules": [],
+            "gone": [self.random.choice([one for one in nodes if one not in self.setup.liars])],
         }.get(kind, [self.random.choice(nodes)])
 
     def _make(self, kind: str, targets: list[str]) -> None:
@@ -181,6 +189,18 @@ class Faults:
         shutil.rmtree(self._data(nodes[0]))
         self.product.must("roster", "readmit", nodes[0])
         self._start(nodes)
+
+    def _gone(self, nodes: list[str]) -> None:
+        """The first time, a node and its disk go for good, and it is retired a while later."""
+        self.fault.kind = ""
+        if self.nodes == self.setup.nodes:
+            self.product.recorder.fault(Fault("gone", time.time(), targets=nodes))
+            self._stop(nodes)
+            shutil.rmtree(self._data(nodes[0]))
+            self.nodes = [node for node in self.nodes if node not in nodes]
+            time.sleep(RECOVERY_S)
+            self._go_on_as("retire")
+            self.product.must("roster", "retire", nodes[0])
 
     def _rules(self, _: list[str]) -> None:
         """Adds a table that every node fills from what stands, and keeps up from then on."""
