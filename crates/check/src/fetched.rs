@@ -18,7 +18,7 @@ const MAX_REPLY_WEIGHT: usize = 256 << 20;
 const MAX_IDLE_WEIGHT: usize = 16 << 20;
 /// The most pages in the proof of one log that may repeat an id.
 const MAX_TWINS: u16 = 1024;
-const PARALLEL_PAGES: usize = 256;
+const PARALLEL_PAGES: usize = 2048;
 
 /// Unpacked pages that outlive one walk. Whatever it returns is checked against a hash.
 pub trait PageCache: Send + Sync {
@@ -218,7 +218,7 @@ mod tests {
     #[test]
     fn a_reply_of_bombs_is_cut_short_and_then_dropped() {
         let bytes = Packed::new(root(1).id, &[4; 32 << 10]).bytes;
-        let bomb = |index| Packed { id: PageId { block: 1, index }, bytes: bytes.clone() };
+        let bomb = |index| Packed { id: PageId::new(1, index), bytes: bytes.clone() };
         let mut fetched = Fetched::new(NodeId(0), None);
         let taken = fetched.add(NodeId(1), &(0..20_000).map(bomb).collect::<Vec<_>>());
         assert!(taken.len() * (32 << 10) < MAX_REPLY_WEIGHT);

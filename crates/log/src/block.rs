@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use inquest_roster::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::branch::Child;
 use crate::header::{Located, Part};
 use crate::history::Summary;
 use crate::pages::fetch;
@@ -67,8 +68,13 @@ impl Block {
         let mut pending = vec![root.ok_or(Unread::Unsealed)?];
         while let Some(reference) = pending.pop() {
             let page = fetch(pages, &reference)?;
+            // A bundle has all that is under it, and a piece can only have come from one.
+            if reference.id.piece > 0 {
+                continue;
+            }
             let slot = reached.get_mut(reference.id.index as usize);
-            if slot.ok_or(Unread::Wrong(reference))?.replace(reference.hash).is_none() {
+            let is_new = slot.ok_or(Unread::Wrong(reference))?.replace(reference.hash).is_none();
+            if is_new && !page.is_bundle() {
                 pending.extend(page.refs().into_iter().filter(|r| r.id.block == self.number));
             }
         }
@@ -77,7 +83,7 @@ impl Block {
             return Err(Unread::TooLarge);
         }
         for ((page, reached), index) in self.pages.iter().zip(reached).zip(0..) {
-            if reached.is_none() || page.id != (PageId { block: self.number, index }) {
+            if reached.is_none() || page.id != PageId::new(self.number, index) {
                 return Err(Unread::Wrong(PageRef { id: page.id, hash: Hash::default() }));
             }
         }
@@ -135,14 +141,15 @@ impl Opened<'_> {
 
     fn leaves(&self, part: Part, mut each: impl FnMut(&Tree, &Leaf) -> Read<()>) -> Read<()> {
         let Some(tree) = self.located.tree(part, self.pages) else { return Ok(()) };
-        let mut at = Place::start(part);
-        loop {
-            self.place.replace(at.clone());
-            let leaf = tree.floor(&at.key, at.position)?;
-            each(&tree, &leaf)?;
-            let Some(next) = leaf.next else { return Ok(()) };
-            (at.key, at.position) = (next.key[..].into(), next.position);
-        }
+        self.place.replace(Place::start(part));
+        let mut enters = |branch: &[Child], index: usize| {
+            let Separator { key, position, .. } = &branch[index].first;
+            if index > 0 {
+                self.place.replace(Place { part, key: key[..].into(), position: *position });
+            }
+            true
+        };
+        tree.walk(&mut enters, &mut |leaf| each(&tree, &leaf))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The inner pages of a tree. Each child is coded against the one before it.
 
-use inquest_roster::short::shared_prefix;
+use inquest_roster::short::{Short, shared_prefix};
 use inquest_roster::{Hash, Time};
 
 use crate::page::Kind;
@@ -21,14 +21,37 @@ pub(crate) fn spaces(children: &[Child]) -> u64 {
     children.iter().fold(0, |spaces, child| spaces | child.spaces)
 }
 
-/// The content of a branch over run leaves, or over chunks if it has no spaces.
-pub(crate) fn encode(children: &[Child]) -> Vec<u8> {
-    let (mut out, all) = (vec![Kind::Branch as u8], spaces(children));
+/// Bytes of memory.
+pub(crate) fn weight(children: &[Child]) -> usize {
+    children.iter().map(|child| size_of::<Child>() + child.first.key.len()).sum()
+}
+
+/// The content of a branch, which it leaves in `out`.
+pub(crate) fn assemble<'a>(
+    links: impl ExactSizeIterator<Item = Link>,
+    separators: &[u8],
+    out: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    out.clear();
+    out.reserve(8 + 34 * links.len() + separators.len());
+    out.push(Kind::Branch as u8);
+    out.varint(links.len() as u64);
+    let mut last = 0;
+    for Link { index, piece, hash } in links {
+        let number = u64::from(index) << 8 | u64::from(piece);
+        out.delta(number, std::mem::replace(&mut last, number));
+        out.extend_from_slice(&hash.0);
+    }
+    out.extend_from_slice(separators);
+    out
+}
+
+/// What a branch says of its children besides their links. They are chunks if they have no spaces.
+pub(crate) fn separators(children: &[Child]) -> Vec<u8> {
+    let (mut out, all) = (Vec::with_capacity(64), spaces(children));
     out.varint(all);
     let mut last = &Child::default();
     for child @ Child { first, .. } in children {
-        out.delta(child.link.index.into(), last.link.index.into());
-        out.extend_from_slice(&child.link.hash.0);
         out.delta(first.position, last.first.position);
         if all == 0 {
             out.delta(first.time.0, last.first.time.0);
@@ -45,25 +68,27 @@ pub(crate) fn encode(children: &[Child]) -> Vec<u8> {
 }
 
 pub(crate) fn decode(mut input: Input) -> Option<Vec<Child>> {
-    let (all, blank) = (input.varint()?, Child::default());
-    let mut children = Vec::<Child>::with_capacity((input.0.len() / 36).min(MAX_CHILDREN));
-    while !input.is_empty() && children.len() < MAX_CHILDREN {
-        let (last, mut child) = (children.last().unwrap_or(&blank), Child::default());
+    let count = input.number().filter(|count| (1..=MAX_CHILDREN).contains(count))?;
+    let (mut children, mut number) = (vec![Child::default(); count], 0);
+    for Child { link, .. } in &mut children {
+        number = input.delta(number)?;
+        let hash = Hash(input.take(32)?.try_into().ok()?);
+        *link = Link { index: (number >> 8).try_into().ok()?, piece: number as u8, hash };
+    }
+    let (all, mut last) = (input.varint()?, &Child::default());
+    for (index, child) in children.iter_mut().enumerate() {
         let first = &mut child.first;
-        child.link.index = input.delta(last.link.index.into())?.try_into().ok()?;
-        child.link.hash = Hash(input.take(32)?.try_into().ok()?);
         first.position = input.delta(last.first.position)?;
         if all == 0 {
             first.time = Time(input.delta(last.first.time.0)?);
             first.step = input.delta(first.position)?;
         } else {
             child.spaces = input.varint()? ^ last.spaces;
-            first.key.append(last.first.key.get(..input.number()?)?);
-            first.key.append(input.sized()?);
+            first.key = Short::joined(last.first.key.get(..input.number()?)?, input.sized()?);
         }
-        let ascends = children.is_empty() || last.first.order() < first.order();
+        let ascends = index == 0 || !first.is_at_most(&last.first.key, last.first.position);
         (ascends && first.key.len() <= u16::MAX.into()).then_some(())?;
-        children.push(child);
+        last = child;
     }
-    (input.is_empty() && !children.is_empty() && spaces(&children) == all).then_some(children)
+    (input.is_empty() && spaces(&children) == all).then_some(children)
 }

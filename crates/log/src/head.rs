@@ -25,7 +25,7 @@ impl Head {
     /// The page at which every descent starts. None if there are no blocks.
     pub fn root_page(&self) -> Option<PageRef> {
         let block = self.blocks.checked_sub(1)?;
-        Some(PageRef { id: PageId { block, index: 0 }, hash: self.root })
+        Some(PageRef { id: PageId::new(block, 0), hash: self.root })
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) struct Subtree {
 
 impl Subtree {
     pub fn reference(&self) -> PageRef {
-        let id = PageId { block: self.blocks - 1, index: 1 + self.level };
+        let id = PageId::new(self.blocks - 1, 1 + self.level);
         PageRef { id, hash: self.summary.hash }
     }
 }
@@ -154,7 +154,7 @@ impl Peaks {
     }
 
     fn root_id(&self) -> PageId {
-        PageId { block: self.blocks - 1, index: 0 }
+        PageId::new(self.blocks - 1, 0)
     }
 
     fn subtrees(&self) -> impl Iterator<Item = Subtree> {

@@ -7,6 +7,7 @@
 mod audit;
 mod block;
 mod branch;
+mod bundle;
 mod chunk;
 mod codec;
 mod commitment;

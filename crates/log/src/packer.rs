@@ -120,14 +120,14 @@ impl Packer {
         let contents = self.contents(closed);
         let (events_before, origin) = (self.head.events, self.index.origin);
         let header = Header { incarnation, roster_version, events_before, origin, contents };
-        let (id, header) = (PageId { block: number, index: 1 }, content_of(Kind::Header, &header));
+        let (id, header) = (PageId::new(number, 1), content_of(Kind::Header, &header));
         let leaf = Summary { end: self.next, closed, hash: hash_of(id, &header) };
 
         let mut pages = vec![Packed::new(id, &header)];
         let pushed = self.peaks.push(0, leaf, |id, fork| pages.push(Packed::new(id, fork)));
         pushed.expect("positions and times never decrease");
         let root = content_of(Kind::Root, &self.peaks);
-        pages.insert(0, Packed::new(PageId { block: number, index: 0 }, &root));
+        pages.insert(0, Packed::new(PageId::new(number, 0), &root));
         pages.append(&mut self.out.pages);
 
         self.head = self.peaks.head(self.events);
@@ -202,6 +202,6 @@ fn write_snapshot(run: &Tape, out: &mut PageWriter) -> Digest {
 
 /// For the block after `peaks`: its root, header and forks come first.
 fn page_writer(peaks: &Peaks) -> PageWriter {
-    let next = PageId { block: peaks.blocks, index: 2 + peaks.since_loss().trailing_ones() };
+    let next = PageId::new(peaks.blocks, 2 + peaks.since_loss().trailing_ones());
     PageWriter { next, pages: Vec::new() }
 }

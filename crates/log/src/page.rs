@@ -1,6 +1,7 @@
 //! Pages: the units that are hashed, compressed, stored and sent.
 
 use std::cell::RefCell;
+use std::fmt;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::branch::{self, Child};
+use crate::bundle::Bundle;
 use crate::codec::put_body;
 use crate::header::Header;
 use crate::history::{Fork, Peaks};
@@ -25,13 +27,17 @@ const MAX_RATIO: usize = 64;
 const FREE_BYTES: usize = 32 << 10;
 /// Below this, compression saves nothing.
 const MIN_COMPRESSED_BYTES: usize = 128;
+/// A piece is packed while a question waits, and below this that costs more than sending it.
+const MIN_COMPRESSED_PIECE_BYTES: usize = 4 << 10;
 const ZSTD_LEVEL: i32 = 3;
 
-/// Where a page is. A block's pages are numbered from 0 without gaps.
+/// Where a page is. A block's stored pages are numbered from 0 without gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PageId {
     pub block: u64,
     pub index: u32,
+    /// Above 0 for a page that is stored inside that one, which is then a bundle.
+    pub piece: u8,
 }
 
 /// The id locates a page, and the hash decides whether it is the right one.
@@ -59,6 +65,8 @@ pub struct Page {
     hash: Hash,
     content: Bytes,
     body: OnceLock<Option<Body>>,
+    /// Set if it was unpacked from a bundle, of which it is the top.
+    bundle: Option<Box<Bundle>>,
 }
 
 /// The first byte of a page's content.
@@ -71,6 +79,15 @@ pub(crate) enum Kind {
     Records = 4,
     Copies = 5,
     Run = 6,
+    /// Not a page, but a way to store several.
+    Bundle = 7,
+}
+
+impl Kind {
+    /// Whether content that starts with this byte points at no page.
+    pub fn is_leaf(first: u8) -> bool {
+        first >= Self::Records as u8 && first != Self::Bundle as u8
+    }
 }
 
 #[derive(Debug)]
@@ -82,9 +99,29 @@ pub(crate) enum Body {
     Leaf(Kind, Rows, Extent),
 }
 
+impl PageId {
+    pub const fn new(block: u64, index: u32) -> Self {
+        Self { block, index, piece: 0 }
+    }
+
+    /// The id under which it is stored: its own, or its bundle's.
+    pub fn stored(self) -> Self {
+        Self::new(self.block, self.index)
+    }
+}
+
+impl fmt::Display for PageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self { block, index, piece: 0 } => write!(f, "page {index} of block {block}"),
+            Self { block, index, piece } => write!(f, "page {index}.{piece} of block {block}"),
+        }
+    }
+}
+
 impl PageRef {
     /// Stands for a page that is lacking before anyone knows which.
-    pub const NONE: Self = Self { id: PageId { block: u64::MAX, index: 0 }, hash: Hash([0; 32]) };
+    pub const NONE: Self = Self { id: PageId::new(u64::MAX, 0), hash: Hash([0; 32]) };
 }
 
 impl Packed {
@@ -119,8 +156,34 @@ impl Page {
             length if length > most_content(input.0.len()) => return Err(Damaged),
             length => decompress(input.0, length).ok_or(Damaged)?.into(),
         };
+        if content.first() == Some(&(Kind::Bundle as u8)) {
+            let bundle = Box::new(Bundle::decode(packed.id, content).ok_or(Damaged)?);
+            let top = Self::within(&bundle, packed.id).ok_or(Damaged)?;
+            return Ok(Self { bundle: Some(bundle), ..top });
+        }
         let hash = hash_of(packed.id, &content);
-        Ok(Self { packed: packed.clone(), hash, content, body: OnceLock::new() })
+        Ok(Self { packed: packed.clone(), hash, content, body: OnceLock::new(), bundle: None })
+    }
+
+    pub fn is_bundle(&self) -> bool {
+        self.bundle.is_some()
+    }
+
+    /// A page that was stored inside this one.
+    pub fn piece(&self, piece: u8) -> Option<Self> {
+        Self::within(self.bundle.as_ref().filter(|_| piece > 0)?, PageId { piece, ..self.id() })
+    }
+
+    fn within(bundle: &Bundle, id: PageId) -> Option<Self> {
+        let (link, mut bytes) = bundle.page(id.piece)?;
+        let (packed, content) = if bytes.len() < MIN_COMPRESSED_PIECE_BYTES {
+            bytes.insert(0, 0);
+            let bytes = Bytes::from(bytes);
+            (Packed { id, bytes: bytes.clone() }, bytes.slice(1..))
+        } else {
+            (Packed::new(id, &bytes), bytes.into())
+        };
+        Some(Self { packed, hash: link.hash, content, body: OnceLock::new(), bundle: None })
     }
 
     pub fn id(&self) -> PageId {
@@ -136,6 +199,7 @@ impl Page {
         PageRef { id: self.id(), hash: self.hash }
     }
 
+    /// This page alone, even if it came in a bundle.
     pub fn packed(&self) -> &Packed {
         &self.packed
     }
@@ -148,9 +212,11 @@ impl Page {
     pub fn weight(&self) -> usize {
         let decoded = match self.body() {
             Ok(Body::Leaf(_, rows, _)) => rows.weight(),
+            Ok(Body::Branch(children)) => branch::weight(children),
             _ => 2 * self.content.len(),
         };
-        size_of::<Self>() + self.packed.bytes.len() + self.content.len() + decoded
+        let bundled = self.bundle.as_ref().map_or(0, |bundle| bundle.weight());
+        size_of::<Self>() + self.packed.bytes.len() + self.content.len() + decoded + bundled
     }
 
     /// Every page that this one points at. A malformed page points at none.
@@ -168,20 +234,16 @@ impl Page {
         }
     }
 
-    /// This chunk with other records, or None if it is no chunk or `edit` changes nothing. Only a
-    /// liar has a use for this.
+    /// This chunk, or bundle of chunks, with other records. None if it is neither or `edit` changes
+    /// nothing. Only a liar has a use for this.
     #[doc(hidden)]
-    pub fn rewritten(&self, edit: impl FnOnce(&mut Vec<Record>)) -> Option<Packed> {
-        let chunks = [Kind::Records, Kind::Copies];
-        let kind = chunks.into_iter().find(|&kind| self.content.first() == Some(&(kind as u8)))?;
-        let mut records = Vec::new();
-        self.stream(kind, |record| records.push(record)).ok()?;
-        let mut edited = records.clone();
-        edit(&mut edited);
-        let mut writer = chunk::ChunkWriter::new(kind);
-        edited.iter().for_each(|record| writer.push(record, record.step));
-        let content = writer.take().map_or_else(|| vec![kind as u8], |(_, content)| content);
-        (edited != records).then(|| Packed::new(self.id(), &content))
+    pub fn rewritten(&self, mut edit: impl FnMut(&mut Vec<Record>)) -> Option<Packed> {
+        let mut edit = |content: &[u8]| chunk::rewritten(content, &mut edit);
+        let content = match &self.bundle {
+            Some(bundle) => Some(bundle.edited(edit)).filter(|new| *new != bundle.edited(|_| None)),
+            None => edit(&self.content),
+        };
+        Some(Packed::new(self.id(), &content?))
     }
 
     pub(crate) fn body(&self) -> Read<&Body> {
@@ -208,15 +270,14 @@ impl Page {
             Fork => canonical(rest).map(Body::Fork),
             Header => canonical(rest).map(Body::Header),
             Branch => branch::decode(Input(rest)).map(Body::Branch),
-            kind @ (Records | Copies | Run) => {
-                let mut rows = Rows::with_capacity(512, 8 << 10);
+            kind => {
+                let mut rows = Rows::with_capacity(64, 3 * rest.len().min(4 << 10));
                 let keep = |record: Record| {
                     let key = record.entry.event().map_or(&[][..], |event| event.tuple.key());
                     rows.push(key, record.position, true, |out| put_body(&record, out));
                 };
                 let extent =
                     if kind == Run { self.stream_run(&mut rows) } else { self.stream(kind, keep) };
-                rows.shrink_to_fit();
                 Some(Body::Leaf(kind, rows, extent.ok()?))
             }
         }
@@ -232,7 +293,10 @@ pub(crate) fn content_of(kind: Kind, value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn hash_of(id: PageId, content: &[u8]) -> Hash {
-    Hash::of("page", &[&id.block.to_le_bytes()[..], &id.index.to_le_bytes(), content].concat())
+    Hash::of_parts(
+        "page",
+        &[&id.block.to_le_bytes(), &id.index.to_le_bytes(), &[id.piece], content],
+    )
 }
 
 /// Notaries compute the hashes of forks and roots, so a value must have only one encoding.

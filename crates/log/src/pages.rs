@@ -1,6 +1,5 @@
 //! Where a reader gets pages from, and why a read can fail.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
@@ -14,10 +13,10 @@ pub type Read<T> = Result<T, Unread>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unread {
-    #[error("page {} of block {} is missing", .0.id.index, .0.id.block)]
+    #[error("{} is missing", .0.id)]
     Missing(PageRef),
     /// There is other content under that id. Whoever supplied it may be at fault.
-    #[error("page {} of block {} does not match its hash", .0.id.index, .0.id.block)]
+    #[error("{} does not match its hash", .0.id)]
     Wrong(PageRef),
     #[error("the log's head does not reach that far")]
     Unsealed,
@@ -46,7 +45,8 @@ impl<P: Pages + Send + ?Sized> Pages for Arc<P> {
     }
 }
 
-/// Pages of one log in memory, each unpacked on first use.
+/// Pages of one log in memory, each unpacked on first use. The pieces of a bundle are cut out
+/// anew each time.
 ///
 /// Several pages may share an id, so junk never hides a good page. The set has no limit of its
 /// own: whoever fills it from the network watches [`packed_bytes`](Self::packed_bytes).
@@ -120,12 +120,21 @@ impl PageSet {
 
 impl Pages for PageSet {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let rivals = self.0.read().by_id.get(&reference.id).cloned();
-        let rivals = rivals.ok_or(Unread::Missing(*reference))?;
-        let mut pages = rivals.iter().filter_map(|lazy| {
-            lazy.page.get_or_init(|| Page::unpack(&lazy.packed).ok().map(Arc::new)).as_ref()
-        });
-        pages.find(|page| page.hash() == reference.hash).cloned().ok_or(Unread::Wrong(*reference))
+        let PageRef { id, hash } = *reference;
+        let rivals = |id| self.0.read().by_id.get(&id).cloned().unwrap_or_default();
+        let (loose, mut has_any) = (rivals(id), false);
+        let bundles = if id.piece > 0 { rivals(id.stored()) } else { SmallVec::new() };
+        let pieces = bundles.iter().filter_map(|lazy| lazy.page()?.piece(id.piece).map(Arc::new));
+        let mut pages = loose.iter().filter_map(|lazy| lazy.page().cloned()).chain(pieces);
+        let found = pages.by_ref().inspect(|_| has_any = true).find(|page| page.hash() == hash);
+        let unread = if has_any || !loose.is_empty() { Unread::Wrong } else { Unread::Missing };
+        found.ok_or(unread(*reference))
+    }
+}
+
+impl Lazy {
+    fn page(&self) -> Option<&Arc<Page>> {
+        self.page.get_or_init(|| Page::unpack(&self.packed).ok().map(Arc::new)).as_ref()
     }
 }
 
@@ -179,7 +188,7 @@ pub struct Touched<P> {
 
 #[derive(Default)]
 struct Seen {
-    pages: BTreeMap<PageRef, Arc<Page>>,
+    pages: HashMap<PageRef, Arc<Page>>,
     bytes: usize,
 }
 
@@ -190,11 +199,13 @@ impl<P: Pages> Touched<P> {
 
     /// The pages read so far, in order of id.
     pub fn pages(&self) -> Vec<Arc<Page>> {
-        self.seen.lock().pages.values().cloned().collect()
+        let mut pages: Vec<_> = self.seen.lock().pages.values().cloned().collect();
+        pages.sort_unstable_by_key(|page| page.reference());
+        pages
     }
 
     pub fn packed(&self) -> Vec<Packed> {
-        self.seen.lock().pages.values().map(|page| page.packed().clone()).collect()
+        self.pages().iter().map(|page| page.packed().clone()).collect()
     }
 
     pub fn to_set(&self) -> PageSet {

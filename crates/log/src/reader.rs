@@ -22,7 +22,7 @@ use crate::{BlockInfo, Head, Page, Pages, Read, Record, Unread};
 
 const DEFAULT_LIMIT: usize = 1 << 23;
 const MAX_REMEMBERED_BLOCKS: usize = 4096;
-const MAX_REMEMBERED_CHUNKS: usize = 64;
+const MAX_REMEMBERED_CHUNKS: usize = 512;
 
 /// A view of one log up to one head. It remembers block headers, so use a fresh one with each
 /// [`Touched`](crate::Touched).

@@ -99,11 +99,6 @@ impl Rows {
         self.slots.clear();
     }
 
-    pub fn shrink_to_fit(&mut self) {
-        self.bytes.shrink_to_fit();
-        self.slots.shrink_to_fit();
-    }
-
     /// Sorts by key, keeping the order of the rows of one key.
     pub fn sort_by_key(&mut self) {
         // Integers sort several times faster than slices: 12 bytes of key, then the row's index.

@@ -9,38 +9,51 @@ use crate::tree::{Extent, Separator};
 use crate::wire::{Input, Put};
 
 /// How many entries we write in a leaf, and how many we read.
-const FULL_ENTRIES: usize = 256;
+const FULL_ENTRIES: usize = 64;
 const MAX_ENTRIES: usize = 1024;
 /// A leaf takes no more entries once its keys add up to this.
 const FULL_KEY_BYTES: usize = 32 << 10;
 
-/// The first entry, spaces and content of one leaf from `rows`, or None if there are none.
-pub(crate) fn encode<'a>(
-    rows: &mut impl Iterator<Item = Row<'a>>,
-) -> Option<(Separator, u64, Vec<u8>)> {
-    let mut columns: [Vec<u8>; 3] = std::array::from_fn(|_| Vec::with_capacity(4 * FULL_ENTRIES));
-    let [shapes, suffixes, positions] = &mut columns;
-    let (mut first, mut count, mut key_bytes, mut spaces) = (None, 0, 0, 0);
-    let (mut key, mut position): (&[u8], _) = (&[], 0);
-    for row in rows.take(FULL_ENTRIES) {
-        first.get_or_insert_with(|| Separator::of_key(row.key, row.position));
-        let shared = shared_prefix(key, row.key);
-        shapes.varint((key.len() - shared) as u64);
-        shapes.varint(((row.key.len() - shared) as u64) << 1 | u64::from(row.live));
-        suffixes.extend_from_slice(&row.key[shared..]);
-        positions.delta(row.position, position);
-        (key, position) = (row.key, row.position);
-        spaces |= space_bit(key);
-        count += 1;
-        key_bytes += key.len();
-        if key_bytes >= FULL_KEY_BYTES {
-            break;
+#[derive(Default)]
+pub(crate) struct Encoder {
+    columns: [Vec<u8>; 3],
+    content: Vec<u8>,
+}
+
+impl Encoder {
+    /// The first entry, spaces and content of one leaf from `rows`, or None if there are none.
+    pub fn next<'a>(
+        &mut self,
+        rows: &mut impl Iterator<Item = Row<'a>>,
+    ) -> Option<(Separator, u64, &[u8])> {
+        let Self { columns, content } = self;
+        let [shapes, suffixes, positions] = columns;
+        let (mut first, mut count, mut key_bytes, mut spaces) = (None, 0, 0, 0);
+        let (mut key, mut position): (&[u8], _) = (&[], 0);
+        for row in rows.take(FULL_ENTRIES) {
+            first.get_or_insert_with(|| Separator::of_key(row.key, row.position));
+            let shared = shared_prefix(key, row.key);
+            shapes.varint((key.len() - shared) as u64);
+            shapes.varint(((row.key.len() - shared) as u64) << 1 | u64::from(row.live));
+            suffixes.extend_from_slice(&row.key[shared..]);
+            positions.delta(row.position, position);
+            (key, position) = (row.key, row.position);
+            spaces |= space_bit(key);
+            count += 1;
+            key_bytes += key.len();
+            if key_bytes >= FULL_KEY_BYTES {
+                break;
+            }
         }
+        content.clear();
+        content.push(Kind::Run as u8);
+        content.varint(count);
+        for column in columns {
+            content.sized(column);
+            column.clear();
+        }
+        Some((first?, spaces, content))
     }
-    let mut content = vec![Kind::Run as u8];
-    content.varint(count);
-    columns.iter().for_each(|column| content.sized(column));
-    Some((first?, spaces, content))
 }
 
 /// Appends the leaf's entries to `rows`.

@@ -18,18 +18,19 @@ use crate::pages::{fetch, require};
 use crate::rows::Rows;
 use crate::{Page, PageId, PageRef, Pages, Read, Record};
 
-const MAX_HEIGHT: u8 = 10;
+const MAX_HEIGHT: u8 = 12;
 
 /// A page of the same block.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Link {
     pub index: u32,
+    pub piece: u8,
     pub hash: Hash,
 }
 
 impl Link {
     pub fn within(self, block: u64) -> PageRef {
-        PageRef { id: PageId { block, index: self.index }, hash: self.hash }
+        PageRef { id: PageId { block, index: self.index, piece: self.piece }, hash: self.hash }
     }
 }
 
@@ -108,6 +109,8 @@ pub(crate) struct Leaf {
     pub next: Option<Separator>,
 }
 
+type Enters<'a> = &'a mut dyn FnMut(&[Child], usize) -> bool;
+
 impl Tree<'_> {
     /// The leaf with the last entry that is at most `(key, position)`, or else the first leaf.
     pub fn floor(&self, key: &[u8], position: Position) -> Read<Leaf> {
@@ -126,22 +129,34 @@ impl Tree<'_> {
 
     /// Visits, in order, the leaves that can have keys of the stretch.
     pub fn leaves(&self, stretch: &Stretch, visit: &mut dyn FnMut(Leaf) -> Read<()>) -> Read<()> {
-        self.leaves_under(self.top()?, self.top.height, stretch, visit)
+        let is_before = |child: &Child| child.first.is_at_most(&stretch.start, 0);
+        let mut enters = |branch: &[Child], index: usize| {
+            let child = &branch[index];
+            child.spaces & stretch.spaces() != 0
+                && !branch.get(index + 1).is_some_and(is_before)
+                && (index == 0 || is_before(child) || child.first.key.starts_with(&stretch.start))
+        };
+        self.walk(&mut enters, visit)
     }
 
-    fn leaves_under(
+    /// Visits leaves in order. `enters` is asked just before the way down to each child.
+    pub fn walk(&self, enters: Enters, visit: &mut dyn FnMut(Leaf) -> Read<()>) -> Read<()> {
+        self.walk_under(self.top()?, self.top.height, enters, visit)
+    }
+
+    fn walk_under(
         &self,
         at: Leaf,
         height: u8,
-        stretch: &Stretch,
+        enters: Enters,
         visit: &mut dyn FnMut(Leaf) -> Read<()>,
     ) -> Read<()> {
         let Some(lower) = height.checked_sub(1) else { return visit(at) };
-        let (branch, start) = (at.branch()?, &*stretch.start);
-        let from = branch.partition_point(|c| c.first.is_at_most(start, 0)).saturating_sub(1);
-        let more = branch[from + 1..].iter().take_while(|c| c.first.key.starts_with(start)).count();
-        for index in (from..=from + more).filter(|&i| branch[i].spaces & stretch.spaces() != 0) {
-            self.leaves_under(self.child(&at, branch, index)?, lower, stretch, visit)?;
+        let branch = at.branch()?;
+        for index in 0..branch.len() {
+            if enters(branch, index) {
+                self.walk_under(self.child(&at, branch, index)?, lower, enters, visit)?;
+            }
         }
         Ok(())
     }

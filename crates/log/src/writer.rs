@@ -1,16 +1,23 @@
 //! Writes the pages of one block.
 
+use std::mem::take;
+
+use bytes::Bytes;
 use inquest_roster::Position;
 
 use crate::branch::{self, Child};
+use crate::bundle::{Bundle, Bundler};
 use crate::chunk::ChunkWriter;
 use crate::header::Run;
 use crate::page::{Kind, hash_of};
 use crate::rows::Row;
-use crate::tree::{Link, Top};
+use crate::tree::{Link, Separator, Top};
 use crate::{Packed, PageId, Record, run};
 
-const FANOUT: usize = 8;
+const FANOUT: usize = 6;
+/// A bundle is a subtree of this height. It takes no leaf that would bring it past these bytes.
+const BUNDLE_HEIGHT: u8 = 2;
+const FULL_BUNDLE_BYTES: usize = 64 << 10;
 
 /// The trees' pages of one block, which come after those of the history tree.
 #[derive(Clone, Debug)]
@@ -21,47 +28,38 @@ pub(crate) struct PageWriter {
 
 impl PageWriter {
     pub fn run<'a>(&mut self, mut rows: impl Iterator<Item = Row<'a>>) -> Option<Run> {
-        let mut leaves = Vec::new();
-        while let Some((first, spaces, content)) = run::encode(&mut rows) {
-            leaves.push(Child { first, spaces, link: self.page(&content) });
+        let (mut tree, mut spaces) = (TreeWriter::default(), 0);
+        let mut leaves = run::Encoder::default();
+        while let Some((first, own, content)) = leaves.next(&mut rows) {
+            tree.push(first, own, content, self);
+            spaces |= own;
         }
-        Some(Run { spaces: branch::spaces(&leaves), top: self.tree(leaves)? })
-    }
-
-    fn tree(&mut self, mut level: Vec<Child>) -> Option<Top> {
-        let mut height = 0;
-        while level.len() > 1 {
-            // Even branches keep proofs smaller than full ones and a remainder do.
-            let width = level.len().div_ceil(level.len().div_ceil(FANOUT));
-            let branch = |children: &[Child]| Child {
-                first: children[0].first.clone(),
-                spaces: branch::spaces(children),
-                link: self.page(&branch::encode(children)),
-            };
-            level = level.chunks(width).map(branch).collect();
-            height += 1;
-        }
-        Some(Top { height, link: level.pop()?.link })
+        Some(Run { spaces, top: tree.finish(self)? })
     }
 
     fn page(&mut self, content: &[u8]) -> Link {
+        let id = self.store(content);
+        Link { index: id.index, piece: 0, hash: hash_of(id, content) }
+    }
+
+    fn store(&mut self, content: &[u8]) -> PageId {
         let id = self.next;
         self.next.index += 1;
         self.pages.push(Packed::new(id, content));
-        Link { index: id.index, hash: hash_of(id, content) }
+        id
     }
 }
 
-/// A tree of chunks, each packed as soon as it is full.
+/// A tree of chunks.
 #[derive(Clone, Debug)]
 pub(crate) struct ChunkTree {
     chunk: ChunkWriter,
-    leaves: Vec<Child>,
+    tree: TreeWriter,
 }
 
 impl ChunkTree {
     pub fn new(kind: Kind) -> Self {
-        Self { chunk: ChunkWriter::new(kind), leaves: Vec::new() }
+        Self { chunk: ChunkWriter::new(kind), tree: TreeWriter::default() }
     }
 
     pub fn push(&mut self, record: &Record, open_step: Position, out: &mut PageWriter) {
@@ -74,12 +72,75 @@ impl ChunkTree {
     /// None if there were no records. The tree is empty again afterwards.
     pub fn finish(&mut self, out: &mut PageWriter) -> Option<Top> {
         self.cut(out);
-        out.tree(std::mem::take(&mut self.leaves))
+        self.tree.finish(out)
     }
 
     fn cut(&mut self, out: &mut PageWriter) {
-        let child =
-            |(first, content): (_, Vec<u8>)| Child { first, spaces: 0, link: out.page(&content) };
-        self.leaves.extend(self.chunk.take().map(child));
+        if let Some((first, content)) = self.chunk.take() {
+            self.tree.push(first, 0, content, out);
+        }
     }
+}
+
+/// Takes leaves in order, and packs each bundle as soon as it is full.
+#[derive(Clone, Debug, Default)]
+struct TreeWriter {
+    /// The open bundle. Its leaves have no links.
+    open: Bundler,
+    leaves: Vec<Child>,
+    bundles: Vec<Child>,
+}
+
+impl TreeWriter {
+    fn push(&mut self, first: Separator, spaces: u64, content: &[u8], out: &mut PageWriter) {
+        let is_full = self.leaves.len() == FANOUT.pow(BUNDLE_HEIGHT.into())
+            || self.open.0.len() + content.len() > FULL_BUNDLE_BYTES;
+        if is_full {
+            self.close(BUNDLE_HEIGHT, out);
+        }
+        self.open.push(0, content);
+        self.leaves.push(Child { first, spaces, link: Link::default() });
+    }
+
+    fn finish(&mut self, out: &mut PageWriter) -> Option<Top> {
+        let is_enough = |height: &u8| self.leaves.len() <= FANOUT.pow((*height).into());
+        let lower = (0..BUNDLE_HEIGHT).find(is_enough).filter(|_| self.bundles.is_empty());
+        let mut height = lower.unwrap_or(BUNDLE_HEIGHT);
+        self.close(height, out);
+        let mut level = take(&mut self.bundles);
+        while level.len() > 1 {
+            level = parents(&level, |children| {
+                let (links, mut content) = (children.iter().map(|child| child.link), Vec::new());
+                out.page(branch::assemble(links, &branch::separators(children), &mut content))
+            });
+            height += 1;
+        }
+        Some(Top { height, link: level.pop()?.link })
+    }
+
+    /// Stores the open bundle, if it has a leaf, as a subtree of that height.
+    fn close(&mut self, height: u8, out: &mut PageWriter) {
+        let mut level = take(&mut self.leaves);
+        for _ in 0..height {
+            level = parents(&level, |children| {
+                self.open.push(children.len(), &branch::separators(children));
+                Link::default()
+            });
+        }
+        let Some(top) = level.pop() else { return };
+        let content = Bytes::from(take(&mut self.open).0);
+        let bundle = Bundle::decode(out.store(&content), content);
+        self.bundles.push(Child { link: bundle.expect("we wrote this bundle").top(), ..top });
+    }
+}
+
+/// Even branches keep proofs smaller than full ones and a remainder do.
+fn parents(level: &[Child], mut write: impl FnMut(&[Child]) -> Link) -> Vec<Child> {
+    let width = level.len().div_ceil(level.len().div_ceil(FANOUT).max(1)).max(1);
+    let parent = |children: &[Child]| Child {
+        first: children[0].first.clone(),
+        spaces: branch::spaces(children),
+        link: write(children),
+    };
+    level.chunks(width).map(parent).collect()
 }

@@ -130,7 +130,7 @@ mod tests {
     }
 
     fn evidence() -> Evidence {
-        let page = PageRef { id: PageId { block: 0, index: 0 }, hash: Hash::default() };
+        let page = PageRef { id: PageId::new(0, 0), hash: Hash::default() };
         Evidence::Damage(Signed {
             signer: NodeId(1),
             roster_version: 0,

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 
 /// A question with more findings than this is huge, and so is a reply with more pages.
 const HUGE_FINDINGS: usize = 2_000;
-const HUGE_PAGES: usize = 400;
+const HUGE_PAGES: usize = 2_000;
 const STACK_BYTES: usize = 32 << 20;
 const NICENESS: i32 = 5;
 

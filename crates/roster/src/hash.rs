@@ -10,10 +10,15 @@ pub struct Hash(pub [u8; 32]);
 impl Hash {
     /// Hashes `bytes` under a `kind`, so that no two kinds of content share a digest.
     pub fn of(kind: &str, bytes: &[u8]) -> Self {
+        Self::of_parts(kind, &[bytes])
+    }
+
+    /// As [`Hash::of`] the parts end to end.
+    pub fn of_parts(kind: &str, parts: &[&[u8]]) -> Self {
         let mut context = Context::new(&SHA256);
         context.update(kind.as_bytes());
         context.update(&[0]);
-        context.update(bytes);
+        parts.iter().for_each(|part| context.update(part));
         Self(context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 

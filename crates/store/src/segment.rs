@@ -81,9 +81,9 @@ impl Segment {
             bytes.get(range).map(|part| bytes.slice_ref(part))
         });
         let label = decode_label(&parts.next()??, number)?;
-        let pages = parts.zip(0..).map(|(bytes, index)| {
-            Some(Packed { id: PageId { block: number, index }, bytes: bytes? })
-        });
+        let pages = parts
+            .zip(0..)
+            .map(|(bytes, index)| Some(Packed { id: PageId::new(number, index), bytes: bytes? }));
         Some(SignedBlock { label, pages: pages.collect::<Option<_>>()? })
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use inquest_log::{Page, PageRef, Read};
+use inquest_log::{Page, PageId};
 use inquest_roster::NodeId;
 use parking_lot::RwLock;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -16,7 +16,7 @@ use crate::{DiskFile, Folder, LogStore};
 
 const MAX_OPEN_SEGMENTS: usize = 64;
 const PAGE_CACHE_BYTES: usize = 24 << 20;
-const TYPICAL_PAGE_BYTES: usize = 16 << 10;
+const TYPICAL_PAGE_BYTES: usize = 4 << 10;
 
 /// The node's own log and its copies of others. Clones share one shelf.
 #[derive(Clone)]
@@ -75,7 +75,7 @@ impl Shelf {
 /// Bounds open files and decoded pages. The hasher is fixed, so that simulations repeat.
 pub(crate) struct Caches {
     segments: Cache<(NodeId, u64), Segment, UnitWeighter, FixedState>,
-    pages: Cache<(NodeId, PageRef), Arc<Page>, PageWeight, FixedState>,
+    pages: Cache<(NodeId, PageId), Arc<Page>, PageWeight, FixedState>,
 }
 
 #[derive(Clone)]
@@ -108,15 +108,13 @@ impl Caches {
         }
     }
 
-    pub fn page(
-        &self,
-        owner: NodeId,
-        reference: &PageRef,
-        read: impl FnOnce() -> Read<Arc<Page>>,
-    ) -> Read<Arc<Page>> {
-        let key = (owner, *reference);
-        let read = || read().inspect(|page| self.pages.insert(key, page.clone()));
-        self.pages.get(&key).map_or_else(read, Ok)
+    /// The page that was last read under this id, whatever its hash.
+    pub fn page(&self, owner: NodeId, id: PageId) -> Option<Arc<Page>> {
+        self.pages.get(&(owner, id))
+    }
+
+    pub fn keep(&self, owner: NodeId, page: &Arc<Page>) {
+        self.pages.insert((owner, page.id()), page.clone());
     }
 
     pub fn segment(

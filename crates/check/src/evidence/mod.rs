@@ -206,13 +206,14 @@ fn older<T>([one, other]: &[Signed<T>; 2]) -> u32 {
 
 /// The pages of one piece of evidence, of which a checker unpacks only so much.
 struct Metered {
-    pages: PageSet,
+    /// Keeps each piece of a bundle, so that none is decoded twice.
+    pages: Touched<PageSet>,
     read: Mutex<(HashSet<PageId>, usize)>,
 }
 
 impl Metered {
     fn new(pages: &[Packed]) -> Self {
-        Self { pages: pages.iter().cloned().collect(), read: Mutex::default() }
+        Self { pages: Touched::new(pages.iter().cloned().collect()), read: Mutex::default() }
     }
 }
 

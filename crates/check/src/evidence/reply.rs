@@ -65,9 +65,9 @@ pub(super) fn false_reply(
     let conflict = listed.iter().find_map(|(id, hash)| {
         committed.get(id).filter(|sealed| *sealed != hash).map(|sealed| (id, sealed, hash))
     });
-    let (PageId { block, index }, sealed, hash) = conflict.ok_or(Unproven::False)?;
+    let (id @ PageId { block, .. }, sealed, hash) = conflict.ok_or(Unproven::False)?;
     let statements = [
-        format!("its signed head gives page {index} of block {block} the hash {sealed}"),
+        format!("its signed head gives {id} the hash {sealed}"),
         format!("its signed reply about that head gives that page the hash {hash}"),
     ];
     Ok(Finding::lie(format!("served a rewritten copy of block {block} of its log"), statements))
@@ -76,7 +76,7 @@ pub(super) fn false_reply(
 pub(super) fn damage(cluster: &Cluster, damaged: &Signed<Damaged>) -> Result<Finding, Unproven> {
     damaged.verify(cluster.rosters())?;
     Unproven::unless(damaged.signer == damaged.body.owner)?;
-    let PageId { block, index } = damaged.body.page.id;
-    let statement = format!("it signed that it cannot read page {index} of block {block}");
+    let id @ PageId { block, .. } = damaged.body.page.id;
+    let statement = format!("it signed that it cannot read {id}");
     Ok(Finding::loss(format!("cannot read block {block} of its own log"), [statement]))
 }

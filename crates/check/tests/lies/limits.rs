@@ -139,7 +139,7 @@ fn evidence_at_a_hub_does_not_grow_with_its_peers() {
     let (read, claim) = (Touched::new(pages), Claim::Inconsistent { key: key.clone(), before });
     assert_eq!(claim.holds(&View::new(&stage.cluster, &head, &read)), Ok(true));
     let unnarrowed = inquest_roster::encode(&read.packed()).len();
-    assert!(bytes < 50_000 && unnarrowed > 1_000_000, "{bytes} and {unnarrowed}");
+    assert!(bytes < 25_000 && unnarrowed > 500_000, "{bytes} and {unnarrowed}");
 
     // No choice of rivals makes a correct record look outdone.
     let rival = ["link(r-7, 1)".to_owned(), format!("advert(r-7, {PREFIX}, 9, [r-7])")];

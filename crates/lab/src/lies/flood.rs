@@ -69,8 +69,8 @@ impl Story for Flood {
             (choice, Reply::Now(Response::Read(read))) => {
                 read.pages.truncate(if choice % 2 == 0 { 0 } else { usize::MAX });
                 let block = plot.rng.random::<u32>().into();
-                let bytes = Packed::new(PageId { block, index: 0 }, &[4; 32 << 10]).bytes;
-                let junk = |index| Packed { id: PageId { block, index }, bytes: bytes.clone() };
+                let bytes = Packed::new(PageId::new(block, 0), &[4; 32 << 10]).bytes;
+                let junk = |index| Packed { id: PageId::new(block, index), bytes: bytes.clone() };
                 read.pages.extend((0..JUNK_PAGES).map(junk));
                 sign_again(plot, reply);
             }

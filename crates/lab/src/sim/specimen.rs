@@ -231,7 +231,7 @@ impl Specimen {
 }
 
 fn read_page(bytes: &[u8]) -> Option<()> {
-    let id = PageId { block: 1, index: 0 };
+    let id = PageId::new(1, 0);
     let packed = [Packed { id, bytes: bytes.to_vec().into() }, Packed::new(id, bytes)];
     let pages = packed.iter().filter_map(|packed| Page::unpack(packed).ok());
     pages

@@ -12,11 +12,15 @@ use std::ops::Range;
 
 use inquest_roster::{Position, Time};
 
+use crate::Record;
+use crate::page::Kind;
+use crate::wire::Input;
+
 pub(crate) use read::decode;
 pub(crate) use write::ChunkWriter;
 
 /// How many records we write in a chunk, and how many we read.
-const FULL_RECORDS: usize = 512;
+const FULL_RECORDS: usize = 64;
 const MAX_RECORDS: usize = 1024;
 const MAX_SHAPES: usize = 255;
 /// A chunk takes no more records once its tuples add up to this.
@@ -28,6 +32,20 @@ const TRIGGER: usize = 0;
 const REPLACES: usize = 1;
 const SUPPORT: usize = 2;
 const SHORT_SUPPORT: usize = SLOTS - SUPPORT;
+
+/// The content of a chunk after `edit`, if it is a chunk and that changes it.
+pub(crate) fn rewritten(content: &[u8], edit: impl FnOnce(&mut Vec<Record>)) -> Option<Vec<u8>> {
+    let (&first, rest) = content.split_first()?;
+    let kind = [Kind::Records, Kind::Copies].into_iter().find(|&kind| first == kind as u8)?;
+    let mut records = Vec::new();
+    decode(kind, Input(rest), |record| records.push(record))?;
+    let mut edited = records.clone();
+    edit(&mut edited);
+    let mut writer = ChunkWriter::new(kind);
+    edited.iter().for_each(|record| writer.push(record, record.step));
+    let content = writer.take().map_or_else(|| vec![first], |(_, content)| content.to_vec());
+    (edited != records).then_some(content)
+}
 
 /// A chunk's columns, in order.
 #[derive(Clone, Debug, Default)]
@@ -130,9 +148,9 @@ impl Context {
         seen.push(Seen::default());
         Self {
             seen,
-            bytes: Vec::with_capacity(8 << 10),
+            bytes: Vec::with_capacity(1 << 10),
             tuple_bytes: 0,
-            shapes: Vec::with_capacity(64),
+            shapes: Vec::with_capacity(FULL_RECORDS),
             siblings: [0; 256],
             cache: [0; 64],
             position,

@@ -15,7 +15,8 @@ use crate::wire::{Input, unzigzag};
 use crate::{Entry, Record};
 
 pub(crate) fn decode(kind: Kind, mut input: Input, mut sink: impl FnMut(Record)) -> Option<Extent> {
-    let (position, time, step) = (input.varint()?, Time(input.varint()?), input.varint()?);
+    let (position, time) = (input.varint()?, Time(input.varint()?));
+    let step = input.delta(position)?;
     let [shapes, models, lengths, pointers, new_shapes, stems, values, others] = input.columns()?;
     let columns = Columns { shapes, models, lengths, pointers, new_shapes, stems, values, others };
     let count = Some(shapes.0.len()).filter(|&count| count <= MAX_RECORDS)?;

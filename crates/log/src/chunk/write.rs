@@ -15,8 +15,8 @@ use crate::wire::{Put, zigzag};
 use crate::{Entry, Record};
 
 /// A chunk takes no more records once its columns add up to this.
-const FULL_BYTES: usize = 8 << 10;
-const STEM_PLACES: usize = 2048;
+const FULL_BYTES: usize = 2 << 10;
+const STEM_PLACES: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(crate) struct ChunkWriter {
@@ -27,13 +27,14 @@ pub(crate) struct ChunkWriter {
     /// The last event whose stem had each hash. A miss only costs bytes.
     by_stem: Box<[u16; STEM_PLACES]>,
     shape: Shape,
+    content: Vec<u8>,
 }
 
 impl ChunkWriter {
     pub fn new(kind: Kind) -> Self {
         let (first, columns, shape) = <(Separator, _, _)>::default();
         let (context, by_stem) = (Context::new(0, first.time, 0), Box::new([0; STEM_PLACES]));
-        Self { kind, first, context, columns, by_stem, shape }
+        Self { kind, first, context, columns, by_stem, shape, content: Vec::new() }
     }
 
     /// `open_step` is the step of the record before this one.
@@ -82,15 +83,16 @@ impl ChunkWriter {
     }
 
     /// The content of the chunk so far, if there is any.
-    pub fn take(&mut self) -> Option<(Separator, Vec<u8>)> {
+    pub fn take(&mut self) -> Option<(Separator, &[u8])> {
         let Columns { shapes, models, lengths, pointers, new_shapes, stems, values, others } =
             &mut self.columns;
         shapes.first()?;
-        let mut content = Vec::with_capacity(FULL_BYTES);
+        let content = &mut self.content;
+        content.clear();
         content.push(self.kind as u8);
-        for number in [self.first.position, self.first.time.0, self.first.step] {
-            content.varint(number);
-        }
+        content.varint(self.first.position);
+        content.varint(self.first.time.0);
+        content.delta(self.first.step, self.first.position);
         for column in [shapes, models, lengths, pointers, new_shapes, stems, values, others] {
             content.sized(column);
             column.clear();

@@ -90,14 +90,21 @@ fn a_block_with_a_page_changed_missing_or_stray_is_refused() {
         assert!(refused(short) && refused(changed));
     }
     let mut long = block.clone();
-    long.pages.push(Packed::new(PageId { block: 7, index: block.pages.len() as u32 }, b"stray"));
+    long.pages.push(Packed::new(PageId::new(7, block.pages.len() as u32), b"stray"));
     assert!(refused(long));
+}
+
+/// Every page, with the pieces of each bundle.
+fn loose(stored: &[Packed]) -> impl Iterator<Item = Page> {
+    stored.iter().map(|packed| Page::unpack(packed).unwrap()).flat_map(|top| {
+        let pieces: Vec<_> = (1..).map_while(|piece| top.piece(piece)).collect();
+        pieces.into_iter().chain([top])
+    })
 }
 
 /// The log with one page's content replaced, and every hash above it made to fit.
 fn rewritten(model: &Model, id: PageId, content: Vec<u8>) -> (Head, PageSet) {
-    let pages = model.pages.packed().into_iter().map(|p| (p.id, Page::unpack(&p).unwrap()));
-    let mut pages: BTreeMap<_, _> = pages.collect();
+    let mut pages: BTreeMap<_, _> = loose(&model.pages.packed()).map(|p| (p.id(), p)).collect();
     let mut pending = vec![(id, content)];
     while let Some((id, content)) = pending.pop() {
         let page = Page::unpack(&Packed::new(id, &content)).unwrap();
@@ -122,10 +129,14 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
         (0..15).for_each(|_| model.block_of(12));
         let audit = model.audit(15);
         model.block_of(1_100);
+        let victims: Vec<_> = loose(&model.blocks[15].pages).collect();
         for _ in 0..500 {
-            let pages = &model.blocks[15].pages;
-            let victim = Page::unpack(&pages[model.rng.random_range(0..pages.len())]).unwrap();
+            let victim = &victims[model.rng.random_range(0..victims.len())];
             let content = mutate(victim.content(), &mut model.rng);
+            // What starts like a bundle and is none has no hash to sign.
+            if Page::unpack(&Packed::new(victim.id(), &content)).is_err() {
+                continue;
+            }
             let (head, pages) = rewritten(&model, victim.id(), content);
             let (log, key, at) = (Log::new(&head, &pages), model.key(), model.position());
             ask_everything(&log, &key, at);
@@ -205,8 +216,41 @@ fn a_probe_shows_a_copy_of_a_record_that_does_not_stand() {
 }
 
 #[test]
+fn a_mutated_bundle_has_another_hash_or_the_same_pages() {
+    let mut model = Model::new(6, 1 << 20);
+    model.block_of(600);
+    let stored =
+        model.blocks[0].pages.iter().find(|page| page.bytes.len() > 1_000).unwrap().clone();
+    let frame = stored.bytes.iter().position(|&byte| byte < 0x80).unwrap() + 1;
+    let content = zstd::bulk::decompress(&stored.bytes[frame..], 1 << 20).unwrap();
+    let pages = |packed| loose(&[packed]).map(|page| page.packed().clone()).collect::<Vec<_>>();
+    let (true_hash, true_pages) = (Page::unpack(&stored).unwrap().hash(), pages(stored.clone()));
+    assert!(true_pages.len() > 10);
+    let mut refused = 0;
+    for _ in 0..1_000 {
+        let mutated = Packed::new(stored.id, &mutate(&content, &mut model.rng));
+        match Page::unpack(&mutated) {
+            Ok(top) => assert_eq!(top.hash() == true_hash, pages(mutated) == true_pages),
+            Err(Damaged) => refused += 1,
+        }
+    }
+    assert!(refused > 100);
+}
+
+#[test]
+fn a_block_whose_bundle_is_only_its_top_is_refused() {
+    let mut model = Model::new(6, 1 << 20);
+    model.block_of(600);
+    let mut block = model.blocks.pop().unwrap();
+    for page in &mut block.pages {
+        *page = Page::unpack(page).unwrap().packed().clone();
+    }
+    assert!(matches!(block.outline(), Err(Unread::Missing(page)) if page.id.piece > 0));
+}
+
+#[test]
 fn a_decompression_bomb_is_refused() {
-    let (id, zeros) = (PageId { block: 0, index: 0 }, vec![4; 1 << 21]);
+    let (id, zeros) = (PageId::new(0, 0), vec![4; 1 << 21]);
     let frame = zstd::bulk::compress(&zeros, 1).unwrap();
     for stated_length in [&[0x80, 0x80, 0x80, 0x01][..], &[0x7f]] {
         let bomb = Packed { id, bytes: [stated_length, &frame].concat().into() };
@@ -218,7 +262,7 @@ fn a_decompression_bomb_is_refused() {
 #[test]
 fn a_block_of_many_small_bombs_is_refused_unread() {
     let mut block = Model::grown(2, 1, 100).blocks.pop().unwrap();
-    let bomb = Packed::new(PageId { block: 0, index: 9 }, &[4; 32 << 10]);
+    let bomb = Packed::new(PageId::new(0, 9), &[4; 32 << 10]);
     assert!(bomb.bytes.len() < 64);
     block.pages.extend(vec![bomb; 20_000]);
     assert_eq!(block.outline(), Err(Unread::TooLarge));

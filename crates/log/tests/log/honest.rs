@@ -236,6 +236,6 @@ fn the_format_is_pinned() {
     let root = Model::grown(10, 40, 1_500).head().root;
     assert_eq!(
         root.to_string(),
-        "190e7e18e686ebba082e5f42b2c4fc1263e3ec81ea2b2222c8de28b30294393e"
+        "a9f4d4f4969542ce79c4350abf96098459715dcc4d3d1951c9c1901fd24222df"
     );
 }

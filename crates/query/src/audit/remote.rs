@@ -62,10 +62,20 @@ impl Remote {
         let truth = Touched::new(self);
         let log = Log::new(&head.body, &truth);
         let positions = log.block(wrong.id.block).ok()?.positions;
-        let position = positions.clone().find(|&position| {
-            log.record(position).is_ok() && truth.pages().iter().any(|page| page.id() == wrong.id)
-        })?;
-        let tasks = vec![Task::Prove(Box::new(Claim::Malformed(Lookup::Record { position })))];
+        // The false page may be a bundle, whose pieces are served one by one. So ask for them all.
+        let is_under_wrong = |position| {
+            let path = Touched::new(&truth);
+            Log::new(&head.body, &path).record(position).is_ok()
+                && path.pages().iter().any(|page| page.id() == wrong.id)
+        };
+        let starts_chunk = |position| {
+            let read = truth.packed_bytes();
+            log.record(position).is_ok() && truth.packed_bytes() > read
+        };
+        let tasks = positions
+            .filter(|&position| starts_chunk(position) && is_under_wrong(position))
+            .map(|position| Task::Prove(Box::new(Claim::Malformed(Lookup::Record { position }))))
+            .collect();
         let frame = Frame { scope, forward: false };
         let request = inquest_check::Request {
             head: head.clone(),
@@ -79,6 +89,11 @@ impl Remote {
         };
         let pages = reply.pages.iter().filter_map(|packed| Page::unpack(packed).ok());
         let listed: Vec<_> = pages.map(|page| (page.id(), page.hash())).collect();
+        let served: BTreeMap<_, _> = listed.iter().copied().collect();
+        let is_rewritten = |true_page: &PageRef| {
+            served.get(&true_page.id).is_some_and(|hash| *hash != true_page.hash)
+        };
+        let wrong = truth.pages().iter().map(|page| page.reference()).find(is_rewritten)?;
         Evidence::false_reply(head, reply.served.as_ref()?, &listed, &truth.to_set(), &wrong)
     }
 

@@ -1,8 +1,10 @@
 //! Reading pages and blocks, and noticing damage.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Touched, Unread};
+use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
+use parking_lot::Mutex;
 
 use super::LogStore;
 use crate::segment::Segment;
@@ -15,29 +17,51 @@ const MAX_DAMAGED_BLOCKS: usize = 4096;
 /// disk has damaged it; a page that the store never had, or has replaced, is [`Unread::Missing`].
 impl Pages for LogStore {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        self.0.caches.page(self.owner(), reference, || Uncached(self).page(reference))
+        let (caches, owner) = (&self.0.caches, self.owner());
+        self.find(reference, |id| caches.page(owner, id), |page| caches.keep(owner, page))
     }
 }
 
-struct Uncached<'a>(&'a LogStore);
+/// Keeps what it reads to itself.
+struct InPassing<'a>(&'a LogStore, Mutex<BTreeMap<PageId, Arc<Page>>>);
 
-impl Pages for Uncached<'_> {
+impl Pages for InPassing<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let Self(store) = self;
-        let rivals = store.packed(reference.id).into_iter().chain(store.pages_aside(reference.id));
-        let mut pages = rivals.filter_map(|packed| Page::unpack(&packed).ok());
-        match pages.find(|page| page.reference() == *reference) {
-            Some(page) => Ok(Arc::new(page)),
-            None if store.inspect(reference.id.block) => Err(Unread::Wrong(*reference)),
-            None => Err(Unread::Missing(*reference)),
-        }
+        let Self(store, kept) = self;
+        let keep = |page: &Arc<Page>| _ = kept.lock().insert(page.id(), page.clone());
+        store.find(reference, |id| kept.lock().get(&id).cloned(), keep)
     }
 }
 
 impl LogStore {
     /// For a few reads that will not be repeated. Routine work would otherwise fill the cache.
     pub fn in_passing(&self) -> impl Pages {
-        Touched::new(Uncached(self))
+        InPassing(self, Mutex::default())
+    }
+
+    /// Takes a page from those that are `kept`, or from a bundle among them, or else from the disk.
+    fn find(
+        &self,
+        reference: &PageRef,
+        kept: impl Fn(PageId) -> Option<Arc<Page>>,
+        keep: impl Fn(&Arc<Page>),
+    ) -> Read<Arc<Page>> {
+        let (id, stored) = (reference.id, reference.id.stored());
+        let is_it = |page: &Arc<Page>| page.hash() == reference.hash;
+        let within = |top: &Arc<Page>| match id.piece {
+            0 => Some(top.clone()).filter(is_it),
+            piece => top.piece(piece).map(Arc::new).filter(is_it).inspect(&keep),
+        };
+        let from_disk = || {
+            let rivals = self.packed(stored).into_iter().chain(self.pages_aside(stored));
+            let mut tops = rivals.filter_map(|packed| Page::unpack(&packed).ok().map(Arc::new));
+            tops.find_map(|top| within(&top).inspect(|_| keep(&top)))
+        };
+        let page = kept(id).filter(is_it).or_else(|| within(&kept(stored)?)).or_else(from_disk);
+        page.ok_or_else(|| match self.inspect(id.block) {
+            true => Unread::Wrong(*reference),
+            false => Unread::Missing(*reference),
+        })
     }
 
     /// A page as it lies on the disk, unchecked.
