@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use inquest_log::{Key, Read, Record, Unread};
+use inquest_log::{Key, Read, Record, Unread, Version};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Derivation, Facts, Pattern, Program, Support, Tuple};
 
@@ -31,6 +31,8 @@ pub(super) struct Scrutiny<'a> {
     before: Position,
     time: Time,
     in_step: bool,
+    /// A later position, whose index may be read for keys that have not changed in between.
+    hindsight: Option<Position>,
     /// Whether the walk goes on to all that the step rests on.
     pub causes_are_vertices: bool,
     /// In the order made.
@@ -87,6 +89,7 @@ impl<'a> Scrutiny<'a> {
             before,
             time,
             in_step: false,
+            hindsight: None,
             causes_are_vertices: false,
             reads: Vec::new(),
             read_index: HashMap::default(),
@@ -108,10 +111,13 @@ impl<'a> Scrutiny<'a> {
         Self::new(view, before.saturating_sub(1), before, time, rigour)
     }
 
-    /// The state from which a record was derived.
-    pub fn of_record(view: &'a View, record: &Record, rigour: Rigour) -> Read<Self> {
+    /// The state from which a record was derived, for a question whose window ends at `end`.
+    pub fn of_record(view: &'a View, record: &Record, rigour: Rigour, end: Time) -> Read<Self> {
         let mut scrutiny = Self::new(view, record.position, record.position, record.time, rigour)?;
         scrutiny.in_step = true;
+        if rigour == Rigour::Quick {
+            scrutiny.hindsight = Some(view.block_by_time(end.min(view.head.body.closed))?.end);
+        }
         scrutiny.note_cited(record)?;
         match record.entry.event().map(|event| &event.cause) {
             Some(Cause::Rule { trigger, support, .. }) => {
@@ -172,7 +178,7 @@ impl<'a> Scrutiny<'a> {
         let live = if by_word {
             self.said_to_believe(&keys, need)?
         } else {
-            self.view.live(&keys, self.before)?
+            self.proven(&keys)?
         };
         for (key, record) in live {
             if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
@@ -187,6 +193,23 @@ impl<'a> Scrutiny<'a> {
         self.read_index.insert(keys.clone(), self.reads.len());
         self.reads.push(Lookup { keys, need, live: records });
         Ok(&self.reads[self.reads.len() - 1].live)
+    }
+
+    /// As [`View::live`]. A record that the step names has been read already, so needs no copy.
+    fn proven(&self, keys: &Pattern) -> Read<Vec<(Key, Record)>> {
+        let (view, before) = (self.view, self.before);
+        let Some(later) = self.hindsight else { return view.live(keys, before) };
+        let exact = keys.exact_key();
+        let prefix = exact.clone().unwrap_or_else(|| keys.prefix());
+        let versions = match view.log.state_in_hindsight(&prefix, exact.is_some(), before, later)? {
+            Some(versions) => versions,
+            None => view.indexed(keys, before)?,
+        };
+        let with_record = |Version { key, position, .. }| match self.named.contains(&position) {
+            true => Ok((key, view.cause(position)?)),
+            false => Ok((key, view.log.standing(position, before)?)),
+        };
+        versions.into_iter().filter(|v| keys.matches_key(&v.key)).map(with_record).collect()
     }
 
     pub fn patterns_read(&self) -> impl Iterator<Item = &Pattern> {

@@ -71,7 +71,7 @@ impl Step {
             return Ok(step);
         }
         let scrutiny = || {
-            let mut scrutiny = Scrutiny::of_record(view, &step.record, rigour)?;
+            let mut scrutiny = Scrutiny::of_record(view, &step.record, rigour, frame.scope.to)?;
             scrutiny.causes_are_vertices = !frame.forward && !step.standing;
             Ok(scrutiny)
         };

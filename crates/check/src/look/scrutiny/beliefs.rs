@@ -141,6 +141,11 @@ impl Scrutiny<'_> {
             return Ok(true);
         }
         let Some((key, _)) = belief.entry.key() else { return Ok(false) };
+        if let Some(later) = self.hindsight
+            && let Some(last) = log.state_in_hindsight(&key, true, self.before, later)?
+        {
+            return Ok(last.iter().any(|last| last.position == belief.position));
+        }
         Ok(log.version(&key, self.before)?.is_some_and(|last| last.position == belief.position))
     }
 
