@@ -30,6 +30,7 @@ pub struct Request {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reply {
+    #[serde(with = "inquest_log::parcel")]
     pub pages: Vec<Packed>,
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,

@@ -21,6 +21,7 @@ mod lookup;
 mod packer;
 mod page;
 mod pages;
+pub mod parcel;
 mod probe;
 mod reader;
 mod record;

@@ -82,8 +82,12 @@ impl Log<'_> {
     ) -> Read<Option<Vec<Version>>> {
         let Some(vantage) = self.vantage(before, later)? else { return Ok(None) };
         let mut versions = match whole_key {
-            true => Vec::from_iter(Walk::new(self, Stretch::of_key(prefix), vantage, None)?.last_of_key()?),
-            false => Walk::new(self, Stretch::of_prefix(prefix), vantage, None)?.last_of_each(before)?,
+            true => Vec::from_iter(
+                Walk::new(self, Stretch::of_key(prefix), vantage, None)?.last_of_key()?,
+            ),
+            false => {
+                Walk::new(self, Stretch::of_prefix(prefix), vantage, None)?.last_of_each(before)?
+            }
         };
         let held_still = versions.iter().all(|version| version.position < before);
         versions.retain(|version| version.live);

@@ -313,6 +313,8 @@ fn most_content(frame_bytes: usize) -> usize {
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static QUICK_COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(1).expect("the level is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -320,7 +322,11 @@ fn compress(content: &[u8]) -> Option<Vec<u8>> {
     COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(content).ok())
 }
 
-fn decompress(frame: &[u8], length: usize) -> Option<Vec<u8>> {
+pub(crate) fn compress_quickly(content: &[u8]) -> Option<Vec<u8>> {
+    QUICK_COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(content).ok())
+}
+
+pub(crate) fn decompress(frame: &[u8], length: usize) -> Option<Vec<u8>> {
     let mut content = Vec::with_capacity(length);
     let written = DECOMPRESSOR.with_borrow_mut(|z| z.decompress_to_buffer(frame, &mut content));
     (written.ok()? == length).then_some(content)

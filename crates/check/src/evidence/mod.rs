@@ -41,7 +41,13 @@ const FEW_PAGES: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Evidence {
     /// `claim` holds of the log under `head`, read with this [`View::floor`].
-    Log { head: Signed<Head>, claim: Claim, floor: Position, pages: Vec<Packed> },
+    Log {
+        head: Signed<Head>,
+        claim: Claim,
+        floor: Position,
+        #[serde(with = "inquest_log::parcel")]
+        pages: Vec<Packed>,
+    },
     /// Two heads that no one log has.
     TwoHeads(Box<[Signed<Head>; 2]>),
     /// Two commitments that no one log gives.

@@ -175,11 +175,7 @@ impl<'a> Scrutiny<'a> {
         }
         let mut records = Vec::new();
         let by_word = self.rigour == Rigour::Quick && keys.is_message() && !keys.is_outgoing();
-        let live = if by_word {
-            self.said_to_believe(&keys, need)?
-        } else {
-            self.proven(&keys)?
-        };
+        let live = if by_word { self.said_to_believe(&keys, need)? } else { self.proven(&keys)? };
         for (key, record) in live {
             if record.entry.event().is_some_and(|e| e.present && e.tuple.key() == &key[..]) {
                 if self.in_step {

@@ -29,6 +29,7 @@ pub struct Proof {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Excerpt {
+    #[serde(with = "inquest_log::parcel")]
     pages: Vec<Packed>,
     words: Vec<Signed<Word>>,
     unheard: Option<String>,
