@@ -7,7 +7,9 @@ mod table;
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use inquest_roster::{Hash, NodeId, Rosters, Signed, Signer, Time};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +55,11 @@ pub struct Seal {
 
 /// A seal whose certificate and table have been checked. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Certified(Arc<Seal>);
+pub struct Certified {
+    seal: Arc<Seal>,
+    /// The nodes whose heads have been checked too.
+    signed: Arc<Mutex<HashSet<NodeId>>>,
+}
 
 /// One node's row of a seal, or the proof that it has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +109,7 @@ impl Seal {
         if self.table.tree().root() != self.header.table {
             return Err(Uncertified::Table);
         }
-        Ok(Certified(Arc::new(self)))
+        Ok(Certified { seal: Arc::new(self), signed: Arc::default() })
     }
 
     /// A seal over `rows`, signed by those of `signers` that are notaries. For tests and tools that
@@ -140,28 +146,28 @@ impl Seal {
 
 impl Certified {
     pub fn height(&self) -> u64 {
-        self.0.header.height
+        self.seal.header.height
     }
 
     pub fn time(&self) -> Time {
-        self.0.header.time
+        self.seal.header.time
     }
 
     pub fn horizon(&self) -> Time {
-        self.0.header.horizon
+        self.seal.header.horizon
     }
 
     pub fn seal(&self) -> &Arc<Seal> {
-        &self.0
+        &self.seal
     }
 
     pub fn row(&self, node: NodeId) -> Option<&Row> {
-        self.0.table.row(node)
+        self.seal.table.row(node)
     }
 
     /// In order of node.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
-        self.0.table.rows()
+        self.seal.table.rows()
     }
 
     /// Checks that these nodes signed their heads. Correct notaries see to that, but nobody can know
@@ -171,13 +177,16 @@ impl Certified {
         nodes: impl Iterator<Item = NodeId>,
         rosters: &Rosters,
     ) -> Result<(), Uncertified> {
-        let heads: Vec<_> = nodes.filter_map(|node| Some(&self.row(node)?.head)).collect();
+        let mut heads: Vec<_> = nodes.filter_map(|node| Some(&self.row(node)?.head)).collect();
+        heads.retain(|head| !self.signed.lock().contains(&head.signer));
         let check = |heads: &[&Signed<_>]| Signed::verify_all(heads.iter().copied(), rosters);
         let checked = match heads.len() {
             ..=BATCH => check(&heads),
             _ => heads.par_chunks(BATCH).try_for_each(check),
         };
-        checked.map_err(|_| Uncertified::Head)
+        checked.map_err(|_| Uncertified::Head)?;
+        self.signed.lock().extend(heads.iter().map(|head| head.signer));
+        Ok(())
     }
 
     /// Whether the horizon has moved on without this node.

@@ -75,6 +75,9 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         report["signed_by"] = json!(saved_by);
         report["former_notaries"] = json!(has_former_notaries);
     }
+    if let Content::Evidence { is_under_former_key, .. } = checked.content {
+        report["former_key"] = json!(is_under_former_key);
+    }
     report
 }
 
@@ -105,13 +108,18 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }
+    if let Content::Evidence { fault, is_under_former_key: true } = &checked.content {
+        let node = &fault.node;
+        text +=
+            &format!("FORMER  under a key that {node} no longer has; a thief may have used it\n");
+    }
     faults(checked).iter().fold(text, |text, fault| text + "\n" + &fault_in_full(fault))
 }
 
 fn faults(checked: &Checked) -> &[Accusation] {
     match &checked.content {
         Content::Answer { answer, .. } => &answer.faults,
-        Content::Evidence(fault) => std::slice::from_ref(fault),
+        Content::Evidence { fault, .. } => std::slice::from_ref(fault),
     }
 }
 

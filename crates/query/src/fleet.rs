@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_net::{Request, Response};
-use inquest_roster::{COPIES, NodeId, Roster, Standing, Time};
+use inquest_roster::{COPIES, NodeId, Standing, Time};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -66,10 +66,8 @@ impl Asker {
         {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
-                let key_in = |roster: &Roster| roster.member(fault.node).map(|member| member.key);
-                let signed_with =
-                    cluster.rosters().version(evidence.roster_version()).and_then(key_in);
-                let proven = if signed_with == key_in(roster) { &mut current } else { &mut former };
+                let is_former = evidence.is_under_former_key(&cluster);
+                let proven = if is_former { &mut former } else { &mut current };
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
         }

@@ -166,19 +166,21 @@ impl Evidence {
         }
     }
 
+    /// Whether the accused no longer has the key that it is signed with, so that a thief may.
+    pub fn is_under_former_key(&self, cluster: &Cluster) -> bool {
+        cluster.key_changed(self.accused(), self.roster_version(), cluster.roster().version)
+    }
+
     /// Whether the blocks that it cites say that they were written under a key that the head's has
     /// replaced. A readmitted machine signs heads over the lies of the one before it.
     pub fn is_inherited(&self, cluster: &Cluster) -> bool {
         let Self::Log { head, pages, .. } = self else { return false };
-        let key = |version| Some(cluster.rosters().version(version)?.member(head.signer)?.key);
         let numbers: HashSet<_> = pages.iter().map(|page| page.id.block).collect();
         let pages = Metered::new(pages);
         let log = Log::new(&head.body, &pages);
         let blocks = numbers.into_iter().filter_map(|number| log.block(number).ok());
         let newest = blocks.map(|block| block.roster_version).max();
-        newest.is_some_and(|newest| {
-            newest < head.roster_version && key(newest) != key(head.roster_version)
-        })
+        newest.is_some_and(|newest| cluster.key_changed(head.signer, newest, head.roster_version))
     }
 
     /// Checks the evidence with nothing but the roster.

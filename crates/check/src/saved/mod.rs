@@ -42,7 +42,11 @@ pub enum Content {
         /// See [`Proof::has_former_notaries`].
         has_former_notaries: bool,
     },
-    Evidence(Accusation),
+    Evidence {
+        fault: Accusation,
+        /// See [`Evidence::is_under_former_key`].
+        is_under_former_key: bool,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -132,8 +136,8 @@ fn check_evidence(file: &Envelope, text: &str, trusted: &Cluster) -> Result<Chec
         return Err(Rejected::OtherCluster);
     }
     let cluster = file.amend(trusted)?;
-    let fault = unpack::<Evidence>(text)?.verify(&cluster)?;
-    let proven = Accusation::of(&fault, cluster.roster());
+    let evidence: Evidence = unpack(text)?;
+    let proven = Accusation::of(&evidence.verify(&cluster)?, cluster.roster());
     let checksum = file.checksum.as_deref();
     let is_intact =
         file.is_closed_by::<Charge>("checksum", |hash| Some(&*hash.to_string()) == checksum);
@@ -141,7 +145,9 @@ fn check_evidence(file: &Envelope, text: &str, trusted: &Cluster) -> Result<Chec
     if !is_intact {
         return Err(Rejected::Checksum);
     }
-    Ok(Checked { content: Content::Evidence(proven), rosters: cluster.rosters().clone(), matches })
+    let is_under_former_key = evidence.is_under_former_key(&cluster);
+    let content = Content::Evidence { fault: proven, is_under_former_key };
+    Ok(Checked { content, rosters: cluster.rosters().clone(), matches })
 }
 
 fn check_answer(file: &Envelope, trusted: &Cluster) -> Result<Checked, Rejected> {

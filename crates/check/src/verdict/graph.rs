@@ -6,6 +6,7 @@ use foldhash::{HashMap, HashSet};
 use inquest_log::{Message, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Pattern, Tuple};
+use smallvec::SmallVec;
 
 use crate::answer::Outcome;
 use crate::look::{Changed, Changes, Finding, State, Step};
@@ -47,12 +48,15 @@ pub(super) enum Trust {
     Faulty(String),
 }
 
+/// Most vertices have one or two.
+pub(super) type Edges = SmallVec<[usize; 2]>;
+
 pub(super) struct Vertex<'w> {
     pub id: Id,
     pub body: Body<'w>,
     pub before: Option<&'w Tuple>,
     /// Edges away from the question: to causes or, in `effects`, to effects.
-    pub next: Vec<usize>,
+    pub next: Edges,
     pub trigger: Option<usize>,
     /// The number of edges from the question.
     pub depth: usize,
@@ -285,7 +289,7 @@ impl<'w> Graph<'w> {
     pub fn add(&mut self, id: Id, body: Body<'w>, under: Option<usize>) -> usize {
         let depth = under.map_or(0, |under| self.vertices[under].depth + 1);
         let (before, trigger, note, live) = Default::default();
-        let (next, trust) = (Vec::new(), Trust::Verified);
+        let (next, trust) = (Edges::new(), Trust::Verified);
         self.insert(Vertex { id, body, before, next, trigger, depth, trust, note, live })
     }
 

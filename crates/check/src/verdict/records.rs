@@ -38,7 +38,8 @@ impl<'w> Graph<'w> {
         }
         if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
             let send = self.send_of(at, node, step, message);
-            (self.vertices[at].next, self.vertices[at].trigger) = (Vec::from_iter(send), send);
+            (self.vertices[at].next, self.vertices[at].trigger) =
+                (send.into_iter().collect(), send);
             return;
         }
         if step.is_baseless() && self.root != Some(at) {

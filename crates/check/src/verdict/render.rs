@@ -88,7 +88,7 @@ impl Graph<'_> {
             vertex.next.iter().for_each(|&effect| causes[effect].push(at));
         }
         map(&self.vertices, |at, vertex| {
-            let causes = causes.get(at).unwrap_or(&vertex.next);
+            let causes = causes.get(at).map_or(&vertex.next[..], Vec::as_slice);
             let (status, reason) = match &vertex.trust {
                 Trust::Verified => (Status::Verified, None),
                 Trust::Unverified(reason) => (Status::Unverified, Some(reason.clone())),

@@ -130,7 +130,7 @@ impl Graph<'_> {
 }
 
 /// For each vertex, whether it is on a circle of `edges` or can be reached from one.
-fn under_circles<'a>(count: usize, edges: impl Fn(usize) -> &'a Vec<usize>) -> Vec<bool> {
+fn under_circles<'a>(count: usize, edges: impl Fn(usize) -> &'a [usize]) -> Vec<bool> {
     let mut incoming = vec![0_usize; count];
     (0..count).flat_map(&edges).for_each(|&to| incoming[to] += 1);
     let mut free: Vec<_> = (0..count).filter(|&at| incoming[at] == 0).collect();

@@ -67,13 +67,14 @@ impl Files {
 #[test]
 fn intact_files_check_under_a_later_roster_too() {
     let Files { mut stage, answer, evidence, .. } = Files::new();
-    for _ in 0..2 {
+    for is_rotated in [false, true] {
         let [answer, evidence] =
             [&answer, &evidence].map(|text| check_file(text.as_bytes(), &stage.cluster).unwrap());
         assert_eq!([answer.matches, evidence.matches], [Match::Exact; 2]);
         let Content::Answer { answer, .. } = answer.content else { panic!() };
         assert!(!answer.complete && answer.names_a_liar() && answer.vertices.len() > 3);
-        assert!(matches!(evidence.content, Content::Evidence(_)));
+        let Content::Evidence { is_under_former_key, .. } = evidence.content else { panic!() };
+        assert_eq!(is_under_former_key, is_rotated);
         stage.amend(|roster| roster.nodes[1].key = key(50).public());
     }
 }

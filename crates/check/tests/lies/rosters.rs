@@ -50,7 +50,7 @@ fn former_notaries_speak_neither_for_a_correct_node_nor_for_a_later_roster() {
     let is_former =
         |stage: &Stage| match check_file(file.as_bytes(), &stage.cluster).unwrap().content {
             Content::Answer { has_former_notaries, .. } => has_former_notaries,
-            Content::Evidence(_) => panic!(),
+            Content::Evidence { .. } => panic!(),
         };
     assert!(!is_former(&stage));
 
