@@ -28,6 +28,9 @@ the choice of leader rests on it. We had thought that a verifiable random functi
 Successors without a seat have to be ready, or they miss the reports and the lock that a new round starts with. So three
 of them follow every seal, at a notary's cost.
 
+We first gave each successor less time too (4800392), so that one more liar fitted in 10 s. On paper that broke the bound
+for a fleet that is merely overloaded, and takes over 1.5 s to agree. That is the likelier case, so we took it back.
+
 ## Measured
 
 200 nodes and 34 notaries in virtual time, over 200 seeds. All 10 liars are notaries, one of them leads, all report their

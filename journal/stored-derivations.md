@@ -22,5 +22,18 @@ is within the target of 32, against 54. But a witness is asked exactly when the 
 have to replay and repack an epoch, over a second, before it could serve a page. It also could not reproduce a liar's
 pages from the liar's inputs, and those pages are the evidence.
 
-So every copy stores derivations, and we miss the disk target. Thinning old, audited blocks at two of the three
-witnesses is the next thing to try.
+So every copy stores derivations, and we miss the disk target.
+
+## Leaving out what a block's own records give
+
+A copy could drop its index and rebuild it on demand. We sized this with `examples/pack`, and did not build it.
+
+| a copy keeps | bytes an event | with the owner's full copy | a witness rebuilds, for one lookup |
+|---|---|---|---|
+| everything | 13.58 | 54 | nothing |
+| no own runs | 10.73 | 46 | up to 8 blocks, at an estimated 10 ms each |
+| no own or merged runs | 10.26 | 44 | up to 4,096 blocks |
+| records alone | 8.40 | 39 | the whole log, since a snapshot rests on the one before |
+
+No row meets either target. The second saves 16% of all disk, and would add tens of milliseconds at each node just when
+its owner is down or slow, which is where the p99 of a question is made.

@@ -11,8 +11,6 @@ pub(crate) struct Pace {
 
 /// Up to this size a seal is cheap enough to bring one forward for a node that waits to start.
 const SMALL_FLEET: u64 = 256;
-/// Up to this round, timeouts do not grow.
-const STEADY_ROUNDS: u32 = 2;
 /// After this round, timeouts stop growing.
 const SLOWEST_ROUND: u32 = 32;
 
@@ -47,7 +45,7 @@ impl Pace {
         grown(500 + self.nodes / 10, round)
     }
 
-    /// How long a round may take from when its proposal is due, or from its start after a failure.
+    /// How long a proposal may take to become a seal, counted from when it was due.
     pub fn decide_ms(self, round: u32) -> u64 {
         grown(1_000 + self.nodes * 3 / 10, round)
     }
@@ -59,7 +57,7 @@ impl Pace {
 
     /// How far a proposed time may be from a notary's median clock.
     pub fn tolerance_ms(self, round: u32) -> u64 {
-        grown(750 + self.nodes / 10, round.saturating_mul(2).saturating_add(STEADY_ROUNDS))
+        grown(750 + self.nodes / 10, round.saturating_mul(2))
     }
 
     /// How long to wait for one source before asking another.
@@ -74,5 +72,5 @@ impl Pace {
 }
 
 fn grown(ms: u64, round: u32) -> u64 {
-    ms + ms * u64::from(round.min(SLOWEST_ROUND).saturating_sub(STEADY_ROUNDS)) / 8
+    ms + ms * u64::from(round.min(SLOWEST_ROUND)) / 8
 }

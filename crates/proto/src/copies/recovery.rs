@@ -113,8 +113,8 @@ impl Recovery {
         holders.retain(|&node| self.rosters.latest().is_active(node));
         let since = self.sealed.as_ref().map_or(now, |known| known.since);
         let roster_version = row.map_or(0, |row| row.head.roster_version);
-        let on_disk =
-            self.sealed.as_ref().is_none_or(|known| known.on_disk) && self.store.has(&head);
+        let on_disk = self.sealed.as_ref().is_none_or(|known| known.on_disk)
+            && (head.blocks == 0 || self.store.has(&head));
         self.sealed = Some(Sealed { head, roster_version, holders, since, on_disk });
         (self.descent, self.claim, self.resume, self.next_ask) = (None, None, None, now);
         self.tick(now, out);

@@ -154,7 +154,7 @@ impl Round {
     pub fn new(committee: &Committee, pace: Pace, number: u32, now: Time) -> Self {
         let leader = committee.leader(number);
         let due_ms = if number == 0 { pace.seal_ms } else { pace.gather_ms() };
-        let length_ms = if number == 0 { pace.stale_ms() } else { pace.decide_ms(number) };
+        let length_ms = if number == 0 { pace.stale_ms() } else { due_ms + pace.decide_ms(number) };
         Self {
             number,
             leader,
