@@ -103,6 +103,9 @@ impl Truth {
         for (node, log) in self.logs.iter().enumerate() {
             for Record { position, time, entry, .. } in log {
                 let what = match entry {
+                    Entry::Batch(commitment) if !self.is_genuine(commitment) => {
+                        format!("a forged {:?}", commitment.body)
+                    }
                     Entry::Event { event: Event { tuple, present, cause }, .. } => {
                         format!(
                             "{}{} {cause:?}",
@@ -241,6 +244,14 @@ impl Truth {
                     let until = cursors.entry(event.tuple.peer()).or_default();
                     *until = sent_at(event).map_or(*until, |at| (at + 1).max(*until));
                 }
+                Entry::Event { event, .. } if record.time >= oldest => {
+                    let peer = event.tuple.peer();
+                    if let Some(until) = cursors.get_mut(&peer).filter(|until| **until > 0)
+                        && let Some(at) = self.next_send(peer, *until, node, record)
+                    {
+                        *until = at + 1;
+                    }
+                }
                 _ => {}
             }
         }
@@ -255,6 +266,25 @@ impl Truth {
                 .and_modify(|until| *until = at.saturating_add(1).min(*until));
         }
         cursors
+    }
+
+    /// Where `peer` sent what `record` of `node` says, if that was its next word on the key after
+    /// `from`, and earlier. Then the node was told so, even if it garbled the cause and the batch.
+    fn next_send(
+        &self,
+        peer: NodeId,
+        from: Position,
+        node: NodeId,
+        record: &Record,
+    ) -> Option<u64> {
+        let told = record.entry.event().filter(|it| !matches!(it.cause, Cause::Rule { .. }))?;
+        let send = told.tuple.mirrored(node);
+        let later = self.logs.get(peer.index())?.get(from as usize..)?;
+        let mut sends = later.iter().filter_map(|next| Some((next, next.entry.event()?)));
+        let (next, event) = sends.find(|(_, event)| event.tuple.key() == send.key())?;
+        let is_it =
+            event.tuple.is_outgoing() && (&event.tuple, event.present) == (&send, told.present);
+        (is_it && next.time <= record.time).then_some(next.position)
     }
 
     /// Whether the event is a receive whose send is in the peer's log.

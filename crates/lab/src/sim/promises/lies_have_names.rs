@@ -2,7 +2,7 @@
 //! correct node is never called a liar.
 
 use inquest_check::{Fault, FaultKind, Subject};
-use inquest_roster::{COPIES, NodeId};
+use inquest_roster::{COPIES, NodeId, Time};
 
 use super::{Case, Falsehood, each_answer};
 use crate::lies::Told;
@@ -46,6 +46,7 @@ fn in_answers(case: &Case) -> Vec<String> {
         );
         if let Subject::Get { node, pattern } = &asked.question.subject
             && !case.hid_own_word(*node)
+            && !is_lost(case, *node, asked.question.scope.to)
             // How a node dates its own records is its own word, until a record is shown.
             && case.truth.logs[node.index()].is_sorted_by_key(|record| record.time)
         {
@@ -61,6 +62,15 @@ fn in_answers(case: &Case) -> Vec<String> {
             }
         }
     })
+}
+
+/// Whether a liar has since lost the only copy of its log up to `time`, and the truth with it.
+fn is_lost(case: &Case, node: NodeId, time: Time) -> bool {
+    let log = &case.truth.logs[node.index()];
+    case.world.is_liar(node)
+        && case.world.history.damaged.contains(&node)
+        && case.seal.row(node).is_some_and(|row| (log.len() as u64) < row.head.body.end)
+        && log.last().is_none_or(|last| last.time <= time)
 }
 
 fn unjust(case: &Case, fault: &Fault) -> Option<String> {
