@@ -251,7 +251,10 @@ impl Bench {
 
     fn restored(&self, records: &[(u64, Event)]) -> Engine {
         let mut copy = Engine::new(self.engine.program().clone(), ME);
-        records.iter().for_each(|(at, event)| copy.restore(*at, event));
+        for records in records.chunks(PREFETCHED_KEYS) {
+            copy.expect(records.iter().map(|(_, event)| &event.tuple));
+            records.iter().for_each(|(at, event)| copy.restore(*at, event));
+        }
         copy
     }
 }

@@ -80,6 +80,12 @@ impl Family {
         self.buckets.len() as u32
     }
 
+    /// About the bytes that its buckets take besides their rows.
+    pub fn weight(&self) -> usize {
+        let slots = 2 * size_of::<u64>();
+        self.by_stem.len() * (size_of::<Word>() * self.header + size_of::<Bucket>() + slots)
+    }
+
     #[inline]
     pub fn hash(&self, stem: impl Iterator<Item = Word>) -> u32 {
         self.mixer.hash(stem)

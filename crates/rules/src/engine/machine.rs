@@ -189,7 +189,7 @@ impl<'a> Machine<'a> {
         found(self);
     }
 
-    /// Calls `visit` for each row that matches, with its bucket, position and peer, while that returns true.
+    /// Shows `visit` the bucket, position and peer of each row that matches, while it returns true.
     #[inline(always)]
     fn each(
         &mut self,
@@ -200,13 +200,14 @@ impl<'a> Machine<'a> {
         let peer = atom.peer.map(|register| to_node(self.get(register)));
         let mut bucket = self.first_bucket(rows, atom);
         while bucket != NONE {
+            let stem = family.words(bucket);
             let mut unread = match peer {
                 Some(peer) => rows.at(rows.place(bucket, peer)).map_or(&[][..], |row| row.cells),
                 None => family.rows(space.member, bucket),
             };
             family.remember(bucket);
             while let Some(cells) = unread.split_off(..usize::from(space.member.width)) {
-                let row = Row { stem: family.words(bucket), cells };
+                let row = Row { stem, cells };
                 if atom.rest.unify(row, &mut self.scratch.registers)
                     && !visit(self, bucket, row.position(), row.peer())
                 {

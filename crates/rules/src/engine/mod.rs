@@ -1,4 +1,11 @@
 //! Runs a program at one node, bottom-up.
+//!
+//! ```text
+//! values   word, values, compute    a column as one machine word
+//! rows     fact, family, space      all rows with one stem in one run of words; index, slots, store
+//! plans    code, lookup, machine    rules as operations on registers
+//! a step   spread, marks, step      the keys that a change bears on, evaluated in order; trigger
+//! ```
 
 mod code;
 mod compute;
@@ -10,6 +17,7 @@ mod lookup;
 mod machine;
 mod marks;
 mod origin;
+mod peers;
 mod restore;
 mod slots;
 mod space;
@@ -27,13 +35,12 @@ use inquest_roster::{NodeId, Position};
 
 use self::code::{Code, SENDS};
 use self::fact::Fact;
-use self::family::{Family, Place};
+use self::family::Place;
 use self::marks::Marks;
 use self::step::{State, Step};
 use self::store::Store;
 use self::values::Values;
-use self::word::lead;
-use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Table, Tuple};
+use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Tuple};
 
 /// How many keys to give [`Engine::expect`] at a time.
 pub const PREFETCHED_KEYS: usize = 32;
@@ -149,34 +156,6 @@ impl Engine {
         store.prefetch();
     }
 
-    /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
-    pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
-        let (mut step, mut fact) = (self.step(at, out), Fact::default());
-        for space in step.program.messages().map(Table::space) {
-            let buckets = step.state.store.buckets_of(space, peer.0);
-            let buckets =
-                in_key_order(buckets, step.state.store.rows(space).family, &step.state.values);
-            for buckets in buckets.chunks(PREFETCHED_KEYS) {
-                step.state
-                    .store
-                    .rows(space)
-                    .family
-                    .prefetch(buckets.iter().map(|&(_, bucket)| bucket));
-                for &(_, bucket) in buckets {
-                    let rows = step.state.store.rows(space);
-                    fact.set(rows.family.stem(bucket), peer.0, &[]);
-                    rows.family.remember(bucket);
-                    let tuple =
-                        rows.shape().tuple(fact.row().stem, peer.0, &[], &step.state.values);
-                    step.apply(space, rows.place(bucket, peer.0), &mut fact, false, None);
-                    step.out.push(Event { tuple, present: false, cause: Cause::Reset { reset } });
-                }
-            }
-        }
-        step.settle();
-        self.tidy();
-    }
-
     /// Whether the next flush may send anything.
     pub fn has_pending(&self) -> bool {
         !self.marks[SENDS].is_empty()
@@ -192,47 +171,11 @@ impl Engine {
         self.marks[SENDS].peers()
     }
 
-    /// Has the next flush send everything that stands for `peer`. A send that has not changed takes
-    /// the record at `open` as its trigger.
-    pub fn reopen(&mut self, peer: NodeId, open: Position) {
-        let State { store, changes, .. } = &mut self.state;
-        let mark = marks::Mark::unknown(changes.next(), peer.0);
-        for space in self.program.messages().map(Table::head_space) {
-            for bucket in store.buckets_of(space, peer.0) {
-                self.marks[SENDS].push(
-                    space,
-                    store.rows(space).family.stem(bucket).iter().copied(),
-                    mark,
-                );
-            }
-        }
-        changes.push_record(open);
-        match changes.opened.binary_search_by_key(&peer, |&(peer, _)| peer) {
-            Ok(at) => changes.opened[at] = (peer, open),
-            Err(at) => changes.opened.insert(at, (peer, open)),
-        }
-    }
-
     /// Ends a tick with one send for each key that differs from what was last sent, by peer and then
     /// by key.
     pub fn flush(&mut self, at: Position, out: &mut Vec<Event>) {
         self.step(at, out).drain(SENDS);
         self.restore_flush();
-    }
-
-    pub fn has_beliefs(&self, peer: NodeId) -> bool {
-        self.has_messages(peer, Table::space)
-    }
-
-    /// The bytes of the tuples that stand from `peer`, and 48 more for each.
-    pub fn weight_of_beliefs(&self, peer: NodeId) -> usize {
-        let weight = |table: &Table| self.state.store.space(table.space()).weight_of(peer);
-        self.program.messages().map(weight).sum()
-    }
-
-    /// Whether anything that was sent to `peer` stands.
-    pub fn has_sends(&self, peer: NodeId) -> bool {
-        self.has_messages(peer, Table::head_space)
     }
 
     /// The live tuple under a key.
@@ -251,8 +194,7 @@ impl Engine {
 
     /// Roughly the bytes of memory that the state takes, pending sends included. Cheap.
     pub fn weight(&self) -> usize {
-        let rows: usize = self.state.store.spaces().map(|rows| rows.space.weight()).sum();
-        rows + self.state.values.weight() + 48 * self.pending()
+        self.state.store.weight() + self.state.values.weight() + 48 * self.pending()
     }
 
     pub fn live_keys(&self) -> usize {
@@ -343,21 +285,6 @@ impl Engine {
             });
         }
     }
-
-    fn has_messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> bool {
-        self.program.messages().any(|table| self.state.store.space(space(table)).has_peer(peer.0))
-    }
-}
-
-/// The buckets in the order of their stems, each after the lead of its first column.
-fn in_key_order(buckets: Vec<u32>, family: &Family, values: &Values) -> Vec<(u64, u32)> {
-    let stem = |bucket| family.stem(bucket);
-    let led = |bucket| (stem(bucket).first().map_or(0, |&word| lead(word)), bucket);
-    let mut buckets: Vec<_> = buckets.into_iter().map(led).collect();
-    buckets.sort_unstable_by(|a, b| {
-        a.0.cmp(&b.0).then_with(|| values.order_all(stem(a.1).iter().copied(), stem(b.1)))
-    });
-    buckets
 }
 
 impl Facts for Engine {

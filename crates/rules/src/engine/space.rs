@@ -60,9 +60,9 @@ impl Space {
         self.shares.get(usize::from(peer)).is_some_and(|share| share.rows > 0)
     }
 
-    /// About the bytes that its rows take.
+    /// The bytes of its rows.
     pub fn weight(&self) -> usize {
-        self.rows * size_of::<Word>() * usize::from(self.member.width) + self.stems * ROW_BYTES
+        self.rows * size_of::<Word>() * usize::from(self.member.width)
     }
 
     /// See [`Engine::weight_of_beliefs`](super::Engine::weight_of_beliefs).

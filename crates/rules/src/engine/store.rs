@@ -138,6 +138,11 @@ impl Store {
         found
     }
 
+    /// About the bytes that its rows and buckets take.
+    pub fn weight(&self) -> usize {
+        self.spaces.iter().map(Space::weight).chain(self.families.iter().map(Family::weight)).sum()
+    }
+
     /// Shows every value that a row holds, and returns about how many rows that read.
     pub fn show_values(&self, show: &mut dyn FnMut(&[Word])) -> usize {
         for (number, family) in (0..=u8::MAX).zip(&self.families) {

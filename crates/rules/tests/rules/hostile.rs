@@ -178,3 +178,15 @@ fn deep_nesting_is_an_error_and_not_an_overflow() {
         assert_eq!(Program::parse(&text).unwrap_err().message, "this expression is too long");
     }
 }
+
+#[test]
+fn the_deepest_expression_that_parses_runs() {
+    let rules = |depth: usize| {
+        let sum = format!("{}X{}", "X + (".repeat(depth), ")".repeat(depth));
+        format!("input a(x: int). derived b(y: int). rule r: b({sum}) :- a(X).")
+    };
+    let depth = (1..).take_while(|&depth| Program::parse(&rules(depth)).is_ok()).last().unwrap();
+    let mut network = Network::new(&rules(depth), 1);
+    network.put(0, "a(1)");
+    assert_eq!(network.get(0, "b(_)"), [format!("b({})", depth + 1)]);
+}
