@@ -27,6 +27,7 @@ pub struct Job {
     pub(crate) pages: Fetched,
     pub(crate) heard: Listener,
     takes_word: bool,
+    added: Vec<Task>,
     pending: Vec<Task>,
     /// The pages at which pending tasks stopped.
     lacking: Vec<PageRef>,
@@ -72,6 +73,7 @@ impl Job {
             pages: Fetched::new(row.head.signer, cache),
             heard: Listener::default(),
             takes_word: true,
+            added: Vec::new(),
             pending: Vec::new(),
             lacking: Vec::new(),
             seen: HashSet::default(),
@@ -104,11 +106,13 @@ impl Job {
     }
 
     pub fn is_done(&self) -> bool {
-        self.pending.is_empty()
+        self.pending.is_empty() && self.added.is_empty()
     }
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
+        let added = std::mem::take(&mut self.added).into_iter();
+        self.pending.extend(added.filter(|task| self.seen.insert(task.clone())));
         self.heard.expects_word = self.takes_word && self.unheard.is_none();
         if self.pages.may_have_any() || !self.heard.words.is_empty() || self.unheard.is_some() {
             self.run_pending();
@@ -185,9 +189,10 @@ impl Job {
         self.takes_word && self.heard.hear(word, &self.head, &self.cluster)
     }
 
-    pub(crate) fn add(&mut self, task: Task) {
-        if self.seen.insert(task.clone()) {
-            self.pending.push(task);
+    /// Gives a job that is done more tasks. [`Job::work`] picks the new ones, off the walk's thread.
+    pub(crate) fn add(&mut self, tasks: Vec<Task>) {
+        if tasks.iter().any(|task| !self.seen.contains(task)) {
+            self.added = tasks;
         }
     }
 

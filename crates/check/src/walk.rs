@@ -117,7 +117,7 @@ impl Walk {
             let Some(row) = self.seal.row(node) else { continue };
             let mut job = (self.jobs.remove(&node))
                 .unwrap_or_else(|| Job::new(self.cluster.clone(), row, frame, self.cache.clone()));
-            tasks.into_iter().for_each(|task| job.add(task));
+            job.add(tasks);
             if job.is_done() {
                 self.jobs.insert(node, job);
             } else {

@@ -108,11 +108,6 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }
-    if let Content::Evidence { fault, is_under_former_key: true } = &checked.content {
-        let node = &fault.node;
-        text +=
-            &format!("FORMER  under a key that {node} no longer has; a thief may have used it\n");
-    }
     faults(checked).iter().fold(text, |text, fault| text + "\n" + &fault_in_full(fault))
 }
 

@@ -201,7 +201,7 @@ impl Evidence {
             Self::Damage(damaged) => ("damage", reply::damage(cluster, damaged)?),
         };
         let mut fault = finding.against(cluster, self.accused(), offence);
-        if cluster.key_changed(fault.node, self.roster_version(), cluster.roster().version) {
+        if self.is_under_former_key(cluster) {
             fault.summary += ", under a key that has since been replaced";
         }
         Ok(fault)

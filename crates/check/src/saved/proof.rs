@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use inquest_log::Packed;
-use inquest_roster::{Hash, NodeId, Rosters, Signed};
+use inquest_roster::{Hash, NodeId, Rosters, Signed, decode, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::{Certified, Cluster, Evidence, Job, Question, Seal, Verdict, Walk, Wo
 
 /// A smaller proof is checked on the caller's thread. Each round waits for its slowest thread, so
 /// in a pool many small checks hold one another up.
-const PARALLEL_BYTES: usize = 1 << 20;
+const PARALLEL_BYTES: usize = 1 << 19;
 
 /// The inputs of a walk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,10 +25,11 @@ pub struct Proof {
     question: Question,
     /// A sender may empty it but for its header, if the receiver has it already.
     pub seal: Arc<Seal>,
-    logs: BTreeMap<NodeId, Excerpt>,
+    /// Each is an [`Excerpt`], encoded apart so that cores can share the work of compression.
+    logs: BTreeMap<NodeId, Bytes>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Excerpt {
     #[serde(with = "inquest_log::parcel")]
     pages: Vec<Packed>,
@@ -43,18 +45,26 @@ impl Proof {
         question: &Question,
         jobs: impl Iterator<Item = &'a Job>,
     ) -> Self {
-        let excerpt = |job: &Job| Excerpt {
-            pages: job.pages.used(),
-            words: job.heard.words.clone(),
-            unheard: job.unheard.clone(),
-            evidence: job.evidence.clone(),
+        let excerpt = |job: &&Job| {
+            let excerpt = Excerpt {
+                pages: job.pages.used(),
+                words: job.heard.words.clone(),
+                unheard: job.unheard.clone(),
+                evidence: job.evidence.clone(),
+            };
+            (job.node(), encode(&excerpt).into())
+        };
+        let jobs: Vec<_> = jobs.collect();
+        let logs = match jobs.iter().map(|job| job.pages.used_bytes()).sum() {
+            ..PARALLEL_BYTES => jobs.iter().map(excerpt).collect(),
+            _ => jobs.par_iter().map(excerpt).collect(),
         };
         Self {
             cluster: cluster.rosters().cluster(),
             roster_version: cluster.roster().version,
             question: question.clone(),
             seal: seal.seal().clone(),
-            logs: jobs.map(|job| (job.node(), excerpt(job))).collect(),
+            logs,
         }
     }
 
@@ -92,8 +102,7 @@ impl Proof {
         }
         let rosters = then.rosters().clone();
         let mut walk = Walk::new(Arc::new(then), seal.clone(), self.question.clone())?.at_hand();
-        let pages = self.logs.values().flat_map(|excerpt| &excerpt.pages);
-        let is_small = pages.map(|page| page.bytes.len()).sum::<usize>() < PARALLEL_BYTES;
+        let is_small = self.logs.values().map(Bytes::len).sum::<usize>() < PARALLEL_BYTES;
         let mut read = BTreeSet::new();
         let verdict = walk.drive(|jobs| {
             read.extend(jobs.iter().map(Job::node));
@@ -112,11 +121,11 @@ impl Proof {
 
     fn supply(&self, job: &mut Job) {
         if job.unheard.is_none() {
-            let excerpt = self.logs.get(&job.node());
-            job.pages.restore(excerpt.map_or(&[], |excerpt| &excerpt.pages));
-            excerpt.iter().flat_map(|excerpt| &excerpt.words).for_each(|word| _ = job.hear(word));
-            job.evidence = excerpt.and_then(|excerpt| excerpt.evidence.clone());
-            let unheard = excerpt.and_then(|excerpt| excerpt.unheard.clone());
+            let excerpt = self.logs.get(&job.node()).and_then(|bytes| decode(bytes).ok());
+            let Excerpt { pages, words, unheard, evidence } = excerpt.unwrap_or_default();
+            job.pages.restore(&pages);
+            words.iter().for_each(|word| _ = job.hear(word));
+            job.evidence = evidence;
             job.unheard = Some(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
         }
         // Counted so that a deep walk prefetches here too, and has work for every core.
