@@ -1,6 +1,6 @@
 //! Logs that are built to cost a checker dear.
 
-use inquest_check::{Claim, Evidence, Lookup, Reply, Subject, View};
+use inquest_check::{Claim, Evidence, Lookup, Subject, View, serve};
 use inquest_log::{Key, Message, Touched};
 use inquest_roster::{Hash, Member, SecretKey};
 
@@ -11,10 +11,11 @@ fn is_cut_off(stage: &Stage, text: &str, since_ms: u64) -> bool {
     let mut question =
         stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(text) });
     question.scope.from = question.scope.to.minus_ms(since_ms);
-    // Every page is at hand, so that the costly look runs once.
-    let reply = Reply { pages: stage.nodes[0].pages.packed(), ..Reply::default() };
-    let answer = stage.start(question).run(|_, _| Some(reply.clone())).answer;
-    answer.missing.iter().any(|gap| gap.reason.contains("too large"))
+    let verdict = stage.start(question).run(|_, request| {
+        let node = &stage.nodes[request.head.signer.index()];
+        Some(serve(&stage.cluster, &node.signer, &node.pages, request))
+    });
+    verdict.answer.missing.iter().any(|gap| gap.reason.contains("too large"))
 }
 
 /// `r-0` under rules with a cross product, whose results it has left out.
