@@ -15,6 +15,11 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
   This check found the worst of the bugs below, which broke no other.
 - **A check counts its cases.** The first run reported no routing violation, from no cases. An essential check without a
   case now fails.
+- **Expiry gets a cluster of its own.** A log file holds 4,096 blocks, so no run of half an hour deletes one. Short retention
+  for the main cluster would have ended the check that writes stay for the whole run. So a second cluster, with 100 ms blocks
+  and 120 s of retention, shares the machines and their faults.
+- **Copies are tested by destroying them.** A machine goes for good, and then the three that witnessed its logs lose their
+  disks, one at a time. Its nodes' writes must still be read back.
 
 ## Violations
 
@@ -31,12 +36,14 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
 | A permanent gap was filed under the innocent end of a link | one machine | The limit on disputes named the receiver. | fixed |
 | An audit of 20 s took 80 s | one machine, a liar that drips | The owner stayed the first source as long as it answered at all. | fixed. A liar that also withholds its log still took 61 s |
 | A complete answer said that two correct nodes "disagree on what was sent", and named nobody | one machine, in 2 of 3 runs | One was readmitted with an empty disk and a new key. What it lost was signed with the old key, which is never held against a node. | The vertex now says so. It stays unverified, and no `lost_data` is named |
-| After `roster rotate` of a correct node, an answer about that second stays partial | one machine, 1 question | Its peer still held a commitment under the old key, which vouches for nothing. | open |
-| After a roster change, another asker's saved files failed `check` | real machines | An asker learns new versions but does not write them to `roster.json`. All 459 files that were kept passed after `roster pull`. For evidence the message says "forged", which misleads. | open |
-| A partial `why-not` verified vertices that the complete one lacks | real machines, in 2 questions | An absent link is left out if the same absence shows at its other end, which cannot be known while that end is unreadable. | open |
-
-The last is harmless in that the vertices are true. Leaving such links out of every partial answer would be exact, but would
-hide "the link was dropped" just when a node is down.
+| After `roster rotate` of a correct node, an answer about that second stays partial | one machine, 1 question | Its peer still held a commitment under the old key, which vouched for nothing. | fixed |
+| After a roster change, another asker's saved files failed `check` | real machines | An asker learned new versions but did not write them to `roster.json`. | fixed |
+| A partial `why-not` verified vertices that the complete one lacks | real machines, in 2 questions | An absent link was left out if the same absence showed at its other end, which cannot be known while that end is unreadable. | fixed |
+| After a key was rotated elsewhere, `put` to that node failed for good | real machines | A client that only writes met no seal, and so never learned the new roster. | fixed |
+| `why-not` said `never_originated` of an input that a client had dropped minutes before | real machines, 10 of 690 questions | The search for a removal stopped after a fixed number of snapshots, and did not say so. | fixed: it says where it stopped |
+| A complete `why-not` doubted a backdating liar and named nobody | one machine | The checker saw that the dates were wrong, but did not find the place where they fell. | fixed |
+| Readmitting a liar under a new key changed 29 earlier answers. One went from 225 verified vertices and a name to 72 and none | one machine | Nothing signed with a replaced key counted, however long before. | fixed: it counts if the peer logged it before the change |
+| Once logs had expired, questions within retention kept a gap at a correct node | real machines, 144 findings | Most came once a neighbour had been dead for longer than the retention. | open |
 
 For the clock, two other fixes were considered and not built. Letting peers drag a node's time by 3 s would date the whole
 fleet by its fastest clock. Believing a clock only 1 s past the seal would misdate correct nodes that hear of seals late.
@@ -52,5 +59,25 @@ killed during the audit. Once the faults were over, none was partial at a correc
 | Nothing was saved | The question had been refused, so there was no answer to save. | Only an answer owes a file. |
 | A gap that stays | It wanted the gap's own node named as faulty. A permanent gap may lie at the peer of a node that lied or lost its disk. | The gap must name a node that really did, by the list of faults. |
 | Distrust without a name | The manual says that a replaced key convicts nobody. | Passes only if a vertex says so, of a node that really lost both key and disk. |
-| A late horizon despite a quorum | It counted the notaries of a roster that had been in force for half a second. | Every committee of the last 10 s needs its quorum. |
+| A late horizon despite a quorum | It counted the notaries of a roster that had been in force for half a second. | Each committee needs its quorum while it sits. |
+| A dead witness in the seal, 7 times in one second | That witness had been started again and was being sealed, but its fault was listed until all nodes of its machine recorded. | A fault also lists when it was `undone`. |
+| A gap just after a partition had healed | It credited the asker with a `status` that had been sent before the question, but answered after it. | Replies count from when they came. |
 | Routes that had not converged | The prefix had been originated 0.2 s before. | A new prefix has the same 10 s as a fault. |
+
+## Where it was too lenient
+
+A second reader went through its excuses. Under the old ones, the gaps at the backdating liar above would have passed.
+
+| it excused | now |
+|---|---|
+| A late horizon, if too many notaries had been down at *some* time in the last 10 s, or in any committee seen in them | Only if too many of the sitting ones were down at one instant. |
+| Any gap at any liar | Only at one that hides its log. |
+| A permanent gap that mentioned a liar, or a node whose disk had ever been hurt | The answer must name it, and the disk must have lost its tail by the window's end. |
+| A status that fell, if the answer named any fault | It must name a further one. |
+| A faulty vertex at a node named only for `lost_data` | That node must be named a liar. |
+| Every write at a node whose ledger stayed partial | Each must be read back. |
+| Every gap while two machines were away | Not at a node that is in reach. |
+| All of a node's work while its clock was wrong, or while its backup aged | Only the restart. |
+
+One promise was narrowed by the product. Without a quorum, a node used to confirm writes with any three nodes in reach, which
+a replacement on the other side could never have found. Now it needs its sealed witnesses, and the check follows that.
