@@ -69,6 +69,12 @@ impl<'a> View<'a> {
         Self { floor, hearsay, ..Self::new(cluster, head, pages) }
     }
 
+    /// The view from which to check a record that is itself before the floor. What it cites may
+    /// have gone by then, and so have a copy only in an earlier snapshot.
+    pub(crate) fn lowered_to(&self, position: Position) -> Option<Self> {
+        (position < self.floor).then(|| Self { floor: position, ..self.afresh() })
+    }
+
     pub fn node(&self) -> NodeId {
         self.head.signer
     }

@@ -109,6 +109,13 @@ impl Claim {
     }
 
     fn find(&self, view: &View) -> Found {
+        let lowered = match *self {
+            Self::DoesNotFollow { position } | Self::Superseded { position, .. } => {
+                view.lowered_to(position)
+            }
+            _ => None,
+        };
+        let view = lowered.as_ref().unwrap_or(view);
         match self {
             Self::Malformed(lookup) => lookup.run(view).map(|()| None),
             Self::Misdated { position } => steps::misdated(view, *position),

@@ -53,6 +53,8 @@ impl Step {
         if step.standing && step.record.time.plus_ms(grace_ms) < frame.scope.cutoff() {
             return Ok(step);
         }
+        let lowered = view.lowered_to(position);
+        let view = lowered.as_ref().unwrap_or(view);
         let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
         step.checked.offence = first_that_holds(view, claims)?.map(Box::new);
         if let Entry::Upgrade { roster_version } = step.record.entry {

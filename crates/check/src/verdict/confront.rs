@@ -244,12 +244,19 @@ impl<'w> Graph<'w> {
         // An acknowledgement covers a whole batch, while the link's cursor ends at its last message.
         let span = commitment.and_then(|commitment| commitment.body.sent);
         let held = span.map(|span| Cursor { session: span.session, until: span.until });
+        let hold_ms = self.cluster.longest_hold_ms(u32::MAX);
+        let bygone = self.question.scope.cutoff().min(heard.time).minus_ms(hold_ms);
         for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
             let Some(acked) = ack.body.received else { continue };
             let further =
                 held.is_some_and(|held| (acked.session, acked.until) > (held.session, held.until));
             let earlier = ack.body.position <= heard.before;
+            let same_session = held.is_some_and(|held| held.session == acked.session);
+            // The last word on a session that ended long ago stays in the sender's state for good.
+            // It says nothing of this time, and the node's side of it may have expired.
+            let is_bygone = !same_session && ack.body.time < bygone;
             if !(further || held.is_none())
+                || is_bygone
                 || !(earlier || ack.body.time < heard.time)
                 || self.is_void(ack, heard.time, under)
             {
@@ -264,7 +271,6 @@ impl<'w> Graph<'w> {
             if let Some(trust) = self.prove(node, claims, under) {
                 return trust;
             }
-            let same_session = held.is_some_and(|held| held.session == acked.session);
             if same_session && earlier && ack.verify(self.cluster.rosters()).is_ok() {
                 return Trust::unverified("it had acknowledged more than its log shows");
             }

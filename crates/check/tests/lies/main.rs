@@ -3,6 +3,7 @@
 mod absences;
 mod conditions;
 mod confrontation;
+mod expiry;
 mod files;
 mod limits;
 mod losses;

@@ -268,6 +268,14 @@ impl Stage {
         self.run(node, |engine, at, out| engine.receive(at, tuple, present, sent_at, out));
     }
 
+    /// Ends the session from a peer that has been silent.
+    pub fn reset(&mut self, node: usize, peer: usize) {
+        let reason = inquest_log::ResetReason::Silent;
+        let reset = self.log(node, Entry::Reset { peer: id(peer), reason });
+        self.nodes[node].incoming[peer] = None;
+        self.run(node, |engine, at, out| engine.reset(at, id(peer), reset, out));
+    }
+
     pub fn deliver(&mut self, from: usize, to: usize) {
         let batch = self.batch(from, to);
         self.accept(to, &batch);

@@ -1,0 +1,62 @@
+//! Questions within retention, once older blocks are gone.
+
+use inquest_check::Subject;
+use inquest_log::Log;
+use inquest_roster::Time;
+
+use crate::stage::{PREFIX, Stage, id};
+
+/// Ends a block with enough records for a snapshot at `r-0` and `r-1`.
+fn snapshot(stage: &mut Stage) {
+    (0..200).for_each(|tick| stage.flush(tick % 2));
+    stage.close(1_000);
+}
+
+/// Deletes the blocks that no question from `time` on should need.
+fn expire(stage: &mut Stage, time: Time) {
+    for node in &mut stage.nodes {
+        let oldest = Log::new(&node.packer.head(), &node.pages).oldest_needed(time).unwrap();
+        node.pages = node.pages.packed().into_iter().filter(|p| p.id.block >= oldest).collect();
+    }
+}
+
+/// The send replaces one that has expired, and that the snapshot before the lookback lacks.
+#[test]
+fn a_send_from_just_before_the_lookback_is_checked_on_the_copies_of_its_own_time() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    snapshot(&mut stage);
+    stage.put(1, "link(r-0, 5)");
+    stage.flush(1);
+    snapshot(&mut stage);
+    stage.close(1_000);
+    stage.deliver(1, 2);
+    stage.close(1_000);
+    stage.lookback_ms = 500;
+    let advert = format!("advert(r-1, {PREFIX})");
+    let why = Subject::Why { node: id(2), pattern: stage.pattern(&advert), change: None };
+    let mut question = stage.question(why);
+    question.scope.from = question.scope.to.minus_ms(1_000);
+    let whole = stage.walk(question.clone()).1.answer;
+    expire(&mut stage, kept_from);
+    let expired = stage.walk(question).1.answer;
+    assert!(whole.is_clean() && expired.is_clean(), "{:?}", expired.missing);
+    assert_eq!(expired.digest, whole.digest);
+}
+
+#[test]
+fn an_acknowledgement_from_a_session_that_ended_long_ago_is_not_followed() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.deliver(1, 0);
+    stage.close(10_000);
+    stage.reset(1, 0);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.close(60_000);
+    expire(&mut stage, kept_from);
+    stage.lookback_ms = 500;
+    let pattern = stage.pattern(&format!("advert(r-0, {PREFIX})"));
+    let answer = stage.ask(Subject::Get { node: id(1), pattern });
+    assert!(answer.is_clean() && answer.tuples.is_empty(), "{:?}", answer.missing);
+}
