@@ -28,3 +28,11 @@ and all come before it in the owner's line. So the first three in line never del
 other's word.
 
 The cost: for five minutes a log's older blocks have three copies in reach, the owner's among them, where they soon had four.
+
+## Measured
+
+Eight real processes at 20,000 events a second, with logs of 76 to 94 MB. One was killed for 20 s. Its three replacements
+stored 17 to 25 MB each, where they would have copied the whole log, and had deleted that 62 s after it was back.
+
+That run also showed two spares that nobody needed: they had answered before the one ahead of them. An owner now gives
+that one 200 ms.

@@ -278,7 +278,7 @@ impl Replicator {
                 out.push((seat.node, CopyMessage::Release));
             }
             enlisted += usize::from(seat.is_enlisted());
-            counted += usize::from(seat.counts());
+            counted += usize::from(seat.counts() || seat.is_awaited(now));
         }
         let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted());
         self.store.set_keepers(enlisted.map(|seat| seat.node).collect());

@@ -93,3 +93,16 @@ fn a_dead_owner_is_left_with_three_copies_when_a_keeper_returns() {
     fleet.run(30_000);
     assert_eq!(fleet.whole_copies(0), [1, 2, 3]);
 }
+
+#[test]
+fn one_silent_witness_costs_one_spare_in_whatever_order_they_answer() {
+    for seed in 0..4 {
+        let mut fleet = crate::running(8, seed);
+        fleet.kill(3);
+        fleet.run(3_000);
+        for owner in 0..3 {
+            assert_eq!(fleet.holders(owner).last(), Some(&(owner + 4)));
+            assert!((owner + 5..8).all(|node| fleet.store(node, owner).is_none()), "seed {seed}");
+        }
+    }
+}

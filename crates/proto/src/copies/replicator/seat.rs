@@ -15,6 +15,7 @@ const GIVE_UP_MS: u64 = 8_000;
 const CATCH_UP_MS: u64 = 20_000;
 /// An answer shows that a node is up for this long. One that is not enlisted is asked as often.
 const ASK_MS: u64 = 1_000;
+const AWAIT_MS: u64 = 200;
 /// Each further group of this many in the line is asked less often.
 const ASK_GROUP: usize = 16;
 /// A dismissed witness is tried again after this long, doubling each time up to about 17 minutes.
@@ -141,6 +142,11 @@ impl Seat {
     /// Whether it is up, and not enlisted.
     pub fn is_ready(&self, now: Time) -> bool {
         self.post.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS)
+    }
+
+    /// Whether it has only just been asked, so that a quicker one behind it is not to take its place.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.post.is_none() && self.asked <= now && now.ms_since(self.asked) < AWAIT_MS
     }
 
     pub fn enlist_if_ready(&mut self, now: Time, blocks: u64) {
