@@ -105,6 +105,11 @@ impl Job {
         self.pages.len()
     }
 
+    /// How many checks it has done since the walk last had it.
+    pub fn news(&self) -> usize {
+        self.found.len() - self.counted
+    }
+
     pub fn is_done(&self) -> bool {
         self.pending.is_empty() && self.added.is_empty()
     }
@@ -131,6 +136,7 @@ impl Job {
             tasks,
             have,
             takes_word: self.takes_word,
+            can_wait: false,
         }
     }
 

@@ -46,7 +46,7 @@ impl Pace {
         cluster: &Cluster,
         scope: Scope,
     ) -> Vec<Lead> {
-        let is_long = round_trips >= LONG_ROUND_TRIPS;
+        let is_long = self.is_at_hand || round_trips >= LONG_ROUND_TRIPS;
         let sources = leads.iter().filter(|(_, look)| matches!(look, Look::Source(_))).count();
         let is_chain = is_long && !self.is_at_hand && sources <= MAX_CHAIN_LEADS;
         let mut now = Vec::with_capacity(leads.len());

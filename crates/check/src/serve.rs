@@ -26,6 +26,8 @@ pub struct Request {
     pub have: Vec<PageId>,
     /// Whether the owner may give its word in place of proofs.
     pub takes_word: bool,
+    /// Whether it is part of a huge question, and so should give way to other work.
+    pub can_wait: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub struct Reply {
 
 /// The pages that the request's tasks read, and those of all that they lead to in the same log.
 pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Request) -> Reply {
-    let Request { head, frame, tasks, have, takes_word } = request;
+    let Request { head, frame, tasks, have, takes_word, .. } = request;
     let touched = Touched::new(pages);
     let mut view = View::new(cluster, head, &touched);
     let is_owner = signer.node == head.signer;

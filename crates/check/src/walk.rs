@@ -134,7 +134,8 @@ impl Walk {
     pub fn finish(&mut self, mut job: Job) {
         self.out.remove(&job.node());
         self.round_trips = self.round_trips.max(job.round_trips);
-        self.findings += job.found.len() - std::mem::replace(&mut job.counted, job.found.len());
+        self.findings += job.news();
+        job.counted = job.found.len();
         self.bytes += std::mem::take(&mut job.bytes);
         let leads = std::mem::take(&mut job.leads);
         let scope = self.question.scope;

@@ -43,6 +43,13 @@ pub enum CallError {
     Refused(Refusal),
 }
 
+/// A reply that has arrived.
+pub struct Exchange {
+    /// Moved both ways.
+    pub bytes: usize,
+    reply: Bytes,
+}
+
 struct Pool {
     /// Each line ends when this is dropped, or no longer lists its node as it did.
     rosters: watch::Sender<Rosters>,
@@ -95,22 +102,15 @@ impl Client {
     /// Fails at once for a node that is down, but waits for a slow one as long as the caller does.
     /// Dropping the future cancels the call.
     pub async fn call(&self, node: NodeId, request: &Request) -> Result<Response, CallError> {
-        Ok(self.call_counted(node, request).await?.0)
+        self.exchange(node, request).await?.open()
     }
 
-    /// Like [`Client::call`], with the bytes moved both ways.
-    pub async fn call_counted(
-        &self,
-        node: NodeId,
-        request: &Request,
-    ) -> Result<(Response, usize), CallError> {
+    /// Like [`Client::call`], leaving it to the caller where a long reply is decoded.
+    pub async fn exchange(&self, node: NodeId, request: &Request) -> Result<Exchange, CallError> {
         let called = self.line(node, RETRY_AFTER).call(request).await;
         self.0.transport.travel(1).await;
         let (sent, reply) = called?;
-        match inquest_roster::decode(&reply).map_err(|_| CallError::Garbled)? {
-            Response::Refused(refusal) => Err(CallError::Refused(refusal)),
-            response => Ok((response, sent + reply.len())),
-        }
+        Ok(Exchange { bytes: sent + reply.len(), reply })
     }
 
     /// Starts connecting, so that a later call does not wait for the handshake.
@@ -193,6 +193,19 @@ impl Client {
 /// Whether a node's key or address differs between two versions.
 fn has_moved(before: Option<&Member>, after: Option<&Member>) -> bool {
     before.map(|old| (old.key, &old.address)) != after.map(|new| (new.key, &new.address))
+}
+
+impl Exchange {
+    pub fn is_busy(&self) -> bool {
+        self.reply == inquest_roster::encode(&Response::Refused(Refusal::Busy))
+    }
+
+    pub fn open(&self) -> Result<Response, CallError> {
+        match inquest_roster::decode(&self.reply).map_err(|_| CallError::Garbled)? {
+            Response::Refused(refusal) => Err(CallError::Refused(refusal)),
+            response => Ok(response),
+        }
+    }
 }
 
 impl Transport {

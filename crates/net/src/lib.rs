@@ -14,7 +14,7 @@ mod tls;
 mod wire;
 
 pub use calls::{Call, Responder};
-pub use client::{CallError, Client, ClientOptions};
+pub use client::{CallError, Client, ClientOptions, Exchange};
 pub use dir::{Dir, DirError, read_key, read_rosters, read_text, write_key, write_rosters};
 pub use mesh::{Handler, Mesh};
 pub use request::{Change, Refusal, Request, Response, Status, Written};

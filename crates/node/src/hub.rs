@@ -57,6 +57,8 @@ pub struct Burden {
 pub(crate) struct Inboxes {
     machines: [FairQueue<Job>; Role::ALL.len()],
     pub calls: FairQueue<Call>,
+    /// The calls that said that they can wait.
+    pub patient_calls: FairQueue<Call>,
     pub gossip: FairQueue<Chore>,
 }
 
@@ -119,6 +121,7 @@ impl Hub {
         self.stopped.send_modify(|stopped| _ = stopped.get_or_insert(outcome));
         self.inboxes.machines.iter().for_each(FairQueue::close);
         self.inboxes.calls.close();
+        self.inboxes.patient_calls.close();
         self.inboxes.gossip.close();
         self.writes.close();
     }

@@ -11,12 +11,16 @@ use inquest_net::{Call, Refusal, Request, Responder, Response};
 
 use crate::Desk;
 use crate::desk::Answer;
+use crate::hub::Inboxes;
+use crate::queue::FairQueue;
 
-const MAX_HELPERS: usize = 5;
+/// The most threads for calls that are in a hurry, and as many again for those that can wait.
+const MAX_THREADS: usize = 5;
 /// How long a helper stays without work.
 const LINGER: Duration = Duration::from_secs(30);
-/// Helpers after the first give way to the recorder when cores are short.
+/// Threads after the first two give way to the recorder when cores are short.
 const HELPER_NICENESS: i32 = 5;
+const PATIENT_NICENESS: i32 = 12;
 
 pub trait Serving: Send + Sync {
     /// Decides what becomes of the response that a correct node gives. Must not block for long.
@@ -42,34 +46,74 @@ pub enum Reply {
 
 /// Returns when the node stops.
 pub(crate) fn serve(desk: Desk, seam: Arc<dyn Serving>) {
-    let crew = Crew { desk, seam, idle: AtomicUsize::new(1), helpers: AtomicUsize::new(0) };
-    thread::scope(|scope| crew.work(scope, None));
+    let (Inboxes { calls, patient_calls, .. }, desk, seam) = (&*desk.hub.inboxes, &desk, &seam);
+    let patient = Crew::new(desk, seam, patient_calls, None);
+    let prompt = Crew::new(desk, seam, calls, Some(&patient));
+    thread::scope(|scope| {
+        patient.hire(scope, None);
+        prompt.hire(scope, None);
+    });
 }
 
 /// One thread waits for calls. Whoever takes a call leaves another waiting, so that a short request
 /// runs beside a long one and not after it.
-struct Crew {
-    desk: Desk,
-    seam: Arc<dyn Serving>,
+struct Crew<'a> {
+    desk: &'a Desk,
+    seam: &'a Arc<dyn Serving>,
+    calls: &'a FairQueue<Call>,
+    /// Who takes the calls that can wait, unless it is this crew.
+    patient: Option<&'a Crew<'a>>,
     idle: AtomicUsize,
-    helpers: AtomicUsize,
+    threads: AtomicUsize,
 }
 
-impl Crew {
-    fn work<'a>(&'a self, scope: &'a Scope<'a, '_>, linger: Option<Duration>) {
+impl<'a> Crew<'a> {
+    fn new(
+        desk: &'a Desk,
+        seam: &'a Arc<dyn Serving>,
+        calls: &'a FairQueue<Call>,
+        patient: Option<&'a Self>,
+    ) -> Self {
+        Self { desk, seam, calls, patient, idle: 0.into(), threads: 0.into() }
+    }
+
+    /// A thread without `linger` stays until the node stops.
+    fn hire<'s>(&'s self, scope: &'s Scope<'s, '_>, linger: Option<Duration>) {
+        let one_more = |threads| (threads < MAX_THREADS).then_some(threads + 1);
+        let Ok(others) = self.threads.fetch_update(Relaxed, Relaxed, one_more) else { return };
+        self.idle.fetch_add(1, Relaxed);
+        let dismiss = || (self.idle.fetch_sub(1, Relaxed), self.threads.fetch_sub(1, Relaxed));
+        let niceness = match self.patient {
+            None => Some(PATIENT_NICENESS),
+            Some(_) => (others >= 2).then_some(HELPER_NICENESS),
+        };
+        let hired = thread::Builder::new().name("serving".into()).spawn_scoped(scope, move || {
+            // On Linux a priority belongs to one thread.
+            if let Some(niceness) = niceness.filter(|_| cfg!(target_os = "linux")) {
+                let _ = rustix::process::setpriority_process(None, niceness);
+            }
+            self.work(scope, linger);
+            dismiss();
+        });
+        if let Err(error) = hired {
+            dismiss();
+            assert!(linger.is_some(), "cannot start a thread for serving: {error}");
+        }
+    }
+
+    fn work<'s>(&'s self, scope: &'s Scope<'s, '_>, linger: Option<Duration>) {
         // The checker's parallel loops run right here, so that a request takes one core.
         let _alone = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
-        let calls = &self.desk.hub.inboxes.calls;
         let mut leave = linger.map(|linger| Instant::now() + linger);
-        while calls.wait(leave) {
-            match calls.pop() {
+        while self.calls.wait(leave) {
+            match self.calls.pop() {
                 Some(call) if call.responder.is_abandoned() => {}
                 Some(call) => {
                     if self.idle.fetch_sub(1, Relaxed) == 1 {
-                        self.hire(scope);
+                        self.hire(scope, Some(LINGER));
                     }
                     // A bug that one request trips must not stop the recording.
-                    let _ = catch_unwind(AssertUnwindSafe(|| take(&self.desk, &self.seam, call)));
+                    let _ = catch_unwind(AssertUnwindSafe(|| self.take(call)));
                     self.idle.fetch_add(1, Relaxed);
                     leave = linger.map(|linger| Instant::now() + linger);
                 }
@@ -79,42 +123,33 @@ impl Crew {
         }
     }
 
-    fn hire<'a>(&'a self, scope: &'a Scope<'a, '_>) {
-        let one_more = |helpers| (helpers < MAX_HELPERS).then_some(helpers + 1);
-        let Ok(others) = self.helpers.fetch_update(Relaxed, Relaxed, one_more) else { return };
-        self.idle.fetch_add(1, Relaxed);
-        let dismiss = || (self.idle.fetch_sub(1, Relaxed), self.helpers.fetch_sub(1, Relaxed));
-        let hired = thread::Builder::new().name("serving".into()).spawn_scoped(scope, move || {
-            // On Linux a priority belongs to one thread.
-            if others > 0 && cfg!(target_os = "linux") {
-                let _ = rustix::process::setpriority_process(None, HELPER_NICENESS);
+    fn take(&self, call: Call) {
+        let Self { desk, seam, .. } = *self;
+        let refuse = |call: Call, refusal| call.responder.send(&Response::Refused(refusal));
+        let Ok(request) = inquest_roster::decode(&call.request) else {
+            let reason = "the node cannot read this request; it may run another version of inquest";
+            return refuse(call, Refusal::Invalid(reason.into()));
+        };
+        match (&request, self.patient) {
+            (Request::Write { .. } | Request::Custom(_), _) if !call.operator.may_write => {
+                return refuse(call, Refusal::ReadOnly);
             }
-            self.work(scope, Some(LINGER));
-            dismiss();
-        });
-        if hired.is_err() {
-            dismiss();
+            (Request::Read(read), Some(patient)) if read.can_wait => {
+                let queued = patient.calls.push(call.connection, call.request.len(), call);
+                return queued.unwrap_or_else(|call| refuse(call, Refusal::Busy));
+            }
+            _ => {}
         }
-    }
-}
-
-fn take(desk: &Desk, seam: &Arc<dyn Serving>, call: Call) {
-    let Call { operator, request, responder, .. } = call;
-    let Ok(request) = inquest_roster::decode(&request) else {
-        let reason = "the node cannot read this request; it may run another version of inquest";
-        return responder.send(&Response::Refused(Refusal::Invalid(reason.into())));
-    };
-    if matches!(request, Request::Write { .. } | Request::Custom(_)) && !operator.may_write {
-        return responder.send(&Response::Refused(Refusal::ReadOnly));
-    }
-    match desk.answer(&operator, &request) {
-        Answer::Ready(response) => send(desk, responder, seam.reply(desk, &request, response)),
-        Answer::Later(response) => {
-            let (runtime, desk, seam) = (&desk.hub.runtime, desk.clone(), seam.clone());
-            runtime.spawn(async move {
-                let response = response.await;
-                send(&desk, responder, seam.reply(&desk, &request, response));
-            });
+        let Call { operator, responder, .. } = call;
+        match desk.answer(&operator, &request) {
+            Answer::Ready(response) => send(desk, responder, seam.reply(desk, &request, response)),
+            Answer::Later(response) => {
+                let (runtime, desk, seam) = (&desk.hub.runtime, desk.clone(), seam.clone());
+                runtime.spawn(async move {
+                    let response = response.await;
+                    send(&desk, responder, seam.reply(&desk, &request, response));
+                });
+            }
         }
     }
 }

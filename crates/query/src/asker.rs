@@ -1,10 +1,12 @@
+use std::iter;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inquest_check::answer::Stats;
 use inquest_check::{
-    Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
-    Walk, save_answer,
+    Answer, BadProgram, Certified, Cluster, Evidence, Job, Proof, Question, Refused, Subject,
+    Verdict, Walk, save_answer,
 };
 use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
 use inquest_roster::{NodeId, SecretKey, Time};
@@ -27,7 +29,8 @@ const START_WAIT: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(100);
 /// Unpacked pages take about ten times the bytes moved. So only so many questions at a time go on
 /// past a modest size, and none past a limit.
-const ROOMS: usize = 4;
+const ROOMS: usize = 8;
+const ROOMY_FINDINGS: usize = 10_000;
 const ROOMY_BYTES: u64 = 16 << 20;
 const MAX_BYTES: u64 = 1 << 30;
 const PUBLISH_WAIT: Duration = Duration::from_millis(500);
@@ -152,36 +155,41 @@ impl Asker {
         let mut walk = Walk::new(self.cluster(), seal, question)
             .map_err(|refused| AskError::Refused { refused, stalled })?
             .with_cache(self.0.pages.clone());
-        let (mut out, mut room) = (JoinSet::new(), None);
+        let (mut out, mut back, mut room) = (JoinSet::new(), Vec::new(), None);
         loop {
-            if room.is_none() && walk.bytes() > ROOMY_BYTES {
+            let jobs;
+            let found = back.iter().map(Job::news).sum::<usize>();
+            let lane = Lane::for_findings(walk.progress() + found);
+            (walk, jobs) = lane
+                .run(walk, move |walk| {
+                    back.into_iter().for_each(|job| walk.finish(job));
+                    walk.jobs()
+                })
+                .await;
+            if let Some(Err(refused)) = walk.event_time() {
+                return Err(AskError::Refused { refused, stalled: false });
+            }
+            progress(walk.progress());
+            if room.is_none() && (walk.bytes() > ROOMY_BYTES || walk.progress() > ROOMY_FINDINGS) {
                 room = Some(self.0.rooms.acquire().await);
             }
-            let is_too_large = walk.bytes() > MAX_BYTES;
-            let lane = Lane::for_findings(walk.progress());
-            for mut job in walk.jobs() {
-                if is_too_large {
+            for mut job in jobs {
+                if walk.bytes() > MAX_BYTES {
                     job.give_up("the question has moved 1 GiB; narrow it".to_owned());
                 }
                 let inner = self.0.clone();
                 out.spawn(async move { inner.fetcher.complete(&inner.client, job, lane).await });
             }
-            let mut back = out.join_next().await;
-            if back.is_none() {
+            let ended =
+                out.join_next().await.into_iter().chain(iter::from_fn(|| out.try_join_next()));
+            back = ended.map(|job| job.unwrap_or_else(|e| resume_unwind(e.into_panic()))).collect();
+            if back.is_empty() {
                 let verdict;
                 (walk, verdict) = lane.run(walk, Walk::conclude).await;
                 if let Some(Verdict { answer, evidence }) = verdict {
                     return Ok(Inquiry { answer, evidence, walk: Spent(Some(walk)) });
                 }
             }
-            while let Some(job) = back {
-                walk.finish(job.unwrap_or_else(|e| std::panic::resume_unwind(e.into_panic())));
-                back = out.try_join_next();
-            }
-            if let Some(Err(refused)) = walk.event_time() {
-                return Err(AskError::Refused { refused, stalled: false });
-            }
-            progress(walk.progress());
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use inquest_check::{Job, Progress};
-use inquest_net::{CallError, Client, Refusal, Request, Response};
+use inquest_net::{CallError, Client, Exchange, Refusal, Request, Response};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -36,8 +36,8 @@ pub(crate) struct Fetcher {
 #[derive(Default)]
 struct Memory {
     grudges: HashMap<NodeId, Grudge>,
-    /// Tracks the median reply, which 5% of slow nodes cannot move.
-    typical: Option<Duration>,
+    /// Tracks each lane's median reply, which 5% of slow nodes cannot move.
+    typical: [Option<Duration>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -74,8 +74,8 @@ impl Fetcher {
                 Turn::Start => {
                     let Some(source) = sources.pop_front() else { continue };
                     let request = job.request(source);
-                    let (head_start, patience) = self.allowance(source, request.tasks.len());
-                    race.start(read(client, source, request), head_start, patience);
+                    let (head_start, patience) = self.allowance(source, request.tasks.len(), lane);
+                    race.start(read(client, source, request, lane), head_start, patience);
                     asked.push((source, Instant::now()));
                 }
                 Turn::Reply((source, reply)) => {
@@ -83,23 +83,17 @@ impl Fetcher {
                         continue;
                     };
                     let (_, since) = asked.remove(index);
-                    let (reply, bytes) = match reply {
-                        Ok(reply) => reply,
-                        Err(CallError::Garbled) => {
-                            self.memory.lock().resent(&[(source, since)], false);
-                            continue;
-                        }
-                        Err(_) => continue,
-                    };
-                    let (took, pages) = (since.elapsed(), reply.pages.len());
+                    let Ok(exchange) = reply else { continue };
                     let progress;
+                    let took = since.elapsed();
                     (job, progress) = lane
-                        .max(Lane::for_pages(pages))
-                        .run(job, move |job| job.accept(source, &reply, bytes))
+                        .max(Lane::for_bytes(exchange.bytes))
+                        .run(job, move |job| accept(job, source, &exchange))
                         .await;
+                    let Some(progress) = progress else { continue };
                     advanced |= progress != Progress::None;
                     match progress {
-                        Progress::Full => self.note_win(source, took, &asked[..index]),
+                        Progress::Full => self.note_win(source, took, &asked[..index], lane),
                         Progress::Partial => continue,
                         Progress::None | Progress::Padded => {
                             self.memory.lock().resent(&[(source, since)], false)
@@ -122,11 +116,12 @@ impl Fetcher {
     }
 
     /// The head start and the patience that a source gets.
-    fn allowance(&self, source: NodeId, tasks: usize) -> (Duration, Duration) {
+    fn allowance(&self, source: NodeId, tasks: usize, lane: Lane) -> (Duration, Duration) {
         let memory = self.memory.lock();
         let grudge = memory.grudges.get(&source);
         let least = if grudge.is_some() { Duration::ZERO } else { HEAD_START };
-        let usual = memory.typical.map_or(FIRST_HEAD_START, |typical| least + 3 * typical);
+        let usual =
+            memory.typical[lane as usize].map_or(FIRST_HEAD_START, |typical| least + 3 * typical);
         let head_start = usual + HEAD_START_PER_TASK * u32::try_from(tasks).unwrap_or(u32::MAX);
         match grudge {
             Some(grudge) if grudge.was_silent && grudge.until > Instant::now() => {
@@ -137,12 +132,16 @@ impl Fetcher {
     }
 
     /// `beaten` were asked before the winner, and have not replied.
-    fn note_win(&self, winner: NodeId, took: Duration, beaten: &[(NodeId, Instant)]) {
+    fn note_win(&self, winner: NodeId, took: Duration, beaten: &[(NodeId, Instant)], lane: Lane) {
         let mut memory = self.memory.lock();
-        let typical = memory.typical.unwrap_or(took.min(FIRST_HEAD_START));
-        memory.typical = Some(typical.mul_f64(if took > typical { 1.05 } else { 0.95 }));
+        let typical = memory.typical[lane as usize].unwrap_or(took.min(FIRST_HEAD_START));
+        memory.typical[lane as usize] =
+            Some(typical.mul_f64(if took > typical { 1.05 } else { 0.95 }));
         memory.grudges.remove(&winner);
-        memory.resent(beaten, false);
+        // A node that keeps huge questions waiting may be prompt with small ones.
+        if lane == Lane::Quick {
+            memory.resent(beaten, false);
+        }
     }
 }
 
@@ -161,18 +160,30 @@ impl Memory {
     }
 }
 
+/// Leaves the decoding to the caller. A future that waited for a lane here could hold a seat in it
+/// while nobody polls the race.
 async fn read(
     client: &Client,
     source: NodeId,
     request: inquest_check::Request,
-) -> (NodeId, Result<(Box<inquest_check::Reply>, usize), CallError>) {
-    let request = Request::Read(Box::new(request));
+    lane: Lane,
+) -> (NodeId, Result<Exchange, CallError>) {
+    let can_wait = lane == Lane::Slow;
+    let request = Request::Read(Box::new(inquest_check::Request { can_wait, ..request }));
     loop {
-        match client.call_counted(source, &request).await {
-            Ok((Response::Read(reply), bytes)) => return (source, Ok((reply, bytes))),
+        match client.exchange(source, &request).await {
+            Ok(exchange) if exchange.is_busy() => tokio::time::sleep(BUSY_PAUSE).await,
             Err(CallError::Refused(Refusal::Busy)) => tokio::time::sleep(BUSY_PAUSE).await,
-            Ok(_) => return (source, Err(CallError::Garbled)),
-            Err(error) => return (source, Err(error)),
+            outcome => return (source, outcome),
         }
+    }
+}
+
+/// None for a refusal, which is no reason to ask that node last.
+fn accept(job: &mut Job, source: NodeId, exchange: &Exchange) -> Option<Progress> {
+    match exchange.open() {
+        Ok(Response::Read(reply)) => Some(job.accept(source, &reply, exchange.bytes)),
+        Err(CallError::Refused(_)) => None,
+        _ => Some(Progress::None),
     }
 }

@@ -6,11 +6,13 @@ use std::sync::LazyLock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::Semaphore;
 
-/// A question with more findings than this is huge, and so is a reply with more pages.
+/// A question with more findings than this is huge, and so is a job with more pages or a
+/// reply with more bytes.
 const HUGE_FINDINGS: usize = 2_000;
 const HUGE_PAGES: usize = 2_000;
+const HUGE_BYTES: usize = 256 << 10;
 const STACK_BYTES: usize = 32 << 20;
-const NICENESS: i32 = 5;
+const NICENESS: i32 = 12;
 
 /// One thread a core, which the system runs only when the async threads have nothing to do.
 static SLOW: LazyLock<ThreadPool> = LazyLock::new(|| {
@@ -42,6 +44,10 @@ impl Lane {
 
     pub fn for_pages(pages: usize) -> Self {
         if pages > HUGE_PAGES { Self::Slow } else { Self::Quick }
+    }
+
+    pub fn for_bytes(bytes: usize) -> Self {
+        if bytes > HUGE_BYTES { Self::Slow } else { Self::Quick }
     }
 
     /// Runs `work` on `state`, and gives both back.

@@ -13,8 +13,8 @@ use super::Rejected;
 use crate::seal::Uncertified;
 use crate::{Certified, Cluster, Evidence, Job, Question, Seal, Verdict, Walk, Word};
 
-/// A smaller proof is checked on the caller's thread. Each round waits for its slowest thread, so
-/// in a pool many small checks hold one another up.
+/// A smaller proof is checked on the caller's thread, but for its rounds with this many logs.
+const PARALLEL_JOBS: usize = 8;
 const PARALLEL_BYTES: usize = 1 << 19;
 
 /// The inputs of a walk.
@@ -106,7 +106,7 @@ impl Proof {
         let mut read = BTreeSet::new();
         let verdict = walk.drive(|jobs| {
             read.extend(jobs.iter().map(Job::node));
-            match is_small {
+            match is_small && jobs.len() < PARALLEL_JOBS {
                 true => jobs.iter_mut().for_each(|job| self.supply(job)),
                 false => jobs.par_iter_mut().for_each(|job| self.supply(job)),
             }

@@ -83,6 +83,7 @@ impl Remote {
             tasks,
             have: Vec::new(),
             takes_word: false,
+            can_wait: true,
         };
         let Response::Read(reply) = self.call(self.owner, &Request::Read(request.into()))? else {
             return None;
