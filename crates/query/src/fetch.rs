@@ -3,50 +3,28 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use inquest_check::{Job, Progress};
 use inquest_net::{CallError, Client, Exchange, Refusal, Request, Response};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::habits::Habits;
 use crate::hedge::{Race, Turn};
 use crate::lane::Lane;
 
-/// How long a source has before it counts as silent, and how long if it has lately been silent.
-const PATIENCE: Duration = Duration::from_secs(6);
-const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 /// How long one job may take in all, however much its sources drip.
 const JOB_DEADLINE: Duration = Duration::from_secs(30);
-/// How long a slow or silent node is asked last. It doubles each time that the node fails again.
-const FIRST_GRUDGE: Duration = Duration::from_millis(500);
-const LONGEST_GRUDGE: Duration = Duration::from_secs(32);
-/// The least head start of a source in good standing, and the one before any reply has been timed.
-const HEAD_START: Duration = Duration::from_millis(25);
-const FIRST_HEAD_START: Duration = Duration::from_millis(100);
-const HEAD_START_PER_TASK: Duration = Duration::from_micros(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
+/// For how long a crowd puts off asking a second source, in each lane.
+const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(5)];
 
-/// What an asker has learned of how nodes respond. It only decides who is asked first.
+/// A node that keeps huge questions waiting may be prompt with small ones, so each lane has its own.
 #[derive(Default)]
-pub(crate) struct Fetcher {
-    memory: Mutex<Memory>,
-}
+pub(crate) struct Fetcher([Mutex<Habits>; 2]);
 
-#[derive(Default)]
-struct Memory {
-    grudges: HashMap<NodeId, Grudge>,
-    /// Tracks each lane's median reply, which 5% of slow nodes cannot move.
-    typical: [Option<Duration>; 2],
-}
-
-#[derive(Clone, Copy)]
-struct Grudge {
-    until: Instant,
-    length: Duration,
-    /// Nobody answered for its log, so it was not merely beaten.
-    was_silent: bool,
-}
+/// Counts a job as late for as long as it lives.
+struct Late<'a>(&'a Mutex<Habits>);
 
 impl Fetcher {
     pub async fn complete(&self, client: &Client, mut job: Job, lane: Lane) -> Job {
@@ -64,17 +42,26 @@ impl Fetcher {
 
     /// Races the sources until one has taken the job as far as a reply can.
     async fn advance(&self, client: &Client, mut job: Job, lane: Lane) -> (Job, bool) {
-        let mut sources = job.sources();
+        let (habits, mut sources) = (&self.0[lane as usize], job.sources());
         let holders = sources.len().min(1 + inquest_roster::COPIES);
-        sources[..holders].sort_by_key(|&node| client.lately_failed(node) || self.is_shunned(node));
+        let is_shunned = |node| self.0[..=lane as usize].iter().any(|of| of.lock().shuns(node));
+        sources[..holders].sort_by_key(|&node| client.lately_failed(node) || is_shunned(node));
         let (mut sources, mut asked) = (VecDeque::from(sources), Vec::new());
-        let (mut race, mut advanced) = (Race::new(), false);
+        let (mut race, mut advanced, mut late) = (Race::new(), false, None);
+        let crowd_until = Instant::now() + CROWD_WAIT[lane as usize];
         loop {
             match race.turn(!sources.is_empty()).await {
                 Turn::Start => {
+                    if !asked.is_empty() {
+                        late.get_or_insert_with(|| Late::new(habits));
+                        if Instant::now() < crowd_until && habits.lock().is_crowded() {
+                            race.wait(BUSY_PAUSE);
+                            continue;
+                        }
+                    }
                     let Some(source) = sources.pop_front() else { continue };
                     let request = job.request(source);
-                    let (head_start, patience) = self.allowance(source, request.tasks.len(), lane);
+                    let (head_start, patience) = habits.lock().call(source, request.tasks.len());
                     race.start(read(client, source, request, lane), head_start, patience);
                     asked.push((source, Instant::now()));
                 }
@@ -82,81 +69,47 @@ impl Fetcher {
                     let Some(index) = asked.iter().position(|(node, _)| *node == source) else {
                         continue;
                     };
-                    let (_, since) = asked.remove(index);
+                    let took = asked.remove(index).1.elapsed();
                     let Ok(exchange) = reply else { continue };
+                    let lane = lane.max(Lane::for_bytes(exchange.bytes));
                     let progress;
-                    let took = since.elapsed();
-                    (job, progress) = lane
-                        .max(Lane::for_bytes(exchange.bytes))
-                        .run(job, move |job| accept(job, source, &exchange))
-                        .await;
-                    let Some(progress) = progress else { continue };
-                    advanced |= progress != Progress::None;
+                    (job, progress) =
+                        lane.run(job, move |job| accept(job, source, &exchange)).await;
+                    let mut habits = habits.lock();
                     match progress {
-                        Progress::Full => self.note_win(source, took, &asked[..index], lane),
-                        Progress::Partial => continue,
-                        Progress::None | Progress::Padded => {
-                            self.memory.lock().resent(&[(source, since)], false)
+                        None => {}
+                        Some(Progress::None) => habits.resent(source, false),
+                        Some(Progress::Partial) => advanced = true,
+                        Some(Progress::Padded) => {
+                            habits.resent(source, false);
+                            return (job, true);
                         }
-                    }
-                    if progress != Progress::None {
-                        return (job, true);
+                        Some(Progress::Full) => {
+                            habits.note_win(source, took);
+                            asked[..index].iter().for_each(|&(node, _)| habits.resent(node, false));
+                            return (job, true);
+                        }
                     }
                 }
                 Turn::Over => {
-                    self.memory.lock().resent(&asked, true);
+                    asked.iter().for_each(|&(node, _)| habits.lock().resent(node, true));
                     return (job, advanced);
                 }
             }
         }
     }
+}
 
-    fn is_shunned(&self, node: NodeId) -> bool {
-        self.memory.lock().grudges.get(&node).is_some_and(|grudge| grudge.until > Instant::now())
-    }
-
-    /// The head start and the patience that a source gets.
-    fn allowance(&self, source: NodeId, tasks: usize, lane: Lane) -> (Duration, Duration) {
-        let memory = self.memory.lock();
-        let grudge = memory.grudges.get(&source);
-        let least = if grudge.is_some() { Duration::ZERO } else { HEAD_START };
-        let usual =
-            memory.typical[lane as usize].map_or(FIRST_HEAD_START, |typical| least + 3 * typical);
-        let head_start = usual + HEAD_START_PER_TASK * u32::try_from(tasks).unwrap_or(u32::MAX);
-        match grudge {
-            Some(grudge) if grudge.was_silent && grudge.until > Instant::now() => {
-                (Duration::ZERO, SHORT_PATIENCE + head_start)
-            }
-            _ => (head_start, PATIENCE + head_start),
-        }
-    }
-
-    /// `beaten` were asked before the winner, and have not replied.
-    fn note_win(&self, winner: NodeId, took: Duration, beaten: &[(NodeId, Instant)], lane: Lane) {
-        let mut memory = self.memory.lock();
-        let typical = memory.typical[lane as usize].unwrap_or(took.min(FIRST_HEAD_START));
-        memory.typical[lane as usize] =
-            Some(typical.mul_f64(if took > typical { 1.05 } else { 0.95 }));
-        memory.grudges.remove(&winner);
-        // A node that keeps huge questions waiting may be prompt with small ones.
-        if lane == Lane::Quick {
-            memory.resent(beaten, false);
-        }
+impl<'a> Late<'a> {
+    fn new(habits: &'a Mutex<Habits>) -> Self {
+        habits.lock().late += 1;
+        Self(habits)
     }
 }
 
-impl Memory {
-    fn resent(&mut self, asked: &[(NodeId, Instant)], was_silent: bool) {
-        let now = Instant::now();
-        for (node, _) in asked {
-            let length = match self.grudges.get(node) {
-                _ if was_silent => LONGEST_GRUDGE,
-                Some(old) if old.until > now => continue,
-                Some(old) => LONGEST_GRUDGE.min(2 * old.length),
-                None => FIRST_GRUDGE,
-            };
-            self.grudges.insert(*node, Grudge { until: now + length, length, was_silent });
-        }
+impl Drop for Late<'_> {
+    fn drop(&mut self) {
+        self.0.lock().late -= 1;
     }
 }
 

@@ -9,6 +9,7 @@ mod cache;
 pub mod export;
 mod fetch;
 mod fleet;
+mod habits;
 mod hedge;
 mod lane;
 mod query;
