@@ -43,6 +43,6 @@ cargo test --release -p inquest-seal --test leaders -- --ignored --nocapture
 | horizon at its worst | median | over 8 s | over 10 s | worst |
 |---|---|---|---|---|
 | before | 6.0 s | 12 runs | 2 runs | 11.6 s |
-| after | 5.7 s | 0 | 0 | 6.9 s |
+| after | 5.7 s | 0 | 0 | 7.1 s |
 
 On 64 real processes, notaries and then guests were killed up to seven at a time, eight times. The horizon stayed within 4.4 s.
