@@ -43,5 +43,5 @@ complete lookup.
 
 ## What is left
 
-A record's chunk is 4.4 KB, and under load each cause is in a chunk of its own. So an answer costs
-about 3 to 10 KB a vertex, whatever is done about confrontation.
+A record's chunk was 4.4 KB, and under load each cause is in a chunk of its own. So an answer cost
+about 3 to 10 KB a vertex, whatever was done about confrontation. [What a vertex costs](what-a-vertex-costs.md) goes on from there.

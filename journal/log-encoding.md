@@ -38,7 +38,7 @@ compress at all. We kept one frame a chunk. A frame with a block for each column
 | 4,096 | 11.05 | 23 KB | 25 KB |
 
 Even chunks of 23 KB miss 8 bytes. The wait for an answer matters most, so we kept
-512.
+512, until [bundles](what-a-vertex-costs.md) let pages be small and compress together.
 
 | entries in a run leaf, children in a branch | all | proof for a busy key | for a quiet key |
 |---|---|---|---|

@@ -113,7 +113,9 @@ fn print_sizes(blocks: &[Block], events: f64) {
         let digest = if block.outline().unwrap().info.has_snapshot { 4 } else { 3 };
         let (mut run, mut previous) = (2, 0);
         for packed in &block.pages {
-            let kind = Page::unpack(packed).unwrap().content()[0];
+            // A bundle's first piece is a leaf.
+            let top = Page::unpack(packed).unwrap();
+            let kind = top.piece(1).as_ref().unwrap_or(&top).content()[0];
             run = if previous == 6 && kind != 6 { digest } else { run };
             let (bytes, pages) = &mut sizes[[0, 0, 0, 0, 1, 5, run][usize::from(kind)]];
             (*bytes, *pages, previous) = (*bytes + packed.bytes.len(), *pages + 1, kind);
@@ -121,7 +123,7 @@ fn print_sizes(blocks: &[Block], events: f64) {
     }
     for (name, (bytes, pages)) in NAMES.iter().zip(sizes) {
         let (share, mean) = (bytes as f64 / events, bytes / pages.max(1));
-        println!("  {name:18} {share:5.2} bytes an event, in pages of {mean}");
+        println!("  {name:18} {share:5.2} bytes an event, in units of {mean}");
     }
     let total = sizes.iter().map(|(bytes, _)| bytes).sum::<usize>() as f64 / events;
     println!("disk: {total:.2} bytes an event");
