@@ -36,13 +36,15 @@ lookup walks back through about eight runs.
 
 | KB sent by nodes | commit | small | everyday | wide | dense chain | sparse chain |
 |---|---|---|---|---|---|---|
-| at the start | `112a5c9` | 322 | 526 | 1,317 | 15,889 | 8,254 |
+| at the start | `e1f8369` | 322 | 526 | 1,317 | 15,889 | 8,254 |
 | file the table behind the first column | `5c31e22` | 229 | 434 | 815 | 9,921 | 3,782 |
 | pages of 64 entries, stored in bundles | `2811bbc` | 158 | 345 | 766 | 5,544 | 2,339 |
 | read unchanged keys at the next snapshot | `d8a1e97` | 155 | 330 | 719 | 5,282 | 1,719 |
 | compress a reply's pages together | `b3e11f4` | 126 | 268 | 545 | 3,514 | 1,291 |
 | **ms at the asker**, before and after | | 7.4, 3.5 | 15, 9.9 | 73, 41 | 650, 237 | 252, 67 |
 | **ms at the nodes**, before and after | | 15, 16 | 29, 30 | 69, 51 | 677, 376 | 318, 134 |
+
+The builds also differ by what landed in between, including cheaper absences and changes to the walk.
 
 The aim was five times less of both. Only the sparse chain's bytes got there. The logs went from 13.26 to 13.07 bytes an
 event. Packing and auditing did not change by more than the noise, which was 540 to 720 ns an event for packing.

@@ -17,6 +17,7 @@ mod head;
 mod header;
 mod history;
 mod index;
+mod leaves;
 mod lookup;
 mod packer;
 mod page;

@@ -1,12 +1,9 @@
 //! Lookups by key: walks back over the runs, from a position to the last snapshot or beyond.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use foldhash::HashMap;
 use inquest_roster::Position;
 use inquest_roster::short::{order, same};
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::filing::{Stretch, unfiled};
@@ -21,7 +18,6 @@ use crate::{Key, Log, Read, Unread};
 const LEAF_COST: usize = 64;
 /// Further back than this from the later point, a lookup goes its own way.
 const MAX_HINDSIGHT_SNAPSHOTS: usize = 16;
-const MAX_REMEMBERED_RUNS: usize = 128;
 
 /// One record of a key, as the index has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,30 +191,6 @@ impl Log<'_> {
 impl Version {
     fn of(row: Row) -> Self {
         Self { key: unfiled(row.key), position: row.position, live: row.live }
-    }
-}
-
-/// The last two leaves of each run that passed their checks, the later first. The lookups of one
-/// step are mostly about one job or prefix and about the node's links, so they return to these.
-#[derive(Default)]
-pub(crate) struct Leaves(RwLock<HashMap<(u64, Part), Recent>>);
-
-type Recent = [Option<Arc<Leaf>>; 2];
-
-impl Leaves {
-    fn find(&self, run: (u64, Part), fits: impl Fn(&Leaf) -> bool) -> Option<Arc<Leaf>> {
-        self.0.read().get(&run)?.iter().flatten().find(|leaf| fits(leaf)).cloned()
-    }
-
-    fn keep(&self, run: (u64, Part), tree: &Tree, leaf: Leaf) -> Read<Arc<Leaf>> {
-        tree.rows(&leaf)?;
-        let (leaf, mut runs) = (Arc::new(leaf), self.0.write());
-        if runs.len() >= MAX_REMEMBERED_RUNS {
-            runs.clear();
-        }
-        let [later, earlier] = runs.entry(run).or_default();
-        *earlier = later.replace(leaf.clone());
-        Ok(leaf)
     }
 }
 

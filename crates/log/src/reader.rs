@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 
 use crate::header::{Located, Part};
 use crate::history::{Peaks, Summary, root_reaching, seek};
-use crate::lookup::Leaves;
+use crate::leaves::Leaves;
 use crate::page::{Body, WRONG_KIND};
 use crate::pages::{fetch, require};
 use crate::rows::{Row, Rows};
