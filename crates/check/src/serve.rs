@@ -1,12 +1,12 @@
-//! The other side of a question: which pages to send.
+//! The other side of a question: which pages to send. An asker runs none of this.
 
-use foldhash::HashSet;
-use inquest_log::{Head, Packed, PageId, Pages, Touched};
+use foldhash::{HashMap, HashSet};
+use inquest_log::{Head, Packed, PageId, Pages, Read, Touched};
 use inquest_roster::{Signed, Signer};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::word::Speaker;
-use crate::{Cluster, Damaged, Frame, Served, Task, View, Word};
+use crate::{Cluster, Damaged, Frame, Hearsay, Remark, Served, Task, Topic, View, Word};
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
@@ -75,4 +75,45 @@ pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Re
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
     reply
+}
+
+/// An owner reads its remarks from a view whose pages are not sent.
+struct Speaker<'a> {
+    view: View<'a>,
+    said: Mutex<Said>,
+}
+
+#[derive(Default)]
+struct Said {
+    remarks: Vec<(Topic, Remark)>,
+    index: HashMap<Topic, usize>,
+}
+
+impl<'a> Speaker<'a> {
+    fn new(view: View<'a>) -> Self {
+        Self { view, said: Mutex::default() }
+    }
+
+    /// The first `limit` remarks, if there are any.
+    fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Word>> {
+        let mut remarks = std::mem::take(&mut self.said.lock().remarks);
+        remarks.truncate(limit);
+        (!remarks.is_empty()).then(|| signer.sign(Word { root: self.view.head.body.root, remarks }))
+    }
+}
+
+impl Hearsay for Speaker<'_> {
+    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
+        if let Said { remarks, index } = &*self.said.lock()
+            && let Some(&known) = index.get(&topic)
+        {
+            return Ok(remarks[known].1.clone());
+        }
+        // The asker must see for itself why a lookup fails.
+        let Ok(remark) = topic.read(&self.view) else { return prove(&topic) };
+        let Said { remarks, index } = &mut *self.said.lock();
+        index.insert(topic.clone(), remarks.len());
+        remarks.push((topic, remark.clone()));
+        Ok(remark)
+    }
 }

@@ -8,12 +8,9 @@ use inquest_roster::{NodeId, Time};
 use crate::look::Finding;
 use crate::pace::Pace;
 use crate::{
-    Answer, Certified, Cluster, Evidence, Frame, Job, Look, PageCache, Progress, Proof, Question,
-    Reply, Request, Subject, Task, verdict,
+    Answer, Certified, Cluster, Evidence, Frame, Job, Look, PageCache, Proof, Question, Subject,
+    Task, verdict,
 };
-
-/// How often [`Walk::run`] asks a source that keeps giving a little.
-const MAX_PARTIAL_REPLIES: usize = 16;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -199,30 +196,6 @@ impl Walk {
             work(&mut jobs);
             jobs.into_iter().for_each(|job| self.finish(job));
         }
-    }
-
-    /// Drives the walk one request at a time. `call` gives a source's reply, if it has one.
-    pub fn run(&mut self, mut call: impl FnMut(NodeId, &Request) -> Option<Reply>) -> Verdict {
-        self.drive(|jobs| {
-            for job in jobs {
-                job.work();
-                for source in job.sources() {
-                    let mut partial = 0;
-                    while !job.is_done() && partial < MAX_PARTIAL_REPLIES {
-                        let Some(reply) = call(source, &job.request(source)) else { break };
-                        let bytes = reply.pages.iter().map(|page| page.bytes.len()).sum();
-                        match job.accept(source, &reply, bytes) {
-                            Progress::Full | Progress::Padded => {}
-                            Progress::Partial => partial += 1,
-                            Progress::None => break,
-                        }
-                    }
-                }
-                if !job.is_done() {
-                    job.give_up("neither it nor its witnesses served its log".to_owned());
-                }
-            }
-        })
     }
 
     /// All that it takes to repeat this walk offline.

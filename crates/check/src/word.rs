@@ -7,7 +7,7 @@
 
 use foldhash::HashMap;
 use inquest_log::{Head, Message, PageRef, Read, Unread};
-use inquest_roster::{Hash, Position, Signed, Signer, Statement};
+use inquest_roster::{Hash, Position, Signed, Statement};
 use inquest_rules::Pattern;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -46,18 +46,6 @@ pub trait Hearsay: Sync {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark>;
 }
 
-/// The owner's side: reads remarks from a view whose pages are not sent.
-pub(crate) struct Speaker<'a> {
-    view: View<'a>,
-    said: Mutex<Said>,
-}
-
-#[derive(Default)]
-struct Said {
-    remarks: Vec<(Topic, Remark)>,
-    index: HashMap<Topic, usize>,
-}
-
 /// The asker's side. A topic has one remark for a whole walk, so that repeating the walk offline,
 /// with every word known from the start, gives the same answer.
 #[derive(Default)]
@@ -72,7 +60,7 @@ pub(crate) struct Listener {
 }
 
 impl Topic {
-    fn read(&self, view: &View) -> Read<Remark> {
+    pub(crate) fn read(&self, view: &View) -> Read<Remark> {
         Ok(match self {
             Self::Beliefs { pattern, before } => {
                 let live = view.live(pattern, *before)?;
@@ -90,35 +78,6 @@ impl View<'_> {
             Some(hearsay) => hearsay.remark(topic, &|topic| topic.read(self)),
             None => topic.read(self),
         }
-    }
-}
-
-impl<'a> Speaker<'a> {
-    pub fn new(view: View<'a>) -> Self {
-        Self { view, said: Mutex::default() }
-    }
-
-    /// The first `limit` remarks, if there are any.
-    pub fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Word>> {
-        let mut remarks = std::mem::take(&mut self.said.lock().remarks);
-        remarks.truncate(limit);
-        (!remarks.is_empty()).then(|| signer.sign(Word { root: self.view.head.body.root, remarks }))
-    }
-}
-
-impl Hearsay for Speaker<'_> {
-    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
-        if let Said { remarks, index } = &*self.said.lock()
-            && let Some(&known) = index.get(&topic)
-        {
-            return Ok(remarks[known].1.clone());
-        }
-        // The asker must see for itself why a lookup fails.
-        let Ok(remark) = topic.read(&self.view) else { return prove(&topic) };
-        let Said { remarks, index } = &mut *self.said.lock();
-        index.insert(topic.clone(), remarks.len());
-        remarks.push((topic, remark.clone()));
-        Ok(remark)
     }
 }
 
