@@ -43,6 +43,22 @@ quorum of version 0. They could seal any table at any height, and notaries, node
 | **Only its holder can sign for a roster key** | ZIP 215 | **Fixed.** A key of small order, such as all zeros, was admitted, and anyone can sign for it |
 | **A key that was rotated out can add nothing to a log** | `copies/recovery.rs` | **Fixed** once a head under the new key is sealed. A witness with the old key could hand a starting node a forged tail |
 
+## vrf-rfc9381 0.0.7
+
+It has one author, and its README says that it is unaudited. The version is pinned, and we read all that we use of it:
+`ec/edwards25519.rs` and `ec/util.rs`, about 500 lines over curve25519-dalek.
+
+| assumption | checked in | result |
+|---|---|---|
+| A key gives one output for an input, even if a liar made the key | `from_bytes` refuses small order; `proof_to_hash` clears the cofactor; the challenge covers the key | Holds |
+| A proof has one encoding | `decode_pi` reduces `s`, which RFC 9381 refuses | False, and not relied on. The lot is a hash of the output |
+| No proof or key causes a panic | `decode_pi` checks the length before it slices; hashing to the curve ends in an error | Holds. A test cuts and changes a proof at every byte |
+| One key can serve for lots and for signatures | `generate_nonce` is Ed25519's nonce for a message of 32 bytes, and a shared nonce would give the key away | Holds only because a node signs nothing so short: statements add to the cluster's hash, and TLS starts with 64 spaces. Keep it so |
+| It does not weaken our signatures | it turns on dalek's `legacy_compatibility`, which only exports `Scalar::from_bits` | Holds |
+| **A liar cannot make a key to suit the input** | `seal/src/lot.rs` | **Fixed.** The input was the roster, which a node that joins or rotates can foresee. About 8,000 keys would find three lying successors. Now it is the root's signature of that roster |
+
+It brings in `ff` and `group`, which are traits that we do not call. Nothing else has been added to the lock file.
+
 ## zstd 0.13 and postcard 1.2
 
 | assumption | checked in | result |

@@ -146,6 +146,11 @@ impl Rosters {
         self.versions.get(version as usize).map(|version| &version.roster)
     }
 
+    /// The root's signature of a version. Nobody else can foresee it, or make a second one.
+    pub fn signature(&self, version: u32) -> Option<&Signature> {
+        self.versions.get(version as usize).map(|version| &version.signature)
+    }
+
     pub fn versions(&self) -> impl Iterator<Item = &Roster> {
         self.versions.iter().map(|version| &version.roster)
     }
