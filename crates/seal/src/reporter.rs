@@ -1,6 +1,6 @@
 //! The part of sealing that every node runs: it reports its head, and learns what is sealed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal};
@@ -13,7 +13,7 @@ use crate::pace::Pace;
 use crate::{Holding, Message, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
-/// while, so that one of them is correct, and then settles on a new pair.
+/// while, so that one of them is correct, and then settles on a pair of them that has answered.
 pub struct Reporter {
     signer: Signer,
     rosters: Rosters,
@@ -21,6 +21,8 @@ pub struct Reporter {
     /// The notaries that get the reports, and when to cut them down to a pair.
     carriers: Vec<NodeId>,
     settle_at: Time,
+    /// The carriers that have answered since they were drawn.
+    heard: BTreeSet<NodeId>,
     /// The notaries that are asked for excerpts.
     informants: Vec<NodeId>,
     /// The height of the latest certified excerpt, and this node's row there.
@@ -69,6 +71,7 @@ impl Reporter {
             rosters,
             carriers: Vec::new(),
             settle_at: Time(0),
+            heard: BTreeSet::new(),
             informants: Vec::new(),
             height: 0,
             row: None,
@@ -123,6 +126,7 @@ impl Reporter {
         message: Message,
         out: &mut Vec<ReporterOutput>,
     ) {
+        self.heard.extend(self.carriers.iter().filter(|&&carrier| carrier == from));
         match message {
             Message::Row(excerpt) if self.informants.contains(&from) => {
                 self.excerpt(now, from, &excerpt, out)
@@ -187,6 +191,8 @@ impl Reporter {
         if self.carriers.len() < PAIR {
             self.carriers = self.draw(PAIR);
         } else if self.settle_at <= now {
+            // In the order of the draw, so that a liar gains nothing by answering first.
+            self.carriers.sort_by_key(|carrier| !self.heard.contains(carrier));
             self.carriers.truncate(PAIR);
         }
         let Some(report) = &self.newest else { return };
@@ -235,7 +241,9 @@ impl Reporter {
         self.informants = vec![from];
         if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {
             (self.carriers, self.settle_at) = (self.draw(MANY), now.plus_ms(SETTLE_MS));
-            (self.informants, self.anxious) = (self.draw(INFORMANTS), true);
+            self.informants = self.carriers.iter().copied().take(INFORMANTS).collect();
+            self.anxious = true;
+            self.heard.clear();
             self.unsealed.clear();
             self.send_at = Some(now);
         }

@@ -93,6 +93,19 @@ fn a_node_whose_notaries_both_lie_is_soon_sealed_through_others() {
     assert!((3_000..6_000).contains(&worst_ms), "{worst_ms}");
 }
 
+/// In these runs a node used to settle on the liar and the dead notary, 20 s after the trouble.
+#[test]
+fn a_node_settles_on_notaries_that_answer() {
+    for (lie, seed) in [(Lie::LeavesOutHeads, 4), (Lie::HoldsBack, 20), (Lie::Silent, 26)] {
+        let mut fleet = Fleet::healthy(20, seed);
+        let (liar, dead) = (fleet.leader(), other_notary(&fleet));
+        fleet.machine(liar).lie = Some(lie);
+        fleet.machine(dead).crash();
+        fleet.run(20_000);
+        assert!(fleet.run(10_000) < 2_500, "{lie:?}");
+    }
+}
+
 #[test]
 fn the_leader_shows_a_double_vote() {
     let mut fleet = Fleet::healthy(20, 1);
@@ -139,12 +152,16 @@ fn the_horizon_stands_without_a_quorum_and_returns_with_one() {
             fleet.machine(notary).side = 1;
         }
         fleet.run(1_000);
-        let height = fleet.promises.height();
+        let before = fleet.promises.latest().clone();
         fleet.run(60_000);
-        assert_eq!(fleet.promises.height(), height);
+        assert_eq!(fleet.promises.height(), before.header.height);
         fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
         fleet.run_until(5_000, Fleet::is_healthy);
-        assert!(fleet.promises.latest().table.rows().all(|row| row.late.is_empty()));
+        // None of the outage is late. A node's very first head can be a little behind the horizon.
+        for (old, new) in before.table.rows().zip(fleet.promises.latest().table.rows()) {
+            let passed = (old.head.body.closed, before.header.horizon);
+            assert_eq!(new.late, Vec::from_iter(Some(passed).filter(|(from, to)| from < to)));
+        }
     }
 }
 
