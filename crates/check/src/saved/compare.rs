@@ -1,6 +1,10 @@
 //! What a file says, beside what its proof gives. Facts must agree. Sentences may be another
 //! version's, so they only show where a file that is not intact was changed.
 
+use std::mem::take;
+
+use rayon::prelude::*;
+
 use super::Rejected;
 use crate::Answer;
 use crate::answer::Accusation;
@@ -20,17 +24,17 @@ pub enum Match {
 type Part = (&'static str, &'static str);
 
 pub(super) fn answers(
-    saved: Answer,
-    proven: &Answer,
+    mut saved: Answer,
+    proven: &mut Answer,
     is_intact: bool,
     is_older: bool,
 ) -> Result<Match, Rejected> {
-    let Some((_, in_words)) = difference(&saved, proven) else {
+    let Some((_, in_words)) = difference(&mut saved, proven) else {
         // Freeing a large answer takes a while, and nobody need wait for that.
         rayon::spawn(move || drop(saved));
         return Ok(Match::Exact);
     };
-    match difference(&facts(saved), &facts(proven.clone())) {
+    match difference(&mut facts(saved), &mut facts(proven.clone())) {
         None if is_intact => Ok(Match::Reworded),
         None => Err(Rejected::Differs(in_words)),
         Some((part, _)) if is_intact && is_older => Ok(Match::Revised(part)),
@@ -52,21 +56,22 @@ pub(super) fn faults(
     }
 }
 
-fn difference(saved: &Answer, proven: &Answer) -> Option<Part> {
-    if saved == proven {
-        None
-    } else if saved.question != proven.question {
+fn difference(saved: &mut Answer, proven: &mut Answer) -> Option<Part> {
+    if saved.question != proven.question {
         Some(("question", "the proof is for another question"))
     } else if saved.vertices.len() != proven.vertices.len() {
         Some(("vertices", "a vertex was removed or added"))
-    } else if saved.vertices != proven.vertices {
+    } else if saved.vertices.par_iter().zip(&proven.vertices).any(|(one, other)| one != other) {
         Some(("vertices", "a vertex was changed"))
     } else if saved.missing != proven.missing {
         Some(("gaps", "a gap was removed or changed"))
     } else if saved.faults != proven.faults {
         Some(("faults", "a fault was removed or changed"))
     } else {
-        Some(("summary", "its summary was changed"))
+        let vertices = (take(&mut saved.vertices), take(&mut proven.vertices));
+        let differs = saved != proven;
+        (saved.vertices, proven.vertices) = vertices;
+        differs.then_some(("summary", "its summary was changed"))
     }
 }
 

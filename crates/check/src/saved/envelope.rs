@@ -7,6 +7,7 @@ use std::ops::Deref;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_roster::{Amendment, Hash, Rosters, decode, encode};
+use memchr::{memchr2, memmem};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -80,10 +81,37 @@ impl<'a> Envelope<'a> {
         if json.is_empty() {
             return Err(Rejected::Empty);
         }
-        match parse(json)? {
+        match Self::from_tail(json).map_or_else(|| parse(json), Ok)? {
             file @ Self { version: ANSWER_VERSION, .. } => Ok(Self { json, ..file }),
             Self { version, .. } => Err(Rejected::Version(version)),
         }
+    }
+
+    /// For an answer in Inquest's own layout, so that its walk need not wait for a pass over the
+    /// vertices. The rest of the file is parsed beside the walk.
+    fn from_tail(json: &'a [u8]) -> Option<Self> {
+        let start = format!(r#"{{"version":{ANSWER_VERSION}"#);
+        let rest = json.strip_prefix(start.as_bytes()).filter(|rest| rest.starts_with(b","))?;
+        let (tail, name) = (&rest[memmem::find(rest, br#","checker":"#)?..], field("proof"));
+        let (before, proof) = tail.split_at(memmem::find(tail, name.as_bytes())?);
+        let proof = &proof[name.len()..];
+        let (proof, after) = proof.split_at(memchr2(b'"', b'\\', proof)?);
+        let small = [start.as_bytes(), before, after.strip_prefix(b"\"")?].concat();
+        let proof = Some(Text(str::from_utf8(proof).ok()?.into()));
+        let Envelope {
+            version, checker, rosters, signed_by, signature, evidence, checksum, ..
+        } = parse(&small).ok()?;
+        Some(Self {
+            json,
+            version,
+            checker,
+            rosters,
+            proof,
+            signed_by,
+            signature,
+            evidence,
+            checksum,
+        })
     }
 
     /// `trusted`, with the file's later roster versions if the root key signed them.

@@ -177,7 +177,7 @@ fn check_answer(file: &Envelope, trusted: &Cluster) -> Result<Checked, Rejected>
     let (saved, (mut proven, has_former_notaries)) = (saved?, proven?);
     // What the walk cost is the asker's own word.
     (proven.stats.bytes, proven.stats.round_trips) = (saved.stats.bytes, saved.stats.round_trips);
-    let matches = compare::answers(saved, &proven, saver.is_some(), file.checker < CHECKER)?;
+    let matches = compare::answers(saved, &mut proven, saver.is_some(), file.checker < CHECKER)?;
     let saved_by = saver.ok_or(Rejected::Signature)?;
     let content = Content::Answer { answer: Box::new(proven), saved_by, has_former_notaries };
     Ok(Checked { content, rosters, matches })
