@@ -8,6 +8,7 @@ The machine was shared, with a load of 55 to 120 on 32 cores, so these are rough
 |---|---|---|---|
 | Parsing the answer and hashing it | not timed | 0 | It runs beside the walk, and the hash is of the file's own bytes. |
 | Reading the file | 41 to 46 | 22 to 36 | One copy fewer. |
+| Finding the proof in the JSON | 14 to 22 | 4 to 5 | It is taken from the end of the file. |
 | Decoding the proof | 12 to 14 | 5 to 6 | Base64 in pieces; each log is decompressed by the job that reads it. |
 | Handing out tasks | 15 to 19 | 11 to 12 | A job picks its new tasks on its own thread. |
 | The verdict's join | 108 to 117 | 53 to 68 | A wide level is expanded in runs. The figure includes this thread's share of them. |
@@ -21,5 +22,4 @@ The join waits for memory: findings are made on other cores, and each is behind 
   doubled. Nodes share the allocator's setting, so they stay off.
 - Small inline lists of edges gave no gain that I could measure.
 
-What is left on one thread is reading the file, a first pass over its JSON to find the proof, and about 40 ms of page
-faults and table inserts as the graph grows.
+What is left on one thread is reading the file, and about 40 ms of page faults and table inserts as the graph grows.

@@ -44,3 +44,9 @@ What still breaks an old file is a change to the encoding of a proof or of pages
 One accusation can still cost the 1,048,576 lookups of one step. A lower cap would let a liar hide in a large step, which a
 question doubts but nobody could then prove. So the cap is on the rate. A peer's debt was cut off at 4 s, which let a
 one-second accusation take a quarter of the gossip thread. It is now a thousandth, for any piece that proves nothing new.
+
+## The size of the checker
+
+`crates/check` is 7,500 lines, and only 350 of them decide nothing. Moving those to another crate would make a job's pages
+and findings public, so that code outside could make up a finding. They have files of their own instead. A search for
+repeated code and for unused public functions found nothing to remove. docs/checker.md has a reading order.
