@@ -6,7 +6,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use inquest_check::Cluster;
 use inquest_net::{Change, Refusal, Status};
-use inquest_proto::{self as proto, Author, MAX_WRITE_TUPLES, Outcome, Phase, Role, Write};
+use inquest_proto::{self as proto, Author, MAX_WRITE_TUPLES, Outcome, Phase, Write};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 use parking_lot::Mutex;
@@ -87,7 +87,7 @@ impl App {
                 state.waiters.insert(id, Waiter { logged: Some(logged.0), confirmed: confirmed.0 });
                 state.queue.push_back((Write { id, tuples, author, urgent }, room));
                 drop(state);
-                self.0.inboxes.machine(Role::Owner).rouse();
+                self.0.inboxes.nudge(urgent);
             }
         }
         ticket

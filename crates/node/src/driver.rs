@@ -3,16 +3,21 @@
 //! Between nodes, a message is one byte with a bit for each machine that takes it, and then its
 //! encoding. So the network thread routes messages without decoding them.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use bytes::Bytes;
 use inquest_net::Lane;
-use inquest_proto::{Input, Machine, Message, Output, Role};
-use inquest_roster::NodeId;
+use inquest_proto::{Input, Machine, Message, NEVER, Output, Role};
+use inquest_roster::{NodeId, Time};
 
 use crate::gossip::Chore;
 use crate::hub::Hub;
 
 /// The longest that a stream of inputs keeps a machine from its outputs and its timer.
-const ROUND_MS: u64 = 5;
+const STRETCH_MS: u64 = 5;
+/// A busy owner takes links' messages and writes only this often, since each waking finds its caches
+/// cold. The last round comes just before the tick, so the two waits together stay within a tick.
+const ROUND_MS: u64 = 25;
 
 pub(crate) enum Job {
     Message { from: NodeId, framed: Bytes },
@@ -21,13 +26,18 @@ pub(crate) enum Job {
 
 /// Returns when the node stops.
 pub(crate) fn drive(hub: &Hub, role: Role, machine: Box<dyn Machine>) {
-    let mut driver = Driver { hub, role, machine, outputs: Vec::new(), writes_first: false };
-    let inbox = hub.inboxes.machine(role);
-    while inbox.wait(hub.clock.instant(driver.machine.next_deadline())) {
-        driver.take_inputs();
+    let mut driver = Driver { hub, role, machine, outputs: Vec::new(), turn: 0, in_round: true };
+    let (inbox, mut next_round) = (hub.inboxes.machine(role), NEVER);
+    while inbox.wait(hub.clock.instant(driver.machine.next_deadline().min(next_round))) {
+        if role == Role::Owner {
+            let now = hub.clock.now().steady;
+            let due = now >= next_round.min(driver.machine.next_tick());
+            driver.in_round = due || !hub.inboxes.dozing.load(SeqCst);
+        }
+        let is_done = driver.take_inputs();
         driver.take_timer();
-        if driver.takes_writes() && hub.writes.any_queued() {
-            inbox.rouse();
+        if role == Role::Owner && driver.in_round {
+            next_round = driver.doze(is_done);
         }
     }
 }
@@ -37,13 +47,18 @@ struct Driver<'a> {
     role: Role,
     machine: Box<dyn Machine>,
     outputs: Vec<Output>,
-    writes_first: bool,
+    turn: usize,
+    /// Whether links and writes are being taken.
+    in_round: bool,
 }
 
 impl Driver<'_> {
-    fn take_inputs(&mut self) {
+    /// Whether it took all that there was.
+    fn take_inputs(&mut self) -> bool {
         let mut now = self.hub.clock.now();
-        let until = now.steady.plus_ms(ROUND_MS);
+        // What has waited for a round must not miss the tick as well.
+        let dozed = self.role == Role::Owner && self.hub.inboxes.dozing.load(SeqCst);
+        let until = now.steady.plus_ms(if dozed { ROUND_MS } else { STRETCH_MS });
         while let Some(job) = self.next_job() {
             if let Some(input) = job.into_input(self.role) {
                 self.machine.handle(now, input, &mut self.outputs);
@@ -54,6 +69,21 @@ impl Driver<'_> {
             }
         }
         dispatch(self.hub, &mut self.outputs);
+        now.steady < until
+    }
+
+    /// Ends a round of the owner, and says when the next is due if nothing calls for it before.
+    fn doze(&self, is_done: bool) -> Time {
+        let (inboxes, now) = (&self.hub.inboxes, self.hub.clock.now().steady);
+        let round = round_after(now, self.machine.next_tick()).filter(|_| is_done);
+        inboxes.dozing.store(round.is_some(), SeqCst);
+        if let Some(round) = round {
+            return round;
+        }
+        if !inboxes.links.is_empty() || self.machine.has_room() && self.hub.writes.any_queued() {
+            inboxes.nudge(true);
+        }
+        NEVER
     }
 
     fn take_timer(&mut self) {
@@ -64,19 +94,27 @@ impl Driver<'_> {
         }
     }
 
-    /// Peers and the application alternate, so that neither can starve the other.
+    /// Peers and the application take turns, so that neither can starve the other.
     fn next_job(&mut self) -> Option<Job> {
-        self.writes_first = !self.writes_first;
-        let queued = || self.hub.inboxes.machine(self.role).pop();
-        let write = || {
-            Some(Job::Input(Input::Write(self.takes_writes().then(|| self.hub.writes.next())??)))
-        };
-        if self.writes_first { write().or_else(queued) } else { queued().or_else(write) }
+        let Hub { inboxes, writes, .. } = self.hub;
+        let sources = if self.role == Role::Owner && self.in_round { 3 } else { 1 };
+        (0..sources).find_map(|_| {
+            self.turn = (self.turn + 1) % sources;
+            match self.turn {
+                0 => inboxes.machine(self.role).pop(),
+                1 => inboxes.links.pop(),
+                _ => {
+                    Some(Job::Input(Input::Write(self.machine.has_room().then(|| writes.next())??)))
+                }
+            }
+        })
     }
+}
 
-    fn takes_writes(&self) -> bool {
-        self.role == Role::Owner && self.machine.has_room()
-    }
+/// None if a tick may come at once, as on an idle node.
+fn round_after(now: Time, tick: Time) -> Option<Time> {
+    let left_ms = tick.ms_since(now).checked_sub(1)?;
+    Some(tick.minus_ms(left_ms - left_ms % ROUND_MS))
 }
 
 /// The machines that a framed message says it is for.
@@ -147,4 +185,16 @@ fn framed(message: &Message) -> Bytes {
     let mut framed = Vec::with_capacity(1024);
     framed.push(message.roles().iter().fold(0, |bits, &role| bits | 1 << role as u8));
     postcard::to_io(message, framed).expect("our types always serialize").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_end_at_the_tick_and_an_idle_node_has_none() {
+        let rounds =
+            [950, 974, 975, 999, 1_000, 1_200].map(|now| round_after(Time(now), Time(1_000)));
+        assert_eq!(rounds.map(|it| it.map_or(0, |it| it.0)), [975, 975, 1_000, 1_000, 0, 0]);
+    }
 }

@@ -1,7 +1,8 @@
 //! What a node's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,6 +20,9 @@ use crate::faults::Faults;
 use crate::gossip::Chore;
 use crate::queue::FairQueue;
 use crate::subscription::Subscribers;
+
+/// The sender of such a batch may soon be waiting for its acknowledgement.
+const LARGE_BATCH_BYTES: usize = 32 << 10;
 
 pub(crate) struct Hub {
     pub me: NodeId,
@@ -56,6 +60,10 @@ pub struct Burden {
 #[derive(Default)]
 pub(crate) struct Inboxes {
     machines: [FairQueue<Job>; Role::ALL.len()],
+    /// Links' messages for the owner, which takes them in rounds while it is busy.
+    pub links: FairQueue<Job>,
+    /// Whether the owner will wake soon by itself.
+    pub dozing: AtomicBool,
     pub calls: FairQueue<Call>,
     /// The calls that said that they can wait.
     pub patient_calls: FairQueue<Call>,
@@ -135,6 +143,16 @@ impl Inboxes {
     pub fn machine(&self, role: Role) -> &FairQueue<Job> {
         &self.machines[role as usize]
     }
+
+    /// Has the owner look at its links and writes: at once, or else in its next round.
+    pub fn nudge(&self, urgent: bool) {
+        if urgent {
+            self.dozing.store(false, SeqCst);
+        }
+        if !self.dozing.load(SeqCst) {
+            self.machine(Role::Owner).rouse();
+        }
+    }
 }
 
 impl Handler for Inboxes {
@@ -144,6 +162,11 @@ impl Handler for Inboxes {
         let (sender, length) = (u64::from(from.0) << 8 | lane as u64, message.len());
         if lane == Lane::Gossip {
             return self.gossip.push(sender, length, Chore::Heard(from, message)).is_ok();
+        }
+        if lane == Lane::Quick {
+            let fitted = self.links.push(sender, length, Job::Message { from, framed: message });
+            self.nudge(length >= LARGE_BATCH_BYTES);
+            return fitted.is_ok();
         }
         driver::addressees(&message).fold(true, |fitted, role| {
             let job = Job::Message { from, framed: message.clone() };

@@ -59,6 +59,10 @@ impl<T> FairQueue<T> {
         self.append(self.state.lock(), u64::MAX, 0, item);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().turns.is_empty()
+    }
+
     pub fn pop(&self) -> Option<T> {
         let state = &mut *self.state.lock();
         let sender = state.turns.pop_front()?;

@@ -27,6 +27,11 @@ pub trait Machine: Send {
     fn has_room(&self) -> bool {
         true
     }
+
+    /// No ordinary tick comes before this, so a driver may take links' messages and writes in rounds.
+    fn next_tick(&self) -> Time {
+        Time(0)
+    }
 }
 
 /// Which of a node's machines something is for.

@@ -120,4 +120,8 @@ impl<M: Machine> Machine for Conducted<M> {
     fn has_room(&self) -> bool {
         self.machine.has_room()
     }
+
+    fn next_tick(&self) -> Time {
+        self.machine.next_tick()
+    }
 }

@@ -82,6 +82,10 @@ impl Machine for Owner {
         stage.min(self.reporter.next_deadline().unwrap_or(NEVER))
     }
 
+    fn next_tick(&self) -> Time {
+        if let Stage::Writing(life) = &self.stage { life.recorder.next_tick() } else { Time(0) }
+    }
+
     fn has_room(&self) -> bool {
         matches!(&self.stage, Stage::Writing(life) if life.phase() == Phase::Recording && life.recorder.has_room())
     }

@@ -157,7 +157,12 @@ impl Recorder {
             return Time(0);
         }
         let close = self.next_poll.unwrap_or(self.next_close);
-        close.min(self.wanted.max(self.pace.ready_at(self.timing().tick_ms)))
+        close.min(self.wanted.max(self.next_tick()))
+    }
+
+    /// When the pace next allows a tick.
+    pub fn next_tick(&self) -> Time {
+        self.pace.ready_at(self.timing().tick_ms)
     }
 
     /// After an error nothing more may be signed in this incarnation: drop the recorder.
