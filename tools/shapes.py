@@ -8,7 +8,7 @@ hub          one node with SIZE peers (600), under the standard load
 coordinator  one job of 20 tasks for each of SIZE workers (256)
 flap         the link that carries SIZE prefixes (1,000,000) flaps; then its node restarts
 most         one node with SIZE peers (16) is given all that it will take
-overload     8 nodes at 20,000 events a second, then at SIZE (1,000,000), then at 20,000 again
+overload     12 nodes on 3 cores are asked for SIZE events a second (60,000) for 50 s, then 20,000
 """
 
 import json
@@ -195,12 +195,26 @@ def most(cluster, peers=16):
     cluster.measure("most", ["r-0"], churn)
 
 
-def overload(cluster, rate=1_000_000):
-    cluster.run("lab", "up", "--nodes", 8, "--rate", 20_000, "--prefixes", 10_000)
-    time.sleep(15)
-    for label, asked in [("overload", rate), ("recovering", 20_000), ("after", 20_000)]:
-        cluster.run("lab", "rate", asked)
-        cluster.measure(label, list(cluster.events()), lambda: time.sleep(20))
+def overload(cluster, rate=60_000):
+    # The nodes inherit these cores, of which the standard load takes about two thirds.
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:3])
+    cluster.run("lab", "up", "--nodes", 12, "--rate", 20_000, "--prefixes", 10_000)
+    os.sched_setaffinity(0, cores)
+    time.sleep(20)
+    cluster.run("lab", "rate", rate)
+    cluster.measure("overload", list(cluster.events()), lambda: time.sleep(50))
+    cluster.run("lab", "rate", 20_000)
+    started = time.time()
+    while cluster.status()["overdue"] and time.time() < started + 300:
+        time.sleep(0.5)
+    report("sealed again", after_s=time.time() - started)
+    for _ in range(8):
+        figures = json.loads(cluster.run("--json", "lab", "bench", "record", "--seconds", 2))
+        names = ["events_per_node_s", "unreplayed_blocks_mean", "node_memory_mean_mb"]
+        report("replays", after_s=time.time() - started, **{name: figures[name] for name in names})
+        if figures["unreplayed_blocks_mean"] < 3:
+            break
 
 
 def main():
