@@ -114,8 +114,7 @@ impl Driver<'_> {
 /// None if a tick may come at once, as on an idle node.
 fn round_after(now: Time, tick: Time) -> Option<Time> {
     let left_ms = tick.ms_since(now).checked_sub(1)?;
-    static R: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("ROUND").map_or(25, |it| it.parse().unwrap()));
-    Some(tick.minus_ms(left_ms - left_ms.checked_rem(*R)?))
+    Some(tick.minus_ms(left_ms - left_ms % ROUND_MS))
 }
 
 /// The machines that a framed message says it is for.
