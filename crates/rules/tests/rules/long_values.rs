@@ -56,6 +56,33 @@ fn engines_hold_what_their_logs_say_through_churn_and_upgrades() {
     }
 }
 
+#[test]
+fn two_copies_of_a_long_path_are_one_value() {
+    let tables = "input a(k: int -> p: path). input b(k: int -> p: path). derived both(k: int).
+        derived longer(k: int -> p: path). rule extend: longer(K, [me] + P) :- a(K, P).";
+    let joining = format!("{tables} rule join: both(K) :- a(K, P), b(K, P).");
+    let mut network = Network::new(tables, 5);
+    let put = |network: &mut Network, key: u64| {
+        let before = network.nodes[0].log.len();
+        for table in ["a", "b"] {
+            network.put(0, &format!("{table}({key}, [r-1, r-2, r-3, r-4])"));
+        }
+        network.nodes[0].log.len() - before
+    };
+    put(&mut network, 0);
+    assert_eq!((put(&mut network, 1), put(&mut network, 1)), (3, 0), "a repeat changes nothing");
+    for (rules, events) in [(tables, 0), (&joining, 2)] {
+        put(&mut network, 0);
+        network.drop(0, "b(1)");
+        put(&mut network, 1);
+        let (program, node) = (Arc::new(Program::parse(rules).unwrap()), &mut network.nodes[0]);
+        let upgrade = node.marker();
+        assert_eq!(node.step(|it, at, out| it.upgrade(at, program, upgrade, out)).len(), events);
+    }
+    put(&mut network, 2);
+    assert_eq!(network.get(0, "both(_)"), ["both(0)", "both(1)", "both(2)"]);
+}
+
 fn change(network: &mut Network, round: usize, rng: &mut ChaCha8Rng) {
     let (node, present) = (rng.random_range(0..NODES), rng.random_bool(0.75));
     let prefix = format!("2001:db8:0:{}::/64", rng.random_range(0..6));

@@ -9,3 +9,4 @@ mod long_values;
 mod model;
 mod network;
 mod routing;
+mod triggers;

@@ -1,0 +1,34 @@
+//! Which of several changes a record blames.
+
+use inquest_roster::NodeId;
+
+use crate::network::Network;
+
+#[test]
+fn a_reset_that_takes_two_causes_blames_the_first() {
+    let rules = "input to(peer: node). message m(peer: node). message n(peer: node).
+        derived both(peer: node). rule a: m(P) :- to(P). rule b: n(P) :- to(P).
+        rule c: both(P) :- m(P), n(P).";
+    let mut network = Network::new(rules, 2);
+    network.put(1, "to(r-0)");
+    network.settle();
+    let reset = network.nodes[0].marker();
+    network.nodes[0].step(|engine, at, out| engine.reset(at, NodeId(1), reset, out));
+    let cause = &network.last(0, "both(r-1)").cause;
+    assert!(matches!(cause, inquest_rules::Cause::Rule { trigger, .. } if *trigger == reset + 1));
+}
+
+#[test]
+fn a_withdrawal_blames_the_end_of_what_was_sent_and_not_of_what_came_and_went() {
+    let rules = "input to(peer: node). input have(v: int). message offer(peer: node -> v: int).
+        rule r: offer(P, V) :- to(P), have(V).";
+    let mut network = Network::new(rules, 2);
+    network.put(0, "to(r-1)");
+    network.put(0, "have(1)");
+    network.settle();
+    network.drop(0, "have(1)");
+    network.put(0, "have(2)");
+    network.drop(0, "have(2)");
+    network.settle();
+    assert_eq!(network.root_cause(1, "offer(r-0)"), "r-0 dropped have(1)");
+}
