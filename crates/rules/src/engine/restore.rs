@@ -82,6 +82,8 @@ impl Engine {
         out: &mut Vec<Event>,
     ) {
         self.restore_program(program);
+        // What keys hold may not even fit the heads of the rules that now have those numbers.
+        self.marks.iter_mut().for_each(|marks| marks.is_stale = true);
         let mut step = self.step(at, out);
         let (program, mut marker) = (step.program, step.marker());
         for rows in marker.machine.store.spaces().filter(|rows| rows.space.len() > 0) {
