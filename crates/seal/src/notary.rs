@@ -128,7 +128,9 @@ impl Notary {
 
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message, out: &mut NotaryOutput) {
         self.now = now;
-        if self.allowance.spend(from, cost(&message), now.steady) {
+        // Even a shunned node's head is taken, because the horizon waits for it.
+        let reports = matches!(message, Message::Report(_));
+        if reports || self.allowance.spend(from, cost(&message), now.steady) {
             self.dispatch(from, message);
         }
         self.tick(now, out);
