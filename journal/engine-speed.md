@@ -3,7 +3,7 @@
 A node runs four engines, its own and one for each log that it witnesses, of about 170,000 keys each.
 The whole node may spend 2.5 µs an event and 150 MB, so whatever the engine costs counts four times.
 
-Figures are from `cargo bench -p inquest-rules`, as medians of three. The three versions ran side by
+The first figures are from `cargo bench -p inquest-rules`, as medians of three. The three versions ran side by
 side on a shared 32-core Xeon at a load average of 50 to 100, and single runs differed by 10 to 50%.
 Bytes are those allocated for a key, spare capacity included.
 
@@ -41,10 +41,55 @@ flush. A better route was derived twice, the second time among all its rivals. T
 now carries what it saw, and the engine uses that where it must be the result. The same commit skips
 the search for ending derivations when the held record does not cite the old tuple.
 
+## Words, shared buckets and a nursery
+
+With those changes and [prefetching](recording-cost.md), four engines still took 5.7 µs of a node's
+14.5 µs an event. The benchmark did not show why, because one engine alone stays in the cache. So I
+added `fleet`, in which 48 engines take turns under the standard load (`e8f6c79`). Callgrind counted
+5,966 instructions for a routing event there: the cost was not mostly cache misses, as we had thought.
+The solver parsed and copied bytes for every column of every row that it passed over.
+
+I kept the algorithm and replaced everything under it, in three steps. Each step
+ran beside the old engine on a shared Xeon at a load average of 50 to 70, once.
+
+| step | `fleet-routes`, ns, against the old | what the profile then showed |
+|---|---|---|
+| A value is one word, long ones are kept once, and plans are operations on registers (`fec8f54`) | 721 against 919 | A step about one prefix read three hash tables, each through three or four dependent loads. |
+| Tables that rules join on their whole keys share one bucket for each stem (`b4a4bac`) | 667 against 907 | 40% of the engine was finding and reading long paths. |
+| Paths start in a nursery, and are looked up only if they outlive it (`70aa34f`) | 988 against 1,377, on `fleet` | Flat. |
+
+My wrong guess was that paths repeat, since 10,000 prefixes have few origins. Settled paths do. But most
+events come from the chase after a withdrawal, whose paths have about 10 nodes, are new, and die within a
+second. Wider words would have held only the short ones, so I did not build them.
+
+The busy machine hid most of the gain, and I nearly doubted the design for it. On an idle 32-vCPU EPYC,
+`e8f6c79` and `70aa34f` took turns three times. These are medians:
+
+| | before | after |
+|---|---|---|
+| a node, `lab bench record --nodes 64 --seed 11`, µs an event | 14.5 (14.1 to 14.7) | 10.4 (10.3 to 10.8) |
+| of that, the four engines, by their share of `perf` samples | 5.7 | 2.7 |
+| memory of a mean node, MB | 122 | 129 |
+| `fleet`, ns | 997 | 479 |
+| `churn`; `hub` | 677; 782 | 301; 502 |
+| `flap` down; up; restoring its state without prefetching | 1,008; 1,047; 373 | 590; 545; 354 |
+| `fleet-jobs`; `jobs` | 728; 1,031 | 464; 683 |
+| bytes a key: `churn`; `hub`; `flap`; `jobs` | 60; 34; 77; 142 | 66; 56; 86; 94 |
+| instructions an event (callgrind, 200 prefixes): routes; jobs | 5,966; 5,076 | 2,422; 2,536 |
+
+I aimed for three times the speed and less memory, and got 2.1 times and a little more memory. A word is
+wider than a small cost or a distance between records. A node with a million prefixes took 1.76 GB
+against 1.47 after two flaps, in one pair of runs. I kept it, because CPU is much further from its target.
+
 ## What is left
 
-The churn profile is flat, with `memcmp` and `memmove` of short columns on top at 17%. Four engines at
-615 ns would use the whole CPU target; I have no figure from an idle machine. A tuple of more than 32
-bytes allocates, which is most job tuples. The flap spends 29% of its time in two hash lookups over
-tables far larger than the cache, and its 3 million events take about 5 s, close to the hold time of
-6 s. [Later work](recording-cost.md) added prefetching in batches, and inline copies of short columns.
+The four engines alone still exceed the target of 2.5 µs. About half of a routing event's instructions
+run plans and leave marks: a changed route tries every link twice, for the sends that end and for those
+that begin, and a withdrawal reads every rival. A separate lookup for tables with one row a key saved
+under 1% on jobs, and was dropped uncommitted.
+
+| not built | why |
+|---|---|
+| Evaluating sends only at the flush | The trigger would be wrong. Of two route changes in a tick, only one may have ended what a peer was sent. |
+| Positions packed into 48 bits | It saves an estimated 8% of a bucket, and a liar's log may have any position. |
+| Machine code made at run time | The workspace forbids unsafe code. |

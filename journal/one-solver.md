@@ -1,4 +1,4 @@
-# One solver, run in both directions
+# One set of plans, run in both directions
 
 A checker calls a node a liar when `evaluate` or `follows` disagrees with its log. Any difference
 between those and the engine would convict a correct node. So would an engine whose output depends on
@@ -17,6 +17,10 @@ Only the last was built; the others were dropped on reasoning.
 The price is reading all of a key's candidates when its best one goes. At a hub with 600 peers that
 came to 694 ns an event, against 615 ns with 8, because a candidate that is worse than the one held
 leaves no mark.
+
+The engine first ran the checker's own solver. That cost too much, so it now [compiles the same plans](engine-speed.md)
+to run on words, and the solver on bytes serves checkers alone. The two can now differ, and only the
+tests below say that they do not.
 
 ## Triggers
 
@@ -57,3 +61,14 @@ time, and each made it fail: trusting a mark after a later change, trusting one 
 treating every message as having one derivation, seeding a count from one side of a change, always
 blaming the last mark, keeping a stale list by peer, trusting a remembered missing task, and counting
 buckets as rows.
+
+When the engine moved to words, its events kept the same digest over the 7 million of the `fleet`
+benchmark. Half of the random programs now have ints that no word holds. Other tests compare every
+function on words with the same on bytes, and hold engines against their logs while long values are
+moved and forgotten. Of 15 deliberate faults in the new code, six passed at first, and each got a test.
+
+The 300 default programs, and 2,000, passed. Program 7,397 did not. A shortcut blamed a change that
+bore on a key without asking whether the held tuple fitted its rule's head, which after an upgrade it
+may not. A checker would have refused that correct node's trigger. The fault was in the main branch for
+44 minutes (fixed in `edbd47c`), so a change to the engine needs the long run before it lands. With the
+fix, 60,000 programs with 2.3 million derived events showed no difference.

@@ -1,7 +1,7 @@
 # What recording costs, and what we did about it
 
 The target is 2.5 µs of CPU an event. We began at 15, and this work barely moved that. It did cut memory by a third, and
-took snapshots out of ticks. The current figures are in [recording figures](../docs/recording-figures.md).
+took snapshots out of ticks. [A new engine](engine-speed.md) later took 4 µs off. The current figures are in [recording figures](../docs/recording-figures.md).
 
 Pairs below are clusters that ran at the same time with one seed, on a shared 32-core Xeon at a load average of 100 to 170.
 The same build measured from 10.1 to 11.8 µs within two minutes, so only a pair means anything. The machine has no
