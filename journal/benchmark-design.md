@@ -48,6 +48,10 @@ and excuse a real miss. Instead each node says what its engine holds, by a path 
 and a case is dropped only if the change did not happen and a liar or an outage is on the true or the real path. The
 verdicts did not change. With 22 liars among 150 nodes, 1.4% of the cases were dropped and none of 1,000 answers was wrong.
 
+That rule missed a case, which showed on 320 nodes as one or two routes in 2,000 that never agreed with the oracle. A liar
+that offers cost 0 can draw a node onto a path through its own neighbour. That neighbour is then offered nothing, and has no
+liar on either of its paths. So the nodes on the true path are now read as well.
+
 ## Large answers
 
 `wide` and `deep` are task graphs with pinned workers, so their size and shape can be set. I counted 10 vertices for a task
