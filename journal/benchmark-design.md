@@ -41,7 +41,7 @@ benchmark's own fault. It believed the oracle about what had happened, and the o
 | At least five answers about one flip, on 300 idle nodes. | A `false-input` liar originates the first four prefixes that it sees. With no load those are planted ones, and nodes near the liar never flip. No liar is on the oracle's path, so "no flip" was judged wrong. | 30 nodes with that one liar: 8 wrong of 300, with the same complaint. Four other kinds of liar gave none. The output of the original run is gone, so the match is by symptom. |
 | 4 of 12 answers in the fleet. | These were all four disappearances, and each answer said, complete, that the route never went. I had guessed a slow chase. But one `stale-belief` liar keeps a withdrawn route alive for good, and a `withhold-acks` liar for 18 s, against a window of 16 s. The fleet had six of each. | 12 nodes with a `stale-belief` liar: 3 wrong of 50, with the same complaint. It is now a test. |
 | About 10% in three fleet runs. | A node that missed the first poll counted as down, and a write to such a node could fail in silence. Its filter was never given, and the route did arrive. | The printed answers verify that no filter stood at that node. With 4 of 60 nodes away during the filters, 27% of the planted changes do not happen. |
-| 27 questions with no answer in 120 s, while the asker grew to 18 GB. | Not established. 27 is about the 31 questions that one prefix got, and 18 GB is about 27 walks over the whole fleet. A why-not is one if a filter is missing and the prefix has not spread. | Not reproduced, with nodes paused or killed during the planting. The asker has since been given a bound on memory. |
+| 27 questions with no answer in 120 s, while the asker grew to 18 GB. | Not established. 27 is about the 31 questions that one prefix got, and 18 GB is about 27 walks over the whole fleet. A why-not is one if a filter is missing and the prefix has not spread. | Not reproduced, with nodes paused or killed during the planting. The asker has since been given a bound on memory, and all 14,989 questions of the next fleet run were answered. It may also have been plain saturation: that run's median was 3.3 s, and a saturated asker has since kept some everyday questions for 66 s. |
 
 I could have excused "no change" wherever some liar might be to blame. That would count a trivial answer as a fast one,
 and excuse a real miss. Instead each node says what its engine holds, by a path that owes nothing to the log or the asker,

@@ -114,3 +114,35 @@ their links were reset, and each reset sent a whole table again. The fleet recor
 five minutes, at 97% CPU, until the load was stopped. Nothing was wrongly verified or accused, but most answers came late or
 with gaps. Of 1,135 confirmed writes across a power cut and a partition, 1,131 were read back. The other four were at a hub
 that was still not sealed when the rehearsal ended, so they are unchecked. The large run was therefore sized for about 50%.
+
+Before that, on machines that were already 87% busy, `everyday` took 163 ms at the median and 2.1 s at p99, and 426 ms and
+1.5 s at 20 ms round trips. It moved 1.3 MB for a median answer. That was the first sign that a fleet too large for the
+asker's cache pays for every log that it confronts.
+
+## The second run at 2,400 nodes
+
+It cost 423 core-hours on 1,498 cores, of which a sixth went on starting the machines. The first had cost 722. Causes were
+planted ahead with `--start`, so 20 benchmarks fitted into eleven minutes. The changes below all landed between the two
+runs, and were not measured apart at this size.
+
+| bottleneck in the first run | first | second | what changed |
+|---|---|---|---|
+| Every event went through four slow engines. | 16.6 to 18.1 µs | 9.6 to 11.4 µs, at the asked rate | The engine runs on words and compiled plans (`fec8f54`). |
+| Each cause sat in its own large page. | `wide` 37 MB, `deep` 254 MB | 17 MB, 51 MB | Pages of 64 entries (`2811bbc`), compressed together in a reply (`b3e11f4`). |
+| `absent` moved 90 KB a node. | 5.3 s, 224 MB | 1.4 s, 61 MB | The same, and a quiet absence is proven from whole blocks (`1233b9c`). |
+| Spares fetched whole logs. | 141 B an event, four full disks | 89 B, none | Spares are paced (`1585942`). |
+| Memory. | 437 MB in the eighth minute | 287 MB in the tenth | Replays stream their blocks (`c3850ce`). |
+| The slowest restart. | 42 s | 14 s | A restart reads the log once (`9d246f8`). The data had also just been copied, so it was in the page cache. |
+| Wrong answers. | up to 10% | 0 of 14,989 | [The benchmark](benchmark-design.md#right-answers-that-were-judged-wrong). |
+
+I had planned to climb from 50 questions a second through the gateway to 1,000. The first step already took 83 ms of CPU a
+question and had a p99 of 3.4 s, so I went down instead. Its profile at 10 a second is flat: allocation and copying 15%,
+signatures 13%, the page cache 10%, waking threads 7%. The gateway also sent its client 1.6 MB a question. Fewer logs would
+help more than any of these.
+
+With 50 `wide` at once the asker was saturated for 88 s, and one everyday question in a hundred waited over a minute. A
+question drops to the slow lane after 2,000 checks, which one that confronts 600 logs may well reach; I did not confirm
+that. Two changes to fairness and hedging (`f94962a`, `a7477cd`) came too late for this run.
+
+The simulation of sealing was started at 10,000 nodes, and stopped after 77 minutes of CPU at 44 GB, before every node had
+been sealed once.
