@@ -139,6 +139,7 @@ impl<'w> Graph<'w> {
             if matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice)) {
                 self.blocked(at, node, record.position, Outcome::NeverRetracted);
             } else if message_in(record).is_some()
+                && self.cluster.roster().member(event.tuple.peer()).is_some()
                 && let Some(belief) = program.pattern_of_key(event.tuple.key())
             {
                 self.still_cause(at, event.tuple.peer(), &belief.mirrored(node));

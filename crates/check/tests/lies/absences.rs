@@ -160,3 +160,14 @@ fn a_link_to_a_node_that_does_not_exist_leaves_no_gap() {
     stage.close(1_000);
     assert!(stage.why_not(0, ROUTE).is_clean());
 }
+
+#[test]
+fn a_belief_from_a_node_that_does_not_exist_leaves_no_gap() {
+    let mut stage = Stage::new(&[]);
+    let tuple = stage.tuple(&format!("advert(r-1, {PREFIX}, 0, [r-1])")).mirrored(id(0));
+    let tuple = tuple.mirrored(id(16));
+    stage.forge_receive(0, &Message { tuple, present: true, sent_at: 0 });
+    stage.close(1_000);
+    let answer = stage.ask(Subject::WhyStill { node: id(0), pattern: stage.pattern("advert(_)") });
+    assert_eq!((answer.complete, answer.root_status()), (true, Status::Faulty));
+}

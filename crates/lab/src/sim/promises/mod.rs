@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::answer::{Kind, Vertex};
 use inquest_check::{Answer, Certified, Fault, FaultKind};
-use inquest_log::Key;
+use inquest_log::{Entry, Key, Record, ResetReason};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Kind as TableKind, Tuple};
 
@@ -156,9 +156,15 @@ impl<'a> Case<'a> {
             let table = self.world.cluster.latest_program().table(Tuple::new(key, &[]).table());
             table.is_some_and(|table| matches!(table.kind, TableKind::Input | TableKind::Choice))
         };
-        self.told(node)
-            .iter()
-            .any(|told| told.kind == LieKind::Random && told.key.as_ref().is_some_and(is_own))
+        // What is only kept out of the index leaves the state when a restart reads that index.
+        let is_restart =
+            |it: &Record| matches!(it.entry, Entry::Reset { reason: ResetReason::Restarted, .. });
+        let log = &self.truth.logs[node.index()];
+        let restarted = log.iter().rfind(|it| is_restart(it)).map(|it| it.position);
+        self.told(node).iter().any(|told| {
+            let is_lost = told.kind == LieKind::FalseSnapshot && told.position < restarted;
+            (told.kind == LieKind::Random || is_lost) && told.key.as_ref().is_some_and(is_own)
+        })
     }
 
     /// When evidence against the node was first published, with no question asked.
