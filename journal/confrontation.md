@@ -45,3 +45,15 @@ complete lookup.
 
 A record's chunk was 4.4 KB, and under load each cause is in a chunk of its own. So an answer cost
 about 3 to 10 KB a vertex, whatever was done about confrontation. [What a vertex costs](what-a-vertex-costs.md) goes on from there.
+
+## A word about a message that never arrived
+
+The simulator found a liar that had ignored an offer and passed a quick look. The sender had since withdrawn the offer,
+the network held that withdrawal up for over 500 ms, and the liar's word claimed to have had it.
+
+| option | outcome |
+|---|---|
+| Excuse it in the simulator, since the step fits what the sender had really sent | Written, and dropped: the step contradicts the liar's own log. |
+| Hold every word about beliefs against the node's index | Not built. It is the scan that words are there to avoid. |
+| Take any unacknowledged message as in flight | Not built. A node that falsifies its link records could then ignore one for a whole hold time. |
+| The sender's word says that a send is overdue and unacknowledged, and then both logs are read | Chosen. On recorded everyday questions the bytes and requests did not change, and the nodes' CPU for a question rose by 11%, from 28 to 31 ms. |

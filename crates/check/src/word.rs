@@ -67,7 +67,7 @@ impl Topic {
                 let beliefs = live.iter().filter_map(|(_, r)| Some((r.position, message_in(r)?)));
                 Remark::Beliefs(beliefs.collect())
             }
-            Self::Told(window) => Remark::Told(Told::read(view, window)?),
+            Self::Told(window) => Remark::Told(Told::against_word(view, window)?),
         })
     }
 }

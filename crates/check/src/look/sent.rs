@@ -1,7 +1,7 @@
 //! A sender's side of a confrontation.
 
 use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read};
-use inquest_roster::{Position, Signed, Time};
+use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 
 use super::changes::versions;
@@ -53,17 +53,25 @@ impl Sent {
         if let Some(peer) = pattern.peer().filter(|_| sent.behind) {
             let hold_ms = view.cluster.longest_hold_ms(view.head.roster_version);
             sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
-            for key in [LinkKey::Incoming, LinkKey::Acks] {
-                let Some(version) = view.log.version(&key.of(peer), now)? else { continue };
-                if let Entry::Batch(ack) | Entry::Ack(ack) =
-                    view.log.standing(version.position, now)?.entry
-                {
-                    sent.acks.push(*ack);
-                }
-            }
+            sent.acks = latest_acks(view, peer, now).collect::<Read<_>>()?;
         }
         Ok(sent)
     }
+}
+
+/// The last commitments from `peer` before a position: the one with its sends, and the bare one.
+pub(super) fn latest_acks(
+    view: &View,
+    peer: NodeId,
+    now: Position,
+) -> impl Iterator<Item = Read<Signed<Commitment>>> {
+    let latest = move |key: LinkKey| {
+        Ok(match view.standing(&key.of(peer), now)?.map(|record| record.entry) {
+            Some(Entry::Batch(ack) | Entry::Ack(ack)) => Some(*ack),
+            _ => None,
+        })
+    };
+    [LinkKey::Incoming, LinkKey::Acks].into_iter().filter_map(move |key| latest(key).transpose())
 }
 
 /// The roster version of the last block that closed before `time`. If the log was lost between

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use inquest_log::{Entry, LinkKey, Message, Read};
+use inquest_log::{Entry, LinkKey, Message, Reach, Read};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
 use super::Look;
+use super::changes::MAX_VERSIONS;
 use super::effects::all_versions;
+use super::sent::latest_acks;
 use crate::View;
 use crate::view::message_out;
 
@@ -37,9 +39,17 @@ pub struct Told {
     pub settled: Vec<Message>,
     /// Later sends and withdrawals.
     pub in_flight: Vec<Message>,
+    /// A send has had time to arrive, and is not acknowledged. A receiver's word that it has had that
+    /// send could hide an earlier one that it ignored, so both logs must be read.
+    pub is_overdue: bool,
 }
 
 impl Told {
+    /// For beliefs that the receiver gives only its word for.
+    pub(crate) fn against_word(view: &View, window: &Window) -> Read<Self> {
+        Ok(Self { is_overdue: is_overdue(view, window)?, ..Self::read(view, window)? })
+    }
+
     pub(crate) fn read(view: &View, window: &Window) -> Read<Self> {
         let Window { pattern, before, time, believed } = window;
         let (log, node) = (&view.log, view.node());
@@ -86,7 +96,9 @@ impl Told {
     /// Whether `beliefs`, which are in key order, are what a receiver holds once it has logged the
     /// messages that were sent before `until`.
     pub(crate) fn gives(&self, beliefs: &[Message], until: Position) -> bool {
-        if self.in_flight.is_empty() {
+        if self.is_overdue {
+            return false;
+        } else if self.in_flight.is_empty() {
             return beliefs == self.settled;
         }
         let arrived = self.in_flight.iter().filter(|message| message.sent_at < until);
@@ -99,6 +111,27 @@ impl Told {
         let receiver = window.pattern.peer().filter(|_| self.is_open(window.believed))?;
         Some((receiver, Look::Reached { peer: sender, before: window.before }))
     }
+}
+
+/// Whether a send is past its time in flight, and not acknowledged. The search ends with the last
+/// snapshot's own run, since blocks before that one may have expired.
+fn is_overdue(view: &View, Window { pattern, time, .. }: &Window) -> Read<bool> {
+    let (Some(peer), due) = (pattern.peer(), time.minus_ms(IN_FLIGHT_MS)) else { return Ok(false) };
+    let sends = |positions, limit| {
+        let reach = Reach { whole_key: false, only_last: true, snapshots: 1 };
+        Ok(view.log.changes_within(&pattern.prefix(), positions, limit, reach)?.versions)
+    };
+    let Some(last) = sends(0..view.block_by_time(due)?.end, 1)?.pop() else { return Ok(false) };
+    let mut acked = 0;
+    let now = view.position_after(*time)?;
+    for ack in latest_acks(view, peer, now) {
+        acked = acked.max(ack?.body.received.map_or(0, |cursor| cursor.until));
+        if acked > last.position {
+            return Ok(false);
+        }
+    }
+    let unacked = sends(acked..view.position_after(due)?, MAX_VERSIONS)?;
+    Ok(unacked.iter().any(|send| pattern.matches_key(&send.key)))
 }
 
 /// How much of this log `peer` had acknowledged by its own position `before`.

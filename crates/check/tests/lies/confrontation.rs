@@ -39,6 +39,18 @@ fn confrontation_finds_an_offer_that_was_left_out() {
     assert_eq!(answer.named(), ["r-1 bad-batch"]);
 }
 
+/// The withdrawal never arrives, so the offer still stands in the liar's log.
+#[test]
+fn an_offer_is_not_hidden_behind_a_withdrawal_that_never_arrived() {
+    let (mut stage, better) = two_offers();
+    stage.admit(1, &better);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    let answer = takes_the_worse(stage);
+    assert_eq!(answer.root_status(), Status::Faulty);
+    assert_eq!(answer.named(), ["r-1 bad-batch"]);
+}
+
 #[test]
 fn a_forged_session_does_not_hide_an_offer() {
     let (mut stage, mut forged) = two_offers();
