@@ -43,7 +43,7 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
 | `why-not` said `never_originated` of an input that a client had dropped minutes before | real machines, 10 of 690 questions | The search for a removal stopped after a fixed number of snapshots, and did not say so. | fixed: it says where it stopped |
 | A complete `why-not` doubted a backdating liar and named nobody | one machine | The checker saw that the dates were wrong, but did not find the place where they fell. | fixed |
 | Readmitting a liar under a new key changed 29 earlier answers. One went from 225 verified vertices and a name to 72 and none | one machine | Nothing signed with a replaced key counted, however long before. | fixed: it counts if the peer logged it before the change |
-| Once logs had expired, questions within retention kept a gap at a correct node | real machines, 144 findings | Most came once a neighbour had been dead for longer than the retention. | open |
+| Once logs had expired, questions within retention kept a gap at a correct node | real machines, 144 findings | The checker read an expired block, for a dead peer's last acknowledgement or for what an old send had replaced. | fixed |
 
 For the clock, two other fixes were considered and not built. Letting peers drag a node's time by 3 s would date the whole
 fleet by its fastest clock. Believing a clock only 1 s past the seal would misdate correct nodes that hear of seals late.
