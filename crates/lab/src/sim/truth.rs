@@ -238,8 +238,10 @@ impl Truth {
                         .extend(commitment.body.sent.map(|span| (commitment.signer, span.until)));
                 }
                 Entry::Reset { peer, .. } => cursors.extend([(*peer, 0)]),
+                // A liar's date for a receive cannot make a recent send an old one.
                 Entry::Event { event, .. }
-                    if record.time >= oldest && self.was_sent(node, event) =>
+                    if self.was_sent(node, event)
+                        && record.time.max(self.sent_time(event)) >= oldest =>
                 {
                     let until = cursors.entry(event.tuple.peer()).or_default();
                     *until = sent_at(event).map_or(*until, |at| (at + 1).max(*until));
@@ -285,6 +287,11 @@ impl Truth {
         let is_it =
             event.tuple.is_outgoing() && (&event.tuple, event.present) == (&send, told.present);
         (is_it && next.time <= record.time).then_some(next.position)
+    }
+
+    fn sent_time(&self, receive: &Event) -> Time {
+        let send = sent_at(receive).and_then(|at| self.record(receive.tuple.peer(), at));
+        send.map_or(Time(0), |send| send.time)
     }
 
     /// Whether the event is a receive whose send is in the peer's log.
