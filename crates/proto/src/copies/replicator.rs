@@ -3,6 +3,7 @@
 mod challenge;
 mod overload;
 mod promise;
+mod reserve;
 mod seat;
 mod size;
 mod spares;
@@ -16,6 +17,7 @@ use inquest_store::{Label, LogStore, SignedBlock};
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use challenge::CHALLENGE_EVERY_MS;
 use promise::Promise;
+use reserve::Reserve;
 use seat::Seat;
 use spares::Shortage;
 
@@ -50,6 +52,7 @@ pub struct Replicator {
     /// The blocks of this incarnation's first head.
     first: u64,
     promise: Promise,
+    reserve: Reserve,
     shortage: Shortage,
     next_review: Option<Time>,
     next_challenge: Time,
@@ -84,6 +87,7 @@ impl Replicator {
             copied: None,
             first: resume.head.blocks + 1,
             promise: Promise::default(),
+            reserve: Reserve::default(),
             shortage: Shortage::default(),
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
@@ -113,6 +117,7 @@ impl Replicator {
         self.store.append(&block)?;
         self.head = *block.head();
         self.weigh(&block);
+        self.reserve.keep(&block);
         if self.oversize.is_some() {
             return Ok(());
         }
@@ -284,16 +289,11 @@ impl Replicator {
         self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
     }
 
-    fn offer(&self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
+    fn offer(&mut self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
         let (head, base, keepers) = (self.head, self.needed_from(), self.store.keepers());
         let insists = self.copied.is_none() && now.ms_since(self.began) >= INSIST_MS;
         let backfill = self.shortage.is_lasting(now);
         CopyMessage::Offer(Box::new(Offer { head, block, base, keepers, insists, backfill }))
-    }
-
-    /// A block that this disk has damaged may be nowhere else, and must not stall the log for good.
-    fn needed_from(&self) -> u64 {
-        self.store.last_damaged().map_or(self.base, |damaged| self.base.max(damaged + 1))
     }
 
     fn is_ours(&self, holding: &Holding) -> bool {
@@ -342,6 +342,7 @@ impl Replicator {
             tracing::info!("this node's witnesses are now {}", names.join(", "));
         }
         self.promise.reported(&head.body, &holders);
+        self.reserve.release(head.body.blocks);
         self.copied = Some(Copied { head, holders });
     }
 }

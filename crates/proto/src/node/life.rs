@@ -104,6 +104,9 @@ impl Life {
         sealed: u64,
         out: &mut Vec<Output>,
     ) -> io::Result<Option<(Copied, Extension)>> {
+        if let Some(until) = self.keeper.replicator.in_doubt_until() {
+            self.recorder.give_up_writes(until, out);
+        }
         if let Some(saved) = self.keeper.replicator.saved() {
             self.recorder.confirm(saved, out);
         }

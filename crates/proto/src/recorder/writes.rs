@@ -81,6 +81,13 @@ impl Recorder {
         }
     }
 
+    /// The disk may have lost the writes up to `until` that are not confirmed yet.
+    pub fn give_up_writes(&mut self, until: Time, out: &mut Vec<Output>) {
+        while let Some((id, _)) = self.writes.unconfirmed.pop_front_if(|(_, time)| *time <= until) {
+            out.push(Output::Written { id, outcome: Outcome::Unknown });
+        }
+    }
+
     /// Every write whose fate is still open, for a recorder that is being dropped.
     pub fn unconfirmed(&self) -> impl Iterator<Item = u64> {
         self.writes.unconfirmed.iter().map(|&(id, _)| id)

@@ -128,6 +128,42 @@ fn flipped_bits_are_found_and_repaired_without_a_question() {
     }
 }
 
+/// Flips bits in the log of node 0 until one is in a block that nobody else has.
+fn damaged_while_alone() -> (Fleet, u64) {
+    let mut fleet = Fleet::new(5, 0);
+    fleet.run(3_000);
+    (1..5).for_each(|node| fleet.kill(node));
+    let copied = fleet.store(0, 0).unwrap().head().unwrap().body.blocks;
+    fleet.run(20_000);
+    let store = fleet.store(0, 0).unwrap();
+    loop {
+        assert!(fleet.nodes[0].disk.flip_bit("logs/0/"));
+        let blocks = store.head().unwrap().body.blocks;
+        if let Some(damaged) = (copied..blocks).find(|&number| store.block(number).is_none()) {
+            return (fleet, damaged);
+        }
+    }
+}
+
+#[test]
+fn a_block_that_is_damaged_before_it_is_copied_is_mended_from_memory() {
+    let (mut fleet, damaged) = damaged_while_alone();
+    (1..5).for_each(|node| fleet.start(node));
+    fleet.run_until(30_000, |fleet| fleet.is_current(0));
+    assert!((0..4).all(|keeper| fleet.store(keeper, 0).unwrap().block(damaged).is_some()));
+    assert_eq!(fleet.replicator(0, |replicator| replicator.in_doubt_until()), None);
+}
+
+#[test]
+fn a_block_that_nobody_has_is_passed_over_and_its_writes_are_in_doubt() {
+    let (mut fleet, _) = damaged_while_alone();
+    let written = fleet.store(0, 0).unwrap().head().unwrap().body.closed;
+    fleet.replicator(0, |replicator| replicator.drop_reserve());
+    (1..5).for_each(|node| fleet.start(node));
+    fleet.run_until(30_000, |fleet| fleet.is_current(0));
+    assert!(fleet.replicator(0, |replicator| replicator.in_doubt_until()) >= Some(written));
+}
+
 #[test]
 fn a_full_disk_stops_one_node_until_there_is_room() {
     let mut fleet = running(8, 7);
