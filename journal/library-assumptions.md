@@ -55,7 +55,7 @@ It has one author, and its README says that it is unaudited. The version is pinn
 | No proof or key causes a panic | `decode_pi` checks the length before it slices; hashing to the curve ends in an error | Holds. A test cuts and changes a proof at every byte |
 | One key can serve for lots and for signatures | `generate_nonce` is Ed25519's nonce for a message of 32 bytes, and a shared nonce would give the key away | Holds only because a node signs nothing so short: statements add to the cluster's hash, and TLS starts with 64 spaces. Keep it so |
 | It does not weaken our signatures | it turns on dalek's `legacy_compatibility`, which only exports `Scalar::from_bits` | Holds |
-| **A liar cannot make a key to suit the input** | `seal/src/lot.rs` | **Fixed.** The input was the roster, which a node that joins or rotates can foresee. About 8,000 keys would find three lying successors. Now it is the root's signature of that roster |
+| **A liar cannot make a key to suit the input** | `seal/src/vrf.rs` | **Fixed.** The input was the roster, which a node that joins or rotates can foresee. About 8,000 keys would find three lying successors. Now it is the root's signature of that roster |
 
 It brings in `ff` and `group`, which are traits that we do not call. Nothing else has been added to the lock file.
 

@@ -12,7 +12,6 @@
 mod clock;
 mod committee;
 mod ledger;
-mod lot;
 mod lots;
 mod message;
 mod notary;
@@ -24,6 +23,7 @@ mod reports;
 mod saved;
 mod tally;
 mod tendermint;
+mod vrf;
 mod waking;
 
 pub use clock::Now;

@@ -277,12 +277,8 @@ fn the_committee_follows_the_roster() {
 /// Of 20 nodes one may lie, and that one was the whole of the first committee.
 #[test]
 fn notaries_that_have_handed_over_can_seal_no_more() {
-    let (mut fleet, founder) = (Fleet::healthy(1, 1), NodeId(0));
-    let first = fleet.rosters.clone();
-    fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
-    fleet.start_all();
-    fleet.run_until(10_000, Fleet::is_healthy);
-    let signer = Signer::new(fleet::key(founder), &first, founder, Incarnation([1; 8]));
+    let (mut fleet, signer) = outgrown_founder();
+    let (founder, first) = (signer.node, fleet.rosters.up_to(0).unwrap());
     let forged = Seal::signed_by([&signer], &first, 1_000_000, fleet.now(), []);
     let vouched = |seal: &Seal| seal.has_correct_signer(&fleet.rosters);
     assert!(vouched(fleet.promises.latest()) && !vouched(&forged));
@@ -304,12 +300,8 @@ fn notaries_that_have_handed_over_can_seal_no_more() {
 #[test]
 fn former_notaries_cannot_lead_a_wiped_notary_astray() {
     for next_roster_version in [0, 1] {
-        let (mut fleet, founder) = (Fleet::healthy(1, 1), NodeId(0));
-        let first = fleet.rosters.clone();
-        fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
-        fleet.start_all();
-        fleet.run_until(10_000, Fleet::is_healthy);
-        let signer = Signer::new(fleet::key(founder), &first, founder, Incarnation([1; 8]));
+        let (mut fleet, signer) = outgrown_founder();
+        let (founder, first) = (signer.node, fleet.rosters.up_to(0).unwrap());
         let mut forged = Seal::signed_by([&signer], &first, 1_000_000, fleet.now(), []);
         forged.header.next_roster_version = next_roster_version;
         let header = forged.header.hash();
@@ -363,6 +355,16 @@ fn nothing_forks_and_no_correct_notary_votes_twice() {
 
 fn seeds(usual: u64) -> Range<u64> {
     0..std::env::var("SEAL_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+/// A fleet that has grown from one node to 20, and that node's signer under the first roster.
+fn outgrown_founder() -> (Fleet, Signer) {
+    let (mut fleet, founder) = (Fleet::healthy(1, 1), NodeId(0));
+    let signer = Signer::new(fleet::key(founder), &fleet.rosters, founder, Incarnation([1; 8]));
+    fleet.change_roster(|roster| roster.nodes.extend((1..20).map(NodeId).map(fleet::member)));
+    fleet.start_all();
+    fleet.run_until(10_000, Fleet::is_healthy);
+    (fleet, signer)
 }
 
 fn other_notary(fleet: &Fleet) -> NodeId {

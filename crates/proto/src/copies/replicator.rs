@@ -320,7 +320,7 @@ impl Replicator {
             Some(last) => held.get(last).copied().unwrap_or(0),
             None => self.head.blocks,
         };
-        if blocks <= self.copied.as_ref().map_or(0, |confirmed| confirmed.head.body.blocks) {
+        if blocks <= self.copied.as_ref().map_or(0, |copied| copied.head.body.blocks) {
             return;
         }
         let Some(tail) = self.store.head() else { return };

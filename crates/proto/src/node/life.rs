@@ -110,8 +110,8 @@ impl Life {
         if let Some(saved) = self.keeper.replicator.saved() {
             self.recorder.confirm(saved, out);
         }
-        let Some(confirmed) = self.keeper.replicator.copied() else { return Ok(None) };
-        let head = &confirmed.head.body;
+        let Some(copied) = self.keeper.replicator.copied() else { return Ok(None) };
+        let head = &copied.head.body;
         if std::mem::replace(&mut self.reported, (head.blocks, sealed)) == self.reported {
             return Ok(None);
         }
@@ -120,19 +120,19 @@ impl Life {
         }
         let pages = self.store.in_passing();
         let extension = Log::new(head, &pages).extension(sealed).map_err(io::Error::other)?;
-        Ok(Some((confirmed.clone(), extension)))
+        Ok(Some((copied.clone(), extension)))
     }
 
     pub fn describe(&self, status: &mut Status) {
         self.recorder.describe(status);
         status.incarnation = self.keeper.signer.incarnation;
         status.copies = self.keeper.replicator.copies();
-        let confirmed = self.keeper.replicator.copied();
-        if let Some(Copied { head, holders }) = confirmed {
+        let copied = self.keeper.replicator.copied();
+        if let Some(Copied { head, holders }) = copied {
             (status.confirmed_blocks, status.holders) = (head.body.blocks, holders.clone());
         }
         if self.unannounced > 0 {
-            let awaited = if confirmed.is_some() { "a seal" } else { "its witnesses" };
+            let awaited = if copied.is_some() { "a seal" } else { "its witnesses" };
             status.waiting_for = Some(awaited.into());
         }
         if let Some(obstacle) = self.keeper.replicator.obstacle() {

@@ -9,7 +9,7 @@ use inquest_roster::{Hash, NodeId, Signed, Time, encode};
 use super::Notary;
 use crate::ledger::{Changes, Draft, hash_changes};
 use crate::tally::{Tallied, Tally};
-use crate::{Message, Proposal, Quorum, Report, lot};
+use crate::{Message, Proposal, Quorum, Report, vrf};
 
 /// The move to the notaries of a newer roster, which the present ones must seal first.
 pub(super) struct Handover {
@@ -125,7 +125,7 @@ impl Notary {
         let roster = self.rosters.version(next_roster_version)?;
         let (leader, version) = (self.height.committee.leader(round), self.height.roster_version);
         let lot =
-            self.known_lot(leader).or_else(|| lot::open(lot_proof, leader, &self.rosters, version));
+            self.known_lot(leader).or_else(|| vrf::open(lot_proof, leader, &self.rosters, version));
         Some(Header {
             height: self.height.number,
             time,
@@ -182,7 +182,7 @@ impl Notary {
         let time = self.cluster_time().max(self.tip.header().time.plus_ms(1));
         let lot_proof = match self.known_lot(self.me()) {
             Some(_) => Vec::new(),
-            None => lot::prove(&self.signer.key, &self.rosters, self.height.roster_version)?,
+            None => vrf::prove(&self.signer.key, &self.rosters, self.height.roster_version)?,
         };
         let changes = self.offers.changes(&self.tip, lot_proof);
         let encoded = Bytes::from(encode(&changes));
