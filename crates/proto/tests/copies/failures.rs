@@ -228,9 +228,7 @@ fn a_tail_stays_while_a_late_report_could_still_seal_it() {
     let reported = fleet.replicator(0, |own| own.copied().unwrap().clone());
 
     // The owner loses its disk, and comes back from a former witness without hearing these three.
-    let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));
-    let stale = inquest_store::Shelf::open(&old.folder()).unwrap().log(NodeId(0)).unwrap();
-    (0..fleet.sealed(0).blocks).for_each(|n| stale.append(&kept.block(n).unwrap()).unwrap());
+    let old = disk_with_sealed_blocks(&fleet);
     fleet.meddler = Box::new(|from, to, message| {
         (from.0 > 3 || !matches!(message, CopyMessage::Tail(_))).then_some((from, to, message))
     });
@@ -254,10 +252,7 @@ fn a_tail_that_gave_way_to_an_insisting_owner_is_there_when_a_late_report_seals_
     let reported = fleet.replicator(0, |own| own.copied().unwrap().clone());
 
     // The owner comes back on a disk that has only what is sealed, and hears of no tail.
-    let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));
-    let stale = inquest_store::Shelf::open(&old.folder()).unwrap().log(NodeId(0)).unwrap();
-    (0..fleet.sealed(0).blocks).for_each(|n| stale.append(&kept.block(n).unwrap()).unwrap());
-    drop(kept);
+    let old = disk_with_sealed_blocks(&fleet);
     fleet.meddler = Box::new(|from, to, message| {
         (to.0 != 0 || !matches!(message, CopyMessage::Tail(_))).then_some((from, to, message))
     });
@@ -426,4 +421,12 @@ fn measure_takeover() {
         let ms = fleet.run_until(600_000, |fleet| fleet.nodes[0].promised.closed > since);
         println!("{blocks} blocks: writes are confirmed again after {ms} ms");
     }
+}
+
+/// A disk for node 0 that has what is sealed of its log, and no more.
+fn disk_with_sealed_blocks(fleet: &Fleet) -> MemoryDisk {
+    let (kept, old) = (fleet.store(1, 0).unwrap(), MemoryDisk::new(11));
+    let stale = inquest_store::Shelf::open(&old.folder()).unwrap().log(NodeId(0)).unwrap();
+    (0..fleet.sealed(0).blocks).for_each(|n| stale.append(&kept.block(n).unwrap()).unwrap());
+    old
 }
