@@ -13,16 +13,13 @@ mod sent;
 mod source;
 mod state;
 mod step;
+mod task;
 mod told;
 mod trigger;
 
-use std::sync::Arc;
-
-use foldhash::HashSet;
-use inquest_log::{Cursor, Key, Message, Read, Unread};
+use inquest_log::{Cursor, Key, Message, Read};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use absence::{Absence, Hindrance};
@@ -36,12 +33,12 @@ pub use source::Received;
 pub(crate) use source::Source;
 pub(crate) use state::State;
 pub(crate) use step::Step;
+pub(crate) use task::Found;
+pub use task::{Frame, Task};
 pub use told::{Told, Window};
 
-use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Scope, Topic, View};
+use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Topic, View};
 
-/// Fewer tasks than this are not worth spreading over cores.
-const PARALLEL_TASKS: usize = 512;
 /// How long after a window an appearance still counts as late.
 const LATE_MS: u64 = 600_000;
 
@@ -102,14 +99,6 @@ pub enum Rigour {
     Thorough,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Task {
-    Look(Look),
-    Prove(Box<Claim>),
-    /// Proves the flaw in the log that this look runs into, by the one lookup that fails.
-    Expose(Box<Look>),
-}
-
 #[derive(Debug)]
 pub(crate) enum Finding {
     Step(Step),
@@ -131,102 +120,6 @@ pub(crate) enum Finding {
     Trail(Vec<Received>),
     Effects(Effects),
     Proof(Option<Box<Evidence>>),
-}
-
-/// What every look of one question shares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Frame {
-    pub scope: Scope,
-    /// Whether the walk goes from causes to effects.
-    pub forward: bool,
-}
-
-pub(crate) type Found = Result<Arc<Finding>, Unread>;
-
-impl Frame {
-    /// Sets where the view's standing causes end.
-    pub(crate) fn focus(&self, view: &mut View) -> Read<()> {
-        let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
-        view.floor = if head.closed < cutoff {
-            head.end
-        } else if view.log.loss_before(self.scope.from)?.is_some_and(|loss| cutoff <= loss) {
-            // The cutoff is in a part that nobody has, which must not hide what came after.
-            0
-        } else {
-            view.position_after(cutoff)?
-        };
-        Ok(())
-    }
-
-    /// Runs `tasks` and then, level by level, what they lead to in the same log, leaving out all
-    /// that is in `seen`. `report` takes each result and says whether to go on.
-    pub(crate) fn explore(
-        &self,
-        view: &View,
-        mut tasks: Vec<Task>,
-        seen: &mut HashSet<Task>,
-        mut report: impl FnMut(Task, Found, &[(NodeId, Look)]) -> bool,
-    ) -> Vec<Task> {
-        let run = |view: &View, task: &Task| {
-            let found = task.run(view, self).map(Arc::new);
-            let leads = found.as_ref().map(|finding| finding.leads(task, view, self));
-            (found.clone(), leads.unwrap_or_default())
-        };
-        let mut go_on = true;
-        while go_on && !tasks.is_empty() {
-            let results: Vec<_> = if tasks.len() < PARALLEL_TASKS {
-                tasks.iter().map(|task| run(view, task)).collect()
-            } else {
-                // Threads that shared one view would queue for its memory of blocks.
-                let share = tasks.par_iter().with_min_len(PARALLEL_TASKS / 2);
-                share.map_init(|| view.afresh(), |view, task| run(view, task)).collect()
-            };
-            for (task, (found, leads)) in std::mem::take(&mut tasks).into_iter().zip(results) {
-                go_on &= report(task, found, &leads);
-                let local = leads.into_iter().filter(|(node, _)| *node == view.node());
-                tasks.extend(
-                    local.map(|(_, look)| Task::Look(look)).filter(|t| seen.insert(t.clone())),
-                );
-            }
-        }
-        tasks
-    }
-}
-
-impl Task {
-    /// Whether it reads causes, and so needs [`Frame::focus`].
-    pub(crate) fn needs_focus(&self) -> bool {
-        !matches!(self, Self::Look(Look::Told { .. } | Look::Reached { .. }) | Self::Expose(_))
-    }
-
-    fn is_second_look(&self) -> bool {
-        matches!(
-            self,
-            Self::Look(
-                Look::Step { rigour: Rigour::Thorough, .. } | Look::State(_, Rigour::Thorough)
-            )
-        )
-    }
-
-    fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
-        match self {
-            Self::Look(look) => look.run(view, frame),
-            Self::Prove(claim) => {
-                let evidence = Evidence::prove_in(view, (**claim).clone());
-                Ok(Finding::Proof(evidence?.map(Box::new)))
-            }
-            Self::Expose(look) => {
-                let mut view = View::new(view.cluster, view.head, view.pages);
-                let outcome = frame.focus(&mut view).and_then(|()| look.run(&view, frame));
-                match view.log.flaw().cloned() {
-                    Some(lookup) => {
-                        Self::Prove(Box::new(Claim::Malformed(lookup))).run(&view, frame)
-                    }
-                    None => outcome.map(|_| Finding::Proof(None)),
-                }
-            }
-        }
-    }
 }
 
 impl Look {
@@ -309,42 +202,6 @@ impl Look {
                 Finding::Position(effects::arrival(view, scope, message, *time)?)
             }
         })
-    }
-}
-
-impl Finding {
-    /// The looks that the verdict is likely to need next. They only save round trips: the verdict
-    /// asks for whatever else it needs, and ignores the rest.
-    fn leads(&self, task: &Task, view: &View, frame: &Frame) -> Vec<(NodeId, Look)> {
-        let node = view.node();
-        let step = |position| (node, Look::step(position));
-        match self {
-            // The quick look had the same leads, and the verdict knows which peers it left open.
-            _ if task.is_second_look() => Vec::new(),
-            Self::Step(found) => found.leads(node, frame),
-            Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
-            Self::State(state) => {
-                let upstream = state.upstream.iter().map(|(peer, sent)| (*peer, Look::state(sent)));
-                state.checked.leads(node).chain(upstream).collect()
-            }
-            Self::Absence(absence) => absence.leads(view),
-            Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
-            Self::Removal(removal) => Vec::from_iter(removal.position.map(step)),
-            Self::Position(Some(position)) => vec![step(*position)],
-            Self::Told(told) => match task {
-                Task::Look(Look::Told { window, .. }) => Vec::from_iter(told.lead(node, window)),
-                _ => Vec::new(),
-            },
-            Self::Source(Source { is_the_send: true, .. }) => match task {
-                Task::Look(Look::Source(received)) => vec![step(received.message.sent_at)],
-                _ => Vec::new(),
-            },
-            Self::Trail(behind) => {
-                behind.iter().map(|from| Received::source(node, from.message.clone())).collect()
-            }
-            Self::Kin(kin) => kin.leads(node),
-            _ => Vec::new(),
-        }
     }
 }
 

@@ -1,0 +1,92 @@
+//! Turns claims into evidence, and evidence into named faults.
+
+use inquest_roster::NodeId;
+
+use super::{Graph, Id, Trust};
+use crate::look::Finding;
+use crate::{Claim, Evidence, Fault, FaultKind, Task};
+
+/// Once a liar is named, further claims that hold against it only mark their vertices.
+const MAX_PROOFS_PER_NODE: usize = 3;
+
+impl<'w> Graph<'w> {
+    /// The trust left to a step of `node`, given a claim that holds against it.
+    pub fn convict(&mut self, node: NodeId, claim: &Claim, under: Option<usize>) -> Trust {
+        self.convict_by(node, Task::Prove(Box::new(claim.clone())), under)
+    }
+
+    pub(super) fn convict_by(&mut self, node: NodeId, proof: Task, under: Option<usize>) -> Trust {
+        let convictions = self.convictions.entry(node).or_default();
+        *convictions += 1;
+        let is_liar =
+            |(fault, ..): &(Fault, _, _)| fault.node == node && fault.kind == FaultKind::Lied;
+        if *convictions > MAX_PROOFS_PER_NODE
+            && (self.faults.iter().any(is_liar) || !self.wanted.is_empty())
+        {
+            return Trust::Faulty("one of many steps that contradict its own log".to_owned());
+        }
+        self.prove_by(node, [proof].into_iter(), under).unwrap_or_else(|| {
+            Trust::unverified("it contradicts its log, but the evidence is out of reach")
+        })
+    }
+
+    /// Tries each claim. If one is proven, names the node and says what that does to its word.
+    pub fn prove(
+        &mut self,
+        node: NodeId,
+        claims: impl IntoIterator<Item = Claim>,
+        under: Option<usize>,
+    ) -> Option<Trust> {
+        self.prove_by(node, claims.into_iter().map(|claim| Task::Prove(Box::new(claim))), under)
+    }
+
+    fn prove_by(
+        &mut self,
+        node: NodeId,
+        tasks: impl Iterator<Item = Task>,
+        under: Option<usize>,
+    ) -> Option<Trust> {
+        let tried: Vec<_> =
+            tasks.filter_map(|task| Some((self.find(node, &task)?, task))).collect();
+        for (found, _) in &tried {
+            if let Ok(Finding::Proof(Some(evidence))) = *found
+                && let Some(trust) = self.admit(evidence, under)
+            {
+                return Some(trust);
+            }
+        }
+        if let Some((error, task)) =
+            tried.into_iter().find_map(|(found, t)| Some((found.err()?, t)))
+        {
+            self.unread(node, task, error, under);
+        }
+        None
+    }
+
+    /// Evidence that was found under one vertex may disprove another.
+    pub fn mark_disproved(&mut self) {
+        for (node, position, trust) in std::mem::take(&mut self.disproved) {
+            for id in [Id::Record(node, position), Id::InFlight(node, position)] {
+                if let Some(&at) = self.index.get(&id) {
+                    self.vertices[at].trust.lower_to(trust.clone());
+                }
+            }
+        }
+    }
+
+    /// Names a node if, and only if, the evidence checks.
+    pub fn admit(&mut self, evidence: &'w Evidence, under: Option<usize>) -> Option<Trust> {
+        let fault = evidence.verify(self.cluster).ok()?;
+        let trust = match fault.kind {
+            FaultKind::Lied => Trust::Faulty(fault.summary.clone()),
+            FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
+        };
+        self.disproved
+            .extend(fault.disproves.clone().next().map(|at| (fault.node, at, trust.clone())));
+        let sort = |fault: &Fault| (fault.node, fault.kind, fault.offence);
+        if !self.faults.iter().any(|(known, ..)| sort(known) == sort(&fault)) {
+            self.faults.push((fault, evidence, under));
+        }
+        Some(trust)
+    }
+}
