@@ -24,7 +24,7 @@ from itertools import cycle, takewhile
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parent.parent / "clients/python"))
-from inquest_client import Node, drop, put  # noqa: E402
+from inquest_client import Node, drop, put
 
 TUPLES_A_WRITE = 10_000
 
