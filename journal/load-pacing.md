@@ -26,6 +26,16 @@ The machine had 32 cores and a load average of about 100. The last figure is 16%
 cluster in a release build, read from `status` every 10 s from its start, gave 910, 1,027, 969, 943, 1,022, 1,039 and 998.
 My guess is that a stall of the machine wound the pace up.
 
+## The benchmark began too soon
+
+`bench record` fell 9 to 15% short on 64 nodes. I suspected the machine, whose cores do not cover a burst. A trace of the
+root's tallies on 48 nodes of a crowded machine showed the pace falling from 1 to 0.06 in the first 30 s, while the prefixes filled and cost more
+than their first guess. It needed 20 s to climb back, and the benchmark began after 10.
+
+Now the pace goes back to where it was once the prefixes are in, and `record` waits for a cycle within 4% of the rate
+(`b5ce5e1`). The next six runs were within 2%. The pace still winds down in any long surge: after a partition of 2,400 nodes
+it took two minutes to return.
+
 ## What else it needed
 
 - The pace does not rise while a quarter of the fleet is half a second behind its schedule. Otherwise an overloaded fleet

@@ -1,7 +1,7 @@
 # What recording costs, and what we did about it
 
-The target is 2.5 µs of CPU an event. We began at 15, and this work barely moved that. It did cut memory by a third, and
-took snapshots out of ticks. [A new engine](engine-speed.md) later took 4 µs off. The current figures are in [recording figures](../docs/recording-figures.md).
+The target is 2.5 µs of CPU an event. We began at 15, and the first attempts barely moved that. [A new engine](engine-speed.md)
+took about 4 µs off, and [rounds](#rounds) one more. [Recording figures](../docs/recording-figures.md) has the current ones.
 
 Pairs below are clusters that ran at the same time with one seed, on a shared 32-core Xeon at a load average of 100 to 170.
 The same build measured from 10.1 to 11.8 µs within two minutes, so only a pair means anything. The machine has no
@@ -9,7 +9,7 @@ hardware counters, and cache misses are inferred from where samples fall.
 
 ## Where the time goes
 
-From `perf record -g` on 12 nodes at full rate, at `2a65b9b`:
+From `perf record -g` on 12 nodes at full rate, with the old engine (`2a65b9b`):
 
 | share | of |
 |---|---|
@@ -51,7 +51,48 @@ two-line patches, and are not committed.
 
 Only the last gains anything, 3 to 8%, and it dates receives late enough to miss the delay target.
 
-## Memory
+## Rounds
+
+With the new engine, a witness replayed an event for 0.8 µs and its owner took 3.65. Much of the difference was the owner
+waking 250 times a second, with cold caches. Sleeping until the tick had missed the delay target, because the work of a whole
+tick then comes on top of the wait.
+
+Rounds that end at the tick do better. A message waits at most one round at its receiver, and its effects at most the rest of
+the tick, so only one round's work is added. `4a3438f` has the spacing as a variable. Four clusters of 12 nodes ran at once on
+the Xeon, and 64 nodes ran alone on the EPYC with two seeds:
+
+| rounds | owner's wakings a second | µs an event, 12 nodes | µs an event, 64 nodes | delay p99, ms |
+|---|---|---|---|---|
+| none | 250 | 9.7 | 10.8, 10.9 | 52, 52 |
+| every 17 ms | 148 | 8.9 | | |
+| **every 25 ms** | 129 | 8.7 | 10.0, 9.7 | 56, 54 |
+| every 50 ms | 107 | 8.9 | | |
+
+The network thread still wakes for each batch. It cannot doze, since it also carries questions and votes. Two signatures
+a round are too few to gain from checking them together.
+
+I did not build a witness that packs what it replayed and compares hashes. Packing chunks cost the owner 2.1% of a node, and
+decoding them cost three witnesses 2.6% in all, so it would have been slower.
+
+## A million events a second
+
+Packing a heavy tick on another thread (`dca3bc8`) took one node from 600,000 events a second to 1.1 to 1.2 million. The thread
+reads the journal's bytes, so the owner does nothing extra for it. Light ticks stay inline, since the decoding costs more in all.
+
+The measurement changed with it. Eight writers that each wait for a confirmation fell into step, and left the owner idle for
+half of the time. It now keeps four writes waiting on the application's socket. I did not run the old build that way, so part
+of the gain may be the measurement's.
+
+## Memory that grew by 1 MB a minute
+
+I expected a leak. `heaptrack` on a node that nobody asked anything found 4 MB in the page cache after eight minutes. The owner
+checked each witness's sample by reading the page through that cache, which keeps it decoded, and proofs for the notaries added
+their share. It was bounded, at 24 MiB, but took most of an hour to get there.
+
+Those reads now pass the cache by (`6605e52`). Five nodes had gone from about 100 MB to 140 in half an hour. With that change and
+[streamed blocks](witness-replay.md#blocks-stream-past), they stayed between 96 and 102 MB from the fifth minute to the 34th.
+
+## Memory that the allocator kept
 
 With glibc told to give back every large buffer at once, a node took 131 MB instead of 240, and 20% more CPU. So nearly half
 was what the allocator kept after merges of the index, each of which made a new array of several megabytes.
@@ -101,5 +142,4 @@ a warning at half of it gives the operator time to quarantine the origin.
 ## Not tried
 
 - Fewer bytes. [Larger pages](log-encoding.md) are the only known gain, and they slow every question.
-- Packing every block on another thread, which would raise the most that one node sustains.
-- Reading the log once at a restart, or on two threads.
+- A tighter encoding of batches. By estimate it saves 0.05 MB/s, which would not reach the target.

@@ -34,7 +34,7 @@ Each pair ran at the same time, as two clusters of 12 nodes with one seed, at 15
 
 I expected wakeups to be a large share of the owner's time, since each of its peers sends on its own tick. They were
 not. The test may understate the gain on a quiet machine, because on a crowded one the scheduler already makes messages
-gather. The allocator saved 2% for 23% more memory, and memory was already over its target. It came back later
+gather. It did: [rounds](recording-cost.md#rounds) came back later. The allocator saved 2% for 23% more memory, and memory was already over its target. It came back later
 for the asker, as [recording-cost.md](recording-cost.md) tells.
 
 ## Serving
