@@ -48,3 +48,23 @@ All were in the checker. Seeds are as of commit 4cb7193.
 
 No run lost a confirmed write, accused a correct node or gave two digests. The recorder's one serious
 fault, a [reset storm](links.md), showed only on real processes: work takes no time here.
+
+## Later sweeps
+
+While the checker, the log's format and the engine were rewritten for speed, over 16,000 more seeds were run in batches.
+Each seed is as of the commit before its fix.
+
+| seeds | cause | fixed in |
+|---|---|---|
+| 9003561, 9004330, 9005573, 9009667 | A peer held a commitment into a tail that a wiped node had lost. The walk read past the end of the new log, and called that "not sealed yet". | the checker, `047967d` |
+| 2006857 | A bit flipped in the one correct copy of a stonewaller's log. The gap was true, and time stands still during a question, so the repair never came. | the simulator, which now asks again |
+| 7200595, 28132105 | A liar named a node that is not in the roster, and the answer waited for it. | the checker, `b5298fe` and `82561d6` |
+| 880416, 11011891 | A liar's word [claimed a withdrawal that never arrived](confrontation.md#a-word-about-a-message-that-never-arrived). | the checker, `48c0135` |
+| 11020751 | A cut-off node passed over a block that its disk had damaged, and then confirmed the write in it. | the replicator, `10bac98` |
+| 11004312, 5510193 | A liar garbled both a batch and a receive in it, so the truth did not credit a message that had really been sent. | the truth |
+| 11006022 | A liar withheld its log and then lost it, which left no truth for an earlier answer. | an excuse |
+| 11010932 | A liar kept an input out of its index, and a restart dropped it. How long an input stood is the node's own word. | an excuse |
+
+The simulator never replaces a key, so three ways to name a correct node with its old key were found only by reading:
+a commitment past the end of its log, evidence that pairs one genuine statement with one under the old key, and an
+admission of damage carried in another node's reply. `crates/check/tests/lies/rosters.rs` has a test for each.
