@@ -40,6 +40,10 @@ impl Receipt {
             {
                 Ok(Self::Signed { batch, sent_at: message.sent_at, time: record.time })
             }
+            Some((batch, _)) if batch.commitment.body.time > record.time => {
+                let claims = held_early(view, link.position, position, record.time)?;
+                Self::offence(view, claims.into_iter().chain([unbatched]))
+            }
             _ => Self::offence(view, [Claim::BadBatch { position: link.position }, unbatched]),
         }
     }
@@ -127,4 +131,18 @@ impl Receipt {
     fn offence(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Self> {
         Ok(first_that_holds(view, claims)?.map_or(Self::Unsettled, Self::Offence))
     }
+}
+
+/// The claims against a node whose record `last` is dated `time` or earlier, although it follows a
+/// batch that was signed later. Either it logged that too early, or the dates fall in between.
+pub(super) fn held_early(
+    view: &View,
+    batch: Position,
+    last: Position,
+    time: Time,
+) -> Read<[Claim; 3]> {
+    let is_later = |offset| Ok(view.log.record(batch + offset)?.time > time);
+    let fall = last.min(batch + gallop(last.saturating_sub(batch), is_later)?);
+    let misdated = |position| Claim::Misdated { position };
+    Ok([Claim::BadBatch { position: batch }, misdated(batch), misdated(fall)])
 }

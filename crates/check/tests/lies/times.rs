@@ -49,6 +49,21 @@ fn backdating_that_brings_a_later_batch_into_the_past_is_named() {
     assert_eq!(stage.walk(question).1.answer.named(), ["r-1 misdated"]);
 }
 
+#[test]
+fn a_backdated_receive_in_a_sound_batch_is_named() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.now = stage.now.plus_ms(500);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.put(0, "originate(12.0.0.0/8)");
+    let batch = stage.tell(0, 1);
+    stage.admit(1, &batch);
+    stage.nodes[1].skew_ms = -400;
+    batch.messages.iter().for_each(|message| stage.receive(1, message));
+    stage.close(1_000);
+    let answer = stage.why_event(1, stage.held(1, "advert(r-0, 12.0.0.0/8)"));
+    assert_eq!(answer.named(), ["r-1 misdated"]);
+}
+
 /// `r-0` logs an offer that no route supports.
 fn baseless_offer(stage: &mut Stage) {
     let link = stage.held(0, "link(r-1)");

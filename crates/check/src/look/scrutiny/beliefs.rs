@@ -8,7 +8,8 @@ use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
 use super::{Heard, Lookup, Need, Scrutiny, support_of};
-use crate::view::{gallop, message_in};
+use crate::look::receipt::held_early;
+use crate::view::message_in;
 use crate::{Claim, Link, Remark, Rigour, Topic};
 
 impl Scrutiny<'_> {
@@ -183,19 +184,10 @@ impl Scrutiny<'_> {
         let fresh = |link: &Link| self.time.ms_since(link.commitment.body.time) <= self.hold_ms;
         let link = self.view.link(peer, self.before)?.filter(fresh);
         if let Some(early) = link.as_ref().filter(|link| link.commitment.body.time > self.time) {
-            self.accuse_early(early.position)?;
+            let last = if self.in_step { self.before } else { self.before.saturating_sub(1) };
+            self.accuse(held_early(self.view, early.position, last, self.time)?)?;
         }
         self.links.insert(peer, link.clone());
         Ok(link)
-    }
-
-    /// The node holds a batch from after this moment. Either it logged that too early, or the dates
-    /// go backwards somewhere between the two.
-    fn accuse_early(&mut self, position: Position) -> Read<()> {
-        let last = if self.in_step { self.before } else { self.before.saturating_sub(1) };
-        let is_later = |offset| Ok(self.view.log.record(position + offset)?.time > self.time);
-        let fall = last.min(position + gallop(last.saturating_sub(position), is_later)?);
-        let misdated = [position, fall].map(|position| Claim::Misdated { position });
-        self.accuse([Claim::BadBatch { position }].into_iter().chain(misdated))
     }
 }
