@@ -23,7 +23,7 @@ def complete_answers_agree(history: History) -> Findings:
 
 
 def statuses_hold_still(history: History) -> Findings:
-    """Of two complete answers, one trusts a vertex less only if it names a further fault."""
+    """Of two complete answers, one trusts a vertex less only if it shows a further fault."""
     for first, *later in _complete_by_question(history).values():
         for answer in later:
             pairs = (first, answer), (answer, first)
@@ -143,7 +143,9 @@ def _content(answer: Call) -> object:
 
 
 def _faults(answer: Call) -> set[tuple[str, str]]:
-    return {(fault["node"], fault["summary"]) for fault in answer.reply["faults"]}
+    """An answer lists one fault for each offence of a node. Further ones show only as vertices."""
+    listed = {(fault["node"], fault["summary"]) for fault in answer.reply["faults"]}
+    return listed | {(v.node, v.id) for v in answer.vertices if v.status == "faulty"}
 
 
 def _verified(answer: Call) -> set[str]:

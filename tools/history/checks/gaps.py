@@ -65,4 +65,5 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     culprits = {gap["node"], *re.findall(r"r-\d+", gap["reason"])}
     culprits &= {fault["node"] for fault in call.reply["faults"]}
     culprits &= timeline.struck(LOSE_A_TAIL, by_then) | liars.keys()
-    return bool(culprits) and not gap.get("retry", True)
+    # The gaps of an audit do not say whether they are permanent. A limit is.
+    return bool(culprits) and not gap.get("retry", "over a limit" not in gap["reason"])

@@ -79,9 +79,11 @@ def causes_are_the_writes(history: History) -> Findings:
                 yield None if held else f"[{answer}] explains {roots}, and not the write at {last}"
             else:
                 true = _outcome(came, went, start, end, gone=bool(answer.args.get("gone")))
-                cut_short = true == "never_originated" or (true == "withdrawn" and went < searched)
-                true = "not_originated" if cut_short and searched > -inf else true
                 said = answer.reply["outcome"]
+                # A removal in the millisecond at which the search stopped may be on either side.
+                unseen = went < searched or (went == searched and said != true)
+                cut_short = true == "never_originated" or (true == "withdrawn" and unseen)
+                true = "not_originated" if cut_short and searched > -inf else true
                 yield None if said == true else f"[{answer}] says {said}, and not {true}"
 
 

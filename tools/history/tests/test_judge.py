@@ -97,7 +97,9 @@ class JudgeTest(unittest.TestCase):
         asked.args |= {"from": rfc3339(20), "to": rfc3339(20)}
         asked.reply |= {"outcome": "not_originated", "searched_from": rfc3339(16)}
         self.assertNotIn("causes_are_the_writes", self.broken())
-        asked.reply["searched_from"] = rfc3339(14)
+        asked.reply["searched_from"] = rfc3339(15)
+        self.assertNotIn("causes_are_the_writes", self.broken())
+        asked.reply["searched_from"] = rfc3339(14.999)
         self.caught_by("causes_are_the_writes")
 
     def test_a_lost_tuple(self) -> None:
@@ -182,6 +184,8 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("statuses_hold_still", self.broken())
         self.calls["why"].reply["faults"] = [LIED]
         self.caught_by("statuses_hold_still")
+        self.edit("again", 3, status="faulty", reason="it was sent otherwise")
+        self.assertNotIn("statuses_hold_still", self.broken())
 
     def test_a_record_that_changes(self) -> None:
         self.edit("partial", 2, time=rfc3339(11))
@@ -279,6 +283,16 @@ class JudgeTest(unittest.TestCase):
     def test_a_gap_for_good_needs_a_culprit_even_during_a_fault(self) -> None:
         self.calls["partial"].reply["missing"][0]["retry"] = False
         self.caught_by("gaps_fill_after_healing")
+
+    def test_an_audit_may_stop_at_a_limit_only_in_the_log_of_a_liar_that_it_names(self) -> None:
+        gap = {"node": "r-7", "reason": "block 9: the read is over a limit"}
+        reply = {"complete": False, "missing": [gap], "faults": [LIED]}
+        args = {**self.calls["why"].args, "node": "r-7"}
+        self.history.calls.append(Call("audit", args, "mr-0", 170, 170, 4, reply))
+        self.assertEqual(self.broken(), set())
+        for fields, name, wrong in ((gap, "reason", "silent"), (reply, "faults", [])):
+            with mock.patch.dict(fields, {name: wrong}):
+                self.caught_by("gaps_fill_after_healing")
 
     def test_a_gap_may_stay_at_a_liar_only_if_it_hides_its_log(self) -> None:
         self.calls["partial"].start = self.calls["partial"].end = 161
