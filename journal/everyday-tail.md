@@ -54,3 +54,8 @@ place of the median, but liars at hubs get more than a tenth of the calls, and c
 A question reads about 50 logs, nearly all for one signed word each, and costs the asker over 20 ms of CPU with a flat
 profile. 1,000 a second on 8 cores allows 8 ms. That needs the words of many questions under one signature, or none checked
 until an answer is saved.
+
+The `effects` of a withdrawal storm are slow: 2.1 s for 39,000 vertices on 110 idle nodes, in 143 round trips. I guessed
+that each record wading through all later versions of its key was to blame, and searched the nearest two blocks first.
+Side by side on a shared machine that gave 2.2 s for 36,000 vertices, and an offline check of 1.1 s against 1.2, so I
+dropped it. The storm has no family to prefetch, and forward walks cannot follow pointers.
