@@ -61,6 +61,7 @@ Each seed is as of the commit before its fix.
 | 7200595, 28132105 | A liar named a node that is not in the roster, and the answer waited for it. | the checker, `b5298fe` and `82561d6` |
 | 880416, 11011891 | A liar's word [claimed a withdrawal that never arrived](confrontation.md#a-word-about-a-message-that-never-arrived). | the checker, `48c0135` |
 | 11020751 | A cut-off node passed over a block that its disk had damaged, and then confirmed the write in it. | the replicator, `10bac98` |
+| 12022673 | A liar lost power before its block closed, and its next process indexed the record that it had hidden. The sealed log was true, so no witness had anything to prove. | the lab's liar, which now remembers |
 | 11004312, 5510193 | A liar garbled both a batch and a receive in it, so the truth did not credit a message that had really been sent. | the truth |
 | 11006022 | A liar withheld its log and then lost it, which left no truth for an earlier answer. | an excuse |
 | 11010932 | A liar kept an input out of its index, and a restart dropped it. How long an input stood is the node's own word. | an excuse |

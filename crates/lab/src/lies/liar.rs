@@ -42,6 +42,11 @@ struct Mind {
 }
 
 impl Liar {
+    /// Goes on hiding what the node's last process kept out of its index.
+    pub(crate) fn succeed(&self, last: &Self) {
+        self.0.mind.lock().unindexed = last.0.mind.lock().unindexed.clone();
+    }
+
     pub fn new(cluster: Arc<Cluster>, me: NodeId, key: SecretKey, seed: u64) -> Self {
         let mind = Mind {
             signer: Signer::new(key, cluster.rosters(), me, Incarnation::default()),

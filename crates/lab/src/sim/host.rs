@@ -79,6 +79,7 @@ impl Host {
                 key.clone(),
                 u64::from_le_bytes(std::array::from_fn(|i| seed[i])),
             );
+            lives.last().inspect(|last| liar.succeed(last));
             if *has_begun {
                 liar.tell((*kind).into());
             }

@@ -46,6 +46,7 @@ fn every_promise_holds_where_one_once_broke() {
         (7_200_595, None, "a liar's send to a node that does not exist was waited for"),
         (11_011_891, None, "a liar's word had a withdrawal that the network had held up"),
         (11_020_751, None, "a write was confirmed although a bit had flipped in its only copy"),
+        (12_022_673, None, "a liar forgot in a power cut what it had kept out of its index"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, kind).violations, [], "{case}");
