@@ -7,10 +7,9 @@ from typing import NamedTuple
 
 from .record import Fault, History, seconds
 
-#: The faults after which a node's log may lack a tail that it had signed.
-LOSE_A_TAIL = {"empty-disk", "old-copy", "quarantine", "replace", "twin", "gone"}
-#: The faults after which a node may admit that it lost data.
-HURT_THE_DISK = {*LOSE_A_TAIL, "flipped-bits"}
+#: The faults after which a node's log may lack a tail that it had signed. A flipped bit in the
+#: journal ends its replay there.
+LOSE_A_TAIL = {"empty-disk", "old-copy", "flipped-bits", "quarantine", "replace", "twin", "gone"}
 CHANGE_THE_KEY = {"rotate", "quarantine"}
 #: The faults under which a node must work as if there were none.
 HARMLESS = {"clock", "second-process", "rules", "retire", "expiry"}

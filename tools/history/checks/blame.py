@@ -3,7 +3,7 @@
 import re
 
 from ..record import History
-from ..timeline import HURT_THE_DISK, Timeline
+from ..timeline import LOSE_A_TAIL, Timeline
 from . import Findings
 
 #: The lies that the standard load gives a chance to tell, and that one correct witness proves.
@@ -31,7 +31,7 @@ def only_hurt_disks_lose_data(history: History) -> Findings:
     for call in history.calls:
         for fault in call.reply.get("faults", []):
             if fault["kind"] == "lost_data" and history.is_correct(fault["node"]):
-                held = fault["node"] in timeline.struck(HURT_THE_DISK, call.end)
+                held = fault["node"] in timeline.struck(LOSE_A_TAIL, call.end)
                 yield None if held else f"[{call}] names {fault['node']}: {fault['summary']}"
 
 
