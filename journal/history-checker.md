@@ -44,6 +44,8 @@ only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, 
 | A complete `why-not` doubted a backdating liar and named nobody | one machine | The checker saw that the dates were wrong, but did not find the place where they fell. | fixed |
 | Readmitting a liar under a new key changed 29 earlier answers. One went from 225 verified vertices and a name to 72 and none | one machine | Nothing signed with a replaced key counted, however long before. | fixed: it counts if the peer logged it before the change |
 | Once logs had expired, questions within retention kept a gap at a correct node | real machines, 144 findings | The checker read an expired block, for a dead peer's last acknowledgement or for what an old send had replaced. | fixed |
+| A permanent gap at a backdating liar, who was not named | real machines, 61 answers | It had dated a receive before its batch, and the checker looked only for a bad batch. | fixed |
+| A question about the present was partial just after `roster retire` | real machines, 1 question | A correct node's row stood still for 3.5 s, and it came back with another witness. Not traced further. | open |
 
 For the clock, two other fixes were considered and not built. Letting peers drag a node's time by 3 s would date the whole
 fleet by its fastest clock. Believing a clock only 1 s past the seal would misdate correct nodes that hear of seals late.
@@ -62,6 +64,10 @@ killed during the audit. Once the faults were over, none was partial at a correc
 | A late horizon despite a quorum | It counted the notaries of a roster that had been in force for half a second. | Each committee needs its quorum while it sits. |
 | A dead witness in the seal, 7 times in one second | That witness had been started again and was being sealed, but its fault was listed until all nodes of its machine recorded. | A fault also lists when it was `undone`. |
 | A gap just after a partition had healed | It credited the asker with a `status` that had been sent before the question, but answered after it. | Replies count from when they came. |
+| `not_originated` for a dropped input | The drop fell in the very millisecond at which the search had stopped. | Either outcome passes in that millisecond. |
+| Statuses that fell with no further fault | More of a named liar's sends were disproved once their receivers had sealed, and an answer lists each offence once. | A newly faulty vertex counts as one. |
+| A gap that stayed in an audit | It had stopped at a limit in the log of a liar that it named. | That is permanent. |
+| A lost tail at a node whose disk had not been lost | A flipped bit and a kill can end the journal's replay early. Narrowing the excuses had gone too far. | Flipped bits can lose a tail. |
 | Routes that had not converged | The prefix had been originated 0.2 s before. | A new prefix has the same 10 s as a fault. |
 
 ## Where it was too lenient
