@@ -42,6 +42,10 @@ Fifty askers also made each other late, so by the hedging rule each would ask up
 Hedging now waits while more than an eighth of recent calls are late. I considered tracking a high quantile of replies in
 place of the median, but liars at hubs get more than a tenth of the calls, and could ratchet that up without end.
 
+It did not work. At `779115e`, on 300 nodes with a light load, the 50 took 18 and 21 s, and the everyday p99 meanwhile was 11
+and 14 s. I had no quiet machine on which to find out why. My first suspect is the asker: a small question's one large reply
+takes a seat in the slow pool, behind thousands of jobs.
+
 ## What went wrong
 
 - My first version decoded long replies inside the race between sources. A future there could be given a seat in the
