@@ -69,3 +69,10 @@ Each seed is as of the commit before its fix.
 The simulator never replaces a key, so three ways to name a correct node with its old key were found only by reading:
 a commitment past the end of its log, evidence that pairs one genuine statement with one under the old key, and an
 admission of damage carried in another node's reply. `crates/check/tests/lies/rosters.rs` has a test for each.
+
+A second sweep of 10,000 (`--seed 14000000`, at `648e790`) had two false greens, although the first had had none.
+
+| seed | cause | outcome |
+|---|---|---|
+| 14003972 | With its sender out of reach, a belief counted as standing because it came in the latest batch. That batch went on to withdraw it, and the liar hid the withdrawal. | Fixed: it must be the batch's last word on its key. |
+| 14006764 | The liar hid a withdrawal, and its sender then lost it with its disk. Neither index has it. | Open. The liar's own batch records show it, but a quick look does not read links. A sender's restart should send the step to the thorough look, which should then read the batches that the sender no longer has. |

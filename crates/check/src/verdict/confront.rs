@@ -3,6 +3,7 @@
 //! A disagreement is settled by the sender's signature. If the receiver holds one for what it
 //! logged, the sender's log is false; if not, the receiver's is.
 
+use foldhash::HashMap;
 use inquest_log::{Batch, Commitment, Cursor, Key, Message};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Pattern, Tuple};
@@ -213,19 +214,31 @@ impl<'w> Graph<'w> {
         trust
     }
 
-    /// Without the sender, a belief is known to have stood only if it came in the latest batch.
+    /// Without the sender, a belief is known to have stood only if it came in the latest batch,
+    /// and was that batch's last word on its key.
     fn unheard(&mut self, node: NodeId, heard: &Heard, under: Option<usize>) -> Trust {
         let Some(link) = &heard.link else { return Trust::Verified };
-        match heard.relied_on {
-            None => Trust::Verified,
-            Some(position) if position > link.position => {
-                self.receipt(node, Look::Batch { position }, under).err().unwrap_or(Trust::Verified)
-            }
-            Some(_) => {
-                let peer = self.name(heard.peer);
-                Trust::unverified(format!("{peer} could not confirm that its message still stood"))
+        let Some(position) = heard.relied_on else { return Trust::Verified };
+        if position > link.position {
+            let batch = match self.receipt(node, Look::Batch { position }, under) {
+                Ok((batch, _)) => batch,
+                Err(trust) => return trust,
+            };
+            let last: HashMap<_, _> = batch
+                .messages
+                .iter()
+                .map(|message| (message.tuple.key(), message.sent_at))
+                .collect();
+            if heard
+                .beliefs
+                .iter()
+                .all(|belief| last.get(belief.tuple.key()) <= Some(&belief.sent_at))
+            {
+                return Trust::Verified;
             }
         }
+        let peer = self.name(heard.peer);
+        Trust::unverified(format!("{peer} could not confirm that its message still stood"))
     }
 
     /// The sender had said more than the node admits to having heard. That is innocent only if the

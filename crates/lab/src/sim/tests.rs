@@ -38,6 +38,7 @@ fn every_promise_holds_where_one_once_broke() {
         (110_718, None, "a dropped withdrawal was older than the lookback"),
         (500_582, Some(Kind::Random), "an ignored withdrawal was lost with its sender's disk"),
         (500_157, Some(Kind::Random), "a restored disk went on while the whole fleet was down"),
+        (14_003_972, None, "an unheard sender had withdrawn a belief later in the same batch"),
         (601_796, None, "a liar's word had a withdrawal that was yet to arrive"),
         (1_002_566, None, "a prefetch met a liar that the offline check did not"),
         (9_007_648, None, "a restart from the journal indexed a record that a liar had hidden"),
