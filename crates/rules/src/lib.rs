@@ -17,7 +17,7 @@ mod plan;
 mod program;
 mod rule;
 mod solve;
-mod syntax;
+pub mod syntax;
 mod table;
 mod text;
 mod tuple;

@@ -21,7 +21,7 @@ pub struct ParseError {
 
 /// A stretch of the text being parsed.
 #[derive(Clone, Copy)]
-pub(crate) struct Word<'a> {
+pub struct Word<'a> {
     pub text: &'a str,
     /// In bytes.
     pub offset: usize,
@@ -35,12 +35,12 @@ pub(crate) struct Mistake {
 }
 
 #[derive(Default)]
-pub(crate) struct File<'a> {
+pub struct File<'a> {
     pub tables: Vec<Declaration<'a>>,
     pub rules: Vec<Clause<'a>>,
 }
 
-pub(crate) struct Declaration<'a> {
+pub struct Declaration<'a> {
     pub kind: Kind,
     pub name: Word<'a>,
     /// Names and types.
@@ -51,13 +51,13 @@ pub(crate) struct Declaration<'a> {
     pub sent: Option<Word<'a>>,
 }
 
-pub(crate) struct Criterion<'a> {
+pub struct Criterion<'a> {
     pub column: Word<'a>,
     pub by_length: bool,
     pub highest: bool,
 }
 
-pub(crate) struct Clause<'a> {
+pub struct Clause<'a> {
     /// `rule` or `allow`.
     pub keyword: Word<'a>,
     pub name: Word<'a>,
@@ -66,12 +66,12 @@ pub(crate) struct Clause<'a> {
 }
 
 /// An atom, or a function with its arguments.
-pub(crate) struct Call<'a> {
+pub struct Call<'a> {
     pub name: Word<'a>,
     pub arguments: Vec<Term<'a>>,
 }
 
-pub(crate) enum Literal<'a> {
+pub enum Literal<'a> {
     Atom(Call<'a>),
     Not(Call<'a>),
     Count(Word<'a>, Call<'a>),
@@ -82,17 +82,17 @@ pub(crate) enum Literal<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Comparison {
+pub enum Comparison {
     Order(Ordering),
     In,
 }
 
-pub(crate) struct Term<'a> {
+pub struct Term<'a> {
     pub word: Word<'a>,
     pub form: Form<'a>,
 }
 
-pub(crate) enum Form<'a> {
+pub enum Form<'a> {
     Any,
     Me,
     Variable,
@@ -101,6 +101,11 @@ pub(crate) enum Form<'a> {
     List(Vec<Term<'a>>),
     /// An operator is a call whose name is its symbol.
     Call(Call<'a>),
+}
+
+/// The tree of a rule file, for an evaluator that shares nothing else with this crate's.
+pub fn tree(text: &str) -> Result<File<'_>, ParseError> {
+    parse(text).map_err(|mistake| mistake.located(text))
 }
 
 impl ParseError {
@@ -123,12 +128,16 @@ impl fmt::Display for ParseError {
 }
 
 impl Word<'_> {
-    pub fn mistake(&self, message: impl Into<String>) -> Mistake {
+    pub(crate) fn mistake(&self, message: impl Into<String>) -> Mistake {
         Mistake { offset: self.offset, message: message.into(), hint: None }
     }
 
     /// This word is not among the `known` names of `what`.
-    pub fn unknown<'k>(&self, what: &str, known: impl IntoIterator<Item = &'k str>) -> Mistake {
+    pub(crate) fn unknown<'k>(
+        &self,
+        what: &str,
+        known: impl IntoIterator<Item = &'k str>,
+    ) -> Mistake {
         let known: Vec<_> = known.into_iter().collect();
         let mistake = self.mistake(format!("there is no {what} `{self}`"));
         match nearest(self.text, known.iter().copied()) {
