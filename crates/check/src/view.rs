@@ -12,7 +12,7 @@ use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 use parking_lot::RwLock;
 
-use crate::{Cluster, Hearsay, Lookup, Reader};
+use crate::{Attester, Cluster, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
 
@@ -24,7 +24,7 @@ pub struct View<'a> {
     /// Causes before this position are read from a snapshot, so that their blocks may expire.
     pub floor: Position,
     /// Where remarks come from, if not from the pages. No claim reads them.
-    pub hearsay: Option<&'a dyn Hearsay>,
+    pub attester: Option<&'a dyn Attester>,
     pub memo: Memo,
 }
 
@@ -58,15 +58,15 @@ impl<'a> View<'a> {
             pages,
             log: Reader::new(Log::new(&head.body, pages)),
             floor: 0,
-            hearsay: None,
+            attester: None,
             memo: Memo::default(),
         }
     }
 
     /// The same view, remembering nothing.
     pub(crate) fn afresh(&self) -> Self {
-        let Self { cluster, head, pages, floor, hearsay, .. } = *self;
-        Self { floor, hearsay, ..Self::new(cluster, head, pages) }
+        let Self { cluster, head, pages, floor, attester, .. } = *self;
+        Self { floor, attester, ..Self::new(cluster, head, pages) }
     }
 
     /// The view from which to check a record that is itself before the floor. What it cites may

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
-    Read(Box<inquest_check::Request>),
+    Read(Box<inquest_find::Request>),
     /// The latest seal that the node can get, if it is higher than `after`. Notaries have it at
     /// hand. Gives [`Response::Seal`].
     Seal { after: Option<u64> },
@@ -37,7 +37,7 @@ pub enum Request {
 /// Nothing in a response is to be believed until the caller has checked it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
-    Read(Box<inquest_check::Reply>),
+    Read(Box<inquest_find::Reply>),
     Seal(Option<Box<Seal>>),
     Status(Box<Status>),
     Written(Written),

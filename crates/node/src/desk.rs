@@ -91,13 +91,13 @@ impl Desk {
         })
     }
 
-    fn read(&self, request: &inquest_check::Request) -> Response {
+    fn read(&self, request: &inquest_find::Request) -> Response {
         let owner = request.head.signer;
         let Some(log) = self.hub.shelf.pages(owner) else {
             return invalid("this node has no copy of that log".into());
         };
         let (pages, signer) = (NotingDamage { log, first: OnceLock::new() }, self.signer());
-        let mut reply = inquest_check::serve(&self.cluster(), &signer, &pages, request);
+        let mut reply = inquest_find::serve(&self.cluster(), &signer, &pages, request);
         let damaged = pages.first.into_inner().filter(|_| owner == self.hub.me);
         reply.damaged = damaged.map(|page| signer.sign(Damaged { owner, page }));
         Response::Read(Box::new(reply))

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use inquest_check::answer::Stats;
 use inquest_check::{
-    Answer, BadProgram, Certified, Cluster, Evidence, Job, Proof, Question, Refused, Subject,
-    Verdict, Walk, save_answer,
+    Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
+    save_answer,
 };
+use inquest_find::{Job, Walk};
 use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
 use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
@@ -166,7 +167,7 @@ impl Asker {
                     walk.jobs()
                 })
                 .await;
-            if let Some(Err(refused)) = walk.event_time() {
+            if let Some(refused) = walk.refused() {
                 return Err(AskError::Refused { refused, stalled: false });
             }
             progress(walk.progress());

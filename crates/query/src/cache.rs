@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::PageCache;
+use inquest_find::PageCache;
 use inquest_log::{Page, PageId};
 use inquest_roster::NodeId;
 use quick_cache::Weighter;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use inquest_check::{Job, Progress};
+use inquest_find::{Job, Progress};
 use inquest_net::{CallError, Client, Exchange, Refusal, Request, Response};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
@@ -118,11 +118,11 @@ impl Drop for Late<'_> {
 async fn read(
     client: &Client,
     source: NodeId,
-    request: inquest_check::Request,
+    request: inquest_find::Request,
     lane: Lane,
 ) -> (NodeId, Result<Exchange, CallError>) {
     let can_wait = lane == Lane::Slow;
-    let request = Request::Read(Box::new(inquest_check::Request { can_wait, ..request }));
+    let request = Request::Read(Box::new(inquest_find::Request { can_wait, ..request }));
     loop {
         match client.exchange(source, &request).await {
             Ok(exchange) if exchange.is_busy() => tokio::time::sleep(BUSY_PAUSE).await,

@@ -12,7 +12,7 @@ use inquest_roster::{RosterError, Rosters, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 pub use compare::Match;
-pub use proof::Proof;
+pub use proof::{Excerpt, Proof};
 
 use self::envelope::{Envelope, Writer, parse, unpack};
 use crate::answer::{ANSWER_VERSION, Accusation};

@@ -1,23 +1,28 @@
-//! The inputs of a walk, with which anyone can repeat it.
+//! The certificate of an answer: all that the verifier needs to give it again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_log::Packed;
+use foldhash::HashMap;
+use inquest_log::{Packed, Page, PageRef, Pages, Read, Unread};
 use inquest_roster::{Hash, NodeId, Rosters, Signed, decode, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Rejected;
 use crate::seal::Uncertified;
-use crate::{Certified, Cluster, Evidence, Job, Question, Seal, Verdict, Walk, Word};
+use crate::{
+    Attestation, Certified, Cluster, Evidence, LogCheck, Question, Seal, Task, Verdict, Verifier,
+};
 
+/// The most memory that the pages of one log may take once unpacked.
+const MAX_UNPACKED_BYTES: usize = 1 << 30;
 /// A smaller proof is checked on the caller's thread, but for its rounds with this many logs.
-const PARALLEL_JOBS: usize = 8;
+const PARALLEL_LOGS: usize = 8;
 const PARALLEL_BYTES: usize = 1 << 19;
 
-/// The inputs of a walk.
+/// A question, a seal, and what was read from each log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proof {
     pub(super) cluster: Hash,
@@ -29,41 +34,39 @@ pub struct Proof {
     logs: BTreeMap<NodeId, Bytes>,
 }
 
+/// What was read from one log.
 #[derive(Default, Serialize, Deserialize)]
-struct Excerpt {
+pub struct Excerpt {
     #[serde(with = "inquest_log::parcel")]
-    pages: Vec<Packed>,
-    words: Vec<Signed<Word>>,
-    unheard: Option<String>,
-    evidence: Option<Evidence>,
+    pub pages: Vec<Packed>,
+    pub attestations: Vec<Signed<Attestation>>,
+    /// Why the rest could not be had.
+    pub unheard: Option<String>,
+    pub evidence: Option<Evidence>,
 }
 
+/// A log's check, with the pages that the proof has for it.
+struct Offline {
+    check: LogCheck,
+    pages: Option<Unpacked>,
+}
+
+/// By hash, since a liar's log can have several pages under one id.
+struct Unpacked(HashMap<Hash, Arc<Page>>);
+
 impl Proof {
-    pub(crate) fn of<'a>(
-        cluster: &Cluster,
-        seal: &Certified,
-        question: &Question,
-        jobs: impl Iterator<Item = &'a Job>,
-    ) -> Self {
-        let excerpt = |job: &&Job| {
-            let excerpt = Excerpt {
-                pages: job.pages.used(),
-                words: job.heard.words.clone(),
-                unheard: job.unheard.clone(),
-                evidence: job.evidence.clone(),
-            };
-            (job.node(), encode(&excerpt).into())
-        };
-        let jobs: Vec<_> = jobs.collect();
-        let logs = match jobs.iter().map(|job| job.pages.used_bytes()).sum() {
-            ..PARALLEL_BYTES => jobs.iter().map(excerpt).collect(),
-            _ => jobs.par_iter().map(excerpt).collect(),
+    pub fn new(verifier: &Verifier, excerpts: Vec<(NodeId, Excerpt)>) -> Self {
+        let pages = excerpts.iter().flat_map(|(_, excerpt)| &excerpt.pages);
+        let encoded = |(node, excerpt): &(NodeId, Excerpt)| (*node, encode(excerpt).into());
+        let logs = match pages.map(|page| page.bytes.len()).sum() {
+            ..PARALLEL_BYTES => excerpts.iter().map(encoded).collect(),
+            _ => excerpts.par_iter().map(encoded).collect(),
         };
         Self {
-            cluster: cluster.rosters().cluster(),
-            roster_version: cluster.roster().version,
-            question: question.clone(),
-            seal: seal.seal().clone(),
+            cluster: verifier.cluster().rosters().cluster(),
+            roster_version: verifier.cluster().roster().version,
+            question: verifier.question().clone(),
+            seal: verifier.seal().seal().clone(),
             logs,
         }
     }
@@ -79,7 +82,7 @@ impl Proof {
             && !self.seal.has_correct_signer(rosters)
     }
 
-    /// Repeats the walk on the pages in the proof, trusting nothing but `cluster`.
+    /// Answers the question from the pages in the proof, trusting nothing but `cluster`.
     pub fn check(&self, cluster: &Cluster) -> Result<Verdict, Rejected> {
         Ok(self.check_knowing(cluster, None)?.0)
     }
@@ -101,35 +104,83 @@ impl Proof {
             return Err(Uncertified::Former.into());
         }
         let rosters = then.rosters().clone();
-        let mut walk = Walk::new(Arc::new(then), seal.clone(), self.question.clone())?.at_hand();
+        let mut verifier = Verifier::new(Arc::new(then), seal.clone(), self.question.clone())?;
         let is_small = self.logs.values().map(Bytes::len).sum::<usize>() < PARALLEL_BYTES;
-        let mut read = BTreeSet::new();
-        let verdict = walk.drive(|jobs| {
-            read.extend(jobs.iter().map(Job::node));
-            match is_small && jobs.len() < PARALLEL_JOBS {
-                true => jobs.iter_mut().for_each(|job| self.supply(job)),
-                false => jobs.par_iter_mut().for_each(|job| self.supply(job)),
+        let mut logs = BTreeMap::<NodeId, Offline>::new();
+        let verdict = loop {
+            match verifier.conclude(logs.values().map(|log| &log.check)) {
+                Ok(verdict) => break verdict,
+                Err(wanted) => self.run(&mut verifier, &mut logs, wanted, is_small)?,
             }
-        });
+        };
+        seal.check_heads(logs.keys().copied(), &rosters)?;
         if !is_small {
-            // Freeing a large walk takes a while, and nobody need wait for that.
-            rayon::spawn(move || drop(walk));
+            // Freeing many findings takes a while, and nobody need wait for that.
+            rayon::spawn(move || drop(logs));
         }
-        seal.check_heads(read.into_iter(), &rosters)?;
         Ok((verdict, seal))
     }
 
-    fn supply(&self, job: &mut Job) {
-        if job.unheard.is_none() {
-            let excerpt = self.logs.get(&job.node()).and_then(|bytes| decode(bytes).ok());
-            let Excerpt { pages, words, unheard, evidence } = excerpt.unwrap_or_default();
-            job.pages.restore(&pages);
-            words.iter().for_each(|word| _ = job.hear(word));
-            job.evidence = evidence;
-            job.unheard = Some(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
+    /// Runs `tasks`, and all that they lead to.
+    fn run(
+        &self,
+        verifier: &mut Verifier,
+        logs: &mut BTreeMap<NodeId, Offline>,
+        mut tasks: Vec<(NodeId, Task)>,
+        is_small: bool,
+    ) -> Result<(), Rejected> {
+        while !tasks.is_empty() {
+            let mut by_log = BTreeMap::<NodeId, Vec<Task>>::new();
+            tasks.drain(..).for_each(|(node, task)| by_log.entry(node).or_default().push(task));
+            let mut due = Vec::new();
+            for (node, tasks) in by_log {
+                let known = logs.remove(&node);
+                let opened = || Some(Offline { check: verifier.open(node)?, pages: None });
+                let Some(mut log) = known.or_else(opened) else { continue };
+                verifier.assign(&mut log.check, tasks);
+                due.push(log);
+            }
+            match due.len() == 1 || (is_small && due.len() < PARALLEL_LOGS) {
+                true => due.iter_mut().for_each(|log| self.supply(log)),
+                false => due.par_iter_mut().for_each(|log| self.supply(log)),
+            }
+            for mut log in due {
+                verifier.date_event(&log.check)?;
+                let next = log.check.take_follow_ups().into_iter();
+                tasks.extend(next.map(|(node, query)| (node, Task::Query(query))));
+                logs.insert(log.check.node(), log);
+            }
         }
-        // Counted so that a deep walk prefetches here too, and has work for every core.
-        job.round_trips += 1;
-        job.work();
+        Ok(())
+    }
+
+    fn supply(&self, Offline { check, pages }: &mut Offline) {
+        let pages = pages.get_or_insert_with(|| {
+            let excerpt = self.logs.get(&check.node()).and_then(|bytes| decode(bytes).ok());
+            let Excerpt { pages, attestations, unheard, evidence } = excerpt.unwrap_or_default();
+            attestations.iter().for_each(|attestation| _ = check.attest(attestation));
+            check.evidence = evidence;
+            check.give_up(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
+            Unpacked::of(&pages)
+        });
+        check.run(pages, false);
+    }
+}
+
+impl Unpacked {
+    fn of(packed: &[Packed]) -> Self {
+        let mut weight = 0;
+        let pages = packed.iter().filter_map(|packed| Page::unpack(packed).ok());
+        let within_limit = pages.take_while(|page| {
+            weight += page.weight();
+            weight <= MAX_UNPACKED_BYTES
+        });
+        Self(within_limit.map(|page| (page.hash(), Arc::new(page))).collect())
+    }
+}
+
+impl Pages for Unpacked {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.0.get(&reference.hash).cloned().ok_or(Unread::Missing(*reference))
     }
 }

@@ -8,9 +8,9 @@ use inquest_rules::{Kind, Pattern, Value};
 use super::confront::covers;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::answer::Outcome;
-use crate::look::{Absence, Finding, Hindrance};
+use crate::queries::{Absence, Finding, Hindrance};
 use crate::view::{message_in, message_out};
-use crate::{Look, Task};
+use crate::{LogQuery, Task};
 
 /// How many unreceived sends of one peer are shown.
 const MAX_IN_FLIGHT: usize = 4;
@@ -18,8 +18,8 @@ const MAX_IN_FLIGHT: usize = 4;
 impl<'w> Graph<'w> {
     pub fn start_absent(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
         // Asked for together, so that all travel in the first request.
-        self.find(node, &Task::Look(Look::Removal(Box::new(pattern.clone()))));
-        let later = self.find(node, &Task::Look(Look::Later(Box::new(pattern.clone()))));
+        self.find(node, &Task::Query(LogQuery::Removal(Box::new(pattern.clone()))));
+        let later = self.find(node, &Task::Query(LogQuery::Later(Box::new(pattern.clone()))));
         let absence = self.absence(node, pattern, None)?;
         if let Some(held) = absence.held.first() {
             self.happened(node, held)?;
@@ -159,14 +159,14 @@ impl<'w> Graph<'w> {
         keys: &Pattern,
         under: Option<usize>,
     ) -> Option<&'w Absence> {
-        match self.look(node, Look::Absence(Box::new(keys.clone())), under)? {
+        match self.query(node, LogQuery::Absence(Box::new(keys.clone())), under)? {
             Finding::Absence(absence) => Some(absence),
             _ => None,
         }
     }
 
     fn removal(&mut self, node: NodeId, pattern: &Pattern, under: usize) -> Option<Position> {
-        match self.look(node, Look::Removal(Box::new(pattern.clone())), Some(under))? {
+        match self.query(node, LogQuery::Removal(Box::new(pattern.clone())), Some(under))? {
             Finding::Removal(removal) => {
                 self.unsearched = self.unsearched.max(removal.unsearched);
                 removal.position

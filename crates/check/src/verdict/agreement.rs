@@ -8,8 +8,8 @@ use inquest_roster::{NodeId, Position};
 
 use super::graph::Graph;
 use super::records::Named;
-use crate::look::{Finding, Heard, Scrutinised};
-use crate::{Look, Received, Task};
+use crate::queries::{Finding, Heard, Scrutinised};
+use crate::{LogQuery, Received, Task};
 
 impl<'w> Graph<'w> {
     /// Whether a quick look passes: nothing is amiss, and every peer agrees. None if a peer has
@@ -52,15 +52,15 @@ impl<'w> Graph<'w> {
     /// Whether the beliefs are what the peer says that it had sent. Only the node's own log can
     /// show that a message was still on its way: its word would also cover one that it ignored.
     fn agrees(&mut self, node: NodeId, heard: &Heard) -> Option<bool> {
-        let Ok(Finding::Told(told)) = self.find(heard.peer, &Task::Look(heard.question(node)))?
+        let Ok(Finding::Told(told)) = self.find(heard.peer, &Task::Query(heard.question(node)))?
         else {
             return Some(false);
         };
         if !told.is_open(heard.believed()) {
             return Some(told.gives(&heard.beliefs, Position::MAX));
         }
-        let reached = Look::Reached { peer: heard.peer, before: heard.before };
-        let Ok(Finding::Reached(cursor)) = self.find(node, &Task::Look(reached))? else {
+        let reached = LogQuery::Reached { peer: heard.peer, before: heard.before };
+        let Ok(Finding::Reached(cursor)) = self.find(node, &Task::Query(reached))? else {
             return Some(false);
         };
         Some(told.gives(&heard.beliefs, cursor.map_or(0, |cursor| cursor.until)))

@@ -9,8 +9,8 @@ use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Pattern, Tuple};
 
 use super::graph::{Graph, Trust};
-use crate::look::{Finding, Heard, Receipt, Scrutinised, Sent, State};
-use crate::{Claim, Link, Look, Rigour, Task};
+use crate::queries::{Finding, Heard, Receipt, Scrutinised, Sent, State};
+use crate::{Claim, Link, LogQuery, Rigour, Task};
 
 /// How many keys of one lookup are settled, each by its own evidence.
 const MAX_DISPUTES: usize = 4;
@@ -37,7 +37,11 @@ impl<'w> Graph<'w> {
         pattern: &Pattern,
         under: Option<usize>,
     ) -> Option<&'w State> {
-        match self.look(node, Look::State(Box::new(pattern.clone()), Rigour::Thorough), under)? {
+        match self.query(
+            node,
+            LogQuery::State(Box::new(pattern.clone()), Rigour::Thorough),
+            under,
+        )? {
             Finding::State(state) => Some(state),
             _ => None,
         }
@@ -84,12 +88,12 @@ impl<'w> Graph<'w> {
     pub fn receipt(
         &mut self,
         node: NodeId,
-        look: Look,
+        look: LogQuery,
         under: Option<usize>,
     ) -> Result<(&'w Batch, Position), Trust> {
         let unsettled =
             || Trust::unverified("its log and its peer's disagree, and neither is shown false");
-        let Some(Finding::Receipt(receipt)) = self.look(node, look, under) else {
+        let Some(Finding::Receipt(receipt)) = self.query(node, look, under) else {
             return Err(unsettled());
         };
         match &**receipt {
@@ -118,12 +122,12 @@ impl<'w> Graph<'w> {
             Trust::unverified(format!("{} and it disagree on what was sent", self.name(peer)));
         let mut since = None;
         let (batch, position) = loop {
-            let last_sent = Look::LastSent { key: Box::new(send.clone()), cursor, since };
-            let Some(&Finding::Position(sent_at)) = self.look(peer, last_sent, under) else {
+            let last_sent = LogQuery::LastSent { key: Box::new(send.clone()), cursor, since };
+            let Some(&Finding::Position(sent_at)) = self.query(peer, last_sent, under) else {
                 return unsettled;
             };
             let key = Box::new(Key::from_slice(key));
-            match self.receipt(node, Look::Settle { key, before, cursor, sent_at }, under) {
+            match self.receipt(node, LogQuery::Settle { key, before, cursor, sent_at }, under) {
                 // The belief is genuine, so its withdrawal may be older than the lookback.
                 Ok((_, signed)) if sent_at.is_none() && since.is_none() => since = Some(signed),
                 Ok(signed) => break signed,
@@ -154,7 +158,7 @@ impl<'w> Graph<'w> {
     ) -> bool {
         let cluster = self.cluster;
         cluster.key_was_replaced(commitment, cluster.roster().version)
-            && match self.look(commitment.signer, Look::Version(logged), under) {
+            && match self.query(commitment.signer, LogQuery::Version(logged), under) {
                 Some(&Finding::Version(then)) => cluster.key_was_replaced(commitment, then),
                 _ => true,
             }
@@ -179,11 +183,11 @@ impl<'w> Graph<'w> {
             return self.convict(node, &Claim::BadBatch { position: link.position }, under);
         }
         if heard.is_optional
-            && !matches!(self.find(heard.peer, &Task::Look(heard.question(node))), Some(Ok(_)))
+            && !matches!(self.find(heard.peer, &Task::Query(heard.question(node))), Some(Ok(_)))
         {
             return Trust::Verified;
         }
-        let Some(Finding::Sent(sent)) = self.look(heard.peer, heard.question(node), under) else {
+        let Some(Finding::Sent(sent)) = self.query(heard.peer, heard.question(node), under) else {
             return self.unheard(node, heard, under);
         };
         let mut trust = Trust::Verified;
@@ -220,7 +224,7 @@ impl<'w> Graph<'w> {
         let Some(link) = &heard.link else { return Trust::Verified };
         let Some(position) = heard.relied_on else { return Trust::Verified };
         if position > link.position {
-            let batch = match self.receipt(node, Look::Batch { position }, under) {
+            let batch = match self.receipt(node, LogQuery::Batch { position }, under) {
                 Ok((batch, _)) => batch,
                 Err(trust) => return trust,
             };

@@ -11,8 +11,8 @@ use inquest_rules::{Pattern, Tuple};
 use smallvec::SmallVec;
 
 use crate::answer::Outcome;
-use crate::look::{Changed, Changes, Finding, State, Step};
-use crate::{Certified, Cluster, Evidence, Fault, Job, Look, Question, Subject, Task};
+use crate::queries::{Changed, Changes, Finding, State, Step};
+use crate::{Certified, Cluster, Evidence, Fault, LogCheck, LogQuery, Question, Subject, Task};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Id {
@@ -74,7 +74,7 @@ pub(super) struct Graph<'w> {
     pub cluster: &'w Cluster,
     pub seal: &'w Certified,
     pub question: &'w Question,
-    jobs: &'w BTreeMap<NodeId, Job>,
+    logs: &'w BTreeMap<NodeId, &'w LogCheck>,
     pub forward: bool,
     /// The findings that are needed and not there yet.
     pub wanted: Vec<(NodeId, Task)>,
@@ -134,13 +134,13 @@ impl<'w> Graph<'w> {
         cluster: &'w Cluster,
         seal: &'w Certified,
         question: &'w Question,
-        jobs: &'w BTreeMap<NodeId, Job>,
+        logs: &'w BTreeMap<NodeId, &'w LogCheck>,
     ) -> Self {
         Self {
             cluster,
             seal,
             question,
-            jobs,
+            logs,
             forward: matches!(question.subject, Subject::Effects { .. }),
             wanted: Vec::new(),
             read: HashSet::default(),
@@ -165,7 +165,7 @@ impl<'w> Graph<'w> {
 
     /// A graph without vertices, on the same findings.
     pub fn emptied(&self) -> Self {
-        Self::new(self.cluster, self.seal, self.question, self.jobs)
+        Self::new(self.cluster, self.seal, self.question, self.logs)
     }
 
     /// Whether it has met no gap, and held nothing against any node.
@@ -175,14 +175,19 @@ impl<'w> Graph<'w> {
 
     /// Growing step by step would copy a large graph many times.
     pub fn reserve(&mut self) {
-        let findings = self.jobs.values().map(|job| job.found.len()).sum();
+        let findings = self.logs.values().map(|log| log.found.len()).sum();
         self.vertices.reserve(findings);
         self.index.reserve(findings);
     }
 
     /// A finding. If it cannot be had, that is listed as a gap under a vertex.
-    pub fn look(&mut self, node: NodeId, look: Look, under: Option<usize>) -> Option<&'w Finding> {
-        let task = Task::Look(look);
+    pub fn query(
+        &mut self,
+        node: NodeId,
+        look: LogQuery,
+        under: Option<usize>,
+    ) -> Option<&'w Finding> {
+        let task = Task::Query(look);
         match self.find(node, &task)? {
             Ok(finding) => Some(finding),
             Err(error) => {
@@ -198,7 +203,7 @@ impl<'w> Graph<'w> {
             return Some(Err(Unread::Unsealed));
         }
         self.read.insert(node);
-        let found = self.jobs.get(&node).and_then(|job| job.found.get(task));
+        let found = self.logs.get(&node).and_then(|log| log.found.get(task));
         if found.is_none() {
             self.wanted.push((node, task.clone()));
         }
@@ -208,13 +213,13 @@ impl<'w> Graph<'w> {
     /// A finding that happens to be there. What is made of it must not depend on that.
     pub fn at_hand(&mut self, node: NodeId, task: &Task) -> Option<&'w Finding> {
         self.read.insert(node);
-        self.jobs.get(&node)?.found.get(task)?.as_deref().ok()
+        self.logs.get(&node)?.found.get(task)?.as_deref().ok()
     }
 
     pub fn unread(&mut self, node: NodeId, task: Task, error: Unread, under: Option<usize>) {
         match error {
             Unread::Missing(_) | Unread::Wrong(_) => {
-                let reason = self.jobs.get(&node).and_then(|job| job.unheard.as_deref());
+                let reason = self.logs.get(&node).and_then(|log| log.unheard());
                 self.gap(node, under, reason.unwrap_or("its log could not be fetched"), true);
             }
             Unread::Unsealed => {
@@ -236,7 +241,7 @@ impl<'w> Graph<'w> {
                 );
             }
             Unread::Malformed(flaw) => {
-                if let Task::Look(look) = task {
+                if let Task::Query(look) = task {
                     self.convict_by(node, Task::Expose(Box::new(look)), under);
                 }
                 self.gap(node, under, &format!("its sealed log is malformed: {flaw}"), false);
@@ -254,7 +259,7 @@ impl<'w> Graph<'w> {
         keys: &Pattern,
         under: Option<usize>,
     ) -> Option<&'w State> {
-        match self.look(node, Look::state(keys), under)? {
+        match self.query(node, LogQuery::state(keys), under)? {
             Finding::State(state) => Some(state),
             _ => None,
         }
@@ -271,7 +276,7 @@ impl<'w> Graph<'w> {
         if let Some(&known) = self.index.get(&id) {
             return Some(known);
         }
-        let Finding::Step(step) = self.look(node, Look::step(position), under)? else {
+        let Finding::Step(step) = self.query(node, LogQuery::step(position), under)? else {
             return None;
         };
         let added = self.add(id, Body::Step(step), under);

@@ -7,9 +7,9 @@
 //! | condition   | where it is checked                                                             |
 //! |-------------|---------------------------------------------------------------------------------|
 //! | sealed      | a look can only reach a page by hash, from a certified head                     |
-//! | follows     | `look::step`                                                                    |
+//! | follows     | `queries::step`                                                                    |
 //! | matches     | `records`, for each receive                                                     |
-//! | still stood | `look::scrutiny` in the node's log; `agreement`, then `confront`, in its peers' |
+//! | still stood | `queries::scrutiny` in the node's log; `agreement`, then `confront`, in its peers' |
 //! | connected   | `trust`                                                                         |
 
 mod absences;
@@ -27,8 +27,8 @@ use inquest_roster::{NodeId, Standing};
 use inquest_rules::Pattern;
 
 use self::graph::{Body, Graph, Trust};
-use crate::look::{Changes, Finding};
-use crate::{Certified, ChangeKind, Cluster, Job, Look, Question, Subject, Task, Verdict};
+use crate::queries::{Changes, Finding};
+use crate::{Certified, ChangeKind, Cluster, LogCheck, LogQuery, Question, Subject, Task, Verdict};
 
 /// How many of a window's changes `why` lists, and how many `history` does.
 const CHANGES_BESIDE: u16 = 10;
@@ -38,9 +38,9 @@ pub(crate) fn reach(
     cluster: &Cluster,
     seal: &Certified,
     question: &Question,
-    jobs: &BTreeMap<NodeId, Job>,
+    logs: &BTreeMap<NodeId, &LogCheck>,
 ) -> Result<Verdict, Vec<(NodeId, Task)>> {
-    let mut graph = Graph::new(cluster, seal, question, jobs);
+    let mut graph = Graph::new(cluster, seal, question, logs);
     graph.reserve();
     graph.start();
     graph.expand_from(0);
@@ -49,8 +49,8 @@ pub(crate) fn reach(
         return Err(graph.wanted);
     }
     // A log that was only prefetched is left out, because an offline check may never get to it.
-    let read: Vec<_> = jobs.values().filter(|job| graph.read.contains(&job.node())).collect();
-    for evidence in read.iter().filter_map(|job| job.evidence_against_owner()) {
+    let read: Vec<_> = logs.values().filter(|log| graph.read.contains(&log.node())).collect();
+    for evidence in read.iter().filter_map(|log| log.evidence_against_owner()) {
         graph.admit(evidence, None);
     }
     graph.mark_disproved();
@@ -68,13 +68,13 @@ impl<'w> Graph<'w> {
                 self.start_at_change(*node, pattern, None)
             }
             &Subject::Event { node, position } => {
-                let dated = Look::dated(position, self.cluster, self.seal);
-                let Finding::Dated(Some(_)) = self.look(node, dated, None)? else { return None };
+                let dated = LogQuery::dated(position, self.cluster, self.seal);
+                let Finding::Dated(Some(_)) = self.query(node, dated, None)? else { return None };
                 self.root = self.record(node, position, None);
                 Some(())
             }
             Subject::Effects { node, pattern: None } => {
-                let Finding::Effects(sends) = self.look(*node, Look::Sends, None)? else {
+                let Finding::Effects(sends) = self.query(*node, LogQuery::Sends, None)? else {
                     return None;
                 };
                 self.starts =
@@ -118,7 +118,7 @@ impl<'w> Graph<'w> {
     ) -> Option<()> {
         let pattern = self.resolved(node, pattern)?;
         // Asked for together, so that both travel in the first request.
-        self.find(node, &Task::Look(Look::state(pattern)));
+        self.find(node, &Task::Query(LogQuery::state(pattern)));
         let changes = self.list_changes(node, pattern, kind, CHANGES_BESIDE)?;
         self.root = changes.lead.and_then(|position| self.record(node, position, None));
         if let Some(root) = self.root {
@@ -135,8 +135,8 @@ impl<'w> Graph<'w> {
         kind: Option<ChangeKind>,
         limit: u16,
     ) -> Option<&'w Changes> {
-        let look = Look::Changes { pattern: Box::new(pattern.clone()), kind, limit };
-        let Finding::Changes(changes) = self.look(node, look, None)? else { return None };
+        let look = LogQuery::Changes { pattern: Box::new(pattern.clone()), kind, limit };
+        let Finding::Changes(changes) = self.query(node, look, None)? else { return None };
         if let Some(claim) = &changes.offence {
             let trust = self.convict(node, claim, None);
             self.doubt_question(node, trust);
@@ -201,7 +201,7 @@ impl<'w> Graph<'w> {
         if !pattern.address() {
             return Some(pattern);
         }
-        match self.look(node, Look::Resolve(Box::new(pattern.clone())), None)? {
+        match self.query(node, LogQuery::Resolve(Box::new(pattern.clone())), None)? {
             Finding::Resolved((pattern, unsearched)) => {
                 self.unsearched = self.unsearched.max(*unsearched);
                 Some(pattern)

@@ -4,9 +4,9 @@ use inquest_log::{Message, Unread};
 use inquest_roster::{NodeId, Time};
 
 use super::graph::{Body, Graph, Id, Trust};
-use crate::look::{Finding, Source, Step};
+use crate::queries::{Finding, Source, Step};
 use crate::view::{message_in, message_out};
-use crate::{Claim, Look, Received, Rigour, Task};
+use crate::{Claim, LogQuery, Received, Rigour, Task};
 
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
@@ -30,7 +30,7 @@ impl<'w> Graph<'w> {
         if self.forward {
             // Every other receive here was found from its send.
             if self.root == Some(at) && !step.standing && message_in(&step.record).is_some() {
-                let batch = Look::Batch { position: step.record.position };
+                let batch = LogQuery::Batch { position: step.record.position };
                 let lack = self.receipt(node, batch, Some(at)).err();
                 self.vertices[at].trust.lower_to(lack.unwrap_or(Trust::Verified));
             }
@@ -71,13 +71,13 @@ impl<'w> Graph<'w> {
     /// None if it has yet to be read. Its own checks are asked for only if it is the send.
     pub fn named_send(&mut self, received: &Received) -> Option<Result<Named<'w>, Unread>> {
         let Message { tuple, sent_at, .. } = &received.message;
-        let (peer, step) = (tuple.peer(), Task::Look(Look::step(*sent_at)));
+        let (peer, step) = (tuple.peer(), Task::Query(LogQuery::step(*sent_at)));
         if let Some(Finding::Step(send)) = self.at_hand(peer, &step)
             && received.was_sent_by(&send.record)
         {
             return Some(Ok(Named::Send(send)));
         }
-        let source = Task::Look(Look::Source(Box::new(received.clone())));
+        let source = Task::Query(LogQuery::Source(Box::new(received.clone())));
         let found = match self.find(peer, &source)? {
             Ok(Finding::Source(Source { is_the_send: true, .. })) => self.find(peer, &step)?,
             other => other,
@@ -93,8 +93,8 @@ impl<'w> Graph<'w> {
         if let Some(claim) = &quick.checked.offence {
             return self.convict(node, claim, Some(at));
         }
-        let look = Look::Step { position: quick.record.position, rigour: Rigour::Thorough };
-        let Some(Finding::Step(step)) = self.look(node, look, Some(at)) else {
+        let look = LogQuery::Step { position: quick.record.position, rigour: Rigour::Thorough };
+        let Some(Finding::Step(step)) = self.query(node, look, Some(at)) else {
             return Trust::unverified("its peers do not confirm it, and its log could not be read");
         };
         self.vertices[at].body = Body::Step(step);
@@ -122,14 +122,15 @@ impl<'w> Graph<'w> {
             return self.record(peer, sent_at, under);
         }
 
-        let receipt = self.receipt(node, Look::Batch { position: receive.record.position }, under);
+        let receipt =
+            self.receipt(node, LogQuery::Batch { position: receive.record.position }, under);
         let forged = matches!(receipt, Err(Trust::Faulty(_)));
         // Once the sender has sealed past the receive, no send that it seals later can match.
         let head = self.seal.row(peer).map(|row| row.head.body);
         let is_past_end =
             head.map_or(forged, |head| head.closed >= receive.record.time && sent_at >= head.end);
         if let Some(error) = logged.err().filter(|_| !is_past_end) {
-            self.unread(peer, Task::Look(Look::step(sent_at)), error, under);
+            self.unread(peer, Task::Query(LogQuery::step(sent_at)), error, under);
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
         let signed = batch.commitment.body.time;
@@ -158,7 +159,8 @@ impl<'w> Graph<'w> {
 
     fn follow_effects(&mut self, at: usize, node: NodeId, step: &'w Step) {
         let (position, under) = (step.record.position, Some(at));
-        if let Some(Finding::Effects(effects)) = self.look(node, Look::Effects { position }, under)
+        if let Some(Finding::Effects(effects)) =
+            self.query(node, LogQuery::Effects { position }, under)
         {
             self.vertices[at].live = Some(effects.live);
             for &effect in &effects.records {
@@ -175,7 +177,7 @@ impl<'w> Graph<'w> {
         // A liar can address a node that the roster lacks. No later roster makes that arrive.
         let is_member = self.cluster.roster().member(peer).is_some();
         let nowhere = Some(&Finding::Position(None));
-        let next = match if is_member { self.look(peer, arrival, under) } else { nowhere } {
+        let next = match if is_member { self.query(peer, arrival, under) } else { nowhere } {
             Some(&Finding::Position(Some(receive))) => {
                 let receive = self.record(peer, receive, under);
                 self.vertices[at].next.extend(receive);

@@ -11,7 +11,7 @@ use super::trust::is_self_reported;
 use crate::answer::{
     self, ANSWER_VERSION, Accusation, Asked, Kind, Outcome, RunnerUp, SealUsed, Status, event_id,
 };
-use crate::look::{Changed, Step};
+use crate::queries::{Changed, Step};
 use crate::{Answer, Subject, Verdict};
 
 /// Vertices are rendered on several cores in runs of this many.

@@ -5,9 +5,10 @@ use std::cell::RefCell;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_check::{
-    Answer, CHECKER, Content, Look, Match, Remark, Reply, Subject, Task, Told, Topic, Word,
+    Answer, Attestation, CHECKER, Content, LogQuery, Match, Remark, Subject, Task, Told, Topic,
     check_file, save_answer, save_evidence,
 };
+use inquest_find::Reply;
 use inquest_roster::Hash;
 use serde_json::{Value, json};
 
@@ -255,13 +256,13 @@ fn a_late_word_does_not_spoil_a_saved_answer() {
         }
         let remarks = asked.take();
         asked.borrow_mut().extend(request.tasks.iter().filter_map(|task| match task {
-            Task::Look(Look::Told { window, .. }) => {
+            Task::Query(LogQuery::Told { window, .. }) => {
                 Some((Topic::Told((**window).clone()), Remark::Told(Told::default())))
             }
             _ => None,
         }));
         let word = (!remarks.is_empty())
-            .then(|| signer.sign(Word { root: request.head.body.root, remarks }));
+            .then(|| signer.sign(Attestation { root: request.head.body.root, remarks }));
         (signer.node == id(0)).then(|| Reply { word, ..Reply::default() })
     });
     assert!(!stage.why_event(1, stage.held(1, ROUTE)).complete);

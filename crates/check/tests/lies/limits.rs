@@ -1,6 +1,7 @@
 //! Logs that are built to cost a checker dear.
 
-use inquest_check::{Claim, Evidence, Lookup, Subject, View, serve};
+use inquest_check::{Claim, Evidence, Lookup, Subject, View};
+use inquest_find::serve;
 use inquest_log::{Key, Message, Touched};
 use inquest_roster::{Hash, Member, SecretKey};
 

@@ -3,9 +3,10 @@
 use inquest_check::answer::{Kind, Status};
 use inquest_check::seal::Uncertified;
 use inquest_check::{
-    Answer, Content, Damaged, Evidence, Proof, Rejected, Remark, Reply, Row, Seal, Served, Subject,
-    Walk, check_file, save_answer, serve,
+    Answer, Content, Damaged, Evidence, Proof, Rejected, Remark, Row, Seal, Served, Subject,
+    check_file, save_answer,
 };
+use inquest_find::{Reply, Walk, serve};
 use inquest_log::{Batch, Head, Message};
 use inquest_roster::{Hash, Member, Signed, Signer, Standing};
 

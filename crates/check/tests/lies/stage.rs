@@ -4,10 +4,8 @@
 use std::sync::Arc;
 
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_check::{
-    Answer, Cluster, Question, Remark, Reply, Request, Row, Scope, Seal, Subject, Verdict, Walk,
-    serve,
-};
+use inquest_check::{Answer, Cluster, Question, Remark, Row, Scope, Seal, Subject, Verdict};
+use inquest_find::{Reply, Request, Walk, serve};
 use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
 use inquest_roster::{
     Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer, Standing,

@@ -1,6 +1,7 @@
 //! Questions, asked through the production walk.
 
-use inquest_check::{Certified, Question, Reply, Request, Scope, Subject, Verdict, Walk, serve};
+use inquest_check::{Certified, Question, Scope, Subject, Verdict};
+use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Signer, Time, decode};
 use rand::Rng;

@@ -4,9 +4,9 @@
 //! decodes is also acted on. A feed panics if the product does, or if it names a correct node.
 
 use inquest_check::{
-    Certified, Evidence, Proof, Question, Scope, Subject, Walk, check_file, save_answer,
-    save_evidence,
+    Certified, Evidence, Proof, Question, Scope, Subject, check_file, save_answer, save_evidence,
 };
+use inquest_find::Walk;
 use inquest_log::{Packed, Packer, Page, PageId, PageSet, decode_records, encode_records};
 use inquest_net::{Request, Response};
 use inquest_proto::{Auditor, Input, Message};

@@ -77,10 +77,11 @@ impl Remote {
             .map(|position| Task::Prove(Box::new(Claim::Malformed(Lookup::Record { position }))))
             .collect();
         let frame = Frame { scope, forward: false };
-        let request = inquest_check::Request {
+        let request = inquest_find::Request {
             head: head.clone(),
             frame,
             tasks,
+            families: Vec::new(),
             have: Vec::new(),
             takes_word: false,
             can_wait: true,

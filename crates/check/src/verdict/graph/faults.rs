@@ -3,7 +3,7 @@
 use inquest_roster::NodeId;
 
 use super::{Graph, Id, Trust};
-use crate::look::Finding;
+use crate::queries::Finding;
 use crate::{Claim, Evidence, Fault, FaultKind, Task};
 
 /// Once a liar is named, further claims that hold against it only mark their vertices.

@@ -5,7 +5,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Tuple};
 
 use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Frame, Look, Received, Rigour, changes, first_that_holds, trigger};
+use super::{Frame, LogQuery, Received, Rigour, changes, first_that_holds, trigger};
 use crate::view::message_in;
 use crate::{Claim, View};
 
@@ -97,21 +97,22 @@ impl Step {
     }
 
     /// For a send, the question that finds its receive.
-    pub fn arrival(&self, node: NodeId) -> Option<(NodeId, Look)> {
+    pub fn arrival(&self, node: NodeId) -> Option<(NodeId, LogQuery)> {
         let message = Box::new(crate::view::message_out(node, &self.record)?);
         let peer = self.record.entry.event()?.tuple.peer();
-        Some((peer, Look::Arrival { message, time: self.record.time }))
+        Some((peer, LogQuery::Arrival { message, time: self.record.time }))
     }
 
-    pub(super) fn leads(&self, node: NodeId, frame: &Frame) -> Vec<(NodeId, Look)> {
-        let mut leads: Vec<_> = self.checked.leads(node).collect();
+    pub(super) fn follow_ups(&self, node: NodeId, frame: &Frame) -> Vec<(NodeId, LogQuery)> {
+        let mut leads: Vec<_> = self.checked.follow_ups(node).collect();
         if frame.forward {
-            leads.push((node, Look::Effects { position: self.record.position }));
+            leads.push((node, LogQuery::Effects { position: self.record.position }));
             leads.extend(self.arrival(node));
             return leads;
         }
         if !self.is_baseless() {
-            leads.extend(self.local_causes().into_iter().map(|cause| (node, Look::step(cause))));
+            leads
+                .extend(self.local_causes().into_iter().map(|cause| (node, LogQuery::step(cause))));
         }
         if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
             leads.push(Received::source(node, message));

@@ -10,8 +10,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Kind, Program, TableId, Tuple, Value};
 use serde::{Deserialize, Serialize};
 
-use super::Look;
-use crate::View;
+use inquest_check::View;
 
 /// The most receives of one node that are fetched in case they are needed.
 const MAX_RECEIVES: usize = 8192;
@@ -24,11 +23,10 @@ pub struct Family {
     pub time: Time,
 }
 
-#[derive(Debug)]
-pub(crate) struct Kin {
-    family: Family,
-    receives: Vec<Position>,
-    peers: Vec<NodeId>,
+/// One log's part in a family.
+pub(crate) struct Members {
+    pub receives: Vec<Position>,
+    pub peers: Vec<NodeId>,
 }
 
 impl Family {
@@ -44,8 +42,8 @@ impl Family {
     }
 }
 
-impl Kin {
-    pub(super) fn read(view: &View, family: &Family) -> Read<Self> {
+impl Members {
+    pub fn read(view: &View, family: &Family) -> Read<Self> {
         let before = view.position_after(family.time)?;
         let program = view.cluster.latest_program();
         let (mut receives, mut peers) = (Vec::new(), Vec::new());
@@ -61,12 +59,6 @@ impl Kin {
         receives.truncate(MAX_RECEIVES);
         peers.sort_unstable();
         peers.dedup();
-        Ok(Self { family: family.clone(), receives, peers })
-    }
-
-    pub(super) fn leads(&self, node: NodeId) -> Vec<(NodeId, Look)> {
-        let steps = self.receives.iter().map(|&position| (node, Look::step(position)));
-        let peers = self.peers.iter().map(|&peer| (peer, Look::Kin(Box::new(self.family.clone()))));
-        steps.chain(peers).collect()
+        Ok(Self { receives, peers })
     }
 }

@@ -5,7 +5,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 
 use super::differences;
-use crate::{Claim, Link, Look, Received, Rigour, Window};
+use crate::{Claim, Link, LogQuery, Received, Rigour, Window};
 
 #[derive(Debug, Default)]
 pub(crate) struct Scrutinised {
@@ -36,7 +36,7 @@ pub(crate) struct Heard {
 }
 
 impl Scrutinised {
-    pub fn leads(&self, node: NodeId) -> impl Iterator<Item = (NodeId, Look)> {
+    pub fn follow_ups(&self, node: NodeId) -> impl Iterator<Item = (NodeId, LogQuery)> {
         self.heard.iter().map(move |heard| match heard.sole_cause() {
             Some(belief) => Received::source(node, belief.clone()),
             None => (heard.peer, heard.question(node)),
@@ -57,14 +57,14 @@ impl Heard {
     }
 
     /// What to ask the peer, about what it told `node`.
-    pub fn question(&self, node: NodeId) -> Look {
+    pub fn question(&self, node: NodeId) -> LogQuery {
         let (pattern, before, time) = (self.pattern.mirrored(node), self.before, self.time);
         if self.rigour == Rigour::Thorough {
             let cursor = self.link.as_ref().map(|link| link.cursor);
-            return Look::Sent { pattern: Box::new(pattern), cursor, time };
+            return LogQuery::Sent { pattern: Box::new(pattern), cursor, time };
         }
         let window = Box::new(Window { pattern, before, time, believed: self.believed() });
-        Look::Told { window, proven: self.relied_on.is_some() }
+        LogQuery::Told { window, proven: self.relied_on.is_some() }
     }
 
     /// The keys on which the beliefs are not the peer's `sent`.

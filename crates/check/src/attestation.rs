@@ -12,7 +12,7 @@ use inquest_rules::Pattern;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::look::{Told, Window};
+use crate::queries::{Told, Window};
 use crate::view::message_in;
 use crate::{Cluster, View};
 
@@ -32,35 +32,35 @@ pub enum Remark {
 
 /// Remarks about the log with this root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Word {
+pub struct Attestation {
     pub root: Hash,
     pub remarks: Vec<(Topic, Remark)>,
 }
 
-impl Statement for Word {
+impl Statement for Attestation {
     const KIND: &'static str = "word";
 }
 
 /// Where a view gets its remarks. `prove` reads one from the view's own pages.
-pub trait Hearsay: Sync {
+pub trait Attester: Sync {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark>;
 }
 
 /// The asker's side. A topic has one remark for a whole walk, so that repeating the walk offline,
 /// with every word known from the start, gives the same answer.
 #[derive(Default)]
-pub(crate) struct Listener {
-    pub words: Vec<Signed<Word>>,
+pub(crate) struct Attested {
+    pub signed: Vec<Signed<Attestation>>,
     /// While set, a topic that has not been spoken of waits for the next reply. Proving it from
     /// cached pages costs far more than being told, and mostly ends at a page that is not there.
-    pub expects_word: bool,
+    pub is_expected: bool,
     said: HashMap<Topic, Remark>,
     /// What the pages gave, even where that is an error.
     proven: Mutex<HashMap<Topic, Read<Remark>>>,
 }
 
 impl Topic {
-    pub(crate) fn read(&self, view: &View) -> Read<Remark> {
+    pub fn read(&self, view: &View) -> Read<Remark> {
         Ok(match self {
             Self::Beliefs { pattern, before } => {
                 let live = view.live(pattern, *before)?;
@@ -74,16 +74,21 @@ impl Topic {
 
 impl View<'_> {
     pub(crate) fn remark(&self, topic: Topic) -> Read<Remark> {
-        match self.hearsay {
-            Some(hearsay) => hearsay.remark(topic, &|topic| topic.read(self)),
+        match self.attester {
+            Some(attester) => attester.remark(topic, &|topic| topic.read(self)),
             None => topic.read(self),
         }
     }
 }
 
-impl Listener {
+impl Attested {
     /// Keeps a word if the log's owner signed it, and it goes against nothing known.
-    pub fn hear(&mut self, word: &Signed<Word>, head: &Signed<Head>, cluster: &Cluster) -> bool {
+    pub fn add(
+        &mut self,
+        word: &Signed<Attestation>,
+        head: &Signed<Head>,
+        cluster: &Cluster,
+    ) -> bool {
         let proven = self.proven.lock();
         let remarks = &word.body.remarks;
         let agrees = |(topic, remark): &(Topic, Remark)| {
@@ -104,17 +109,17 @@ impl Listener {
         for (topic, remark) in remarks {
             self.said.entry(topic.clone()).or_insert_with(|| remark.clone());
         }
-        self.words.push(word.clone());
+        self.signed.push(word.clone());
         true
     }
 }
 
-impl Hearsay for Listener {
+impl Attester for Attested {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
         if let Some(remark) = self.said.get(&topic) {
             return Ok(remark.clone());
         }
-        if self.expects_word {
+        if self.is_expected {
             return Err(Unread::Missing(PageRef::NONE));
         }
         let remark = prove(&topic);

@@ -16,8 +16,6 @@ const MAX_WEIGHT: usize = 1 << 30;
 const MAX_REPLY_WEIGHT: usize = 256 << 20;
 /// What a finished job keeps of one source's pages that no lookup has reached.
 const MAX_IDLE_WEIGHT: usize = 16 << 20;
-/// The most pages in the proof of one log that may repeat an id.
-const MAX_TWINS: u16 = 1024;
 const PARALLEL_PAGES: usize = 2048;
 
 /// Unpacked pages that outlive one walk. Whatever it returns is checked against a hash.
@@ -58,10 +56,6 @@ impl Fetched {
             self.keep(Held::is_used);
         }
         let limit = self.max_weight.min(*self.weight.get_mut() + MAX_REPLY_WEIGHT);
-        self.take(source, packed, limit)
-    }
-
-    fn take(&mut self, source: NodeId, packed: &[Packed], limit: usize) -> Vec<(PageId, Hash)> {
         let pages: Vec<_> = if packed.len() < PARALLEL_PAGES {
             packed.iter().filter_map(|packed| self.unpack(packed, limit)).collect()
         } else {
@@ -76,14 +70,6 @@ impl Fetched {
             }
         }
         listed
-    }
-
-    /// Takes the pages of a proof. A liar's log can have several under one id, and each is needed.
-    pub fn restore(&mut self, used: &[Packed]) {
-        let runs = used.chunk_by(|one, next| one.id != next.id);
-        (0..MAX_TWINS)
-            .zip(runs)
-            .for_each(|(source, run)| _ = self.take(NodeId(source), run, MAX_WEIGHT));
     }
 
     /// Keeps what it has borrowed, and borrows no more.
@@ -206,13 +192,6 @@ mod tests {
 
     fn has(fetched: &Fetched, packed: &Packed) -> bool {
         fetched.page(&Page::unpack(packed).unwrap().reference()).is_ok()
-    }
-
-    #[test]
-    fn a_proof_keeps_two_pages_under_one_id() {
-        let mut fetched = Fetched::new(NodeId(0), None);
-        fetched.restore(&[root(1), root(2)]);
-        assert!(has(&fetched, &root(1)) && has(&fetched, &root(2)));
     }
 
     #[test]

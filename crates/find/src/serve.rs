@@ -1,18 +1,24 @@
 //! The other side of a question: which pages to send. An asker runs none of this.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
+use inquest_check::{
+    Attestation, Attester, Cluster, Damaged, Frame, LogQuery, Remark, Served, Task, Topic, View,
+};
 use inquest_log::{Head, Packed, PageId, Pages, Read, Touched};
 use inquest_roster::{Signed, Signer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Damaged, Frame, Hearsay, Remark, Served, Task, Topic, View, Word};
+use crate::Family;
+use crate::family::Members;
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
 /// A request stops at the first level of causes past this many tasks.
 pub const MAX_REQUEST_TASKS: usize = 100_000;
 
+/// The most families that one request is served.
+pub(crate) const MAX_FAMILIES: usize = 4;
 /// The most remarks in one reply.
 const MAX_REMARKS: usize = 30_000;
 
@@ -22,6 +28,8 @@ pub struct Request {
     pub head: Signed<Head>,
     pub frame: Frame,
     pub tasks: Vec<Task>,
+    /// Families of messages to send the steps of, in case they are needed.
+    pub families: Vec<Family>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
     /// Whether the owner may give its word in place of proofs.
@@ -37,29 +45,26 @@ pub struct Reply {
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
     /// What the owner says in place of proofs. A witness proves everything.
-    pub word: Option<Signed<Word>>,
+    pub word: Option<Signed<Attestation>>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
 }
 
 /// The pages that the request's tasks read, and those of all that they lead to in the same log.
 pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Request) -> Reply {
-    let Request { head, frame, tasks, have, takes_word, .. } = request;
+    let Request { head, frame, tasks, families, have, takes_word, .. } = request;
     let touched = Touched::new(pages);
     let mut view = View::new(cluster, head, &touched);
     let is_owner = signer.node == head.signer;
     let speaker = Speaker::new(View::new(cluster, head, pages));
-    view.hearsay = (is_owner && *takes_word).then_some(&speaker);
-    if !tasks.iter().any(Task::needs_focus) || frame.focus(&mut view).is_ok() {
-        let mut tasks = tasks.clone();
-        tasks.truncate(MAX_REQUEST_TASKS);
-        let mut seen: HashSet<_> = tasks.iter().cloned().collect();
-        let mut done = 0;
-        frame.explore(&view, tasks, &mut seen, |_, _, _| {
-            done += 1;
-            done < MAX_REQUEST_TASKS
-        });
+    view.attester = (is_owner && *takes_word).then_some(&speaker);
+    let mut tasks = tasks.clone();
+    for family in families.iter().take(MAX_FAMILIES) {
+        let receives = Members::read(&view, family).map(|members| members.receives);
+        tasks.extend(receives.into_iter().flatten().map(|at| Task::Query(LogQuery::step(at))));
     }
+    tasks.truncate(MAX_REQUEST_TASKS);
+    frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
 
     let (mut reply, mut listed, mut bytes) = (Reply::default(), Vec::new(), 0);
     for page in touched.pages().iter().filter(|page| have.binary_search(&page.id()).is_err()) {
@@ -95,14 +100,15 @@ impl<'a> Speaker<'a> {
     }
 
     /// The first `limit` remarks, if there are any.
-    fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Word>> {
+    fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Attestation>> {
         let mut remarks = std::mem::take(&mut self.said.lock().remarks);
         remarks.truncate(limit);
-        (!remarks.is_empty()).then(|| signer.sign(Word { root: self.view.head.body.root, remarks }))
+        (!remarks.is_empty())
+            .then(|| signer.sign(Attestation { root: self.view.head.body.root, remarks }))
     }
 }
 
-impl Hearsay for Speaker<'_> {
+impl Attester for Speaker<'_> {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
         if let Said { remarks, index } = &*self.said.lock()
             && let Some(&known) = index.get(&topic)

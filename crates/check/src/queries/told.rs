@@ -7,7 +7,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
-use super::Look;
+use super::LogQuery;
 use super::changes::MAX_VERSIONS;
 use super::effects::all_versions;
 use super::sent::latest_acks;
@@ -107,9 +107,9 @@ impl Told {
         last.into_values().filter(|last| last.present).eq(beliefs)
     }
 
-    pub(super) fn lead(&self, sender: NodeId, window: &Window) -> Option<(NodeId, Look)> {
+    pub(super) fn lead(&self, sender: NodeId, window: &Window) -> Option<(NodeId, LogQuery)> {
         let receiver = window.pattern.peer().filter(|_| self.is_open(window.believed))?;
-        Some((receiver, Look::Reached { peer: sender, before: window.before }))
+        Some((receiver, LogQuery::Reached { peer: sender, before: window.before }))
     }
 }
 

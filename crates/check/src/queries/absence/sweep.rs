@@ -13,10 +13,10 @@ use inquest_rules::{Cause, Kind, Obstacle, Pattern, Support};
 
 use super::{Absence, Hindrance};
 use crate::View;
-use crate::look::changes::{SNAPSHOTS_FOR_ALL, is_quiet, recent_versions};
-use crate::look::effects::all_versions;
-use crate::look::scrutiny::{Scrutinised, Scrutiny};
-use crate::look::{Rigour, state};
+use crate::queries::changes::{SNAPSHOTS_FOR_ALL, is_quiet, recent_versions};
+use crate::queries::effects::all_versions;
+use crate::queries::scrutiny::{Scrutinised, Scrutiny};
+use crate::queries::{Rigour, state};
 
 /// The most instants that one window may need. Beyond that it must be narrowed.
 const MAX_INSTANTS: usize = 20_000;

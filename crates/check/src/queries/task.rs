@@ -8,7 +8,7 @@ use inquest_roster::NodeId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, Look, Received, Rigour, Source};
+use super::{Finding, LogQuery, Rigour, Source};
 use crate::{Claim, Evidence, Scope, View};
 
 /// Fewer tasks than this are not worth spreading over cores.
@@ -16,10 +16,10 @@ const PARALLEL_TASKS: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
-    Look(Look),
+    Query(LogQuery),
     Prove(Box<Claim>),
     /// Proves the flaw in the log that this look runs into, by the one lookup that fails.
-    Expose(Box<Look>),
+    Expose(Box<LogQuery>),
 }
 
 /// What every look of one question shares.
@@ -33,6 +33,18 @@ pub struct Frame {
 pub(crate) type Found = Result<Arc<Finding>, Unread>;
 
 impl Frame {
+    /// Runs up to about `limit` of `tasks` and what they lead to in the same log, for the sake of
+    /// the pages and statements that they read.
+    pub fn rehearse(&self, mut view: View, tasks: Vec<Task>, limit: usize) {
+        if !tasks.iter().any(Task::needs_focus) || self.focus(&mut view).is_ok() {
+            let (mut seen, mut done) = (tasks.iter().cloned().collect(), 0);
+            self.explore(&view, tasks, &mut seen, |_, _, _| {
+                done += 1;
+                done < limit
+            });
+        }
+    }
+
     /// Sets where the view's standing causes end.
     pub(crate) fn focus(&self, view: &mut View) -> Read<()> {
         let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
@@ -54,11 +66,11 @@ impl Frame {
         view: &View,
         mut tasks: Vec<Task>,
         seen: &mut HashSet<Task>,
-        mut report: impl FnMut(Task, Found, &[(NodeId, Look)]) -> bool,
+        mut report: impl FnMut(Task, Found, &[(NodeId, LogQuery)]) -> bool,
     ) -> Vec<Task> {
         let run = |view: &View, task: &Task| {
             let found = task.run(view, self).map(Arc::new);
-            let leads = found.as_ref().map(|finding| finding.leads(task, view, self));
+            let leads = found.as_ref().map(|finding| finding.follow_ups(task, view, self));
             (found.clone(), leads.unwrap_or_default())
         };
         let mut go_on = true;
@@ -74,7 +86,7 @@ impl Frame {
                 go_on &= report(task, found, &leads);
                 let local = leads.into_iter().filter(|(node, _)| *node == view.node());
                 tasks.extend(
-                    local.map(|(_, look)| Task::Look(look)).filter(|t| seen.insert(t.clone())),
+                    local.map(|(_, look)| Task::Query(look)).filter(|t| seen.insert(t.clone())),
                 );
             }
         }
@@ -85,21 +97,25 @@ impl Frame {
 impl Task {
     /// Whether it reads causes, and so needs [`Frame::focus`].
     pub(crate) fn needs_focus(&self) -> bool {
-        !matches!(self, Self::Look(Look::Told { .. } | Look::Reached { .. }) | Self::Expose(_))
+        !matches!(
+            self,
+            Self::Query(LogQuery::Told { .. } | LogQuery::Reached { .. }) | Self::Expose(_)
+        )
     }
 
     fn is_second_look(&self) -> bool {
         matches!(
             self,
-            Self::Look(
-                Look::Step { rigour: Rigour::Thorough, .. } | Look::State(_, Rigour::Thorough)
+            Self::Query(
+                LogQuery::Step { rigour: Rigour::Thorough, .. }
+                    | LogQuery::State(_, Rigour::Thorough)
             )
         )
     }
 
     fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
         match self {
-            Self::Look(look) => look.run(view, frame),
+            Self::Query(look) => look.run(view, frame),
             Self::Prove(claim) => {
                 let evidence = Evidence::prove_in(view, (**claim).clone());
                 Ok(Finding::Proof(evidence?.map(Box::new)))
@@ -121,34 +137,33 @@ impl Task {
 impl Finding {
     /// The looks that the verdict is likely to need next. They only save round trips: the verdict
     /// asks for whatever else it needs, and ignores the rest.
-    fn leads(&self, task: &Task, view: &View, frame: &Frame) -> Vec<(NodeId, Look)> {
+    fn follow_ups(&self, task: &Task, view: &View, frame: &Frame) -> Vec<(NodeId, LogQuery)> {
         let node = view.node();
-        let step = |position| (node, Look::step(position));
+        let step = |position| (node, LogQuery::step(position));
         match self {
             // The quick look had the same leads, and the verdict knows which peers it left open.
             _ if task.is_second_look() => Vec::new(),
-            Self::Step(found) => found.leads(node, frame),
+            Self::Step(found) => found.follow_ups(node, frame),
             Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
             Self::State(state) => {
-                let upstream = state.upstream.iter().map(|(peer, sent)| (*peer, Look::state(sent)));
-                state.checked.leads(node).chain(upstream).collect()
+                let upstream =
+                    state.upstream.iter().map(|(peer, sent)| (*peer, LogQuery::state(sent)));
+                state.checked.follow_ups(node).chain(upstream).collect()
             }
-            Self::Absence(absence) => absence.leads(view),
+            Self::Absence(absence) => absence.follow_ups(view),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
             Self::Removal(removal) => Vec::from_iter(removal.position.map(step)),
             Self::Position(Some(position)) => vec![step(*position)],
             Self::Told(told) => match task {
-                Task::Look(Look::Told { window, .. }) => Vec::from_iter(told.lead(node, window)),
+                Task::Query(LogQuery::Told { window, .. }) => {
+                    Vec::from_iter(told.lead(node, window))
+                }
                 _ => Vec::new(),
             },
             Self::Source(Source { is_the_send: true, .. }) => match task {
-                Task::Look(Look::Source(received)) => vec![step(received.message.sent_at)],
+                Task::Query(LogQuery::Source(received)) => vec![step(received.message.sent_at)],
                 _ => Vec::new(),
             },
-            Self::Trail(behind) => {
-                behind.iter().map(|from| Received::source(node, from.message.clone())).collect()
-            }
-            Self::Kin(kin) => kin.leads(node),
             _ => Vec::new(),
         }
     }

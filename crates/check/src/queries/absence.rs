@@ -10,7 +10,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Kind, Pattern, Support};
 
 use self::sweep::Sweep;
-use super::Look;
+use super::LogQuery;
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, recent_versions};
 use super::effects::all_versions;
 use super::scrutiny::Scrutinised;
@@ -89,21 +89,21 @@ impl Absence {
         }
     }
 
-    pub(super) fn leads(&self, view: &View) -> Vec<(NodeId, Look)> {
+    pub(super) fn follow_ups(&self, view: &View) -> Vec<(NodeId, LogQuery)> {
         let node = view.node();
-        let absence = |pattern| Look::Absence(Box::new(pattern));
-        let mut leads: Vec<_> = self.checked.leads(node).collect();
+        let absence = |pattern| LogQuery::Absence(Box::new(pattern));
+        let mut leads: Vec<_> = self.checked.follow_ups(node).collect();
         if self.ever_absent {
             leads.extend(self.senders.iter().map(|(peer, sent)| (*peer, absence(sent.clone()))));
             leads.extend(
-                self.is_given.then(|| (node, Look::Removal(Box::new(self.pattern.clone())))),
+                self.is_given.then(|| (node, LogQuery::Removal(Box::new(self.pattern.clone())))),
             );
         }
         leads.extend(self.hindrances.iter().filter_map(|hindrance| match hindrance {
             Hindrance::Missing(pattern) | Hindrance::Retracted(pattern) => {
                 Some((node, absence(pattern.clone())))
             }
-            Hindrance::Blocked { by } => Some((node, Look::step(*by))),
+            Hindrance::Blocked { by } => Some((node, LogQuery::step(*by))),
             _ => None,
         }));
         leads

@@ -8,7 +8,7 @@ use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
 use super::{Heard, Lookup, Need, Scrutiny, support_of};
-use crate::look::receipt::held_early;
+use crate::queries::receipt::held_early;
 use crate::view::message_in;
 use crate::{Claim, Link, Remark, Rigour, Topic};
 

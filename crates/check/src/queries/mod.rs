@@ -1,12 +1,11 @@
 //! What can be asked of one log.
 //!
-//! A [`Look`] is a pure function of a sealed log. The node that serves it runs it to learn which
+//! A [`LogQuery`] is a pure function of a sealed log. The node that serves it runs it to learn which
 //! pages to send, and the checker runs it again on those pages, so nothing here is taken on trust.
 
 mod absence;
 mod changes;
 mod effects;
-mod kin;
 mod receipt;
 mod scrutiny;
 mod sent;
@@ -25,7 +24,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) use absence::{Absence, Hindrance};
 pub(crate) use changes::{Changed, Changes};
 pub(crate) use effects::Effects;
-pub use kin::Family;
 pub(crate) use receipt::Receipt;
 pub(crate) use scrutiny::{Heard, Scrutinised};
 pub(crate) use sent::Sent;
@@ -43,7 +41,7 @@ use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Topic, View
 const LATE_MS: u64 = 600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Look {
+pub enum LogQuery {
     /// A record, checked against its causes and the node's state.
     Step { position: Position, rigour: Rigour },
     /// The time of a record, unless it is older than `kept_from`.
@@ -72,8 +70,6 @@ pub enum Look {
     Removal(Box<Pattern>),
     /// The first appearance after the window.
     Later(Box<Pattern>),
-    /// Messages that a deep walk is likely to reach.
-    Kin(Box<Family>),
     /// The records that cite one.
     Effects { position: Position },
     /// The sends that stood at some time in the window.
@@ -86,8 +82,6 @@ pub enum Look {
     Version(Time),
     /// The record that a receive names as its send.
     Source(Box<Received>),
-    /// The messages that that send goes back to. Only for prefetching.
-    Trail(Box<Received>),
 }
 
 /// How a node's beliefs are held against their senders. Either way the causes are proven.
@@ -101,7 +95,7 @@ pub enum Rigour {
 
 #[derive(Debug)]
 pub(crate) enum Finding {
-    Step(Step),
+    Step(Box<Step>),
     Dated(Option<Time>),
     Reached(Option<Cursor>),
     Resolved((Pattern, Option<Time>)),
@@ -114,17 +108,20 @@ pub(crate) enum Finding {
     Position(Option<Position>),
     Receipt(Box<Receipt>),
     Later(Option<Box<Changed>>),
-    Kin(kin::Kin),
     Version(u32),
     Source(Source),
-    Trail(Vec<Received>),
     Effects(Effects),
     Proof(Option<Box<Evidence>>),
 }
 
-impl Look {
-    pub(crate) fn step(position: Position) -> Self {
+impl LogQuery {
+    pub fn step(position: Position) -> Self {
         Self::Step { position, rigour: Rigour::Quick }
+    }
+
+    /// Whether it only confirms a part of the trail, and so can wait until all of that is found.
+    pub fn only_confirms(&self) -> bool {
+        matches!(self, Self::Told { .. } | Self::Reached { .. })
     }
 
     pub(crate) fn dated(position: Position, cluster: &Cluster, seal: &Certified) -> Self {
@@ -140,7 +137,7 @@ impl Look {
         let scope = &frame.scope;
         Ok(match self {
             Self::Step { position, rigour } => {
-                Finding::Step(Step::read(view, frame, *position, *rigour)?)
+                Finding::Step(Box::new(Step::read(view, frame, *position, *rigour)?))
             }
             Self::Dated { position, kept_from } => {
                 Finding::Dated(dated(view, *position, *kept_from)?)
@@ -194,8 +191,6 @@ impl Look {
             }
             Self::Version(time) => Finding::Version(sent::version_by(view, *time, *time)?),
             Self::Source(received) => Finding::Source(Source::read(view, received)?),
-            Self::Trail(received) => Finding::Trail(source::trail(view, received)?),
-            Self::Kin(family) => Finding::Kin(kin::Kin::read(view, family)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {

@@ -1,0 +1,188 @@
+//! The part of a verification that concerns one log. These are independent, so any thread may
+//! work on one.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::{Head, Page, PageRef, Pages, Read, Unread};
+use inquest_roster::{NodeId, Signed};
+
+use crate::attestation::Attested;
+use crate::queries::Found;
+use crate::{Attestation, Cluster, Evidence, Frame, LogQuery, Task, View};
+
+/// A liar can inflate its own part of a graph. Past this many tasks the rest is listed as a gap.
+pub const MAX_TASKS_PER_LOG: usize = 500_000;
+
+/// The tasks on one sealed log, and what they found.
+///
+/// Its caller is not trusted. It can hand in pages, which count only if their hashes descend from
+/// the sealed head, and signed statements. It can also give up, which leaves a gap.
+pub struct LogCheck {
+    cluster: Arc<Cluster>,
+    head: Signed<Head>,
+    pub(crate) frame: Frame,
+    attested: Attested,
+    added: Vec<Task>,
+    pending: Vec<Task>,
+    lacking: Vec<PageRef>,
+    seen: HashSet<Task>,
+    pub(crate) found: HashMap<Task, Found>,
+    follow_ups: Vec<(NodeId, LogQuery)>,
+    /// What the owner's replies prove against it. The verdict checks it.
+    pub evidence: Option<Evidence>,
+    unheard: Option<String>,
+}
+
+/// Pages from anywhere, each held against the hash that its parent gives.
+struct ByHash<'a>(&'a dyn Pages);
+
+impl LogCheck {
+    pub(crate) fn new(cluster: Arc<Cluster>, head: Signed<Head>, frame: Frame) -> Self {
+        Self {
+            cluster,
+            head,
+            frame,
+            attested: Attested::default(),
+            added: Vec::new(),
+            pending: Vec::new(),
+            lacking: Vec::new(),
+            seen: HashSet::default(),
+            found: HashMap::default(),
+            follow_ups: Vec::new(),
+            evidence: None,
+            unheard: None,
+        }
+    }
+
+    /// The owner of the log.
+    pub fn node(&self) -> NodeId {
+        self.head.signer
+    }
+
+    pub fn head(&self) -> &Signed<Head> {
+        &self.head
+    }
+
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    pub fn frame(&self) -> Frame {
+        self.frame
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.pending.is_empty() && self.added.is_empty()
+    }
+
+    /// How many tasks are finished.
+    pub fn finished(&self) -> usize {
+        self.found.len()
+    }
+
+    /// The tasks that wait for a page or a statement.
+    pub fn pending(&self) -> &[Task] {
+        &self.pending
+    }
+
+    /// The pages at which they stopped.
+    pub fn lacking(&self) -> &[PageRef] {
+        &self.lacking
+    }
+
+    /// What the verdict is likely to need from other logs, given the findings since the last call.
+    pub fn take_follow_ups(&mut self) -> Vec<(NodeId, LogQuery)> {
+        std::mem::take(&mut self.follow_ups)
+    }
+
+    /// Gives it more tasks. [`LogCheck::accept_added`] picks the new ones.
+    pub(crate) fn add(&mut self, tasks: Vec<Task>) {
+        if tasks.iter().any(|task| !self.seen.contains(task)) {
+            self.added.extend(tasks);
+        }
+    }
+
+    /// Makes the added tasks pending, without running them.
+    pub fn accept_added(&mut self) {
+        let added = std::mem::take(&mut self.added).into_iter();
+        self.pending.extend(added.filter(|task| self.seen.insert(task.clone())));
+    }
+
+    /// Runs what can be run on `pages`. If an attestation is `expected`, a task that could use one
+    /// waits for it.
+    pub fn run(&mut self, pages: &dyn Pages, expected: bool) {
+        self.accept_added();
+        let is_final = self.unheard.is_some();
+        self.attested.is_expected = expected && !is_final;
+        let Self {
+            cluster, head, frame, attested, pending, lacking, seen, found, follow_ups, ..
+        } = self;
+        let (node, pages) = (head.signer, ByHash(pages));
+        let mut view = View { attester: Some(attested), ..View::new(cluster, head, &pages) };
+        let mut tasks = std::mem::take(pending);
+        lacking.clear();
+        let mut report = |task, result: Found, next: &[(NodeId, LogQuery)]| {
+            match result {
+                Err(Unread::Missing(page) | Unread::Wrong(page)) if !is_final => {
+                    pending.push(task);
+                    lacking.push(page);
+                }
+                _ => {
+                    found.insert(task, result);
+                    follow_ups.extend(next.iter().filter(|(other, _)| *other != node).cloned());
+                }
+            }
+            found.len() < MAX_TASKS_PER_LOG
+        };
+        let needs_focus = tasks.iter().any(Task::needs_focus);
+        if needs_focus && let Err(error) = frame.focus(&mut view) {
+            let stuck = tasks.extract_if(.., |task| task.needs_focus());
+            stuck.for_each(|task| _ = report(task, Err(error), &[]));
+        }
+        let cut = frame.explore(&view, tasks, seen, &mut report);
+        found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));
+    }
+
+    /// From now on, what cannot be read from the pages at hand is a gap with this reason.
+    pub fn give_up(&mut self, reason: String) {
+        self.unheard = Some(reason);
+    }
+
+    /// Why no more pages are to be had.
+    pub fn unheard(&self) -> Option<&str> {
+        self.unheard.as_deref()
+    }
+
+    /// Keeps an attestation if the log's owner signed it, and it goes against nothing known.
+    pub fn attest(&mut self, attestation: &Signed<Attestation>) -> bool {
+        self.attested.add(attestation, &self.head, &self.cluster)
+    }
+
+    pub fn attestations(&self) -> &[Signed<Attestation>] {
+        &self.attested.signed
+    }
+
+    /// Drops every attestation, and all findings with them.
+    pub fn forget_attestations(&mut self) {
+        self.attested = Attested::default();
+        self.pending.extend(self.found.drain().map(|(task, _)| task));
+    }
+
+    /// What came with its pages, if that is against the log's owner under the key of its head.
+    /// Whoever has a replaced key can make evidence against that key at will.
+    pub(crate) fn evidence_against_owner(&self) -> Option<&Evidence> {
+        self.evidence.as_ref().filter(|evidence| {
+            let (signed, sealed) = (evidence.roster_version(), self.head.roster_version);
+            evidence.accused() == self.node()
+                && !self.cluster.key_changed(self.node(), signed, sealed)
+        })
+    }
+}
+
+impl Pages for ByHash<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let page = self.0.page(reference)?;
+        if page.hash() == reference.hash { Ok(page) } else { Err(Unread::Wrong(*reference)) }
+    }
+}

@@ -1,0 +1,108 @@
+//! One question under one seal. Every answer, live or saved, ends here.
+
+use std::sync::Arc;
+
+use inquest_roster::{NodeId, Time};
+
+use crate::queries::Finding;
+use crate::{
+    Answer, Certified, Cluster, Evidence, Frame, LogCheck, LogQuery, Question, Subject, Task,
+    verdict,
+};
+
+/// Call [`Verifier::conclude`]. It either gives the verdict or says which tasks it needs: then
+/// [`Verifier::assign`] each to its log's [`LogCheck`], run those, and call it again.
+pub struct Verifier {
+    cluster: Arc<Cluster>,
+    seal: Certified,
+    question: Question,
+}
+
+/// A checked answer.
+pub struct Verdict {
+    pub answer: Answer,
+    /// The evidence for each of the answer's faults.
+    pub evidence: Vec<Evidence>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    #[error("{asked} is newer than the sealed horizon, {horizon}")]
+    TooNew { asked: Time, horizon: Time },
+    #[error("that is past retention; history is kept back to {oldest}")]
+    TooOld { oldest: Time },
+}
+
+impl Verifier {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        seal: Certified,
+        question: Question,
+    ) -> Result<Self, Refused> {
+        let scope = question.scope;
+        let oldest = seal.time().minus_ms(cluster.roster().timing.retention_ms);
+        if !matches!(question.subject, Subject::Event { .. }) {
+            if scope.to > seal.horizon() {
+                return Err(Refused::TooNew { asked: scope.to, horizon: seal.horizon() });
+            } else if scope.from < oldest {
+                return Err(Refused::TooOld { oldest });
+            }
+        }
+        Ok(Self { cluster, seal, question })
+    }
+
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    pub fn seal(&self) -> &Certified {
+        &self.seal
+    }
+
+    pub fn question(&self) -> &Question {
+        &self.question
+    }
+
+    /// None if the node has sealed nothing.
+    pub fn open(&self, node: NodeId) -> Option<LogCheck> {
+        Some(LogCheck::new(self.cluster.clone(), self.seal.row(node)?.head.clone(), self.frame()))
+    }
+
+    pub fn assign(&self, log: &mut LogCheck, tasks: Vec<Task>) {
+        log.frame = self.frame();
+        log.add(tasks);
+    }
+
+    /// A question about one record takes its window from that record, so call this on each log
+    /// that has run. Only then is it known whether the question is past retention.
+    pub fn date_event(&mut self, log: &LogCheck) -> Result<(), Refused> {
+        let Subject::Event { node, position } = self.question.subject else { return Ok(()) };
+        let query = LogQuery::dated(position, &self.cluster, &self.seal);
+        if log.node() == node
+            && let LogQuery::Dated { kept_from: oldest, .. } = query
+            && let Some(Ok(finding)) = log.found.get(&Task::Query(query))
+            && let Finding::Dated(time) = **finding
+        {
+            let time = time.ok_or(Refused::TooOld { oldest })?;
+            (self.question.scope.from, self.question.scope.to) = (time, time);
+        }
+        Ok(())
+    }
+
+    /// The verdict, or the tasks that it needs first.
+    pub fn conclude<'w>(
+        &'w self,
+        logs: impl IntoIterator<Item = &'w LogCheck>,
+    ) -> Result<Verdict, Vec<(NodeId, Task)>> {
+        let is_ours = |log: &&LogCheck| {
+            self.seal.row(log.node()).is_some_and(|row| row.head.body == log.head().body)
+        };
+        let logs = logs.into_iter().filter(is_ours).map(|log| (log.node(), log)).collect();
+        verdict::reach(&self.cluster, &self.seal, &self.question, &logs)
+    }
+
+    fn frame(&self) -> Frame {
+        let forward = matches!(self.question.subject, Subject::Effects { .. });
+        Frame { scope: self.question.scope, forward }
+    }
+}

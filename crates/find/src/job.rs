@@ -1,0 +1,248 @@
+//! Getting one log's check the pages that it needs.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use inquest_check::{Evidence, Excerpt, LogCheck, LogQuery, Served, Task, Verdict, Verifier, View};
+use inquest_log::{PageId, Unread};
+use inquest_roster::{Hash, NodeId};
+
+use crate::family::Members;
+use crate::fetched::Fetched;
+use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
+use crate::{Family, PageCache, Reply, Request, Walk};
+
+/// How often [`Walk::run`] asks a source that keeps giving a little.
+const MAX_PARTIAL_REPLIES: usize = 16;
+
+/// How far a reply went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// As far as a correct node's would.
+    Full,
+    /// As far, but with so much junk that other sources are cheaper.
+    Padded,
+    /// Some way: worth asking again, but after the other sources.
+    Partial,
+    None,
+}
+
+/// The unfinished tasks on one log, with the pages fetched so far. Any thread may work on one.
+///
+/// Call [`Job::work`] first. Then, until [`Job::is_done`], send [`Job::request`] to one of
+/// [`Job::sources`] and [`Job::accept`] the reply, or [`Job::give_up`].
+pub struct Job {
+    pub(crate) check: LogCheck,
+    holders: Vec<NodeId>,
+    pages: Fetched,
+    takes_word: bool,
+    /// The families to prefetch here, and those that have been.
+    families: Vec<Family>,
+    prefetched: Vec<Family>,
+    /// What prefetching found: steps in this log, and peers that have more of a family.
+    pub(crate) steps: Vec<Task>,
+    pub(crate) relatives: Vec<(NodeId, Family)>,
+    /// How many of its findings the walk has counted.
+    pub(crate) counted: usize,
+    /// The longest chain of requests that led here.
+    pub(crate) round_trips: u32,
+    pub(crate) bytes: u64,
+}
+
+impl Job {
+    pub(crate) fn new(
+        verifier: &Verifier,
+        node: NodeId,
+        cache: Option<Arc<dyn PageCache>>,
+    ) -> Option<Self> {
+        Some(Self {
+            check: verifier.open(node)?,
+            holders: verifier.seal().row(node)?.holders.clone(),
+            pages: Fetched::new(node, cache),
+            takes_word: true,
+            families: Vec::new(),
+            prefetched: Vec::new(),
+            steps: Vec::new(),
+            relatives: Vec::new(),
+            counted: 0,
+            round_trips: 0,
+            bytes: 0,
+        })
+    }
+
+    /// The owner of the log.
+    pub fn node(&self) -> NodeId {
+        self.check.node()
+    }
+
+    /// How many checks it has done since the walk last had it.
+    pub fn news(&self) -> usize {
+        self.check.finished() - self.counted
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.check.is_done() && self.families.is_empty()
+    }
+
+    /// Runs what can be run on the pages at hand.
+    pub fn work(&mut self) {
+        let has_any = self.pages.may_have_any() || !self.check.attestations().is_empty();
+        if has_any || self.check.unheard().is_some() {
+            self.run(self.takes_word);
+        } else {
+            self.check.accept_added();
+        }
+    }
+
+    pub(crate) fn prefetch(&mut self, family: Family) {
+        if !self.families.contains(&family) && !self.prefetched.contains(&family) {
+            self.families.push(family);
+        }
+    }
+
+    pub(crate) fn excerpt(&self) -> Excerpt {
+        Excerpt {
+            pages: self.pages.used(),
+            attestations: self.check.attestations().to_vec(),
+            unheard: self.check.unheard().map(str::to_owned),
+            evidence: self.check.evidence.clone(),
+        }
+    }
+
+    fn run(&mut self, expects_word: bool) {
+        self.check.run(&self.pages, expects_word);
+        let (view, node) =
+            (View::new(self.check.cluster(), self.check.head(), &self.pages), self.node());
+        for family in std::mem::take(&mut self.families) {
+            match Members::read(&view, &family) {
+                Err(Unread::Missing(_) | Unread::Wrong(_)) if self.check.unheard().is_none() => {
+                    self.families.push(family);
+                    continue;
+                }
+                Err(_) => {}
+                Ok(Members { receives, peers }) => {
+                    self.steps
+                        .extend(receives.into_iter().map(|at| Task::Query(LogQuery::step(at))));
+                    let others = peers.into_iter().filter(|&peer| peer != node);
+                    self.relatives.extend(others.map(|peer| (peer, family.clone())));
+                }
+            }
+            self.prefetched.push(family);
+        }
+    }
+
+    /// Who may have the log, the likeliest first. The holders are only the owner's word, so the
+    /// roster's first choices are tried as well.
+    pub fn sources(&self) -> Vec<NodeId> {
+        let line = self.check.cluster().rosters().duties().witness_line(self.node());
+        let named = std::iter::once(self.node()).chain(self.holders.iter().copied());
+        itertools::Itertools::unique(named.chain(line.take(3 * inquest_roster::COPIES))).collect()
+    }
+
+    /// How many pages it has been sent.
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn request(&self, source: NodeId) -> Request {
+        let tasks = self.check.pending().iter().take(MAX_REQUEST_TASKS).cloned().collect();
+        let have = self.pages.known_to(source);
+        Request {
+            head: self.check.head().clone(),
+            frame: self.check.frame(),
+            tasks,
+            families: self.families.clone(),
+            have,
+            takes_word: self.takes_word,
+            can_wait: false,
+        }
+    }
+
+    /// Takes a reply, which moved `bytes` in all.
+    pub fn accept(&mut self, source: NodeId, reply: &Reply, bytes: usize) -> Progress {
+        self.round_trips += 1;
+        self.bytes += bytes as u64;
+        let (used, finished) = (self.pages.used_bytes(), self.check.finished());
+        let listed = self.pages.add(source, &reply.pages);
+        let heard =
+            reply.word.as_ref().is_some_and(|word| self.takes_word && self.check.attest(word));
+        self.run(false);
+        if source == self.node() && self.check.evidence.is_none() {
+            self.check.evidence = self.evidence_in(reply, &listed);
+        }
+        let is_padded = self.is_done() && self.steps.is_empty() && self.pages.tidy(source);
+        let (used, finished) = (self.pages.used_bytes() - used, self.check.finished() - finished);
+        let sent: usize = reply.pages.iter().map(|page| page.bytes.len()).sum();
+        if is_padded {
+            Progress::Padded
+        } else if self.is_done() || used > MAX_REPLY_BYTES / 4 || finished > MAX_REQUEST_TASKS / 4 {
+            Progress::Full
+        } else if used > 0
+            || (heard && finished > 0)
+            || (sent > MAX_REPLY_BYTES && !listed.is_empty())
+        {
+            Progress::Partial
+        } else if source != self.node() && !self.check.attestations().is_empty() {
+            self.forget_words();
+            Progress::Partial
+        } else {
+            self.pages.forget_unused(source);
+            Progress::None
+        }
+    }
+
+    /// Leaves all that cannot be read from the pages at hand as a gap, now and later in this walk.
+    pub fn give_up(&mut self, reason: String) {
+        self.check.give_up(reason);
+        // A page that another walk brings later would be in the proof, and fill this gap offline.
+        self.pages.leave_cache();
+        self.work();
+    }
+
+    /// A false word can lead to pages that no witness sees a need for. So start over without any.
+    fn forget_words(&mut self) {
+        (self.takes_word, self.counted) = (false, 0);
+        self.check.forget_attestations();
+        self.run(false);
+    }
+
+    fn evidence_in(&self, reply: &Reply, listed: &[(PageId, Hash)]) -> Option<Evidence> {
+        let admitted = reply.damaged.clone().map(Evidence::Damage);
+        let served = reply.served.as_ref().filter(|_| !self.check.lacking().is_empty());
+        let served =
+            served.filter(|signed| signed.body == Served::of(self.check.head().body.root, listed));
+        let rewritten = served.and_then(|served| {
+            let ids: HashSet<_> = listed.iter().map(|(id, _)| *id).collect();
+            let wrong = self.check.lacking().iter().find(|page| ids.contains(&page.id))?;
+            Evidence::false_reply(self.check.head(), served, listed, &self.pages, wrong)
+        });
+        let mut candidates = rewritten.into_iter().chain(admitted);
+        candidates.find(|evidence| evidence.verify(self.check.cluster()).is_ok())
+    }
+}
+
+impl Walk {
+    /// Drives the walk one request at a time. `call` gives a source's reply, if it has one.
+    pub fn run(&mut self, mut call: impl FnMut(NodeId, &Request) -> Option<Reply>) -> Verdict {
+        self.drive(|jobs| {
+            for job in jobs {
+                job.work();
+                for source in job.sources() {
+                    let mut partial = 0;
+                    while !job.is_done() && partial < MAX_PARTIAL_REPLIES {
+                        let Some(reply) = call(source, &job.request(source)) else { break };
+                        let bytes = reply.pages.iter().map(|page| page.bytes.len()).sum();
+                        match job.accept(source, &reply, bytes) {
+                            Progress::Full | Progress::Padded => {}
+                            Progress::Partial => partial += 1,
+                            Progress::None => break,
+                        }
+                    }
+                }
+                if !job.is_done() {
+                    job.give_up("neither it nor its witnesses served its log".to_owned());
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,19 @@
+//! The finder: gets the verifier the pages and statements that it asks for. No I/O.
+//!
+//! None of this is trusted. It decides how long an answer takes, and never what the answer says.
+//!
+//! A [`Walk`] hands out one [`Job`] for each log that a question needs. The caller sends the job's
+//! [`Request`] to a node, which picks the pages with [`serve`].
+
+mod family;
+mod fetched;
+mod job;
+mod order;
+mod serve;
+mod walk;
+
+pub use family::Family;
+pub use fetched::PageCache;
+pub use job::{Job, Progress};
+pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve};
+pub use walk::Walk;

@@ -1,0 +1,72 @@
+//! When a walk runs each follow-up.
+//!
+//! A short walk runs them all at once. A long one meets the same nodes at hop after hop, so it
+//! finds the far end of its chain first, and then asks each peer once.
+
+use std::collections::BTreeSet;
+
+use inquest_check::{LogQuery, Received, Verifier};
+use inquest_roster::NodeId;
+use inquest_rules::{TableId, Value};
+
+use crate::Family;
+use crate::serve::MAX_FAMILIES;
+
+/// After this many sequential round trips, a walk is long.
+const LONG_ROUND_TRIPS: u32 = 3;
+/// After this many, it prefetches families of messages.
+const DEEP_ROUND_TRIPS: u32 = 10;
+
+type FollowUp = (NodeId, LogQuery);
+
+#[derive(Default)]
+pub(crate) struct Order {
+    /// Held back until the trail has been followed to its end.
+    held: Vec<FollowUp>,
+    /// The message tables that the walk has met, and the families that it has prefetched.
+    tables: BTreeSet<TableId>,
+    families: BTreeSet<Value>,
+}
+
+/// What to do now.
+#[derive(Default)]
+pub(crate) struct Next {
+    pub now: Vec<FollowUp>,
+    pub families: Vec<(NodeId, Family)>,
+}
+
+impl Order {
+    pub fn sort(&mut self, found: Vec<FollowUp>, round_trips: u32, verifier: &Verifier) -> Next {
+        let mut next = Next::default();
+        for (node, query) in found {
+            if round_trips >= LONG_ROUND_TRIPS && query.only_confirms() {
+                self.held.push((node, query));
+                continue;
+            }
+            if let LogQuery::Source(received) = &query {
+                self.tables.insert(received.message.tuple.table());
+                if round_trips >= DEEP_ROUND_TRIPS {
+                    next.families.extend(self.new_family(received, verifier));
+                }
+            }
+            next.now.push((node, query));
+        }
+        next
+    }
+
+    /// What was held back, for when nothing else is left to do.
+    pub fn release(&mut self) -> Option<Vec<FollowUp>> {
+        (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))
+    }
+
+    fn new_family(&mut self, received: &Received, verifier: &Verifier) -> Option<(NodeId, Family)> {
+        let (program, tuple) = (verifier.cluster().latest_program(), &received.message.tuple);
+        let first_column =
+            Family::includes(program, tuple).then(|| Family::column_of(program, tuple))??;
+        if self.families.len() == MAX_FAMILIES || !self.families.insert(first_column.clone()) {
+            return None;
+        }
+        let (tables, time) = (self.tables.iter().copied().collect(), verifier.question().scope.to);
+        Some((received.receiver, Family { first_column, tables, time }))
+    }
+}

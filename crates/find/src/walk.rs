@@ -1,0 +1,181 @@
+//! One question's way through the logs, without I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster, Proof, Question, Refused, Task, Verdict, Verifier};
+use inquest_roster::NodeId;
+
+use crate::order::Order;
+use crate::{Family, Job, PageCache};
+
+/// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
+/// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
+pub struct Walk {
+    verifier: Verifier,
+    refused: Option<Refused>,
+    /// The jobs that are not out.
+    jobs: BTreeMap<NodeId, Job>,
+    waiting: BTreeMap<NodeId, Waiting>,
+    order: Order,
+    out: foldhash::HashSet<NodeId>,
+    round_trips: u32,
+    findings: usize,
+    bytes: u64,
+    cache: Option<Arc<dyn PageCache>>,
+}
+
+/// Work that waits for its log's job.
+#[derive(Default)]
+struct Waiting {
+    tasks: Vec<Task>,
+    families: Vec<Family>,
+    /// The round trips that led to it.
+    round_trips: u32,
+}
+
+impl Walk {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        seal: Certified,
+        question: Question,
+    ) -> Result<Self, Refused> {
+        let (jobs, waiting, out) = Default::default();
+        Ok(Self {
+            verifier: Verifier::new(cluster, seal, question)?,
+            refused: None,
+            jobs,
+            waiting,
+            out,
+            round_trips: 0,
+            findings: 0,
+            bytes: 0,
+            order: Order::default(),
+            cache: None,
+        })
+    }
+
+    /// Shares pages with other walks. They are found by hash, so this cannot change what is true.
+    pub fn with_cache(self, cache: Arc<dyn PageCache>) -> Self {
+        Self { cache: Some(cache), ..self }
+    }
+
+    /// The jobs that have something to do and are not out already.
+    pub fn jobs(&mut self) -> Vec<Job> {
+        let mut jobs = self.ready_jobs();
+        while self.out.is_empty()
+            && let Some(held) = self.order.release()
+        {
+            for (node, look) in held {
+                self.queue(node, Task::Query(look), self.round_trips);
+            }
+            jobs = self.ready_jobs();
+        }
+        jobs
+    }
+
+    fn queue(&mut self, node: NodeId, task: Task, after_round_trips: u32) {
+        self.waiting_for(node, after_round_trips).tasks.push(task);
+    }
+
+    fn waiting_for(&mut self, node: NodeId, after_round_trips: u32) -> &mut Waiting {
+        let waiting = self.waiting.entry(node).or_default();
+        waiting.round_trips = after_round_trips.max(waiting.round_trips);
+        waiting
+    }
+
+    fn ready_jobs(&mut self) -> Vec<Job> {
+        let ready = self.waiting.extract_if(.., |node, _| !self.out.contains(node));
+        let mut jobs = Vec::new();
+        for (node, Waiting { tasks, families, round_trips }) in ready {
+            let opened = || Job::new(&self.verifier, node, self.cache.clone());
+            let Some(mut job) = self.jobs.remove(&node).or_else(opened) else { continue };
+            self.verifier.assign(&mut job.check, tasks);
+            families.into_iter().for_each(|family| job.prefetch(family));
+            if job.is_done() {
+                self.jobs.insert(node, job);
+            } else {
+                job.round_trips = job.round_trips.max(round_trips);
+                jobs.push(job);
+            }
+        }
+        self.out.extend(jobs.iter().map(Job::node));
+        jobs
+    }
+
+    /// Takes back a job that is done.
+    pub fn finish(&mut self, mut job: Job) {
+        let round_trips = job.round_trips;
+        self.out.remove(&job.node());
+        self.round_trips = self.round_trips.max(round_trips);
+        self.findings += job.news();
+        job.counted = job.check.finished();
+        self.bytes += std::mem::take(&mut job.bytes);
+        let next = self.order.sort(job.check.take_follow_ups(), round_trips, &self.verifier);
+        for (node, query) in next.now {
+            self.queue(node, Task::Query(query), round_trips);
+        }
+        for (node, family) in next.families.into_iter().chain(job.relatives.drain(..)) {
+            self.waiting_for(node, round_trips).families.push(family);
+        }
+        for step in std::mem::take(&mut job.steps) {
+            self.queue(job.node(), step, round_trips);
+        }
+        self.refused = self.refused.or(self.verifier.date_event(&job.check).err());
+        self.jobs.insert(job.node(), job);
+    }
+
+    /// Set once a question about one record has turned out to be past retention.
+    pub fn refused(&self) -> Option<Refused> {
+        self.refused
+    }
+
+    /// How many records and lookups the finished jobs have checked.
+    pub fn progress(&self) -> usize {
+        self.findings
+    }
+
+    /// How many bytes they have moved.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn conclude(&mut self) -> Option<Verdict> {
+        assert!(self.out.is_empty(), "a verdict needs every job back");
+        match self.verifier.conclude(self.jobs.values().map(|job| &job.check)) {
+            Ok(mut verdict) => {
+                verdict.answer.stats.round_trips = self.round_trips;
+                verdict.answer.stats.bytes = self.bytes;
+                Some(verdict)
+            }
+            Err(wanted) => {
+                for (node, task) in wanted {
+                    self.queue(node, task, self.round_trips);
+                }
+                None
+            }
+        }
+    }
+
+    /// Drives the walk to its end, with `work` getting each round of jobs done.
+    pub fn drive(&mut self, mut work: impl FnMut(&mut [Job])) -> Verdict {
+        loop {
+            let mut jobs = self.jobs();
+            if jobs.is_empty()
+                && let Some(verdict) = self.conclude()
+            {
+                return verdict;
+            }
+            work(&mut jobs);
+            jobs.into_iter().for_each(|job| self.finish(job));
+        }
+    }
+
+    /// All that it takes to repeat this walk offline.
+    pub fn proof(&self) -> Proof {
+        Proof::new(
+            &self.verifier,
+            self.jobs.values().map(|job| (job.node(), job.excerpt())).collect(),
+        )
+    }
+}
