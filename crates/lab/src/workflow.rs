@@ -47,7 +47,7 @@ impl Workflow {
 
     pub fn parse(text: &str, roster: &Roster) -> Result<Self> {
         let file: Value = serde_json::from_str(text).context("it is not valid JSON")?;
-        let entries = ["/workflow/specification/tasks", "/workflow/tasks"]
+        let entries = ["/workflow/specification/tasks", "/workflow/tasks", "/workflow/jobs"]
             .iter()
             .find_map(|pointer| file.pointer(pointer)?.as_array())
             .context("it has no list at `workflow.specification.tasks`, as WfCommons files do")?;
@@ -57,12 +57,19 @@ impl Workflow {
         let mut ids = Vec::new();
         let mut places = HashMap::new();
         for (place, entry) in entries.iter().enumerate() {
-            let id = name(&entry["id"]).or_else(|| name(&entry["name"]));
+            let id = task_id(entry);
             let id = id.with_context(|| format!("task number {} needs an `id`", place + 1))?;
             check_name(&id)?;
             let fresh = places.insert(id.clone(), place).is_none();
             ensure!(fresh, "two tasks have the id `{id}`; give each its own");
             ids.push(id);
+        }
+        // Up to version 1.4 of the format, tasks refer to each other by name.
+        let names =
+            entries.iter().enumerate().filter_map(|(at, task)| Some((name(&task["name"])?, at)));
+        let names: HashMap<_, _> = names.collect();
+        if names.len() == count && file.pointer("/workflow/specification").is_none() {
+            places.extend(names);
         }
         let run_ms = run_times(&file, entries);
         let mut tasks = Vec::new();
@@ -82,6 +89,8 @@ impl Workflow {
 pub fn check_name(name: &str) -> Result<()> {
     let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
     ensure!(fits, "`{name}` cannot be a name; use 1 to {MAX_NAME_BYTES} bytes");
+    let is_plain = !name.contains(char::is_control);
+    ensure!(is_plain, "`{}` cannot be a name; remove its control characters", name.escape_debug());
     Ok(())
 }
 
@@ -95,6 +104,10 @@ fn check_spelling(entry: &Value) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn task_id(task: &Value) -> Option<String> {
+    name(&task["id"]).or_else(|| name(&task["name"]))
 }
 
 fn name(value: &Value) -> Option<String> {
@@ -137,7 +150,10 @@ fn worker(value: &Value, roster: &Roster) -> Result<Option<NodeId>> {
 fn run_times(file: &Value, entries: &[Value]) -> HashMap<String, u32> {
     let executed = file.pointer("/workflow/execution/tasks").and_then(Value::as_array);
     let recorded: Vec<_> = (entries.iter().chain(executed.into_iter().flatten()))
-        .filter_map(|task| Some((name(&task["id"])?, task["runtimeInSeconds"].as_f64()? * 1e3)))
+        .filter_map(|task| {
+            let seconds = name(task.get("runtimeInSeconds").or(task.get("runtime"))?)?;
+            Some((task_id(task)?, seconds.parse::<f64>().ok()? * 1e3))
+        })
         .collect();
     let longest_ms = recorded.iter().map(|&(_, ms)| ms).fold(0.0, f64::max);
     let speed_up = SPEED_UP.max(longest_ms / MAX_RUN_MS);
@@ -213,6 +229,15 @@ mod tests {
     }
 
     #[test]
+    fn older_files_name_their_parents() {
+        let text = r#"{"schemaVersion": "1.4", "workflow": {"tasks": [
+            {"name": "merge_2", "id": "ID02", "parents": ["split_1"], "runtimeInSeconds": 9},
+            {"name": "split_1", "id": "ID01", "parents": []}]}}"#;
+        let tasks = Workflow::parse(text, &roster()).unwrap().tasks;
+        assert_eq!(tasks[1], Task { id: "ID02".into(), parents: vec![0], worker: None, run_ms: 9 });
+    }
+
+    #[test]
     fn mistakes_name_their_task() {
         let cases = [
             (r#"{"id": "map"}, {"id": "z", "parents": ["mop"]}"#, "the nearest is `map`"),
@@ -221,6 +246,7 @@ mod tests {
             (r#"{"id": "z", "parents": ["a"]}, {"id": "a", "parents": ["a"]}"#, "`a` is its own"),
             (r#"{"parents": []}"#, "task number 1 needs an `id`"),
             (r#"{"id": "a"}, {"id": "b", "parent": ["a"]}"#, "did you mean `parents`?"),
+            (r#"{"id": "a\u001b[2J"}"#, "`a\\u{1b}[2J` cannot be a name"),
             ("", "it has 0 tasks"),
         ];
         for (tasks, expected) in cases {

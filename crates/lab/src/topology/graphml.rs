@@ -63,7 +63,10 @@ impl<'a> Attribute<'a> {
             let mut data = element.children().filter(|data| data.has_tag_name("data"));
             data.find(|data| data.attribute("key") == key.attribute("id"))?.text()
         });
-        let defaults = self.0.iter().filter_map(|key| key.first_element_child()?.text());
+        let defaults = self
+            .0
+            .iter()
+            .filter_map(|key| key.children().find(|part| part.has_tag_name("default"))?.text());
         given.chain(defaults).map(str::trim).find(|text| !text.is_empty()).map(str::to_owned)
     }
 }

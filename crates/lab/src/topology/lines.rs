@@ -2,65 +2,49 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{COST_NAMES, Draft, DraftEdge, DraftNode, node_number};
 
 /// What a header may call the two ends of a link.
 const SOURCES: [&str; 8] = ["source", "src", "from", "node", "node1", "node_a", "router", "start"];
 const TARGETS: [&str; 7] = ["target", "dst", "to", "peer", "node2", "node_b", "end"];
-const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
+/// A row's separator is the first of these that it has outside quotes.
+const SEPARATORS: [char; 4] = ['\t', ';', '|', ','];
+/// What a spreadsheet calls a row of sums.
+const SUMMARIES: [&str; 7] =
+    ["total", "totals", "subtotal", "grand total", "sum", "average", "count"];
 
 pub(super) fn parse(text: &str) -> Result<Draft> {
-    let mut draft = Draft::default();
-    let (mut seen, mut columns, mut width) = (HashSet::new(), None, 0);
     let text = text.replace("\r\n", "\n").to_lowercase();
-    for (line, row) in (1..).zip(text.split(['\n', '\r'])) {
-        let cells = cells(row);
-        if seen.is_empty() && columns.is_none() {
-            (columns, width) = (named_columns(&cells), cells.len());
-            let is_header =
-                |first: &String| SOURCES.contains(&&first[..]) || first.starts_with("sep=");
-            if columns.is_some() || cells.first().is_some_and(is_header) {
-                continue;
-            }
-        }
-        let used = cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1);
-        let fits = columns.is_none() || used <= width;
-        ensure!(fits, "line {line}: there are {used} columns, and the header has {width}");
-        if let Some(ends @ [_, _]) = columns.as_deref() {
-            let mut others = cells.iter().enumerate().filter(|(column, _)| !ends.contains(column));
-            if let Some((column, _)) = others.find(|(_, cell)| cell.parse::<f64>().is_ok()) {
-                bail!(
-                    "line {line}: column {} has a number, and no column is named `cost`; name it \
-                     so, or add an empty `cost` column",
-                    column + 1
-                );
-            }
-        }
-        let chosen = columns.iter().flatten().filter_map(|&column| cells.get(column));
-        let cells: Vec<_> =
-            if columns.is_some() { chosen.collect() } else { cells.iter().collect() };
-        let fields: Vec<_> =
-            cells.iter().flat_map(|cell| cell.split_whitespace()).map(str::to_owned).collect();
+    let rows = (1..).zip(text.split(['\n', '\r'])).map(|(line, row)| (line, cells(row)));
+    let mut rows: Vec<_> = rows.filter(|(_, cells)| !is_summary(cells)).collect();
+    let header = take_header(&mut rows);
+    let (mut draft, mut seen, mut alone) = (Draft::default(), HashSet::new(), Vec::new());
+    for (line, cells) in rows.into_iter().filter(|(_, cells)| *cells != header) {
+        let fields = fields(&header, cells).with_context(|| format!("line {line}"))?;
         for id in fields.iter().take(2) {
             if seen.insert(id.clone()) {
                 draft.nodes.push(DraftNode { line, id: id.clone(), label: None });
             }
         }
         match &fields[..] {
-            [] | [_] => {}
-            [source, target, cost @ ..] if cost.len() <= 1 => draft.edges.push(DraftEdge {
+            [source, target, cost @ ..] => draft.edges.push(DraftEdge {
                 line,
                 source: source.clone(),
                 target: target.clone(),
                 cost: cost.first().cloned(),
             }),
-            _ => bail!(
-                "line {line}: there are {} columns; write `r-0 r-1 COST`, and `#` before a comment",
-                fields.len()
-            ),
+            _ => alone.extend(fields.into_iter().map(|name| (line, name))),
         }
+    }
+    let linked: HashSet<_> = draft.edges.iter().flat_map(|e| [&e.source, &e.target]).collect();
+    let is_prose = |name: &String| {
+        let is_word = name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
+        !is_word && !linked.contains(name)
+    };
+    if let Some((line, name)) = alone.iter().find(|(_, name)| is_prose(name)) {
+        bail!("line {line}: `{name}` has no link; put `#` before a title or a note");
     }
     // One mistyped name would otherwise renumber every node.
     let numbered = |node: &&DraftNode| node_number(&node.id).is_some();
@@ -77,23 +61,92 @@ pub(super) fn parse(text: &str) -> Result<Draft> {
     Ok(draft)
 }
 
+/// Removes the header, and any title above it. Empty if there is none.
+fn take_header(rows: &mut Vec<(usize, Vec<String>)>) -> Vec<String> {
+    let is_title = |cells: &[String]| {
+        cells.iter().all(|cell| node_number(cell).is_none() && cell.parse::<f64>().is_err())
+    };
+    let mut titles = rows.iter().take_while(|(_, cells)| is_title(cells));
+    if let Some(at) = titles.position(|(_, cells)| named_columns(cells).is_some()) {
+        return rows.drain(..=at).next_back().map(|(_, cells)| cells).unwrap_or_default();
+    }
+    let is_header = |first: &String| SOURCES.contains(&&first[..]) || first.starts_with("sep=");
+    let headers = rows.iter().take_while(|(_, cells)| cells.first().is_some_and(is_header));
+    rows.drain(..headers.count());
+    Vec::new()
+}
+
 /// Where a header that names its columns has the source, the target and perhaps the cost.
 fn named_columns(header: &[String]) -> Option<Vec<usize>> {
     let find = |names: &[&str]| header.iter().position(|name| names.contains(&name.as_str()));
     Some([find(&SOURCES)?, find(&TARGETS)?].into_iter().chain(find(&COST_NAMES)).collect())
 }
 
-/// The cells of a row: between commas, semicolons or tabs if it has any, or else between spaces.
-fn cells(row: &str) -> Vec<String> {
-    // A `#` right after a separator is a spreadsheet's error value, such as `#N/A`.
-    let is_comment = |at: usize| {
-        !(row[..at].ends_with(SEPARATORS) && row[at + 1..].starts_with(char::is_alphabetic))
-    };
-    let comment = row.match_indices('#').map(|(at, _)| at).find(|&at| is_comment(at));
-    let row = &row[..comment.unwrap_or(row.len())];
-    let cell = |text: &str| text.trim().trim_matches(['"', '\'']).trim().to_owned();
-    match row.contains(SEPARATORS) {
-        true => row.split(SEPARATORS).map(cell).collect(),
-        false => row.split_whitespace().map(cell).collect(),
+/// A row's source, target and cost, as far as it has them.
+fn fields(header: &[String], mut cells: Vec<String>) -> Result<Vec<String>> {
+    let used = |cells: &[String]| cells.iter().rposition(|c| !c.is_empty()).map_or(0, |at| at + 1);
+    if let Some(columns) = named_columns(header) {
+        let (used, width) = (used(&cells), header.len());
+        ensure!(used <= width, "there are {used} columns, and the header has {width}");
+        let mut others = cells.iter().enumerate().filter(|(column, _)| !columns.contains(column));
+        if let Some((column, _)) = others.find(|(_, cell)| cell.parse::<f64>().is_ok())
+            && columns.len() == 2
+        {
+            bail!(
+                "column {} has a number, and no column is named `cost`; name it so, or add an \
+                 empty `cost` column",
+                column + 1
+            );
+        }
+        cells = columns.iter().map(|&at| cells.get(at).cloned().unwrap_or_default()).collect();
+    } else {
+        cells.drain(..cells.iter().take_while(|cell| cell.is_empty()).count());
     }
+    cells.truncate(used(&cells));
+    // A whole line may have been pasted into one cell.
+    if cells.first().and_then(|cell| node_number(cell.split(' ').next()?)).is_some() {
+        cells = cells.iter().flat_map(|cell| cell.split(' ')).map(str::to_owned).collect();
+    }
+    let count = cells.len();
+    ensure!(
+        count <= 3,
+        "there are {count} columns; write `r-0 r-1 COST`, and `#` before a comment"
+    );
+    let is_header = cells.iter().take(2).any(|cell| COST_NAMES.contains(&cell.as_str()));
+    ensure!(!is_header, "this header does not name both ends; call them `source` and `target`");
+    let has_ends = cells.iter().take(2).all(|cell| !cell.is_empty());
+    ensure!(has_ends, "one end of the link is missing; name it, or put `#` before the line");
+    Ok(cells)
+}
+
+/// Whether a row is empty, or has only sums.
+fn is_summary(cells: &[String]) -> bool {
+    let mut used = cells.iter().filter(|cell| !cell.is_empty());
+    used.next().is_none_or(|first| {
+        SUMMARIES.contains(&first.trim_end_matches(':')) && used.all(|n| n.parse::<f64>().is_ok())
+    })
+}
+
+/// The cells of a row: between its separators if it has any, or else between spaces.
+fn cells(row: &str) -> Vec<String> {
+    let is_bare = |at: usize| row[..at].matches('"').count().is_multiple_of(2);
+    // A `#` right after a separator is a spreadsheet's error value, such as `#N/A`.
+    let is_error =
+        |at| row[..at].ends_with(SEPARATORS) && row[at + 1..].starts_with(char::is_alphabetic);
+    let comment = row.match_indices('#').map(|(at, _)| at).find(|&at| is_bare(at) && !is_error(at));
+    let row = &row[..comment.unwrap_or(row.len())];
+    let has =
+        |c: &char| row.trim().contains(*c) && row.match_indices(*c).any(|(at, _)| is_bare(at));
+    let separator = SEPARATORS.into_iter().find(has);
+    let row =
+        if separator.is_some() { row.to_owned() } else { row.replace(char::is_whitespace, " ") };
+    let mut reader = csv::ReaderBuilder::new();
+    let reader = reader.has_headers(false).delimiter(separator.unwrap_or(' ') as u8);
+    let record = reader.from_reader(row.as_bytes()).into_records().flatten().next();
+    let cell = |text: &str| {
+        let words = text.trim().trim_matches(['"', '\'']).split_whitespace();
+        words.collect::<Vec<_>>().join(" ")
+    };
+    let cells = record.iter().flatten().map(cell);
+    cells.filter(|cell| separator.is_some() || !cell.is_empty()).collect()
 }

@@ -183,6 +183,33 @@ mod tests {
     }
 
     #[test]
+    fn free_names_may_have_spaces_and_sums_are_no_links() {
+        for text in [
+            "New York,Boston,10\nBoston,Salt Lake City,3",
+            "\"New York\",Boston,10\nBoston,\"Washington, DC\",3\nTotal,,13",
+            "\"New York\" Boston 10\nBoston \"Site #2\" 3",
+            "Backbone links;;\n;;\nFrom;To;Cost\nNew York;Boston;10\nBoston;Washington, DC;3\n;Sum;13",
+        ] {
+            assert_eq!(Topology::parse(text).unwrap().names.len(), 3, "{text}");
+            assert_eq!(links(text), [(0, 1, 10), (1, 2, 3)], "{text}");
+        }
+        assert!(error("a,b,1\nboston,,10").starts_with("line 2: one end of the link is missing"));
+        assert!(error("a,b,1\nsaved on monday,,").starts_with("line 2: `saved on monday` has no"));
+    }
+
+    #[test]
+    fn a_graphml_key_may_describe_itself() {
+        let text = |default| {
+            format!(
+                r#"<graphml><key id="cost" for="edge"><desc>IGP metric</desc>{default}</key><graph>
+                <node id="x"/><node id="y"/><edge source="x" target="y"/></graph></graphml>"#
+            )
+        };
+        assert_eq!(links(&text("<default>7</default>")), [(0, 1, 7)]);
+        assert_eq!(links(&text("")), [(0, 1, 1)]);
+    }
+
+    #[test]
     fn the_cheapest_parallel_link_counts_and_loops_do_not() {
         assert_eq!(links("a b 4\nb a 2\na b 9\nb b 1"), [(0, 1, 2)]);
     }
