@@ -35,7 +35,8 @@ pub enum CopyMessage {
     Fetch(Fetch),
     /// Newest first. Empty if the sender lacks the block, or may not show it.
     Fetched(Fetch, Vec<SignedBlock>),
-    /// "This node is gone, and you are in line to keep its log."
+    /// "This node is gone, and you are in line to keep its log." Sent to that node itself, it asks
+    /// whether it is still there.
     Adopt(NodeId),
     /// "I keep it, and my copy ends here."
     Adopted(NodeId, Option<Head>),

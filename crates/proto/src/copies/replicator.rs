@@ -16,6 +16,7 @@ use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use challenge::CHALLENGE_EVERY_MS;
+use overload::Brake;
 use promise::Promise;
 use reserve::Reserve;
 use seat::Seat;
@@ -57,8 +58,7 @@ pub struct Replicator {
     next_review: Option<Time>,
     next_challenge: Time,
     challenges: usize,
-    /// When a spare may next be tried, if the witnesses all lag.
-    next_trial: Time,
+    brake: Brake,
     began: Time,
     block_limit: usize,
     /// Says which block is too large to copy, if one is.
@@ -92,7 +92,7 @@ impl Replicator {
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
             challenges: 0,
-            next_trial: now,
+            brake: Brake::default(),
             began: now,
             block_limit: MAX_COPIED_BYTES,
             oversize: None,
@@ -150,6 +150,7 @@ impl Replicator {
     /// row has moved elsewhere, and the node must recover again under another incarnation.
     #[must_use]
     pub fn sealed(&mut self, now: Time, head: &Head, holders: &[NodeId]) -> bool {
+        self.brake.sealed(now);
         if head.blocks > self.sealed.blocks && !self.advance_seal(now, head) {
             return false;
         }
@@ -182,17 +183,19 @@ impl Replicator {
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, out: &mut Outbox) {
         let Some(rank) = self.seats.iter().position(|seat| seat.node == from) else { return };
+        self.seats[rank].heard();
         match message {
             CopyMessage::Holding(holding) => {
-                let (base, ours) = (self.needed_from(), self.is_ours(&holding));
-                self.seats[rank].acknowledged(now, ours.then_some(holding), base, self.head.blocks);
+                let wanted = (self.needed_from(), self.head.blocks);
+                let holding = self.is_ours(&holding).then_some(holding);
+                self.seats[rank].acknowledged(now, holding, wanted, self.brake.patience_ms());
                 self.confirm();
             }
             CopyMessage::Tail(_) => {
                 self.seats[rank].answered(now);
                 self.staff(now, out);
             }
-            CopyMessage::Decline => self.seats[rank].dismiss(now),
+            CopyMessage::Decline => self.seats[rank].declined(now),
             CopyMessage::Sample(packed) => {
                 let page = packed.and_then(|packed| Page::unpack(&packed).ok());
                 let genuine =
@@ -214,29 +217,37 @@ impl Replicator {
         // After a pause of this node, the acknowledgements may only be waiting in its queue.
         let late_ms = self.next_review.map_or(0, |due| now.ms_since(due));
         self.next_review = Some(now.plus_ms(REVIEW_MS));
-        self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms));
+        self.brake.reviewed(late_ms);
+        let patience_ms = self.brake.patience_ms();
+        self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms, patience_ms));
         self.note_shortage(now);
         self.cope_with_lag(now, out);
         self.staff(now, out);
-        let enlisted = self.enlisted();
-        if self.copies() < self.wanted() && enlisted < MAX_ENLISTED && !self.is_busy(now) {
+        if self.spares_from(now).is_some() {
             if self.seats.len() == self.line_length {
                 self.seats.iter_mut().for_each(|seat| seat.forgive(now));
             }
             self.seat_up_to(self.seats.len() + self.seats.len().min(MAX_WIDENING));
         }
-        let reminder = self.offer(now, None);
+        self.remind_and_ask(now, out);
+        self.challenge(now, out);
+        self.confirm();
+    }
+
+    fn remind_and_ask(&mut self, now: Time, out: &mut Outbox) {
+        let (reminder, spares_from) = (self.offer(now, None), self.spares_from(now));
         let mut short = self.wanted();
         for (rank, seat) in self.seats.iter_mut().enumerate() {
             if seat.needs_reminder(now, self.head.blocks) {
                 out.push((seat.node, reminder.clone()));
-            } else if short > 0 && seat.needs_asking(now, rank) {
+            }
+            let may_serve = seat.has_copy(now) || spares_from.is_some_and(|from| rank >= from);
+            let is_candidate = short > 0 && may_serve && !seat.is_enlisted();
+            if seat.needs_ping(now) || is_candidate && seat.needs_asking(now, rank) {
                 out.push((seat.node, CopyMessage::AskTail));
             }
             short = short.saturating_sub(usize::from(seat.counts()));
         }
-        self.challenge(now, out);
-        self.confirm();
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -249,9 +260,11 @@ impl Replicator {
         let in_use =
             |node: &NodeId| old.iter().any(|seat| seat.node == *node && seat.is_enlisted());
         let seated = line.iter().rposition(in_use).map_or(0, |last| last + 1).max(COPIES);
-        for &node in line.iter().take(seated) {
+        for (rank, &node) in line.iter().enumerate().take(seated) {
             let kept = old.iter().position(|seat| seat.node == node);
-            self.seats.push(kept.map_or_else(|| Seat::new(node), |index| old.swap_remove(index)));
+            let mut seat = kept.map_or_else(|| Seat::new(node), |index| old.swap_remove(index));
+            seat.set_usual(rank < COPIES);
+            self.seats.push(seat);
         }
         (self.rosters, self.line_length) = (rosters, line.len());
     }
@@ -272,16 +285,24 @@ impl Replicator {
     /// Enlists the first in line that answer. Releases a surplus one once no seal names it.
     fn staff(&mut self, now: Time, out: &mut Outbox) {
         let (wanted, mut enlisted, mut counted) = (self.wanted(), 0, 0);
-        let busy = self.is_busy(now);
+        let mut spares_from = self.spares_from(now);
         for rank in 0..self.seats.len() {
             let surplus = self.seats[rank].is_enlisted() && self.is_surplus(rank);
+            let fits =
+                counted < wanted && enlisted < MAX_ENLISTED && self.seats[rank].is_ready(now);
+            let returns = fits && self.may_return(&self.seats[rank], now);
             let seat = &mut self.seats[rank];
-            if counted < wanted && enlisted < MAX_ENLISTED && !busy {
-                seat.enlist_if_ready(now, self.head.blocks);
+            if returns {
+                seat.enlist(now, self.head.blocks);
+            } else if fits && spares_from.is_some_and(|from| rank >= from) {
+                seat.enlist(now, self.head.blocks);
+                self.brake.enlisted_spare();
+                spares_from = self.spares_from(now);
             } else if surplus && !self.promise.names(seat.node) {
-                seat.release();
+                seat.release(now);
                 out.push((seat.node, CopyMessage::Release));
             }
+            let seat = &self.seats[rank];
             enlisted += usize::from(seat.is_enlisted());
             counted += usize::from(seat.counts() || seat.is_awaited(now));
         }

@@ -87,6 +87,9 @@ impl Witness {
         out: &mut Vec<WitnessOutput>,
     ) {
         let own = self.shelf.pages(from);
+        if let Some(ward) = self.wards.get_mut(&from) {
+            ward.owner_spoke();
+        }
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
             CopyMessage::Claim(blocks) => self.claim(now, from, blocks),
@@ -110,6 +113,11 @@ impl Witness {
                     ward.fetched(from, fetch, blocks, scene);
                 });
             }
+            // A keeper asks whether this node is still there.
+            CopyMessage::Adopt(owner) if owner == self.me => {
+                Some(CopyMessage::Adopted(owner, None))
+            }
+            CopyMessage::Adopted(owner, _) if owner == from => None,
             CopyMessage::Adopt(owner) => self.adopt(now, from, owner, out),
             CopyMessage::Adopted(owner, tail) => {
                 return self.with_ward(owner, now, out, |ward, scene| {
@@ -199,13 +207,16 @@ impl Witness {
         if !gone && seal.is_none_or(|(_, at)| now.ms_since(*at) >= orphan::ROUND_MS) {
             self.request_seal(now, out);
         }
-        (gone && self.admit(owner, now)).then(|| {
+        let tail = self.shelf.pages(owner).and_then(|log| Some(log.head()?.body));
+        if gone && self.admit(owner, now) {
             self.with_ward(owner, now, out, |ward, scene| ward.adopt(from, scene));
-            CopyMessage::Adopted(
-                owner,
-                self.shelf.pages(owner).and_then(|log| Some(log.head()?.body)),
-            )
-        })
+            return Some(CopyMessage::Adopted(owner, tail));
+        }
+        // One that has no room for more still has its copy, and needs no replacing.
+        let sealed = self.seal.as_ref().and_then(|(seal, _)| seal.row(owner));
+        let keeps =
+            sealed.zip(self.shelf.pages(owner)).is_some_and(|(row, log)| log.has(&row.head.body));
+        (gone && keeps).then_some(CopyMessage::Adopted(owner, tail))
     }
 
     /// None while the reader has had its fill, so that it asks again rather than gives up.

@@ -156,6 +156,11 @@ impl Fleet {
         self.nodes[usize::from(node)].process.as_ref().map_or(0, |it| it.audits.describe().bytes)
     }
 
+    fn is_recording(&self, node: u16) -> bool {
+        let process = &self.nodes[usize::from(node)].process;
+        matches!(process, Some(Process { owner: Owner::Recording(_), .. }))
+    }
+
     /// Gives a recording node's replicator to `act`.
     pub fn replicator<T>(&mut self, node: u16, act: impl FnOnce(&mut Replicator) -> T) -> T {
         match &mut self.nodes[usize::from(node)].process {
@@ -216,6 +221,11 @@ impl Fleet {
         let blocks = match message {
             _ if message.is_for_owner() || self.load.1 == 0 => return Some(arrival),
             CopyMessage::Offer(offer) => offer.block.as_slice(),
+            // Small messages have a queue of their own, and senders take turns.
+            _ if !message.is_bulk() => {
+                let busy_until = self.busy_until.get(&to).copied().unwrap_or(arrival);
+                return Some(busy_until.clamp(arrival, arrival.plus_ms(self.load.1)));
+            }
             CopyMessage::Fetched(_, blocks) => {
                 // One of them fills a reply.
                 blocks.truncate(blocks.iter().position(is_heavy).map_or(usize::MAX, |at| at + 1));
@@ -325,15 +335,16 @@ impl Fleet {
 
     fn certified(&mut self) -> Certified {
         if self.seal.is_none() {
-            let signers: Vec<_> =
-                (0..self.nodes.len() as u16).map(|node| self.signer(node)).collect();
-            let (rosters, height) = (self.cluster.rosters(), self.sealed_at.0 / 1_000);
-            let horizon = Time(height * 1_000 - 2_000);
-            let seal =
-                Seal::signed_by(&signers, rosters, height, horizon, self.rows.values().cloned());
-            self.seal = Some(seal.certify(rosters).unwrap());
+            self.seal = Some(self.seal_at(self.sealed_at.minus_ms(2_000)));
         }
         self.seal.clone().unwrap()
+    }
+
+    fn seal_at(&mut self, time: Time) -> Certified {
+        let signers: Vec<_> = (0..self.nodes.len() as u16).map(|node| self.signer(node)).collect();
+        let (rosters, height) = (self.cluster.rosters(), self.sealed_at.0 / 1_000);
+        let seal = Seal::signed_by(&signers, rosters, height, time, self.rows.values().cloned());
+        seal.certify(rosters).unwrap()
     }
 
     fn drive_owner(&mut self, node: u16, sealed: bool) {
@@ -373,6 +384,10 @@ impl Fleet {
             }
         }
         sends.into_iter().for_each(|(to, message)| self.send(me, to, message));
+        if self.is_recording(node) && self.replicator(node, Replicator::wants_whole_seal) {
+            let seal = self.seal_at(self.sealed_at);
+            self.replicator(node, |replicator| replicator.take_whole_seal(now, &seal));
+        }
     }
 
     fn audit(&mut self, node: NodeId, grown: Grown) {

@@ -3,6 +3,7 @@
 mod failures;
 mod fleet;
 mod liars;
+mod overload;
 mod spares;
 
 use fleet::Fleet;

@@ -1,53 +1,225 @@
-//! What an owner does about witnesses that fall behind and yet get on.
+//! Keeps an owner from answering lateness with more work.
 //!
-//! If they all do, most likely the fleet is busy. A spare would start further behind than they
-//! are, and add a whole copy to the load. But they may also be dawdling on purpose, so one spare at
-//! a time is tried. Once one keeps up, the usual search goes on.
+//! A spare starts further behind than the witness that it replaces, and adds a whole copy to the
+//! load. So a node that has no copy yet is enlisted only on these terms:
+//!
+//! | the witnesses that do not count | a spare is enlisted |
+//! |---|---|
+//! | any, while no seal comes | never: only a seal makes a spare of use |
+//! | are silent or full, or lag while another keeps up | at once, up to [`MAX_KEEPERS`] copies |
+//! | all lag, or that many copies exist | on trial, if a seal shows that this node is late and most are not |
+//!
+//! Witnesses that dawdle on purpose cannot make most of the fleet late, so trials get past them.
 
-use inquest_roster::Time;
+use inquest_check::Certified;
+use inquest_roster::{COPIES, Time};
 
 use super::{MAX_ENLISTED, Replicator, Seat};
 use crate::copies::{CopyMessage, Outbox};
 
-/// The time between two trials of a spare.
-const TRIAL_EVERY_MS: u64 = 8_000;
+/// The most copies at nodes that answer, unless trials add to them. With the owner's, that is six.
+const MAX_KEEPERS: usize = COPIES + 2;
+/// The same, with the copies at nodes that have only just fallen silent.
+const MAX_KEEPERS_WITH_SILENT: usize = 2 * COPIES;
+/// How many nodes may be tried at once in one shortage. They may all be full.
+const MAX_QUICK_TRIES: usize = 4 * COPIES;
+/// A witness has this long to acknowledge, while the owner itself runs on time.
+const PATIENCE_MS: u64 = 1_200;
+const MAX_EXTRA_PATIENCE_MS: u64 = 20_000;
+/// The owner's own delay is forgotten by a sixteenth in each review, so by half in 3 s.
+const DELAY_DECAY: u64 = 16;
+/// Sealing is taken to have stopped after this long without a seal.
+const SEAL_SILENCE_MS: u64 = 5_000;
+/// The wait before a trial. It doubles with each that no witness gains from.
+const TRIAL_WAIT_MS: u64 = 2_000;
+const MAX_TRIAL_DOUBLINGS: u32 = 4;
+/// A row that ends this long before its seal is late.
+const LATE_ROW_MS: u64 = 3_000;
+/// The longest that a fleet is given to work off a backlog, once some witnesses have.
+const BACKLOG_MS: u64 = 120_000;
+/// A node that gains this much between two looks needs no trial.
+const CATCHING_UP_MS: u64 = 500;
+/// While no witness keeps up, each trial is this many times further down the line.
+const TRIAL_STRIDE: usize = 4;
+
+/// What limits the enlisting of spares.
+#[derive(Default)]
+pub(super) struct Brake {
+    /// The longest that this node's own reviews have lately been delayed.
+    own_delay_ms: u64,
+    last_seal: Option<Time>,
+    /// Since when too few witnesses have held the log and kept up.
+    short_since: Option<Time>,
+    /// Since when some have kept up in that time. They do not all fall behind at one instant.
+    uneven_since: Option<Time>,
+    /// How many nodes without a copy have been enlisted since.
+    tries: usize,
+    trials: Trials,
+}
+
+#[derive(Default)]
+struct Trials {
+    /// How many waits there have been since a witness last kept up.
+    waits: u32,
+    /// When to look at the fleet next.
+    due: Option<Time>,
+    wants_seal: bool,
+    /// How far this node's row was behind at the last look.
+    lag_ms: u64,
+    /// Until when witnesses that get on are not replaced, since the fleet was seen to be late.
+    backlog_until: Time,
+    /// A seal has allowed a trial, of a node at this rank or later.
+    from_rank: Option<usize>,
+}
+
+impl Brake {
+    pub fn sealed(&mut self, now: Time) {
+        self.last_seal = Some(now);
+    }
+
+    pub fn reviewed(&mut self, late_ms: u64) {
+        let remembered = self.own_delay_ms - self.own_delay_ms.div_ceil(DELAY_DECAY);
+        self.own_delay_ms = remembered.max(late_ms.min(MAX_EXTRA_PATIENCE_MS));
+    }
+
+    /// A node that runs late itself expects less of others, as in Lifeguard (Dadgar et al., 2018).
+    pub fn patience_ms(&self) -> u64 {
+        PATIENCE_MS + (2 * self.own_delay_ms).min(MAX_EXTRA_PATIENCE_MS)
+    }
+
+    pub fn enlisted_spare(&mut self) {
+        (self.tries, self.trials.from_rank) = (self.tries + 1, None);
+    }
+
+    /// Whether a seal has come since the witnesses' last word.
+    fn sealing_goes_on(&self, now: Time) -> bool {
+        let since = self.short_since.unwrap_or(now).minus_ms(self.patience_ms());
+        self.last_seal.is_none_or(|at| at >= since && now.ms_since(at) < SEAL_SILENCE_MS)
+    }
+}
 
 impl Replicator {
-    /// Whether enough witnesses get on, and none keeps up.
-    pub(super) fn is_busy(&self, now: Time) -> bool {
-        self.labouring(now) >= self.wanted().max(1)
-            && !self.seats.iter().any(|seat| seat.counts() && seat.held() > 0)
+    /// Whether to call [`Replicator::take_whole_seal`]. True once for each that is wanted.
+    pub fn wants_whole_seal(&mut self) -> bool {
+        std::mem::take(&mut self.brake.trials.wants_seal)
+    }
+
+    /// Allows a trial if one is due, and the trouble lies with this node's witnesses.
+    pub fn take_whole_seal(&mut self, now: Time, seal: &Certified) {
+        if self.brake.trials.due.is_none_or(|due| now < due) {
+            return;
+        }
+        let lag_ms = |node| Some(seal.time().ms_since(seal.row(node)?.head.body.closed));
+        let own_ms = lag_ms(self.store.owner()).unwrap_or(u64::MAX);
+        let (on_time, late): (Vec<_>, Vec<_>) = (self.rosters.latest().active().filter_map(lag_ms))
+            .partition(|&lag_ms| lag_ms <= LATE_ROW_MS.min(own_ms / 2));
+        let before_ms = std::mem::replace(&mut self.brake.trials.lag_ms, own_ms);
+        let is_catching_up = own_ms.saturating_add(CATCHING_UP_MS) <= before_ms;
+        let is_fleet_late = on_time.len() < 2 * late.len();
+        if !is_fleet_late {
+            self.brake.trials.backlog_until = Time(0);
+        } else if !self.any_keeps_up() {
+            self.brake.trials.backlog_until = now.plus_ms(BACKLOG_MS);
+        }
+        let is_local = own_ms > LATE_ROW_MS
+            && !is_catching_up
+            && !is_fleet_late
+            && self.brake.own_delay_ms < PATIENCE_MS;
+        // Those that dawdle together are most likely neighbours.
+        let last = self.seats.iter().rposition(|seat| seat.has_copy(now)).unwrap_or(0);
+        let far = if self.any_keeps_up() || last < COPIES { last + 1 } else { last * TRIAL_STRIDE };
+        let rank = far.min(self.line_length.saturating_sub(COPIES));
+        self.brake.trials.from_rank = is_local.then_some(rank);
+        self.brake.trials.due = None;
+        if is_local {
+            self.seat_up_to(rank + 1);
+        }
+    }
+
+    /// The first rank at which a node without a copy may be enlisted now, if there is one.
+    pub(super) fn spares_from(&self, now: Time) -> Option<usize> {
+        let wanted = self.copies() < self.wanted() && self.enlisted() < MAX_ENLISTED;
+        if !wanted || !self.brake.sealing_goes_on(now) {
+            return None;
+        }
+        if self.is_within_budget(now) { Some(0) } else { self.brake.trials.from_rank }
     }
 
     pub(super) fn cope_with_lag(&mut self, now: Time, out: &mut Outbox) {
-        let busy = self.is_busy(now);
-        if let Some(seat) = self.least_needed(now, busy) {
-            seat.dismiss(now);
+        if let Some(seat) = self.least_needed(now) {
+            seat.shed(now);
             out.push((seat.node, CopyMessage::Release));
         }
-        if !busy {
-            self.next_trial = now.plus_ms(TRIAL_EVERY_MS);
-        } else if now >= self.next_trial && self.enlisted() < MAX_ENLISTED {
-            self.next_trial = now.plus_ms(TRIAL_EVERY_MS);
-            let ready = self.seats.iter_mut().filter(|seat| seat.is_ready(now));
-            if let Some(seat) = ready.min_by_key(|seat| seat.dismissals()) {
-                seat.enlist_if_ready(now, self.head.blocks);
+        let keeping_up = self.seats.iter().filter(|seat| seat.keeps_up()).count();
+        if keeping_up >= self.wanted() {
+            let brake = &mut self.brake;
+            (brake.short_since, brake.uneven_since, brake.tries, brake.trials) = Default::default();
+            return;
+        }
+        let is_short = self.copies() < self.wanted();
+        if is_short {
+            self.brake.short_since.get_or_insert(now);
+        }
+        let was_uneven = self.brake.uneven_since;
+        self.brake.uneven_since = (keeping_up > 0).then(|| was_uneven.unwrap_or(now));
+        let is_stuck = is_short && self.spares_from(now).is_none();
+        if is_stuck && self.lacks_witnesses() {
+            // Those that have a copy are all that there is.
+            self.seats.iter_mut().filter(|it| it.has_copy(now)).for_each(|it| it.forgive(now));
+        }
+        let sealing = self.brake.sealing_goes_on(now);
+        let trials = &mut self.brake.trials;
+        match trials.due {
+            _ if !is_stuck || !sealing || trials.from_rank.is_some() => {}
+            Some(due) => trials.wants_seal = now >= due,
+            None => {
+                let doublings =
+                    trials.waits.min(if keeping_up > 0 { 2 } else { MAX_TRIAL_DOUBLINGS });
+                (trials.due, trials.waits) =
+                    (Some(now.plus_ms(TRIAL_WAIT_MS << doublings)), doublings + 1);
             }
-            self.seat_up_to(self.seats.len() + 1);
         }
     }
 
-    /// A witness that gets on, but whose work others can do better.
-    fn least_needed(&mut self, now: Time, busy: bool) -> Option<&mut Seat> {
-        let surplus = busy && self.labouring(now) > self.wanted();
-        let replaced = self.seats.iter().filter(|seat| seat.is_settled()).count() >= self.wanted();
-        let in_the_way = !busy && self.enlisted() >= MAX_ENLISTED && self.copies() < self.wanted();
-        let may_go = |seat: &Seat| surplus || ((replaced || in_the_way) && seat.is_far_behind(now));
-        let seats = self.seats.iter_mut().filter(|seat| seat.labours(now) && may_go(seat));
-        seats.max_by_key(|seat| seat.enlisted_since())
+    /// Whether to enlist again a node that has a copy. One that lagged would most likely lag again,
+    /// so it is tried only when there is too little choice, or all is well.
+    pub(super) fn may_return(&self, seat: &Seat, now: Time) -> bool {
+        let may_help = self.any_keeps_up() && !seat.was_shed(now);
+        seat.has_copy(now)
+            && (may_help || self.lacks_witnesses() || self.brake.short_since.is_none())
     }
 
-    fn labouring(&self, now: Time) -> usize {
-        self.seats.iter().filter(|seat| seat.labours(now)).count()
+    /// Whether too few answer at all.
+    fn lacks_witnesses(&self) -> bool {
+        self.seats.iter().filter(|seat| seat.counts() || seat.lags()).count() < self.wanted()
+    }
+
+    fn is_within_budget(&self, now: Time) -> bool {
+        let keepers = || self.seats.iter().filter(|seat| seat.has_copy(now));
+        let is_backlog = now < self.brake.trials.backlog_until
+            && self.seats.iter().all(|seat| !seat.lags() || seat.advances(now));
+        let is_uneven = self
+            .brake
+            .uneven_since
+            .is_some_and(|since| now.ms_since(since) >= self.brake.patience_ms());
+        (is_uneven && !is_backlog || self.lacks_witnesses())
+            && self.brake.tries < MAX_QUICK_TRIES
+            && keepers().filter(|seat| !seat.is_silent()).count() < MAX_KEEPERS
+            && keepers().filter(|seat| !seat.is_long_silent()).count() < MAX_KEEPERS_WITH_SILENT
+    }
+
+    /// A witness that answers, but whose work others can do better.
+    fn least_needed(&mut self, now: Time) -> Option<&mut Seat> {
+        let lagging = self.seats.iter().filter(|seat| seat.lags()).count();
+        let surplus = !self.any_keeps_up() && lagging > self.wanted();
+        let replaced = self.seats.iter().filter(|seat| seat.keeps_up()).count() >= self.wanted();
+        let in_the_way = self.enlisted() >= MAX_ENLISTED && self.copies() < self.wanted();
+        let may_go = |seat: &Seat| surplus || ((replaced || in_the_way) && seat.is_far_behind(now));
+        let seats = self.seats.iter_mut().filter(|seat| seat.lags() && may_go(seat));
+        seats.max_by_key(|seat| (!seat.advances(now), seat.enlisted_since()))
+    }
+
+    fn any_keeps_up(&self) -> bool {
+        self.seats.iter().any(Seat::keeps_up)
     }
 }

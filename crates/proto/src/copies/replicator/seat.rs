@@ -7,10 +7,15 @@ use crate::copies::Holding;
 
 /// An unacknowledged offer is repeated after this long.
 const REMIND_MS: u64 = 400;
-/// After this long without an acknowledgement, a witness no longer counts and a spare is sought.
-const STALL_MS: u64 = 1_200;
-/// After this long without progress it is offered nothing more.
+/// A witness that has said nothing for this long is asked whether it is there.
+const PING_MS: u64 = 250;
+/// A witness that has owed an acknowledgement for this long is kept only for want of a better one.
+/// One that has been silent for this long is offered nothing more.
 const GIVE_UP_MS: u64 = 8_000;
+/// A witness that lagged is the last choice for this long.
+const SHED_MS: u64 = 30_000;
+/// By this long after its release, a spare has most likely deleted its copy.
+const COPY_LINGERS_MS: u64 = 300_000;
 /// The longest that a new witness counts while it is still fetching back to the base.
 const CATCH_UP_MS: u64 = 20_000;
 /// An answer shows that a node is up for this long. One that is not enlisted is asked as often.
@@ -21,6 +26,8 @@ const ASK_GROUP: usize = 16;
 /// A dismissed witness is tried again after this long, doubling each time up to about 17 minutes.
 const SHUN_MS: u64 = 1_000;
 const MAX_SHUN_DOUBLINGS: u32 = 10;
+/// One that had no room is tried again within 8 s.
+const MAX_FULL_DISMISSALS: u32 = 3;
 /// One that fails this many challenges in a row is treated as if dismissed four times.
 const MAX_FAILED_CHALLENGES: u32 = 3;
 /// A true claim on the log is void after a seal or two. One that outlasts this is an excuse.
@@ -37,6 +44,20 @@ pub(super) struct Seat {
     asked: Time,
     next_ask: Time,
     dismissals: u32,
+    /// Whether it is among the first in line, which are meant to have a copy.
+    is_usual: bool,
+    /// Until when any other is taken to have one.
+    copy_until: Time,
+    /// Whether it had one before it was last enlisted.
+    had_copy: bool,
+    /// Since when it has left a message unanswered, not counting the owner's own delays.
+    unanswered_since: Option<Time>,
+    /// As of the last review: for how long that was, and whether that is too long.
+    silent_ms: u64,
+    silent: bool,
+    pinged: Time,
+    /// Until when it is remembered that its last spell ended because it lagged.
+    shed_until: Time,
 }
 
 /// A spell as a witness.
@@ -67,7 +88,19 @@ impl Seat {
             asked: Time(0),
             next_ask: Time(0),
             dismissals: 0,
+            is_usual: false,
+            copy_until: Time(0),
+            had_copy: false,
+            unanswered_since: None,
+            silent_ms: 0,
+            silent: false,
+            pinged: Time(0),
+            shed_until: Time(0),
         }
+    }
+
+    pub fn set_usual(&mut self, is_usual: bool) {
+        self.is_usual = is_usual;
     }
 
     pub fn is_enlisted(&self) -> bool {
@@ -79,8 +112,36 @@ impl Seat {
         self.post.as_ref().is_some_and(|post| !post.stalled)
     }
 
+    /// Whether it counts, and the owner could come back from its copy.
+    pub fn keeps_up(&self) -> bool {
+        self.counts() && self.held > 0
+    }
+
+    /// Whether it has fallen behind, but answers.
+    pub fn lags(&self) -> bool {
+        self.is_enlisted() && !self.counts() && !self.silent
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silent
+    }
+
+    pub fn is_long_silent(&self) -> bool {
+        self.silent && self.silent_ms >= GIVE_UP_MS
+    }
+
+    /// Whether to enlist it would make no new copy of the log.
+    pub fn has_copy(&self, now: Time) -> bool {
+        self.is_usual || self.is_enlisted() || now < self.copy_until
+    }
+
+    /// It has sent a message of any kind.
+    pub fn heard(&mut self) {
+        (self.unanswered_since, self.silent_ms, self.silent) = (None, 0, false);
+    }
+
     /// Whether it has fallen behind, but is still getting on.
-    pub fn labours(&self, now: Time) -> bool {
+    pub fn advances(&self, now: Time) -> bool {
         let advanced = self.post.as_ref().filter(|post| post.stalled).and_then(|it| it.advanced);
         advanced.is_some_and(|at| now.ms_since(at) < GIVE_UP_MS)
     }
@@ -93,7 +154,7 @@ impl Seat {
 
     /// Whether it counts, and holds the whole log.
     pub fn is_settled(&self) -> bool {
-        self.counts() && self.held > 0 && self.has_whole_log()
+        self.keeps_up() && self.has_whole_log()
     }
 
     pub fn has_whole_log(&self) -> bool {
@@ -135,10 +196,6 @@ impl Seat {
         self.post.as_ref().map(|post| post.since)
     }
 
-    pub fn dismissals(&self) -> u32 {
-        self.dismissals
-    }
-
     /// Whether it is up, and not enlisted.
     pub fn is_ready(&self, now: Time) -> bool {
         self.post.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS)
@@ -149,34 +206,53 @@ impl Seat {
         self.post.is_none() && self.asked <= now && now.ms_since(self.asked) < AWAIT_MS
     }
 
-    pub fn enlist_if_ready(&mut self, now: Time, blocks: u64) {
-        if self.is_ready(now) {
-            (self.holding, self.held) = (None, 0);
-            self.post = Some(Post {
-                since: now,
-                owed: Some((blocks, now)),
-                last_offer: Time(0),
-                stalled: false,
-                advanced: None,
-                most: 0,
-                challenge: None,
-                failed_challenges: 0,
-                claimed_since: None,
-            });
+    pub fn enlist(&mut self, now: Time, blocks: u64) {
+        (self.holding, self.held, self.had_copy) = (None, 0, self.has_copy(now));
+        self.post = Some(Post {
+            since: now,
+            owed: Some((blocks, now)),
+            last_offer: Time(0),
+            stalled: false,
+            advanced: None,
+            most: 0,
+            challenge: None,
+            failed_challenges: 0,
+            claimed_since: None,
+        });
+    }
+
+    pub fn release(&mut self, now: Time) {
+        (self.post, self.answered) = (None, None);
+        self.copy_until = now.plus_ms(COPY_LINGERS_MS);
+    }
+
+    /// It has no room. If it said so at once, it has made no copy.
+    pub fn declined(&mut self, now: Time) {
+        let (stored, copy_until) = (self.had_copy || self.holding.is_some(), self.copy_until);
+        self.dismissals = self.dismissals.min(MAX_FULL_DISMISSALS);
+        self.dismiss(now);
+        if !stored {
+            self.copy_until = copy_until;
         }
     }
 
-    pub fn release(&mut self) {
-        (self.post, self.answered) = (None, None);
+    /// It lags, and others can do its work better.
+    pub fn shed(&mut self, now: Time) {
+        self.dismiss(now);
+        self.shed_until = now.plus_ms(SHED_MS);
     }
 
-    pub fn dismiss(&mut self, now: Time) {
+    pub fn was_shed(&self, now: Time) -> bool {
+        now < self.shed_until
+    }
+
+    fn dismiss(&mut self, now: Time) {
         if let Some(post) = self.post.take() {
             let served_well = now.ms_since(post.since) > SHUN_MS << MAX_SHUN_DOUBLINGS;
             self.dismissals = if served_well { 1 } else { self.dismissals.saturating_add(1) };
             self.next_ask = now.plus_ms(SHUN_MS << (self.dismissals - 1).min(MAX_SHUN_DOUBLINGS));
-            (self.asked, self.answered) = (Time(u64::MAX), None);
-            (self.holding, self.held) = (None, 0);
+            (self.asked, self.holding, self.held) = (Time(u64::MAX), None, 0);
+            self.release(now);
         }
     }
 
@@ -184,11 +260,18 @@ impl Seat {
         if let Some(post) = &mut self.post {
             post.owed.get_or_insert((blocks, now));
             post.last_offer = post.last_offer.max(now);
+            self.unanswered_since.get_or_insert(now);
         }
     }
 
     /// `holding` is None if the witness holds some other log, or nothing.
-    pub fn acknowledged(&mut self, now: Time, holding: Option<Holding>, base: u64, blocks: u64) {
+    pub fn acknowledged(
+        &mut self,
+        now: Time,
+        holding: Option<Holding>,
+        (base, blocks): (u64, u64),
+        patience_ms: u64,
+    ) {
         let fetching = holding.is_some_and(|new| new.from > base && new.from < self.claimed_from());
         let Some(post) = &mut self.post else { return };
         if holding.is_some_and(|new| new.head.blocks > post.most) || fetching {
@@ -199,7 +282,7 @@ impl Seat {
         self.held = holding.filter(|holding| holding.from <= base).map_or(0, |h| h.head.blocks);
         if let Some((_, since)) = post.owed.filter(|&(owed, _)| self.held >= owed) {
             post.owed = (self.held < blocks).then_some((blocks, post.last_offer));
-            post.stalled &= post.owed.is_some() && now.ms_since(since) >= STALL_MS;
+            post.stalled &= post.owed.is_some() && now.ms_since(since) >= patience_ms;
         } else if fetching && now.ms_since(post.since) < CATCH_UP_MS {
             post.owed = Some((blocks, now));
         } else if self.held < blocks {
@@ -210,11 +293,16 @@ impl Seat {
     }
 
     /// The last `excused_ms` do not count against it.
-    pub fn review(&mut self, now: Time, excused_ms: u64) {
+    pub fn review(&mut self, now: Time, excused_ms: u64, patience_ms: u64) {
+        let waited_ms = |since: &mut Time| {
+            *since = since.plus_ms(excused_ms).min(now).max(*since);
+            now.ms_since(*since)
+        };
+        self.silent_ms = self.unanswered_since.as_mut().map_or(0, waited_ms);
+        self.silent = self.silent_ms >= patience_ms;
         let Some(Post { owed: Some((_, since)), stalled, .. }) = &mut self.post else { return };
-        *since = since.plus_ms(excused_ms).min(now).max(*since);
-        *stalled |= now.ms_since(*since) >= STALL_MS;
-        if self.is_far_behind(now) && !self.labours(now) {
+        *stalled |= waited_ms(since) >= patience_ms;
+        if self.is_long_silent() {
             self.dismiss(now);
         }
     }
@@ -234,9 +322,20 @@ impl Seat {
         self.next_ask = self.next_ask.min(now.plus_ms(2 * ASK_MS));
     }
 
-    pub fn needs_asking(&mut self, now: Time, rank: usize) -> bool {
-        let due = self.post.is_none() && now >= self.next_ask;
+    /// The question overtakes the blocks that wait, so its answer tells a slow node from a dead one.
+    pub fn needs_ping(&mut self, now: Time) -> bool {
+        let since = self.unanswered_since.filter(|_| self.is_enlisted());
+        let due = since.is_some_and(|since| now.ms_since(since.max(self.pinged)) >= PING_MS);
         if due {
+            self.pinged = now;
+        }
+        due
+    }
+
+    pub fn needs_asking(&mut self, now: Time, rank: usize) -> bool {
+        let due = now >= self.next_ask;
+        if due {
+            self.unanswered_since.get_or_insert(now);
             self.next_ask = now.plus_ms(ASK_MS * (1 + rank / ASK_GROUP) as u64);
             self.asked = now;
         }

@@ -33,7 +33,7 @@ impl Replicator {
     /// change of witness never leaves fewer whole copies.
     pub(super) fn is_surplus(&self, rank: usize) -> bool {
         let whole = self.seats[rank].has_whole_log();
-        let ahead = self.seats[..rank].iter().filter(|seat| seat.counts() && seat.held() > 0);
+        let ahead = self.seats[..rank].iter().filter(|seat| seat.keeps_up());
         ahead.filter(|seat| seat.has_whole_log() || !whole).count() >= self.wanted()
     }
 

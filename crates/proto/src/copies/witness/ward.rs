@@ -17,7 +17,7 @@ use duty::Duty;
 
 /// What an owner may store here before a seal shows that this node is really its witness.
 const PROBATION_BYTES: usize = 256 << 20;
-/// How often to look for that seal.
+/// How often to look for that seal at first. The wait grows with the time that it takes.
 const PROBATION_SEAL_MS: u64 = 2_000;
 /// An owner that has offered nothing for this long may be gone.
 const QUIET_MS: u64 = 15_000;
@@ -27,7 +27,11 @@ const ORPHAN_SEAL_MS: u64 = 30_000;
 pub(super) struct Ward {
     store: LogStore,
     duty: Duty,
+    /// When the owner last made an offer, and first in this spell of duty.
     heard: Time,
+    enlisted: Time,
+    /// How many times in a row the owner has been asked in vain whether it is still there.
+    unanswered: u32,
     /// Whether the roster or a seal makes this node a keeper of the log.
     appointed: bool,
     probation_bytes: usize,
@@ -55,6 +59,8 @@ impl Ward {
             store,
             duty: Duty::Unknown,
             heard: now,
+            enlisted: now,
+            unanswered: 0,
             appointed: false,
             probation_bytes: 0,
             budget: Budget::for_writing(now),
@@ -74,7 +80,7 @@ impl Ward {
     pub fn offered(&mut self, mut offer: Offer, scene: &mut Scene) {
         let owner = self.store.owner();
         if !matches!(self.duty, Duty::Witnessing) {
-            self.duty = Duty::Witnessing;
+            (self.duty, self.enlisted) = (Duty::Witnessing, scene.now);
             self.appointed = self.is_appointed(scene);
         }
         if !self.is_welcome() {
@@ -120,14 +126,21 @@ impl Ward {
     pub fn chores(&mut self, scene: &mut Scene) {
         let owner = self.store.owner();
         let quiet = owner != scene.me && scene.now.ms_since(self.heard) >= QUIET_MS;
+        if quiet {
+            self.watch_owner(scene);
+        }
         match &mut self.duty {
             Duty::Released(surplus) => return surplus.inquire(&self.store, None, scene),
             Duty::Orphan(orphan) => {
                 scene.recent_seal(ORPHAN_SEAL_MS);
                 orphan.tend(&self.store, scene);
             }
-            _ if quiet => drop(scene.recent_seal(QUIET_SEAL_MS)),
-            Duty::Witnessing if !self.appointed => drop(scene.recent_seal(PROBATION_SEAL_MS)),
+            _ if quiet && self.unanswered > 1 => drop(scene.recent_seal(QUIET_SEAL_MS)),
+            _ if quiet => drop(scene.recent_seal(ORPHAN_SEAL_MS)),
+            Duty::Witnessing if !self.appointed => {
+                let age_ms = scene.now.ms_since(self.enlisted) / 2;
+                scene.recent_seal(age_ms.clamp(PROBATION_SEAL_MS, ORPHAN_SEAL_MS));
+            }
             _ => {}
         }
         self.scrubber.step(scene.now, &self.store);

@@ -7,10 +7,15 @@ use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::SignedBlock;
 
 use super::{QUIET_MS, Ward};
-use crate::copies::Span;
 use crate::copies::witness::Scene;
 use crate::copies::witness::disposal::{self, Surplus};
 use crate::copies::witness::orphan::{self, Orphan};
+use crate::copies::{CopyMessage, Span};
+
+/// An owner that leaves this many questions in a row unanswered, a second apart, is down.
+const DOWN_AFTER_QUESTIONS: u32 = 4;
+/// An owner that answers and yet seals nothing for this long no longer sees to its copies.
+const NEGLECT_MS: u64 = 600_000;
 
 pub(super) enum Duty {
     /// The owner has not been heard from lately: it or a seal will tell.
@@ -28,9 +33,31 @@ impl Ward {
         }
     }
 
+    pub fn owner_spoke(&mut self) {
+        self.unanswered = 0;
+    }
+
+    /// Asks an owner that makes no offers whether it is still there. One that is only slow, or has
+    /// a full disk, stays in charge of its copies.
+    pub(super) fn watch_owner(&mut self, scene: &mut Scene) {
+        let owner = self.store.owner();
+        let is_orphan = matches!(self.duty, Duty::Orphan(_));
+        if is_orphan && self.unanswered == 0 && !self.is_neglected(scene) {
+            self.take_duty(Duty::Unknown);
+        }
+        if !matches!(self.duty, Duty::Released(_)) || self.keeps_for_late_owner(scene) {
+            self.unanswered = self.unanswered.saturating_add(1);
+            scene.send(owner, CopyMessage::Adopt(owner));
+        }
+        if self.is_abandoned(scene) && !is_orphan {
+            self.become_orphan(scene);
+        }
+    }
+
     /// Another keeper says that the owner is gone, and the seal agrees.
     pub fn adopt(&mut self, keeper: NodeId, scene: &mut Scene) {
         if scene.now.ms_since(self.heard) >= QUIET_MS || !matches!(self.duty, Duty::Witnessing) {
+            self.unanswered = self.unanswered.max(1);
             self.become_orphan(scene);
         }
         if let Duty::Orphan(orphan) = &mut self.duty {
@@ -83,13 +110,9 @@ impl Ward {
         }
         let quiet = scene.now.ms_since(self.heard) >= QUIET_MS;
         if owner != scene.me && (quiet || matches!(self.duty, Duty::Orphan(_))) {
-            let row = seal.row(owner);
-            let named =
-                row.is_some_and(|row| row.holders.iter().take(COPIES).any(|&n| n == scene.me));
-            let keeps = named
-                || matches!(self.duty, Duty::Orphan(_))
-                || row.is_some_and(|row| self.store.has(&row.head.body));
-            if keeps && orphan::is_gone(seal, owner) {
+            let named = self.is_named(scene);
+            let is_orphan = matches!(self.duty, Duty::Orphan(_));
+            if self.is_abandoned(scene) || is_orphan && orphan::is_gone(seal, owner) {
                 self.become_orphan(scene);
             } else if named {
                 // The seal may be old, so a named holder goes on looking.
@@ -112,6 +135,31 @@ impl Ward {
     pub(super) fn is_first_in_line(&self, scene: &Scene) -> bool {
         let line = scene.cluster.rosters().duties().witness_line(self.store.owner());
         line.take(COPIES).any(|node| node == scene.me)
+    }
+
+    fn is_named(&self, scene: &Scene) -> bool {
+        let row = scene.last_seal().and_then(|seal| seal.row(self.store.owner()));
+        row.is_some_and(|row| row.holders.iter().take(COPIES).any(|&node| node == scene.me))
+    }
+
+    /// Whether the owner's row has long stood still, at a head that this node should have or has.
+    fn keeps_for_late_owner(&self, scene: &Scene) -> bool {
+        let owner = self.store.owner();
+        let seal = scene.last_seal().filter(|seal| orphan::is_gone(seal, owner));
+        let row = seal.and_then(|seal| seal.row(owner));
+        row.is_some_and(|row| self.is_named(scene) || self.store.has(&row.head.body))
+    }
+
+    fn is_neglected(&self, scene: &Scene) -> bool {
+        scene.last_seal().is_some_and(|seal| {
+            let row = seal.row(self.store.owner());
+            row.is_some_and(|row| seal.time().ms_since(row.head.body.closed) > NEGLECT_MS)
+        })
+    }
+
+    fn is_abandoned(&self, scene: &Scene) -> bool {
+        self.keeps_for_late_owner(scene)
+            && (self.unanswered > DOWN_AFTER_QUESTIONS || self.is_neglected(scene))
     }
 
     fn become_orphan(&mut self, scene: &mut Scene) {

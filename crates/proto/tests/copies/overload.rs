@@ -1,0 +1,100 @@
+//! Lateness must not create work: a slow or full fleet makes no more copies than its budget.
+
+use inquest_proto::copies::CopyMessage;
+
+use crate::{Fleet, running};
+
+/// The most nodes that store some of one log, its owner among them.
+fn most_copies(fleet: &Fleet) -> usize {
+    let nodes = 0..fleet.nodes.len() as u16;
+    let stores = |keeper, owner| fleet.store(keeper, owner).is_some_and(|it| it.head().is_some());
+    let copies = |owner| nodes.clone().filter(|&keeper| stores(keeper, owner)).count();
+    nodes.clone().map(copies).max().unwrap()
+}
+
+/// Runs until nobody is late, and says how long that took.
+#[track_caller]
+fn assert_recovers(fleet: &mut Fleet, limit_ms: u64, copies: usize) -> u64 {
+    let nodes = 0..fleet.nodes.len() as u16;
+    fleet.run_until(limit_ms, |fleet| {
+        assert!(most_copies(fleet) <= copies, "{} copies of one log", most_copies(fleet));
+        nodes.clone().all(|node| fleet.is_current(node))
+    })
+}
+
+/// For 50 s every witness is given more than it can do. Without waste it would be done in 10 s, 25 s
+/// and 100 s.
+#[test]
+fn an_overloaded_fleet_catches_up_with_little_waste() {
+    for (block_ms, limit_ms) in [(200, 20_000), (250, 60_000), (500, 200_000)] {
+        let mut fleet = running(12, 0);
+        fleet.load = (fleet.now..fleet.now.plus_ms(50_000), block_ms);
+        fleet.run(50_000);
+        assert!(!fleet.is_current(0));
+        let ms = assert_recovers(&mut fleet, limit_ms, 6);
+        println!(
+            "{block_ms} ms a block: {ms} ms, {:.1} copies",
+            fleet.heavy_copies as f64 / 1200.0
+        );
+    }
+}
+
+#[test]
+fn a_fleet_whose_disks_were_all_full_goes_on_with_the_copies_that_it_had() {
+    let mut fleet = running(16, 0);
+    fleet.nodes.iter().for_each(|node| node.disk.set_full(true));
+    fleet.run(90_000);
+    for node in (0..16).rev() {
+        fleet.nodes[node].disk.set_full(false);
+        fleet.run(200);
+    }
+    assert_recovers(&mut fleet, 15_000, 6);
+    fleet.run(20_000);
+    assert!(most_copies(&fleet) <= 6);
+}
+
+#[test]
+fn a_live_owner_that_seals_nothing_is_not_taken_for_gone() {
+    let mut fleet = running(12, 0);
+    fleet.nodes[0].disk.set_full(true);
+    // Its witnesses are slow to answer one another.
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_late = from.0 != 0 && matches!(message, CopyMessage::Adopted(..));
+        (!is_late).then_some((from, to, message))
+    });
+    fleet.run(90_000);
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 3]);
+}
+
+#[test]
+fn keepers_see_to_the_copies_of_a_live_owner_that_seals_nothing_for_ten_minutes() {
+    let mut fleet = running(6, 0);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet.nodes[0].disk.set_full(true);
+    fleet.run(5_000);
+    fleet.kill(1);
+    fleet.run_until(660_000, |fleet| fleet.store(4, 0).is_some_and(|it| it.head().is_some()));
+    fleet.run(5_000);
+    assert_eq!(fleet.whole_copies(0), [0, 2, 3, 4]);
+}
+
+#[test]
+fn no_spare_is_enlisted_while_no_seal_could_name_it() {
+    let mut fleet = running(8, 0);
+    fleet.sealing = false;
+    (1..=3).for_each(|node| fleet.kill(node));
+    fleet.run(20_000);
+    assert!((4..8).all(|node| fleet.store(node, 0).is_none()));
+    fleet.sealing = true;
+    fleet.run_until(5_000, |fleet| fleet.holders(0) == [4, 5, 6]);
+}
+
+#[test]
+fn an_owner_gets_past_a_long_line_of_witnesses_that_answer_and_never_acknowledge() {
+    let mut fleet = running(40, 0);
+    fleet.meddler = Box::new(|from, to, message| {
+        let withheld = to.0 == 0 && from.0 <= 30 && matches!(message, CopyMessage::Holding(_));
+        (!withheld).then_some((from, to, message))
+    });
+    fleet.run_until(60_000, |fleet| fleet.holders(0).iter().all(|&node| node > 30));
+}
