@@ -30,6 +30,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/faults/{node}/{kind}", get(evidence))
         .route("/api/roster", get(roster))
         .route("/api/proof", post(proof))
+        .route("/api/present", post(present))
         .route("/api/{verb}", get(ask))
         .method_not_allowed_fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES))
@@ -50,7 +51,11 @@ async fn ask(
     let Ok(verb) = named::<Verb>(verb) else { return Err(unknown().await) };
     let (query, format) = read_parameters(&parameters.unwrap_or_default())?;
     let now = Timestamp::now().to_zoned(TimeZone::UTC);
-    let question = query.question(verb, &gateway.asker.cluster(), &now)?;
+    let mut question = query.question(verb, &gateway.asker.cluster(), &now)?;
+    if Query::ends_now(&question, &now) {
+        let present = gateway.present(question.subject.about().0).await?;
+        question = query.question_at(verb, &gateway.asker.cluster(), &now, present)?;
+    }
     gateway.answer(question, move |gateway, inquiry| format.write(gateway, inquiry)).await
 }
 
@@ -60,6 +65,14 @@ async fn proof(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> 
         Problem::new(Cause::Usage, "the body is not an encoded question", fix)
     })?;
     gateway.answer(question, move |_, inquiry| format::proven(inquiry, known_seal)).await
+}
+
+async fn present(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
+    let node = decode(&body).map_err(|_| {
+        let fix = "use the same version of inquest as the gateway";
+        Problem::new(Cause::Usage, "the body is not an encoded node", fix)
+    })?;
+    Ok(inquest_roster::encode(&gateway.present(node).await?))
 }
 
 async fn status(State(gateway): Shared) -> Result<Response, Problem> {

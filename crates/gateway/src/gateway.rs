@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use inquest_check::{Question, Subject};
 use inquest_node::monitor::{Histogram, Monitored, Page};
 use inquest_query::{Asker, Inquiry};
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
 use parking_lot::Mutex;
 
 use crate::admission::{Admission, Place};
@@ -72,6 +72,12 @@ impl Gateway {
         let reply = self.answer_in_turn(question, write).await;
         std::mem::forget(unfinished);
         reply
+    }
+
+    /// [`Asker::present`], which waits in the queue and takes no turn.
+    pub async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
+        let _place = self.admission.enter().inspect_err(|_| self.counts.lock().turned_away += 1)?;
+        Ok(self.asker.present(node).await?)
     }
 
     /// Runs other work for a client under the same limits as a question.

@@ -15,14 +15,14 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
-use inquest_roster::{Rosters, decode, encode};
+use inquest_roster::{NodeId, Rosters, Time, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 
 use crate::format::Proven;
-use crate::{Problem, Token};
+use crate::{Cause, Problem, Token};
 
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
@@ -99,6 +99,15 @@ impl Remote {
 
     pub async fn is_ready(&self) -> bool {
         self.call(Method::GET, "/ready", Vec::new()).await.is_ok()
+    }
+
+    /// The gateway's word for [`Asker::present`](inquest_query::Asker::present). It can only make a
+    /// question later. A gateway that has no such route leaves the asker's clock to decide.
+    pub async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
+        match self.call(Method::POST, "/api/present", encode(&node)).await {
+            Err(RemoteError::Refused(problem)) if problem.cause == Cause::NotFound => Ok(Time(0)),
+            reply => decode(&reply?).map_err(|_| self.garbled()),
+        }
     }
 
     pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {

@@ -134,7 +134,11 @@ async fn ask_nodes(
 ) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let now = Zoned::now();
-    let question = asker.resolve(|cluster| query.question(verb, cluster, &now)).await?;
+    let mut question = asker.resolve(|cluster| query.question(verb, cluster, &now)).await?;
+    if Query::ends_now(&question, &now) {
+        let present = asker.present(question.subject.about().0).await?;
+        question = query.question_at(verb, &asker.cluster(), &now, present)?;
+    }
 
     let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
     let bar = ProgressBar::new_spinner().with_style(style);
@@ -166,12 +170,16 @@ async fn ask_gateway(
 ) -> anyhow::Result<ExitCode> {
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
     let (now, known) = (Zoned::now(), remote.cluster());
-    let question = match query.question(verb, &known, &now) {
+    let mut question = match query.question(verb, &known, &now) {
         Err(error) if error.may_need_newer_roster() && remote.refresh_roster().await.is_ok() => {
             query.question(verb, &remote.cluster(), &now)?
         }
         question => question?,
     };
+    if Query::ends_now(&question, &now) {
+        let present = remote.present(question.subject.about().0).await?;
+        question = query.question_at(verb, &remote.cluster(), &now, present)?;
+    }
     let (answer, proof) = remote.ask(&question).await?;
     report(&answer, json)?;
     let rosters = remote.cluster().rosters().clone();

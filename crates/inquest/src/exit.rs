@@ -13,7 +13,7 @@ const ERROR: u8 = 1;
 const USAGE: u8 = 2;
 pub const INCOMPLETE: u8 = 3;
 pub const LIAR: u8 = 4;
-const TOO_NEW: u8 = 5;
+pub const TOO_NEW: u8 = 5;
 const TOO_OLD: u8 = 6;
 
 pub fn of_answer(answer: &Answer) -> ExitCode {

@@ -1,5 +1,6 @@
 //! `status` and `faults`.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -7,7 +8,7 @@ use anyhow::Context;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
-use inquest_query::{Asker, Fleet};
+use inquest_query::{Asker, Fleet, HorizonState};
 use inquest_roster::Standing;
 
 use crate::exit;
@@ -22,7 +23,7 @@ pub struct Faults {
     save: Option<PathBuf>,
 }
 
-/// A report on the fleet, not an answer: it exits 0 whatever it lists.
+/// A report on the fleet, not an answer: it exits 0 whatever it lists, unless it is out of date.
 pub async fn status(dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let fleet = Asker::open(dir)?.status().await?;
     if json {
@@ -30,7 +31,8 @@ pub async fn status(dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     } else {
         exit::print(&summary(&fleet));
     }
-    Ok(ExitCode::SUCCESS)
+    let is_stale = fleet.horizon_state == HorizonState::Stale;
+    Ok(if is_stale { exit::TOO_NEW.into() } else { ExitCode::SUCCESS })
 }
 
 pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
@@ -73,13 +75,23 @@ fn summary(fleet: &Fleet) -> String {
         let faults = fleet.faults.iter().filter(|fault| fault.kind == kind);
         names(&faults.map(|fault| fault.node.clone()).collect::<Vec<_>>())
     };
-    let Fleet { horizon, seal_height, roster_version, events, .. } = fleet;
-    let lag = fleet.horizon_lag_ms as f64 / 1e3;
+    let Fleet { roster_version, events, .. } = fleet;
+    let skewed = fleet.nodes.iter().filter(|node| fleet.skewed.contains(&node.name));
+    let mut skewed: Vec<_> =
+        skewed.filter_map(|node| Some((node.clock_skew_ms?, &node.name))).collect();
+    skewed.sort_by_key(|(skew_ms, _)| Reverse(skew_ms.unsigned_abs() / 1_000));
+    let skewed = skewed.iter().map(|(skew_ms, name)| {
+        format!(
+            "{name} {} {}",
+            span(skew_ms.unsigned_abs()),
+            if *skew_ms > 0 { "fast" } else { "slow" }
+        )
+    });
     let notaries = fleet.nodes.iter().filter(|node| node.notary).count();
     let barred = fleet.nodes.iter().filter(|node| node.standing == Standing::Quarantined);
     let barred: Vec<_> = barred.map(|node| node.name.clone()).collect();
     let lines = [
-        format!("HORIZON {horizon}, {lag:.1} s behind now (seal {seal_height})"),
+        horizon(fleet),
         format!(
             "NODES   {}, of which {notaries} notaries (roster version {roster_version})",
             fleet.nodes.len()
@@ -87,10 +99,38 @@ fn summary(fleet: &Fleet) -> String {
         format!("EVENTS  {events} sealed"),
         format!("OVERDUE {}", names(&fleet.overdue)),
         format!("LATE    {}", names(&fleet.late)),
+        format!("SKEWED  {}", names(&skewed.collect::<Vec<_>>())),
         format!("LIARS   {}", at_fault(FaultKind::Lied)),
         format!("LOST    {}", at_fault(FaultKind::LostData)),
         format!("BARRED  {}", names(&barred)),
     ];
     let more = if fleet.faults.is_empty() { "" } else { "`inquest faults` gives the evidence\n" };
     lines.join("\n") + "\n" + more
+}
+
+fn horizon(fleet: &Fleet) -> String {
+    let Fleet { horizon, seal_height, .. } = fleet;
+    let (lag, lead) = (span(fleet.horizon_lag_ms), span(fleet.horizon_lead_ms));
+    match fleet.horizon_state {
+        HorizonState::Current => {
+            format!("HORIZON {horizon}, {lag} behind now (seal {seal_height})")
+        }
+        HorizonState::Stale => format!(
+            "HORIZON {horizon}, {lag} behind now (seal {seal_height})\n\
+             STALE   this report is that old, and newer seals may exist. Too few notaries are in reach,\n        \
+             or this machine's clock is ahead of the cluster's time"
+        ),
+        HorizonState::Ahead => format!(
+            "HORIZON {horizon}, {lead} ahead of this machine's clock (seal {seal_height})\n\
+             AHEAD   this machine's clock is slow, or the cluster was started with clocks that were fast.\n        \
+             Events are dated by the cluster's time, and \"now\" in a question means that time"
+        ),
+    }
+}
+
+fn span(ms: u64) -> String {
+    let units = [("days", 86_400_000), ("h", 3_600_000), ("min", 60_000)];
+    let (name, unit_ms) =
+        units.into_iter().find(|(_, unit_ms)| ms >= 2 * unit_ms).unwrap_or(("s", 1_000));
+    format!("{:.1} {name}", ms as f64 / unit_ms as f64)
 }

@@ -32,6 +32,8 @@ pub enum Request {
     Adopt(String),
     /// For a program that embeds a node, from writers only. `inquest node` refuses it.
     Custom(Bytes),
+    /// Gives [`Response::LogTime`], while the node is recording.
+    LogTime,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -53,6 +55,8 @@ pub enum Response {
     Done,
     /// [`Client::call`](crate::Client::call) turns this into an error.
     Refused(Refusal),
+    /// No write that the node has confirmed is dated later.
+    LogTime(Time),
 }
 
 /// An input or a choice, as the tuple's table says, given or taken back.

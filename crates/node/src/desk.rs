@@ -87,6 +87,10 @@ impl Desk {
                 Response::Roster(newer.then(|| cluster.rosters().to_json()))
             }
             Request::Adopt(text) => done(roster::adopt(hub, text)),
+            Request::LogTime => match hub.obstacle() {
+                Some(why) => Response::Refused(Refusal::NotRecording(why)),
+                None => Response::LogTime(hub.status.borrow().time),
+            },
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
         })
     }

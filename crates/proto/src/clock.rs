@@ -2,7 +2,7 @@
 //!
 //! A seal's time cannot be skewed by `f` liars, and is a little old when a node hears of it. So
 //! the last seal's time plus the time elapsed since is a floor under the true time. The machine's
-//! wall clock is used while it lies just above that floor, and the floor itself otherwise.
+//! wall clock only fills in how old the seal was, so a wrong one moves log time very little.
 
 use inquest_roster::Time;
 
@@ -10,25 +10,42 @@ use crate::Now;
 
 /// How far the wall clock may lie above the floor and still be believed.
 pub const WALL_LEAD_MS: u64 = 3_000;
+/// How far above the floor a node dates its own records, at most. Peers take that without waiting.
+const DATE_LEAD_MS: u64 = 500;
 
 /// The floor sinks by a millisecond in this many, in case the monotonic clock runs fast.
 const DRIFT_PERIOD_MS: u64 = 5_000;
+/// And by one in this many while it is above both the seals and the wall clock, as when the
+/// cluster's time is ahead and slews back.
+const SLEW_PERIOD_MS: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
-    /// The seal that gives the highest floor, and when it was heard on the steady clock.
+    /// A floor, and the steady time then.
     anchor: Option<(Time, Time)>,
 }
 
 impl Clock {
     pub(crate) fn observe_seal(&mut self, now: Now, seal_time: Time) {
-        if self.floor(now).is_none_or(|floor| seal_time > floor) {
+        let Some((floor, (_, heard))) = self.floor(now).zip(self.anchor) else {
             self.anchor = Some((seal_time, now.steady));
+            return;
+        };
+        if seal_time > floor || now.wall < floor {
+            let lowest = floor.minus_ms(now.steady.ms_since(heard) / SLEW_PERIOD_MS);
+            self.anchor = Some((seal_time.max(lowest).max(now.wall.min(floor)), now.steady));
         }
     }
 
     /// May step back. The recorder never dates a record before the last one.
     pub fn read(&self, now: Now) -> Time {
+        let latest = self.floor(now).map_or(now.wall, |floor| floor.plus_ms(DATE_LEAD_MS));
+        self.upper_bound(now).min(latest)
+    }
+
+    /// The latest that the true time can well be. This is above [`Clock::read`] if the wall clock is
+    /// fast, or if every seal has been slow to arrive, and the node cannot tell which.
+    pub fn upper_bound(&self, now: Now) -> Time {
         match self.floor(now) {
             Some(floor) if !(floor..=floor.plus_ms(WALL_LEAD_MS)).contains(&now.wall) => floor,
             _ => now.wall,
@@ -61,8 +78,25 @@ mod tests {
 
     #[test]
     fn a_plausible_wall_clock_is_used_as_it_is() {
-        let wall = SEALED.plus_ms(1_700);
+        let wall = SEALED.plus_ms(1_300);
         assert_eq!(after_one_seal().read(at(1_000, wall)), wall);
+    }
+
+    #[test]
+    fn a_wall_clock_that_is_seconds_fast_dates_records_half_a_second_ahead() {
+        let now = at(1_000, SEALED.plus_ms(3_500));
+        assert_eq!(after_one_seal().read(now), SEALED.plus_ms(1_500));
+        assert_eq!(after_one_seal().upper_bound(now), now.wall);
+    }
+
+    #[test]
+    fn it_follows_seals_that_slew_back_toward_the_wall_clock() {
+        let mut clock = after_one_seal();
+        for second in 1..=600 {
+            let now = at(second * 1_000, SEALED.minus_ms(HOUR_MS).plus_ms(second * 1_000));
+            clock.observe_seal(now, SEALED.plus_ms(second * 900));
+            assert_eq!(clock.read(now), SEALED.plus_ms(second * 900));
+        }
     }
 
     #[test]
@@ -75,7 +109,7 @@ mod tests {
     #[test]
     fn a_seal_that_arrives_late_does_not_lower_the_floor() {
         let mut clock = after_one_seal();
-        clock.observe_seal(at(4_000, Time(0)), SEALED.plus_ms(1_000));
+        clock.observe_seal(at(4_000, SEALED.plus_ms(4_000)), SEALED.plus_ms(1_000));
         assert_eq!(clock.read(at(4_000, Time(0))), SEALED.plus_ms(4_000));
     }
 

@@ -21,9 +21,7 @@ use crate::seals::Seals;
 use crate::{BadQuery, cache};
 
 /// How long a question about the recent past waits for its seal.
-const SEAL_WAIT: Duration = Duration::from_secs(12);
-/// A question that is this far ahead of the asker's clock is refused without waiting.
-const FUTURE_MS: u64 = 3_000;
+pub(crate) const SEAL_WAIT: Duration = Duration::from_secs(12);
 const WRITE_WAIT: Duration = Duration::from_secs(30);
 /// How long a write waits for a node that is starting or busy.
 const START_WAIT: Duration = Duration::from_secs(15);
@@ -69,7 +67,7 @@ pub enum AskError {
     Program(#[from] BadProgram),
     #[error("no notary gave a seal; is the cluster running, and is this its roster?")]
     NoSeal,
-    #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected" } else { "" })]
+    #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected, or else this machine's clock is ahead of the cluster's; see `inquest status`" } else { "" })]
     Refused { refused: Refused, stalled: bool },
     #[error("{node}: {error}{}", if matches!(.error, CallError::Unreachable(_)) { "; is that node running?" } else { "" })]
     Call { node: String, error: CallError },
@@ -133,9 +131,7 @@ impl Asker {
             let asker = self.clone();
             tokio::spawn(async move { asker.seal().await });
         }
-        let soon = time.ms_since(Time::now()) <= FUTURE_MS;
-        let wait = if soon { SEAL_WAIT } else { Duration::ZERO };
-        self.0.seals.covering(self.client(), time, wait).await.ok_or(AskError::NoSeal)
+        self.0.seals.covering(self.client(), time, SEAL_WAIT).await.ok_or(AskError::NoSeal)
     }
 
     pub async fn ask(&self, question: Question) -> Result<Inquiry, AskError> {

@@ -21,11 +21,16 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How long the rest are waited for, once more than a third have replied.
 const GRACE: Duration = Duration::from_millis(150);
 const MAX_PAGES_OF_EVIDENCE: usize = 256;
+const STALE_MS: u64 = 10_000;
+const SKEWED_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fleet {
     pub horizon: String,
+    /// How far the horizon is behind the asker's clock, and how far ahead of it. One of them is 0.
     pub horizon_lag_ms: u64,
+    pub horizon_lead_ms: u64,
+    pub horizon_state: HorizonState,
     pub seal_height: u64,
     pub roster_version: u32,
     /// The fleet's total of sealed events, on each node's own word.
@@ -34,6 +39,8 @@ pub struct Fleet {
     pub overdue: Vec<String>,
     /// The nodes that sealed something more than 10 s late in the last hour.
     pub late: Vec<String>,
+    /// The nodes whose clocks are a second or more from the asker's.
+    pub skewed: Vec<String>,
     /// One for each node and kind of fault, under the key that the node has now.
     pub faults: Vec<Accusation>,
     /// The evidence for each of `faults`.
@@ -46,6 +53,16 @@ pub struct Fleet {
     pub nodes: Vec<NodeStatus>,
 }
 
+/// How the horizon stands to the asker's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HorizonState {
+    Current,
+    /// Further behind than a quorum of notaries lets it fall.
+    Stale,
+    Ahead,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
@@ -54,11 +71,14 @@ pub struct NodeStatus {
     pub witnesses: Vec<String>,
     pub sealed_until: Option<String>,
     pub events: u64,
+    /// How far the machine's clock is ahead of the asker's, on its own word. None if it is silent.
+    pub clock_skew_ms: Option<i64>,
 }
 
 impl Asker {
     pub async fn status(&self) -> Result<Fleet, AskError> {
-        let (seal, offered) = tokio::join!(self.seal(), self.offered_evidence());
+        let (seal, offered, skews) =
+            tokio::join!(self.seal(), self.offered_evidence(), self.clock_skews());
         let (seal, cluster) = (seal?, self.cluster());
         let roster = cluster.roster();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
@@ -74,12 +94,21 @@ impl Asker {
         let (faults, evidence) = current.into_values().unzip();
         let (former_faults, former_evidence) = former.into_values().unzip();
         let nodes: Vec<_> =
-            roster.members().map(|(node, _)| describe(&cluster, &seal, node)).collect();
+            roster.members().map(|(node, _)| describe(&cluster, &seal, node, &skews)).collect();
+        let skewed = skews.iter().filter(|(_, skew_ms)| skew_ms.unsigned_abs() >= SKEWED_MS);
+        let now = Time::now();
+        let (lag_ms, lead_ms) = (now.ms_since(seal.horizon()), seal.horizon().ms_since(now));
         let hour_ago = seal.time().minus_ms(3_600_000);
         let late = seal.rows().filter(|row| row.was_late(hour_ago, seal.time()));
         Ok(Fleet {
             horizon: seal.horizon().to_string(),
-            horizon_lag_ms: Time::now().ms_since(seal.horizon()),
+            horizon_lag_ms: lag_ms,
+            horizon_lead_ms: lead_ms,
+            horizon_state: match (lag_ms > STALE_MS, lead_ms > 0) {
+                (true, _) => HorizonState::Stale,
+                (_, true) => HorizonState::Ahead,
+                _ => HorizonState::Current,
+            },
             seal_height: seal.height(),
             roster_version: roster.version,
             events: nodes.iter().fold(0, |sum, node| sum.saturating_add(node.events)),
@@ -89,6 +118,7 @@ impl Asker {
                 .map(|n| roster.name(n))
                 .collect(),
             late: late.map(|row| roster.name(row.head.signer)).collect(),
+            skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults,
             evidence,
             former_faults,
@@ -132,7 +162,12 @@ impl Asker {
     }
 }
 
-fn describe(cluster: &Cluster, seal: &Certified, node: NodeId) -> NodeStatus {
+fn describe(
+    cluster: &Cluster,
+    seal: &Certified,
+    node: NodeId,
+    skews: &BTreeMap<NodeId, i64>,
+) -> NodeStatus {
     let (roster, row) = (cluster.roster(), seal.row(node));
     let holders = row.iter().flat_map(|row| &row.holders).take(COPIES);
     NodeStatus {
@@ -142,5 +177,6 @@ fn describe(cluster: &Cluster, seal: &Certified, node: NodeId) -> NodeStatus {
         witnesses: holders.map(|&holder| roster.name(holder)).collect(),
         sealed_until: row.map(|row| row.head.body.closed.to_string()),
         events: row.map_or(0, |row| row.head.body.events),
+        clock_skew_ms: skews.get(&node).copied(),
     }
 }

@@ -12,13 +12,15 @@ mod fleet;
 mod habits;
 mod hedge;
 mod lane;
+mod present;
 mod query;
 pub mod screen;
 mod seals;
+mod skew;
 mod when;
 
 pub use asker::{AskError, Asker, Inquiry};
 pub use audit::Audit;
-pub use fleet::{Fleet, NodeStatus};
+pub use fleet::{Fleet, HorizonState, NodeStatus};
 pub use query::{BadQuery, Query, Verb};
 pub use when::{BadTime, When, parse_span_ms};

@@ -21,6 +21,10 @@ use crate::hedge::{Race, Turn};
 
 /// A seal that is older than this, and two seal intervals, may be a liar's pick.
 const FRESH_MS: u64 = 1_000;
+/// A question that is this far ahead of the asker's clock and of every log is refused without waiting.
+const FUTURE_MS: u64 = 3_000;
+/// No correct node dates a record this long after the time of the next seal.
+pub(crate) const MAX_LOG_LEAD_MS: u64 = 4_000;
 /// How long a seal that covers a question is used without asking for a newer one.
 const REUSE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(40);
@@ -79,9 +83,14 @@ impl Seals {
         if let Some(seal) = self.within(REUSE).filter(covers) {
             return Some(seal);
         }
+        let is_future = |seal: &Certified| {
+            time > Time::now().plus_ms(FUTURE_MS).max(seal.time().plus_ms(MAX_LOG_LEAD_MS))
+        };
         loop {
             let seal = self.latest(client).await;
-            if seal.as_ref().is_none_or(covers) || Instant::now() >= deadline {
+            if seal.as_ref().is_none_or(|seal| covers(seal) || is_future(seal))
+                || Instant::now() >= deadline
+            {
                 return seal;
             }
             tokio::time::sleep(POLL).await;
@@ -216,6 +225,6 @@ impl Seals {
     fn is_fresh(&self) -> bool {
         let known = self.known.lock();
         let fresh_ms = FRESH_MS + 2 * known.cluster.roster().timing.seal_ms;
-        known.seal.as_ref().is_some_and(|seal| Time::now().ms_since(seal.time()) <= fresh_ms)
+        known.seal.as_ref().is_some_and(|seal| Time::now().0.abs_diff(seal.time().0) <= fresh_ms)
     }
 }

@@ -1,11 +1,17 @@
-//! The cluster's time: the median of the notaries' wall clocks.
+//! The cluster's time: the median of the notaries' clocks.
 //!
 //! A notary judges a proposed time by this median and not by its own clock, so one whose clock is
 //! an hour off still votes, and a minority of wrong or lying clocks cannot move a seal's time.
+//!
+//! Time that has been sealed cannot be taken back. So a notary's clock is not the machine's wall
+//! clock, but slews toward it: a step on every machine at once moves the cluster's time by a tenth
+//! of the time for which it lasts. The wall clock is taken as it is only when the notary starts.
 
 use std::collections::BTreeMap;
 
 use inquest_roster::{NodeId, Time};
+
+use crate::committee::Committee;
 
 /// Both of the machine's clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,28 +22,98 @@ pub struct Now {
     pub wall: Time,
 }
 
-#[derive(Default)]
 pub(crate) struct Clocks {
-    /// What each notary's clock said, and the steady time then.
-    readings: BTreeMap<NodeId, (Time, Time)>,
+    own: Reading,
+    /// When `own` was last slewed, on the steady clock.
+    slewed: Time,
+    others: BTreeMap<NodeId, Reading>,
+}
+
+/// What a clock said, and the steady time then.
+#[derive(Clone, Copy)]
+struct Reading {
+    clock: Time,
+    at: Time,
 }
 
 /// A slower reply says too little about when the clock was read.
 const MAX_ROUND_TRIP_MS: u64 = 1_000;
+/// A notary's clock gains or loses a millisecond in this many, at most.
+const SLEW_PERIOD_MS: u64 = 10;
+/// A notary keeps its clock this near the median, so that wrong ones cannot add up to a majority.
+const MAX_OFFSET_MS: u64 = 1_000;
+/// No leader can date a seal this far ahead of a correct clock.
+const MAX_SEAL_LEAD_MS: u64 = 10_000;
+/// An outage of this length is believed, however short the retention.
+const MIN_OUTAGE_LIMIT_MS: u64 = 14 * 86_400_000;
 
 impl Clocks {
+    /// Nothing tells an outage from a clock that is ahead, so the wall clock is believed unless
+    /// that would put all history past retention.
+    pub fn start(now: Now, last_seal: Option<Time>, retention_ms: u64) -> Self {
+        let limit_ms = retention_ms.max(MIN_OUTAGE_LIMIT_MS);
+        let clock = match last_seal {
+            Some(sealed) if now.wall < sealed || now.wall.ms_since(sealed) > limit_ms => sealed,
+            _ => now.wall,
+        };
+        Self { own: Reading { clock, at: now.steady }, slewed: now.steady, others: BTreeMap::new() }
+    }
+
+    pub fn own(&self, now: Now) -> Time {
+        self.own.advanced_to(now)
+    }
+
+    /// Moves this notary's clock toward the wall clock, as far as the time since the last call allows.
+    pub fn slew(&mut self, now: Now) {
+        let step_ms = now.steady.ms_since(self.slewed) / SLEW_PERIOD_MS;
+        self.slewed = self.slewed.plus_ms(step_ms * SLEW_PERIOD_MS);
+        self.set(within(now.wall, self.own(now), step_ms), now);
+    }
+
     pub fn read(&mut self, notary: NodeId, clock: Time, asked: Time, now: Now) {
         let round_trip_ms = now.steady.ms_since(asked);
         if round_trip_ms <= MAX_ROUND_TRIP_MS {
-            self.readings.insert(notary, (clock, now.steady.minus_ms(round_trip_ms / 2)));
+            let at = now.steady.minus_ms(round_trip_ms / 2);
+            self.others.insert(notary, Reading { clock, at });
+        }
+    }
+
+    /// Brings this notary's clock near the median, once liars cannot be half of the readings.
+    pub fn keep_near_median(&mut self, committee: &Committee, now: Now) {
+        let read = committee.notaries.iter().filter(|notary| self.others.contains_key(notary));
+        if read.count() + 1 >= committee.quorum {
+            let median = self.median(&committee.notaries, now);
+            self.set(within(self.own(now), median, MAX_OFFSET_MS), now);
+        }
+    }
+
+    /// A seal from the future shows that the cluster's time has jumped, and all readings are old.
+    pub fn observe_seal(&mut self, sealed: Time, now: Now) {
+        if sealed.ms_since(self.own(now)) > MAX_SEAL_LEAD_MS {
+            self.set(sealed, now);
+            self.others.clear();
         }
     }
 
     pub fn median(&self, notaries: &[NodeId], now: Now) -> Time {
-        let readings = notaries.iter().filter_map(|notary| self.readings.get(notary));
-        let others = readings.map(|&(clock, at)| clock.plus_ms(now.steady.ms_since(at)));
-        let mut clocks: Vec<_> = others.chain([now.wall]).collect();
+        let others = notaries.iter().filter_map(|notary| self.others.get(notary));
+        let mut clocks: Vec<_> = others.chain([&self.own]).map(|it| it.advanced_to(now)).collect();
         let middle = (clocks.len() - 1) / 2;
         *clocks.select_nth_unstable(middle).1
     }
+
+    fn set(&mut self, clock: Time, now: Now) {
+        self.own = Reading { clock, at: now.steady };
+    }
+}
+
+impl Reading {
+    fn advanced_to(self, now: Now) -> Time {
+        self.clock.plus_ms(now.steady.ms_since(self.at))
+    }
+}
+
+/// The time nearest to `wanted` that is at most `reach_ms` from `centre`.
+fn within(wanted: Time, centre: Time, reach_ms: u64) -> Time {
+    wanted.clamp(centre.minus_ms(reach_ms), centre.plus_ms(reach_ms))
 }

@@ -95,16 +95,17 @@ impl Notary {
         let mut height = Height::after(&tip, &rosters, now.steady);
         height.restore(entries, now.steady);
         let mut lots = Lots::new("notary", &signer);
+        let last_seal = Some(tip.header()).filter(|it| it.height > 0).map(|it| it.time);
         Self {
             waking: Some(Waking::new(height.number, height.wished)),
             greeting: greeting::Greeting::new(lots.draw(), now.steady),
             handover: leading::Handover::new(now.steady),
             punctuality: Punctuality::default(),
+            clocks: Clocks::start(now, last_seal, rosters.latest().timing.retention_ms),
             signer,
             rosters,
             now,
             lots,
-            clocks: Clocks::default(),
             journal: Journal::default(),
             reports: Reports::default(),
             offers: Offers::default(),
@@ -128,6 +129,7 @@ impl Notary {
 
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message, out: &mut NotaryOutput) {
         self.now = now;
+        self.clocks.slew(now);
         // Even a shunned node's head is taken, because the horizon waits for it.
         let reports = matches!(message, Message::Report(_));
         if reports || self.allowance.spend(from, cost(&message), now.steady) {
@@ -138,6 +140,7 @@ impl Notary {
 
     pub fn tick(&mut self, now: Now, out: &mut NotaryOutput) {
         self.now = now;
+        self.clocks.slew(now);
         loop {
             self.advance();
             let Some(message) = self.to_self.pop_front() else { break };

@@ -134,6 +134,62 @@ fn a_minority_of_wrong_clocks_neither_skews_nor_stops_the_seal() {
 }
 
 #[test]
+fn a_step_of_every_clock_moves_seal_time_by_a_tenth_of_its_length() {
+    for (nodes, hours) in [(1, 1), (4, -1), (20, 1), (20, -1), (80, 24 * 365)] {
+        let mut fleet = Fleet::healthy(nodes, 1);
+        set_clocks(&mut fleet, hours * HOUR_MS);
+        assert!(fleet.run(15_000) < 5_000);
+        set_clocks(&mut fleet, 0);
+        assert!(fleet.run(30_000) < 5_000);
+        let errors: Vec<_> = fleet
+            .promises
+            .seals
+            .values()
+            .map(|(seal, at)| seal.header.time.0.abs_diff(at.0))
+            .collect();
+        assert!(errors.iter().all(|&ms| ms < 1_800) && errors.last() < Some(&200), "{errors:?}");
+    }
+}
+
+#[test]
+fn notaries_that_restart_in_turn_during_a_clock_accident_keep_the_clusters_time() {
+    let mut fleet = Fleet::healthy(20, 1);
+    set_clocks(&mut fleet, HOUR_MS);
+    for notary in fleet.notaries() {
+        fleet.machine(notary).crash();
+        fleet.start(notary);
+        fleet.run(3_000);
+    }
+    assert!(seal_lead_ms(&fleet) < 5_000 && fleet.is_healthy());
+}
+
+#[test]
+fn a_cold_start_believes_the_clocks_unless_they_go_back_or_past_retention() {
+    for (hours, believed) in [(3 * 24, true), (365 * 24, false), (-1, false)] {
+        let mut fleet = Fleet::healthy(20, 1);
+        fleet.machines.iter_mut().for_each(|machine| machine.crash());
+        set_clocks(&mut fleet, hours * HOUR_MS);
+        fleet.start_all();
+        fleet.run(10_000);
+        let expected_ms = if believed { hours * HOUR_MS } else { 0 };
+        assert!((seal_lead_ms(&fleet) - expected_ms).abs() < 4_000, "{hours}");
+    }
+}
+
+#[test]
+fn time_that_was_sealed_ahead_slews_back_to_the_clocks() {
+    let mut fleet = Fleet::new(20, 1);
+    set_clocks(&mut fleet, 20_000);
+    fleet.start_all();
+    fleet.run(5_000);
+    set_clocks(&mut fleet, 0);
+    fleet.run(100_000);
+    assert!((8_000..13_000).contains(&seal_lead_ms(&fleet)));
+    fleet.run(130_000);
+    assert!(seal_lead_ms(&fleet) <= 0);
+}
+
+#[test]
 fn a_leader_cannot_date_a_seal_as_it_likes() {
     let mut fleet = Fleet::healthy(20, 1);
     let leader = fleet.leader();
@@ -365,6 +421,14 @@ fn outgrown_founder() -> (Fleet, Signer) {
     fleet.start_all();
     fleet.run_until(10_000, Fleet::is_healthy);
     (fleet, signer)
+}
+
+fn set_clocks(fleet: &mut Fleet, error_ms: i64) {
+    fleet.machines.iter_mut().for_each(|machine| machine.clock_error_ms = error_ms);
+}
+
+fn seal_lead_ms(fleet: &Fleet) -> i64 {
+    fleet.promises.latest().header.time.0.wrapping_sub(fleet.now().0).cast_signed()
 }
 
 fn other_notary(fleet: &Fleet) -> NodeId {

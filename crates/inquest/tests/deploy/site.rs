@@ -117,9 +117,22 @@ impl Site {
         eventually("its socket", || UnixStream::connect(self.dir.socket_path(twin)).is_ok());
     }
 
+    /// Sets a node's wall clock this far ahead. The first call must come before the node starts.
+    pub fn set_clock(&self, name: &str, ahead_s: f64) {
+        fs::write(self.path("clock.new"), format!("{ahead_s:+}\n")).unwrap();
+        fs::rename(self.path("clock.new"), self.path(&format!("{name}.clock"))).unwrap();
+    }
+
     fn spawn(&mut self, name: &str) {
         let log = File::options().append(true).create(true).open(self.path(&format!("{name}.log")));
         let mut command = self.command(&["node", "--config", &format!("{name}.toml")]);
+        let clock = self.path(&format!("{name}.clock"));
+        if clock.exists() {
+            // The loader expands `$LIB`.
+            command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+            command.env("FAKETIME_TIMESTAMP_FILE", clock).env("FAKETIME_CACHE_DURATION", "1");
+            command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+        }
         let process = command.stderr(log.unwrap()).spawn().unwrap();
         assert!(self.processes.insert(name.into(), process).is_none());
     }
@@ -240,8 +253,10 @@ impl Site {
         now
     }
 
-    fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_inquest"));
+    /// `INQUEST_UNDER_TEST` names another build to test, such as an earlier release.
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let other = std::env::var_os("INQUEST_UNDER_TEST");
+        let mut command = Command::new(other.unwrap_or(env!("CARGO_BIN_EXE_inquest").into()));
         command
             .current_dir(self.folder.path())
             .env("INQUEST_DIR", self.folder.path())

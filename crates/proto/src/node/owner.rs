@@ -331,7 +331,11 @@ impl Owner {
     }
 
     fn moment(&self, now: Now) -> Moment {
-        Moment { steady: now.steady, clock: self.clock.read(now) }
+        Moment {
+            steady: now.steady,
+            clock: self.clock.read(now),
+            upper_bound: self.clock.upper_bound(now),
+        }
     }
 }
 

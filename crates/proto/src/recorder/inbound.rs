@@ -84,7 +84,7 @@ impl Recorder {
 
     /// Takes the batches whose time has come.
     pub(super) fn unpark(&mut self, now: Moment, out: &mut Vec<Output>) {
-        let horizon = now.clock.plus_ms(MAX_DRAG_MS);
+        let horizon = now.upper_bound.plus_ms(MAX_DRAG_MS);
         let mut due = Vec::new();
         for (&peer, link) in &mut self.links {
             due.extend(std::iter::from_fn(|| Some((peer, link.receiver.unpark(horizon)?))));
@@ -97,7 +97,7 @@ impl Recorder {
     }
 
     pub(super) fn want_parked(&mut self, now: Moment, dated: Time) {
-        self.want_at_log_time(now, dated.minus_ms(MAX_DRAG_MS));
+        self.want(now.steady.plus_ms(dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS))));
     }
 
     pub(super) fn log_batch(&mut self, batch: Batch) {
@@ -143,7 +143,7 @@ impl Recorder {
             return;
         }
         let link = self.links.entry(from).or_default();
-        let wait_ms = dated.ms_since(now.clock.plus_ms(MAX_DRAG_MS));
+        let wait_ms = dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS));
         link.receiver.parks_ms = wait_ms.try_into().unwrap_or(u16::MAX);
         link.sender.allow_for_parking(wait_ms + u64::from(envelope.parks_ms));
         if wait_ms > 0 || link.receiver.first_parked().is_some() {

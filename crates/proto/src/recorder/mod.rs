@@ -101,6 +101,8 @@ pub(crate) struct Moment {
     pub steady: Time,
     /// The disciplined [clock](crate::clock), for dating records.
     pub clock: Time,
+    /// The latest that the true time can well be, for judging the dates of peers.
+    pub upper_bound: Time,
 }
 
 pub(crate) struct Recorder {

@@ -64,7 +64,7 @@ impl Notary {
         let height = &self.height;
         let standing = Standing {
             nonce,
-            clock: self.now.wall,
+            clock: self.clocks.own(self.now),
             height: height.number,
             round: height.wished,
             locked: height.lock.is_some(),
@@ -82,6 +82,7 @@ impl Notary {
             return;
         }
         self.clocks.read(from, standing.clock, asked, self.now);
+        self.clocks.keep_near_median(&self.height.committee, self.now);
         if let Some(waking) = &self.waking {
             let rank = |lock: &crate::Quorum| (lock.header.height, lock.votes.round);
             let best = waking.lock.as_deref().map(rank);

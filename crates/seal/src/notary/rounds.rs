@@ -114,6 +114,7 @@ impl Notary {
         let followed = changes.is_some();
         let before = std::mem::replace(&mut self.tip, tip);
         (self.tip_changes, self.current) = (changes, true);
+        self.clocks.observe_seal(self.tip.header().time, self.now);
         self.ahead.clear();
         self.offers.sealed(&self.tip);
         if !self.takes_part() {

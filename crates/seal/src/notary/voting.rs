@@ -185,7 +185,7 @@ impl Notary {
     fn objects_to(&mut self, header: &Header, came: Time, cluster_time: Time) -> bool {
         let pace = self.height.pace;
         let tolerance_ms = pace.tolerance_ms(header.round);
-        // If the clocks have stepped back, seal time creeps until they catch up.
+        // If the last seal was dated ahead, seal time creeps until the clocks catch up.
         let latest = cluster_time.plus_ms(tolerance_ms).max(self.tip.header().time.plus_ms(1));
         if !(cluster_time.minus_ms(tolerance_ms)..=latest).contains(&header.time) {
             self.doubt_clocks();

@@ -262,8 +262,10 @@ impl Wire {
             signer: signer.clone(),
             conduct: self.conduct.clone(),
         };
-        let (now, log) =
-            (Moment { steady: self.now, clock: self.now }, Log::new(&disk.head, &disk.pages));
+        let (now, log) = (
+            Moment { steady: self.now, clock: self.now, upper_bound: self.now },
+            Log::new(&disk.head, &disk.pages),
+        );
         let past = match std::mem::take(&mut disk.lost) {
             true => Past::Lost(disk.head),
             false => Past::Kept { log: &log, journal: disk.journal.clone() },
@@ -275,7 +277,8 @@ impl Wire {
     }
 
     fn moment(&self, index: usize) -> Moment {
-        Moment { steady: self.now, clock: self.now.plus_ms(self.ends[index].clock_lead_ms) }
+        let clock = self.now.plus_ms(self.ends[index].clock_lead_ms);
+        Moment { steady: self.now, clock, upper_bound: clock }
     }
 
     fn deliver(&mut self, order: u64, from: usize, to: usize, message: LinkMessage) {

@@ -1,0 +1,112 @@
+//! Wrong wall clocks, on one machine and on all. These tests need `faketime`.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use inquest_roster::Time;
+use serde_json::Value;
+
+use crate::site::{Site, eventually};
+
+const NODES: [&str; 4] = ["r-0", "r-1", "r-2", "r-3"];
+const HOUR_S: f64 = 3_600.0;
+
+#[test]
+fn a_step_of_every_clock_seals_no_future() {
+    let site = running_with_clocks([0.0; 4]);
+    set_clocks(&site, HOUR_S);
+    eventually("the step", || site.status("r-0").unwrap().clock > Time::now().plus_ms(60_000));
+    sleep(Duration::from_secs(15));
+    set_clocks(&site, 0.0);
+    assert_get_has_a_new_write(&site, "r-0");
+    let horizon = site.status("r-0").unwrap().horizon;
+    assert!(horizon < Time::now().plus_ms(3_000), "{horizon}");
+}
+
+#[test]
+fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
+    let mut site = running_with_clocks([0.0; 4]);
+    NODES.into_iter().for_each(|name| site.kill(name));
+    set_clocks(&site, 72.0 * HOUR_S);
+    start_all(&mut site);
+    let ahead = Time::now().plus_ms(72 * 3_600_000);
+    eventually("the horizon", || site.status("r-0").unwrap().horizon > ahead);
+    assert_get_has_a_new_write(&site, "r-0");
+    let status = site.run(&["status"]);
+    assert_eq!(status["horizon_state"], "ahead");
+    assert_eq!(status["skewed"], Value::from(&NODES[..]));
+    let text = status_text(&site).1;
+    assert!(text.contains("3.0 days ahead of") && text.contains("r-2 3.0 days fast"), "{text}");
+
+    // The same start may have been an accident.
+    set_clocks(&site, 0.0);
+    eventually("the correction", || site.run(&["status"])["skewed"] == Value::Array(Vec::new()));
+    assert_get_has_a_new_write(&site, "r-1");
+}
+
+#[test]
+fn a_fast_clock_hides_no_write_and_delays_no_peer() {
+    let site = running_with_clocks([2.8, 0.0, 0.0, 0.0]);
+    site.link("r-0", "r-1");
+    assert_get_has_a_new_write(&site, "r-0");
+    // A peer takes a message at once unless it is dated a second ahead.
+    let Ok(inquest_net::Response::Written(written)) =
+        site.call("r-0", &site.write_request("originate(10.0.0.0/8)"))
+    else {
+        panic!("the write is confirmed");
+    };
+    assert!(written.time < Time::now().plus_ms(1_000), "{}", written.time);
+    assert_eq!(site.run(&["status"])["skewed"], Value::from(&["r-0"][..]));
+}
+
+#[test]
+fn status_calls_the_seal_on_an_old_disk_stale() {
+    let mut site = Site::running(4);
+    let copied = site.sealed_now();
+    site.kill("r-0");
+    let (data, old) = (site.path("nodes/r-0"), site.path("old"));
+    assert!(Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
+    site.start("r-0");
+    eventually("later seals", || site.status("r-1").unwrap().horizon > copied.plus_ms(12_000));
+    assert_eq!(site.run(&["status"])["horizon_state"].as_str().unwrap_or("current"), "current");
+
+    NODES.into_iter().for_each(|name| site.kill(name));
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(old, data).unwrap();
+    site.start("r-0");
+    eventually("the old seal", || status_text(&site).1.contains("HORIZON"));
+    let (code, text) = status_text(&site);
+    assert!(code == Some(5) && text.contains("STALE"), "{code:?}: {text}");
+}
+
+fn running_with_clocks(ahead_s: [f64; 4]) -> Site {
+    let mut site = Site::new(NODES.len());
+    NODES.into_iter().zip(ahead_s).for_each(|(name, ahead_s)| site.set_clock(name, ahead_s));
+    start_all(&mut site);
+    site
+}
+
+fn start_all(site: &mut Site) {
+    NODES.into_iter().for_each(|name| site.start(name));
+    NODES.into_iter().for_each(|name| site.await_ready(name));
+}
+
+fn set_clocks(site: &Site, ahead_s: f64) {
+    NODES.into_iter().for_each(|name| site.set_clock(name, ahead_s));
+}
+
+fn status_text(site: &Site) -> (Option<i32>, String) {
+    let output = site.command(&["status"]).output().unwrap();
+    (output.status.code(), String::from_utf8(output.stdout).unwrap())
+}
+
+fn assert_get_has_a_new_write(site: &Site, name: &str) {
+    for (half, question) in [&["get", name][..], &["find"]].into_iter().enumerate() {
+        let tuple = format!("originate(10.{}.{half}.0/24)", site.node(name).0);
+        site.put(name, &tuple);
+        let answer = site.run(&[question, &[&tuple]].concat());
+        assert!(answer["tuples"].to_string().contains(&tuple), "{answer}");
+    }
+}

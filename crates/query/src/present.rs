@@ -1,0 +1,100 @@
+//! What "now" means in a question.
+//!
+//! Logs are dated by the cluster's time, which can be ahead of the asker's clock. A question about
+//! the present must still cover every write that was confirmed before it was asked.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inquest_check::{Certified, Cluster, Question, Refused, Subject};
+use inquest_net::{Request, Response};
+use inquest_roster::{NodeId, Time};
+use jiff::Zoned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::asker::SEAL_WAIT;
+use crate::seals::MAX_LOG_LEAD_MS;
+use crate::{AskError, Asker, BadQuery, Query, Verb};
+
+/// How long a node has to say its time. The horizon takes longer than this to reach the present.
+const PATIENCE: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(100);
+
+impl Query {
+    /// Whether `question`, which this query gave at `now`, runs up to the present.
+    pub fn ends_now(question: &Question, now: &Zoned) -> bool {
+        !matches!(question.subject, Subject::Event { .. })
+            && question.scope.to == Time::from(now.timestamp())
+    }
+
+    /// The question for a cluster whose time is `present`, if that is later than `now`.
+    pub fn question_at(
+        &self,
+        verb: Verb,
+        cluster: &Cluster,
+        now: &Zoned,
+        present: Time,
+    ) -> Result<Question, BadQuery> {
+        let ahead_ms = present.ms_since(Time::from(now.timestamp()));
+        self.question(verb, cluster, &now.saturating_add(Duration::from_millis(ahead_ms)))
+    }
+}
+
+impl Asker {
+    /// A time at or after every write that `node` has confirmed or, with no node, that any node
+    /// which replies has.
+    pub async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
+        let Some(node) = node else {
+            let cluster = self.cluster();
+            let calls: FuturesUnordered<_> =
+                cluster.roster().active().map(|node| self.log_time(node)).collect();
+            let times: Vec<_> = calls.collect().await;
+            let sealed = self.seal().await?.time();
+            let credible = times.into_iter().flatten().filter(|&it| it <= latest_date(sealed));
+            return Ok(credible.fold(sealed, Time::max));
+        };
+        let said = self.log_time(node).await;
+        let seal = self.seal().await?;
+        match said {
+            Some(said) if said <= latest_date(seal.time()) => Ok(said.max(seal.time())),
+            // Its log ends before the seal's time, so the answer will have a gap.
+            None if seal.is_overdue(node) => Ok(seal.time()),
+            _ => {
+                let bound = latest_date(self.seal_made_after(&seal, said).await?.time());
+                Ok(said.map_or(bound, |said| said.min(bound)))
+            }
+        }
+    }
+
+    async fn log_time(&self, node: NodeId) -> Option<Time> {
+        match timeout(PATIENCE, self.client().call(node, &Request::LogTime)).await {
+            Ok(Ok(Response::LogTime(time))) => Some(time),
+            _ => None,
+        }
+    }
+
+    /// The next seal may have been dated already, so this waits for the one after.
+    async fn seal_made_after(
+        &self,
+        known: &Certified,
+        said: Option<Time>,
+    ) -> Result<Certified, AskError> {
+        let deadline = Instant::now() + SEAL_WAIT;
+        loop {
+            let seal = self.seal().await?;
+            if seal.height() > known.height() + 1 {
+                return Ok(seal);
+            } else if Instant::now() >= deadline {
+                let asked = said.unwrap_or_else(Time::now).max(seal.time());
+                let refused = Refused::TooNew { asked, horizon: seal.horizon() };
+                return Err(AskError::Refused { refused, stalled: true });
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+fn latest_date(sealed: Time) -> Time {
+    sealed.plus_ms(MAX_LOG_LEAD_MS)
+}
