@@ -53,6 +53,8 @@ pub enum Claim {
     /// As `Inconsistent`, with the rules' plain atoms reading only the keys `among` and those that
     /// the key's record cites. A correct node's record is the best of any such set of candidates.
     Outdone { key: Key, before: Position, among: Vec<Key> },
+    /// The record admits that the node has lost part of its log.
+    Lost { position: Position },
 }
 
 impl std::hash::Hash for Claim {
@@ -88,6 +90,7 @@ impl Claim {
             Self::FalseAck { .. } => "false-ack",
             Self::Unreached { .. } => "unreached",
             Self::Disallowed { .. } => "disallowed",
+            Self::Lost { .. } => "lost-log",
         }
     }
 
@@ -138,6 +141,7 @@ impl Claim {
             Self::FalseAck { commitment } => told::false_ack(view, commitment),
             Self::Unreached { commitment } => told::unreached(view, commitment),
             Self::Disallowed { position } => state::disallowed(view, *position),
+            Self::Lost { position } => index::lost(view, *position),
         }
     }
 }

@@ -99,6 +99,15 @@ fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<St
     }))
 }
 
+pub(super) fn lost(view: &View, position: Position) -> Found {
+    let Record { entry: Entry::Lost, time, .. } = view.log.record(position)? else {
+        return Ok(None);
+    };
+    let statement =
+        format!("its record {position} admits the loss, and starts from an empty state");
+    Ok(Some(Finding::loss(format!("lost part or all of its log before {time}"), [statement])))
+}
+
 /// Whether the state started empty again after `position` and before `before`, which is later.
 fn lost_since(view: &View, position: Position, before: Position) -> Read<bool> {
     let origin = view.log.block_at(before - 1)?.origin;

@@ -6,7 +6,7 @@ use inquest_log::{Reach, Read, Record, Searched, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
-use super::first_that_holds;
+use super::{Loss, first_that_holds};
 use crate::{ChangeKind, Claim, Scope, View};
 
 /// The most index entries that are counted for one window.
@@ -33,6 +33,8 @@ pub(crate) struct Changes {
     pub more: bool,
     /// For an instant: a change at or before this time may have been missed.
     pub unsearched: Option<Time>,
+    /// Changes may have been missed, because the search ran into this.
+    pub loss: Option<Loss>,
     /// The changes on each side of an empty window.
     pub nearest: Vec<Changed>,
     /// The change to explain.
@@ -68,9 +70,15 @@ impl Changes {
     ) -> Read<Self> {
         let end = view.position_after(scope.to)?;
         let mut search = Search { view, pattern, kind, found: Self::default() };
-        if scope.is_instant() {
+        if let Some(loss) = Loss::during(view, scope.from, scope.to)? {
+            search.window(loss.position..end, usize::from(limit))?;
+            search.found.loss = Some(loss);
+        } else if scope.is_instant() {
             search.found.latest = Vec::from_iter(search.last_before(end, SNAPSHOTS_FOR_WHY)?);
             search.found.count = search.found.latest.len() as u64;
+            if search.found.latest.is_empty() && search.found.unsearched.is_none() {
+                search.found.loss = Loss::before(view, scope.to)?;
+            }
         } else {
             let start = view.position_after(scope.from.minus_ms(1))?;
             search.window(start..end, usize::from(limit))?;

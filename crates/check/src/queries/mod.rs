@@ -6,6 +6,7 @@
 mod absence;
 mod changes;
 mod effects;
+mod loss;
 mod receipt;
 mod scrutiny;
 mod sent;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use absence::{Absence, Hindrance};
 pub(crate) use changes::{Changed, Changes};
 pub(crate) use effects::Effects;
+use loss::Loss;
 pub(crate) use receipt::Receipt;
 pub(crate) use scrutiny::{Heard, Scrutinised};
 pub(crate) use sent::Sent;
@@ -112,6 +114,8 @@ pub(crate) enum Finding {
     Source(Source),
     Effects(Effects),
     Proof(Option<Box<Evidence>>),
+    /// In place of any other: what was asked for may lie in this span.
+    Lost(Loss),
 }
 
 impl LogQuery {
@@ -133,8 +137,18 @@ impl LogQuery {
         Self::State(Box::new(pattern.clone()), Rigour::Quick)
     }
 
+    /// Whether its finding speaks for the whole window, and is of no use for a part of it.
+    fn spans_the_window(&self) -> bool {
+        matches!(self, Self::State(..) | Self::Absence(_) | Self::Effects { .. } | Self::Sends)
+    }
+
     pub(crate) fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
         let scope = &frame.scope;
+        if self.spans_the_window()
+            && let Some(loss) = Loss::during(view, scope.from, scope.to)?
+        {
+            return Ok(Finding::Lost(loss));
+        }
         Ok(match self {
             Self::Step { position, rigour } => {
                 Finding::Step(Box::new(Step::read(view, frame, *position, *rigour)?))
@@ -175,7 +189,12 @@ impl LogQuery {
             Self::Settle { key, before, cursor, sent_at } => {
                 Finding::Receipt(Box::new(Receipt::settle(view, key, *before, *cursor, *sent_at)?))
             }
-            Self::Removal(pattern) => Finding::Removal(absence::removal(view, scope, pattern)?),
+            Self::Removal(pattern) => {
+                let removal = absence::removal(view, scope, pattern)?;
+                let is_open = removal.position.is_none() && removal.unsearched.is_none();
+                let loss = if is_open { Loss::before(view, scope.to)? } else { None };
+                loss.map_or(Finding::Removal(removal), Finding::Lost)
+            }
             Self::Later(pattern) => {
                 let later = changes::first_after(
                     view,

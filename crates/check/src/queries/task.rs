@@ -50,7 +50,7 @@ impl Frame {
         let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
         view.floor = if head.closed < cutoff {
             head.end
-        } else if view.log.loss_before(self.scope.from)?.is_some_and(|loss| cutoff <= loss) {
+        } else if view.log.loss_before(self.scope.to)?.is_some_and(|loss| cutoff <= loss) {
             // The cutoff is in a part that nobody has, which must not hide what came after.
             0
         } else {

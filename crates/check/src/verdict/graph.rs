@@ -189,6 +189,10 @@ impl<'w> Graph<'w> {
     ) -> Option<&'w Finding> {
         let task = Task::Query(look);
         match self.find(node, &task)? {
+            Ok(Finding::Lost(loss)) => {
+                self.gap(node, under, &loss.describe(), false);
+                None
+            }
             Ok(finding) => Some(finding),
             Err(error) => {
                 self.unread(node, task, error, under);

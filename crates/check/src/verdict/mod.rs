@@ -141,6 +141,9 @@ impl<'w> Graph<'w> {
             let trust = self.convict(node, claim, None);
             self.doubt_question(node, trust);
         }
+        if let Some(loss) = changes.loss {
+            self.gap(node, None, &loss.describe(), false);
+        }
         if changes.more && changes.latest.is_empty() {
             self.gap(node, None, "too many changes to search; narrow the window", false);
         }

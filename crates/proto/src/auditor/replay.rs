@@ -163,7 +163,9 @@ impl Steps {
             court.hear([Claim::Misdated { position: at }]);
         }
         self.earliest = time;
-        if !matches!(opener.entry, Entry::Lost) {
+        if matches!(opener.entry, Entry::Lost) {
+            court.hear([Claim::Lost { position: at }]);
+        } else {
             self.links.check_holds(time, at, &mut self.engine, court);
         }
         self.links.step(opener, court);

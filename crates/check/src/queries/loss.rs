@@ -1,0 +1,43 @@
+//! A span of a log that its node has admitted to losing. No query may read it as quiet.
+
+use inquest_log::Read;
+use inquest_roster::{Position, Time};
+
+use crate::View;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Loss {
+    /// Of the record that admits it. The state starts empty there.
+    pub position: Position,
+    /// The log is intact up to this time, unless all of it is lost.
+    after: Option<Time>,
+    until: Time,
+}
+
+impl Loss {
+    /// The last loss that began before `time`, if it is within the lookback. In a log without one,
+    /// this reads only pages that any lookup at that time does.
+    pub fn before(view: &View, time: Time) -> Read<Option<Self>> {
+        let Some(last) = view.block_by_time(time)?.end.checked_sub(1) else { return Ok(None) };
+        let position = view.log.block_at(last)?.origin;
+        if position == 0 || position < view.floor {
+            return Ok(None);
+        }
+        let block = view.log.block_at(position)?;
+        let is_total = view.log.loss_before(block.closed)? == Some(block.opened);
+        Ok(Some(Self { position, after: (!is_total).then_some(block.opened), until: block.closed }))
+    }
+
+    /// The last loss that overlaps the time from `from` to `to`.
+    pub fn during(view: &View, from: Time, to: Time) -> Read<Option<Self>> {
+        Ok(Self::before(view, to)?.filter(|loss| from <= loss.until))
+    }
+
+    /// The reason for a gap.
+    pub fn describe(&self) -> String {
+        match self.after {
+            Some(after) => format!("it lost its log from {after} to {}", self.until),
+            None => format!("it lost all of its log up to {}", self.until),
+        }
+    }
+}
