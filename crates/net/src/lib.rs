@@ -10,6 +10,7 @@ mod directory;
 mod mesh;
 mod outbox;
 mod request;
+mod resolver;
 mod tls;
 mod wire;
 

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::directory::Directory;
+use crate::resolver::Resolver;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2_500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -46,11 +47,12 @@ pub(crate) struct Dialer {
     key: Arc<CertifiedKey>,
     cluster: Hash,
     provider: Arc<CryptoProvider>,
+    resolver: Resolver,
 }
 
 impl Dialer {
     pub fn new(key: SecretKey, cluster: Hash) -> Self {
-        Self { key: certified(key), cluster, provider: provider() }
+        Self { key: certified(key), cluster, provider: provider(), resolver: Resolver::system() }
     }
 
     /// Succeeds only if the other end holds `member`'s key.
@@ -66,7 +68,9 @@ impl Dialer {
         config.alpn_protocols = protocols(self.cluster);
         config.resumption = Resumption::disabled();
 
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.address)).await??;
+        let connect =
+            async { TcpStream::connect(&self.resolver.resolve(&member.address).await?[..]).await };
+        let socket = timeout(CONNECT_TIMEOUT, connect).await??;
         let name = ServerName::from(socket.peer_addr()?.ip());
         let handshake = TlsConnector::from(Arc::new(config)).connect(name, tuned(socket)?);
         Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())

@@ -1,22 +1,46 @@
 //! What a node reports to its monitoring.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use inquest_check::FaultKind;
 use inquest_proto::Phase;
 use inquest_roster::{COPIES, Time};
 use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use crate::hub::Hub;
 use crate::monitor::{self, Monitored, Page};
 
 /// A notary whose log is sealed less far than this behind the seal is taken to be down.
 const NOTARY_SILENCE_MS: u64 = 10_000;
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// For the request and its answer together.
+const CONNECTION_TIME: Duration = Duration::from_secs(10);
 
-pub(crate) async fn serve(hub: Arc<Hub>, listener: TcpListener) {
-    if let Err(error) = axum::serve(listener, monitor::routes(hub)).await {
-        tracing::error!("no longer serving metrics: {error}");
+/// Each connection gets one request answered. The oldest gives way, so idle ones block no scraper.
+pub(crate) async fn serve(process: Arc<impl Monitored>, mut listener: TcpListener) {
+    let service = TowerToHyperService::new(monitor::routes(process));
+    let mut open = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        open.retain(|task| !task.is_finished());
+        if open.len() == MAX_CONNECTIONS {
+            open.pop_front().inspect(JoinHandle::abort);
+        }
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service.clone());
+        open.push_back(tokio::spawn(timeout(CONNECTION_TIME, connection)));
     }
 }
 
@@ -96,5 +120,50 @@ fn machine(hub: &Hub, page: &mut Page) {
     if let Ok(disk) = rustix::fs::statvfs(hub.folder.path()) {
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
         page.add("disk_free_bytes", "Free space on the data folder's disk", free);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    struct Ready;
+
+    impl Monitored for Ready {
+        fn readiness(&self) -> Result<&'static str, String> {
+            Ok("recording")
+        }
+
+        fn measure(&self, _: &mut Page) {}
+    }
+
+    #[tokio::test]
+    async fn clients_that_never_finish_a_request_block_no_other_and_are_cut_off() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(Arc::new(Ready), listener));
+        let send = async |request: &str| {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(request.as_bytes()).await.unwrap();
+            stream
+        };
+        let mut idle = Vec::new();
+        for _ in 0..MAX_CONNECTIONS + 10 {
+            idle.push(send("GET /ready HTTP/1.1\r\n").await);
+        }
+        let mut answer = String::new();
+        send("GET /ready HTTP/1.1\r\n\r\n").await.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.ends_with("recording\n"), "{answer}");
+
+        tokio::time::pause();
+        tokio::time::advance(CONNECTION_TIME * 2).await;
+        tokio::time::resume();
+        for mut stream in idle {
+            let read = timeout(CONNECTION_TIME / 2, stream.read(&mut [0])).await.unwrap();
+            assert_eq!(read.unwrap_or(0), 0);
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! Starting and stopping a node's threads.
 
+mod host;
+
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -12,7 +13,6 @@ use inquest_net::{Mesh, read_key, read_rosters};
 use inquest_proto::{self as proto, Conduct, Honest, Role, Tuning};
 use inquest_store::Folder;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -24,8 +24,6 @@ use crate::{
     App, Config, Desk, Plainly, Serving, driver, gossip, metrics, roster, serving, stream,
 };
 
-/// Room for every node of a large fleet to connect at once.
-const LISTEN_BACKLOG: u32 = 4_096;
 /// An audit can catch up after a burst, while a recorder that waits for a core delays its peers.
 const AUDITOR_NICENESS: i32 = 10;
 /// How long the last replies have to leave when the node stops.
@@ -67,7 +65,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     let runtime = network.handle().clone();
     let _within = runtime.enter();
     let address = &cluster.roster().nodes[me.index()].address;
-    let listener = listen(config.listen, address)?;
+    let listener = host::listen(config.listen, address)?;
     let inboxes = Arc::new(Inboxes::default());
     let mesh = Mesh::new(key.clone(), cluster.rosters().clone(), inboxes.clone())?;
 
@@ -108,7 +106,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     }
     if let Some(address) = config.metrics {
         let listener =
-            bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
+            host::bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
         tokio::spawn(metrics::serve(node.hub.clone(), listener));
     }
     node.spawn("owner", |hub| driver::drive(&hub, Role::Owner, machines.owner))?;
@@ -200,31 +198,6 @@ impl Drop for Network {
     }
 }
 
-fn listen(configured: Option<SocketAddr>, listed: &str) -> anyhow::Result<TcpListener> {
-    let resolved = || listed.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound.into());
-    let address: io::Result<_> = configured.map_or_else(resolved, Ok);
-    let address = address.with_context(|| {
-        format!("cannot resolve the roster's address {listed}; set `listen` in the config")
-    })?;
-    bind(address).map_err(|error| {
-        let fix = match error.kind() {
-            io::ErrorKind::AddrInUse => "; another process has that port, perhaps this very node",
-            io::ErrorKind::AddrNotAvailable => {
-                "; that is not an address of this machine, so set `listen` in the config"
-            }
-            _ => "",
-        };
-        anyhow!("cannot listen on {address}: {error}{fix}")
-    })
-}
-
-fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
 /// A hub, a notary or a gateway has more connections than the usual soft limit of 1,024.
 pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
@@ -232,15 +205,9 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
-/// A quarter of the machine's memory, since the replay that is at work may hold twice as much again.
+/// A quarter of the memory, since the replay that is at work may hold twice as much again.
 fn replay_bytes() -> usize {
-    #[cfg(target_os = "linux")]
-    {
-        let system = rustix::system::sysinfo();
-        (system.totalram as usize).saturating_mul(system.mem_unit as usize) / 4
-    }
-    #[cfg(not(target_os = "linux"))]
-    Tuning::default().replay_bytes
+    host::memory_bytes().map_or(Tuning::default().replay_bytes, |bytes| bytes / 4)
 }
 
 /// If no thread can start, the job is dropped, and the recorder starts over as after a failed write.

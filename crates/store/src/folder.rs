@@ -129,7 +129,12 @@ pub(crate) fn intact(bytes: &[u8]) -> Option<&[u8]> {
 fn make_durably(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     let changed = changed_by_making(disk, path);
     disk.make_directory(path)?;
-    changed.into_iter().try_for_each(|directory| disk.sync_directory(directory))
+    changed.into_iter().try_for_each(|parent| match disk.sync_directory(parent) {
+        // A parent that may only be passed through cannot be opened. On journalling file systems, a
+        // sync of a new directory makes its entry durable too.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => disk.sync_directory(path),
+        outcome => outcome,
+    })
 }
 
 /// The parents of `path`, up to the first that exists.
@@ -161,6 +166,24 @@ mod tests {
         first.save("note", b"kept").unwrap();
         drop(first);
         assert_eq!(Folder::open(directory.path()).unwrap().load("note").unwrap().unwrap(), b"kept");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_folder_opens_under_a_parent_that_may_not_be_read() {
+        use std::os::unix::fs::PermissionsExt;
+        let parent = tempfile::tempdir().unwrap();
+        let set_mode = |mode| std::fs::set_permissions(&parent, PermissionsExt::from_mode(mode));
+        set_mode(0o333).unwrap();
+        let data = parent.path().join("data");
+        let as_user = std::thread::spawn(move || {
+            // Root may read anything. For anyone else this fails, and is not needed.
+            let _ = rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(65_534));
+            Folder::open(&data)?.save("note", b"kept")?;
+            Folder::open(&data)?.load("note")
+        });
+        assert_eq!(as_user.join().unwrap().unwrap().unwrap(), b"kept");
+        set_mode(0o700).unwrap();
     }
 
     #[test]

@@ -1,12 +1,11 @@
 //! What stands in for a record in a witness's memory.
 //!
-//! The seed of these hashes is secret, so a liar cannot aim for a collision, and each try that
-//! misses convicts it. No result depends on the seed otherwise.
+//! These hashes are SipHash-1-3 under a secret random key, so a liar cannot aim for a collision,
+//! and each try that misses convicts it. No result depends on the key otherwise.
 
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::sync::LazyLock;
 
-use foldhash::quality::RandomState;
 use inquest_roster::encode;
 use inquest_rules::{Cause, Event};
 
@@ -64,7 +63,7 @@ pub(super) fn put_content(record: &Record, out: &mut Vec<u8>) {
 fn listing(key: &[u8], live: bool) -> u64 {
     let mut hasher = SECRET.build_hasher();
     hasher.write(key);
-    hasher.write_u32((key.len() as u32) << 1 | u32::from(live));
+    hasher.write_u8(u8::from(live));
     let hash = hasher.finish();
     hash | u64::from(hash as u32 == 0)
 }
@@ -72,7 +71,7 @@ fn listing(key: &[u8], live: bool) -> u64 {
 #[inline]
 fn content(listing: u64, Record { position: _, time, step, entry }: &Record) -> [u8; 4] {
     let hasher = &mut SECRET.build_hasher();
-    (listing, time.0, step).hash(hasher);
+    Hash::hash_slice(&[listing, time.0, *step], hasher);
     match entry {
         Entry::Event { event: Event { tuple, present: _, cause }, note: None } => {
             tuple.value().hash(hasher);
@@ -88,5 +87,7 @@ fn content(listing: u64, Record { position: _, time, step, entry }: &Record) -> 
         }
         rare => (encode(rare), 5u8).hash(hasher),
     }
+    // The hash of a key ends in another byte.
+    hasher.write_u8(2);
     (hasher.finish() as u32).to_le_bytes()
 }

@@ -1,0 +1,141 @@
+//! What a node takes from its machine: an address to listen on, and a share of the memory.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use tokio::net::{TcpListener, TcpSocket};
+
+/// Room for every node of a large fleet to connect at once.
+const LISTEN_BACKLOG: u32 = 4_096;
+/// What installers put in `/etc/hosts` for a machine's own name. Other machines know it by another.
+const PLACEHOLDERS: [IpAddr; 3] = [
+    IpAddr::V4(Ipv4Addr::LOCALHOST),
+    IpAddr::V4(Ipv4Addr::new(127, 0, 1, 1)),
+    IpAddr::V6(Ipv6Addr::LOCALHOST),
+];
+
+pub(super) fn listen(configured: Option<SocketAddr>, listed: &str) -> anyhow::Result<TcpListener> {
+    let resolved =
+        || io::Result::Ok(reachable(listed, &listed.to_socket_addrs()?.collect::<Vec<_>>()));
+    let addresses = configured.map_or_else(resolved, |address| Ok(vec![address]));
+    let addresses = addresses.with_context(|| {
+        format!("cannot resolve the roster's address {listed}; set `listen` in the config")
+    })?;
+    let mut failure = anyhow!("the roster's address {listed} has no IP address");
+    for address in addresses {
+        let error = match bind(address) {
+            Ok(listener) => return Ok(listener),
+            Err(error) => error,
+        };
+        let fix = match error.kind() {
+            io::ErrorKind::AddrInUse => "; another process has that port, perhaps this very node",
+            io::ErrorKind::AddrNotAvailable => {
+                "; that is not an address of this machine, so set `listen` in the config"
+            }
+            _ => "",
+        };
+        failure = anyhow!("cannot listen on {address}: {error}{fix}");
+        if error.kind() == io::ErrorKind::AddrInUse {
+            break;
+        }
+    }
+    Err(failure)
+}
+
+pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if address.ip() == Ipv6Addr::UNSPECIFIED {
+        rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+    }
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// The memory of the machine, or less if a container or a service manager has set a limit.
+#[cfg(target_os = "linux")]
+pub(super) fn memory_bytes() -> Option<usize> {
+    let system = rustix::system::sysinfo();
+    let machine = (system.totalram as usize).saturating_mul(system.mem_unit as usize);
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    Some(cgroup_limit(&groups, Path::new("/sys/fs/cgroup")).map_or(machine, |it| it.min(machine)))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn memory_bytes() -> Option<usize> {
+    None
+}
+
+/// Where to try to listen, so that other machines reach the address that is `listed` for this one.
+fn reachable(listed: &str, resolved: &[SocketAddr]) -> Vec<SocketAddr> {
+    let is_meant = listed.parse::<SocketAddr>().is_ok()
+        || listed.to_lowercase().split([':', '.']).any(|label| label == "localhost");
+    let real = resolved.iter().filter(|it| is_meant || !PLACEHOLDERS.contains(&it.ip()));
+    match (real.copied().collect::<Vec<_>>(), resolved.first()) {
+        (real, Some(first)) if real.is_empty() => {
+            vec![
+                (Ipv6Addr::UNSPECIFIED, first.port()).into(),
+                (Ipv4Addr::UNSPECIFIED, first.port()).into(),
+            ]
+        }
+        (real, _) => real,
+    }
+}
+
+/// The lowest limit on the `groups` of a process and on those above them, in cgroup v2 or v1.
+#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+fn cgroup_limit(groups: &str, root: &Path) -> Option<usize> {
+    let limit_of = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let (tree, files) = match controllers {
+            "" => (root.to_owned(), &["memory.max", "memory.high"][..]),
+            "memory" => (root.join("memory"), &["memory.limit_in_bytes"][..]),
+            _ => return None,
+        };
+        let folders = Path::new(group.trim_start_matches('/')).ancestors().map(|it| tree.join(it));
+        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+    };
+    groups.lines().filter_map(limit_of).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_is_loopback_only_here_is_served_on_every_interface() {
+        let cases = [
+            ("rack1:7400", "127.0.1.1:7400", "[::]:7400 0.0.0.0:7400"),
+            ("rack1:7400", "[::1]:7400 127.0.0.1:7400", "[::]:7400 0.0.0.0:7400"),
+            ("rack1:7400", "127.0.1.1:7400 192.0.2.7:7400", "192.0.2.7:7400"),
+            ("r-2.test:7400", "127.0.0.2:7400", "127.0.0.2:7400"),
+            ("localhost:7400", "127.0.0.1:7400", "127.0.0.1:7400"),
+            ("127.0.1.1:7400", "127.0.1.1:7400", "127.0.1.1:7400"),
+        ];
+        let all = |text: &str| text.split(' ').map(|it| it.parse().unwrap()).collect::<Vec<_>>();
+        for (listed, resolved, expected) in cases {
+            assert_eq!(reachable(listed, &all(resolved)), all(expected), "{listed} as {resolved}");
+        }
+    }
+
+    #[test]
+    fn the_lowest_limit_of_a_group_and_its_parents_counts() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, limit) in [
+            ("system.slice/inquest.service/memory.max", "max\n"),
+            ("system.slice/memory.max", "3000\n"),
+            ("memory/memory.limit_in_bytes", "2000\n"),
+        ] {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, limit).unwrap();
+        }
+        assert_eq!(cgroup_limit("0::/system.slice/inquest.service\n", root.path()), Some(3_000));
+        // A v1 container sees its group's files at the top.
+        assert_eq!(cgroup_limit("5:cpu:/docker/a\n4:memory:/docker/a\n", root.path()), Some(2_000));
+        assert_eq!(cgroup_limit("0::/\n", root.path()), None);
+    }
+}
