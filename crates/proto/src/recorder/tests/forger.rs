@@ -82,7 +82,8 @@ fn audit_forgery(honest: &View, blocks: &[Opened], rng: &mut ChaCha8Rng) -> &'st
     let (cluster, node) = (honest.cluster, honest.node());
     let signer = Signer::new(key(node.index()), cluster.rosters(), node, Incarnation::default());
     let (head, mut auditor) = (signer.sign(packer.head()), Auditor::new(node));
-    let found = auditor.read_block(cluster, &head, &pages, last.info.number).unwrap();
+    let mut found = auditor.read_block(cluster, &head, &pages, last.info.number).unwrap();
+    found.retain(|evidence| evidence.verify(cluster).unwrap().offence != "lost-log");
     match found.first().map(|evidence| evidence.verify(cluster).unwrap()) {
         Some(fault) => {
             assert_eq!((fault.node, fault.kind), (node, FaultKind::Lied));

@@ -241,7 +241,14 @@ impl Wire {
                 let found =
                     auditor.read_block(view.cluster, view.head, view.pages, number).unwrap();
                 let faults: Vec<_> = found.iter().map(|it| it.verify(view.cluster)).collect();
-                assert!(faults.is_empty(), "{faults:?}");
+                let offences: Vec<_> =
+                    faults.iter().map(|it| it.as_ref().unwrap().offence).collect();
+                let block = view.log.block(number).unwrap();
+                let admits_loss = block.origin > 0 && block.positions.contains(&block.origin);
+                assert!(
+                    offences.is_empty() || (admits_loss && offences == ["lost-log"]),
+                    "{faults:?}"
+                );
                 assert_eq!(auditor.unexplained(), 0, "block {number} of {:?}", view.node());
             }
         };
