@@ -61,6 +61,15 @@ impl Oracle {
         self.denied.insert((prefix, node, peer));
     }
 
+    pub fn allow(&mut self, node: usize, peer: usize, prefix: IpNet) {
+        self.denied.remove(&(prefix, node, peer));
+    }
+
+    /// Drops every link of a node that is down.
+    pub fn isolate(&mut self, node: usize) {
+        Arc::make_mut(&mut self.links)[node].clear();
+    }
+
     /// Every prefix that has ever been originated.
     pub fn prefixes(&self) -> impl Iterator<Item = IpNet> + '_ {
         self.origins.keys().copied()

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use inquest_roster::Time;
+use inquest_roster::{Position, Time};
 use inquest_rules::{Program, Tuple, Value};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,12 @@ pub enum Order {
     Confess,
     /// Gives [`Report::Routes`].
     Routes(Vec<IpNet>),
+    /// Gives [`Report::Forged`].
+    Forged(Vec<Position>),
+    /// Stop every thread for a while, as a machine that hangs.
+    Freeze {
+        seconds: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +56,8 @@ pub enum Report {
     Told(Vec<Told>),
     /// The node's clock, and those of the routes that it held just before.
     Routes(Time, HashMap<IpNet, Route>),
+    /// Those of the records that the node falsified.
+    Forged(Vec<Position>),
 }
 
 /// What a node's process has used since it started.

@@ -66,7 +66,7 @@ pub enum Command {
         all: bool,
     },
     /// Plant causes, ask about them, check every answer and print the figures
-    Bench(bench::Options),
+    Bench(Box<bench::Options>),
     /// Run seeded clusters with faults and liars under a virtual clock, and check every promise
     Simulate(simulate::Simulate),
     /// Stop this machine's nodes, and keep their data
@@ -88,12 +88,16 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
     if let Command::Simulate(simulate) = command {
         return simulate.run(json);
     }
-    let (text, value) = tokio::runtime::Runtime::new()?.block_on(obey(command, dir))?;
-    println!("{}", if json { value.to_string() } else { text });
+    let (text, value) = tokio::runtime::Runtime::new()?.block_on(obey(command, dir, json))?;
+    say(&text, &value, json);
     Ok(())
 }
 
-async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
+fn say(text: &str, value: &Value, json: bool) {
+    println!("{}", if json { value.to_string() } else { text.to_owned() });
+}
+
+async fn obey(command: Command, dir: &Dir, json: bool) -> Result<Outcome> {
     match command {
         Command::Up(up) => up.run(dir).await,
         Command::Lie { node, kind, about, to } => {
@@ -139,9 +143,13 @@ async fn obey(command: Command, dir: &Dir) -> Result<Outcome> {
         }
         Command::Start { nodes, all } => start(&Lab::open(dir)?, &nodes, all).await,
         Command::Bench(options) => {
-            let figures = bench::run(dir, options).await?;
+            let figures = bench::run(dir, *options).await?;
             let broken = figures.broken_promises().join(", ");
-            ensure!(broken.is_empty(), "these must be zero: {broken}\n{figures}");
+            if !broken.is_empty() {
+                say(&figures.to_string(), &figures.to_json(), json);
+                eprintln!("error: these must be zero: {broken}");
+                std::process::exit(1);
+            }
             Ok((figures.to_string(), figures.to_json()))
         }
         Command::Down => {

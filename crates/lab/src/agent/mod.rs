@@ -32,6 +32,8 @@ use crate::orders::{Order, Report, as_route};
 const MAX_BATCH: usize = 512;
 const RETRY: Duration = Duration::from_millis(100);
 const PACE_WAIT: Duration = Duration::from_secs(2);
+/// How long after an order to freeze the node does so, which lets it reply.
+pub const FREEZE_DELAY: Duration = Duration::from_millis(500);
 const FOLDER_CHECK: Duration = Duration::from_secs(5);
 
 /// Runs the node `name` of the lab cluster in `dir` until it is stopped.
@@ -113,6 +115,8 @@ impl Agent {
             }
             Order::Confess => return Ok(Report::Told(self.liar.told())),
             Order::Routes(prefixes) => return self.routes(prefixes),
+            Order::Forged(positions) => return Ok(Report::Forged(self.liar.forged(positions))),
+            Order::Freeze { seconds } => freeze(*seconds).map_err(|error| error.to_string())?,
             Order::Die => std::process::exit(137),
         }
         self.woken.notify_one();
@@ -214,6 +218,16 @@ impl Agent {
             self.application.lock().set_pace(pace);
         }
     }
+}
+
+/// A stopped process cannot wake itself, so a shell does both.
+fn freeze(seconds: u32) -> std::io::Result<()> {
+    let (pid, delay) = (std::process::id(), FREEZE_DELAY.as_secs_f32());
+    let script = format!("sleep {delay}; kill -STOP {pid}; sleep {seconds}; kill -CONT {pid}");
+    let mut command = std::process::Command::new("sh");
+    let mut shell = command.args(["-c", &script]).stdin(std::process::Stdio::null()).spawn()?;
+    std::thread::spawn(move || shell.wait());
+    Ok(())
 }
 
 /// Once the folder is deleted `lab down` cannot find this process, so it ends by itself.

@@ -1,9 +1,11 @@
 //! Asking on a schedule, and keeping score.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use inquest_check::answer::event_id;
 use inquest_check::{Answer, ChangeKind, Proof, Question, Subject};
 use inquest_net::{Client, ClientOptions};
 use inquest_query::Asker;
@@ -14,12 +16,17 @@ use super::Bench;
 use super::figures::{Figures, ZEROS, quantile};
 use super::gateway::Gateway;
 use super::judge::{Breaches, Case, Verdict};
+use super::wrong::MAX_KEPT;
 use crate::cluster::Lab;
+use crate::orders::{Order, Report};
 
 /// An answer that takes longer than this counts as never given.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// The most vertices that the target allows an everyday answer.
 const EVERYDAY_VERTICES: f64 = 500.0;
+
+/// Proofs can be large, so only the first few of doubtful answers are kept.
+static PROOFS_KEPT: AtomicUsize = AtomicUsize::new(0);
 
 /// How questions reach the cluster.
 #[derive(Clone)]
@@ -44,8 +51,10 @@ pub struct Asked {
 pub struct Score {
     /// Infinite for a wrong answer.
     waits_ms: Vec<f64>,
+    /// Of every answer that came, right or wrong.
+    any_waits_ms: Vec<f64>,
     verdicts: Vec<Verdict>,
-    kinds: Vec<&'static str>,
+    kinds: Vec<String>,
     questions: HashSet<Vec<u8>>,
     sizes: Vec<[f64; 4]>,
     pub breaches: Breaches,
@@ -91,6 +100,16 @@ impl Way {
         answers.into_iter().map(|asked| asked.unwrap_or_else(crashed)).collect()
     }
 
+    /// What a gateway that the benchmark started has used, for each of so many questions.
+    pub fn put_costs(&self, questions: usize, figures: &mut Figures) {
+        if let Self::Through(gateway) = self
+            && let Some((cpu, peak_bytes)) = gateway.used()
+        {
+            figures.measure("gateway_cpu_ms_each", cpu.as_secs_f64() * 1e3 / questions as f64);
+            figures.measure("gateway_memory_most_mb", peak_bytes as f64 / 1e6);
+        }
+    }
+
     async fn ask(self, case: Case, due: Instant) -> Asked {
         let Case { question, expected } = &case;
         let (mut inquiry, mut proof, mut checks) = (None, None, 0);
@@ -115,8 +134,36 @@ impl Way {
             answer.with_context(|| format!("no answer came, after {checks} checks")).flatten();
         let is_suspect =
             answer.as_ref().is_ok_and(|it| !it.complete || expected.check(it).is_err());
+        let is_suspect = is_suspect && PROOFS_KEPT.fetch_add(1, Relaxed) < MAX_KEPT;
         let proof = is_suspect.then(|| proof.or_else(|| Some(inquiry?.proof()))).flatten();
         Asked { wait_ms, answer, proof }
+    }
+}
+
+impl Bench {
+    /// Asks the liars which of their records in these answers they really forged.
+    pub(super) async fn learn_forgeries(&mut self, answers: impl IntoIterator<Item = &Asked>) {
+        let mut shown = BTreeMap::<_, BTreeSet<_>>::new();
+        let answers = answers.into_iter().filter_map(|asked| asked.answer.as_ref().ok());
+        for vertex in answers.flat_map(|answer| &answer.vertices) {
+            if let Some(liar) = self.truth.misleader(&vertex.node)
+                && let Some(Ok(position)) = vertex.id.rsplit_once('@').map(|(_, at)| at.parse())
+            {
+                shown.entry(liar).or_default().insert(position);
+            }
+        }
+        let liars: Vec<_> = shown.keys().copied().collect();
+        let reports = self.lab.each(&liars, async |liar| {
+            self.lab.order(liar, &Order::Forged(shown[&liar].iter().copied().collect())).await
+        });
+        for (&liar, report) in liars.iter().zip(reports.await) {
+            let Ok(Report::Forged(positions)) = report else {
+                eprintln!("{} is down, so its vertices cannot be judged", self.lab.name(liar));
+                continue;
+            };
+            let ids = positions.into_iter().map(|at| event_id(self.lab.roster(), liar, at));
+            self.truth.forged.extend(ids);
+        }
     }
 }
 
@@ -144,6 +191,7 @@ impl Score {
     pub fn add(&mut self, bench: &Bench, case: &Case, asked: &Asked) -> &Verdict {
         let (verdict, breaches) = match &asked.answer {
             Ok(answer) => {
+                self.any_waits_ms.push(asked.wait_ms);
                 let stats = answer.stats;
                 let sizes = [answer.vertices.len(), stats.nodes, stats.bytes as usize];
                 let [vertices, nodes, bytes] = sizes.map(|size| size as f64);
@@ -160,7 +208,7 @@ impl Score {
             self.waits_ms.push(asked.wait_ms);
         }
         self.questions.insert(encode(&case.question));
-        self.kinds.push(kind(&case.question));
+        self.kinds.push(kind(case));
         self.verdicts.push(verdict);
         &self.verdicts[self.verdicts.len() - 1]
     }
@@ -175,8 +223,12 @@ impl Score {
         figures.put(&format!("{prefix}wrong"), self.wrong());
         figures.put(&format!("{prefix}ended_at_liar_or_outage"), count(Verdict::Stopped));
         figures.put(&format!("{prefix}diverted_by_liar"), count(Verdict::Diverted));
-        let share = count(Verdict::Verified) as f64 / self.verdicts.len() as f64;
-        figures.measure(&format!("{prefix}verified_cause_percent"), 100.0 * share);
+        let percent = |count: usize| 100.0 * count as f64 / self.verdicts.len() as f64;
+        let (verified, leads) = (count(Verdict::Verified), count(Verdict::Lead));
+        let neither = self.verdicts.len() - verified - leads;
+        figures.measure(&format!("{prefix}neither_percent"), percent(neither));
+        figures.measure(&format!("{prefix}lead_percent"), percent(leads));
+        figures.measure(&format!("{prefix}verified_cause_percent"), percent(verified));
     }
 
     pub fn put_answers(&self, prefix: &str, figures: &mut Figures) {
@@ -185,6 +237,8 @@ impl Score {
             figures.put(&format!("{prefix}{name}_median"), quantile(&sizes, 0.5) as u64);
             figures.put(&format!("{prefix}{name}_most"), quantile(&sizes, 1.0) as u64);
         }
+        figures.put(&format!("{prefix}unanswered"), self.verdicts.len() - self.any_waits_ms.len());
+        figures.waits(&format!("{prefix}any_answer_"), &self.any_waits_ms);
         self.put_verdicts(prefix, figures);
         figures.waits(prefix, &self.waits_ms);
     }
@@ -200,8 +254,12 @@ impl Score {
         let larger = vertices.iter().filter(|&&size| size > EVERYDAY_VERTICES).count();
         figures.put(&format!("{prefix}answers_over_500_vertices"), larger);
         for kind in self.kinds.iter().collect::<BTreeSet<_>>() {
-            let waits = self.waits_ms.iter().zip(&self.kinds).filter(|(_, other)| *other == kind);
-            let waits: Vec<_> = waits.map(|(&ms, _)| ms).collect();
+            let of_kind = || (0..self.kinds.len()).filter(|&index| self.kinds[index] == *kind);
+            let waits: Vec<_> = of_kind().map(|index| self.waits_ms[index]).collect();
+            let is_found =
+                |&index: &usize| matches!(self.verdicts[index], Verdict::Verified | Verdict::Lead);
+            let found = of_kind().filter(is_found).count();
+            figures.put(&format!("{prefix}{kind}_found"), format!("{found} of {}", waits.len()));
             figures.waits(&format!("{prefix}{kind}_"), &waits);
         }
     }
@@ -211,13 +269,13 @@ impl Score {
     }
 }
 
-fn kind(question: &Question) -> &'static str {
-    match question.subject {
-        Subject::Why { change: Some(ChangeKind::Flip), .. } => "flip",
-        Subject::Why { change: Some(ChangeKind::Disappear), .. } => "disappear",
-        Subject::WhyNot { .. } => "why_not",
-        _ => "other",
-    }
+fn kind(case: &Case) -> String {
+    let verb = match case.question.subject {
+        Subject::Why { change: Some(ChangeKind::Flip), .. } => "flip".into(),
+        Subject::Why { change: Some(ChangeKind::Disappear), .. } => "disappear".into(),
+        ref other => other.verb().replace('-', "_"),
+    };
+    case.expected.incident.as_ref().map(|name| format!("{name}_{verb}")).unwrap_or(verb)
 }
 
 async fn ask_command_line(lab: &Lab, question: &Question) -> Result<Answer> {

@@ -26,7 +26,7 @@ const PREFIXES: (usize, usize) = (8, 512);
 const WAVES_PER_S: u32 = 2;
 /// The share of questions that repeat an earlier one, and the skew of that choice.
 const REPEATS: f64 = 0.1;
-const ZIPF_EXPONENT: f64 = 1.1;
+pub(super) const ZIPF_EXPONENT: f64 = 1.1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {

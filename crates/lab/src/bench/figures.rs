@@ -26,7 +26,9 @@ impl Figures {
 
     /// The names of the counts that must be zero and are not.
     pub fn broken_promises(&self) -> Vec<&str> {
-        let is_zero = |name| ZEROS.contains(&name) || ZEROS_OF_LIES.contains(&name);
+        let is_zero = |name: &str| {
+            ZEROS.contains(&name) || ZEROS_OF_LIES.contains(&name) || name.ends_with("wrong")
+        };
         let broken = self.0.iter().filter(|(name, count)| is_zero(name.as_str()) && *count != 0);
         broken.map(|(name, _)| name.as_str()).collect()
     }
@@ -53,8 +55,8 @@ impl Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let line = |(name, value): &(String, Value)| match value {
-            Value::String(text) => format!("{name:<32} {text}"),
-            _ => format!("{name:<32} {value}"),
+            Value::String(text) => format!("{name:<36} {text}"),
+            _ => format!("{name:<36} {value}"),
         };
         f.write_str(&self.0.iter().map(line).collect::<Vec<_>>().join("\n"))
     }

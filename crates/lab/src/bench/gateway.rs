@@ -16,12 +16,16 @@ use crate::cluster::Lab;
 const START_WAIT: Duration = Duration::from_secs(60);
 /// For its handshakes with the nodes, which start with it.
 const WARM_UP: Duration = Duration::from_secs(2);
+/// The unit of the times in `/proc`.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Gateway {
     pub remote: Remote,
     /// Ends with the last clone.
-    _process: Option<Arc<Child>>,
+    process: Option<Arc<Child>>,
+    /// The CPU time that it took to start.
+    cpu_at_start: Duration,
 }
 
 impl Gateway {
@@ -54,6 +58,19 @@ impl Gateway {
             .await
             .with_context(|| format!("no gateway at {url} has a fresh seal"))?;
         sleep(WARM_UP).await;
-        Ok(Self { remote, _process: own.map(Arc::new) })
+        let gateway = Self { remote, process: own.map(Arc::new), cpu_at_start: Duration::ZERO };
+        Ok(Self { cpu_at_start: gateway.used().unwrap_or_default().0, ..gateway })
+    }
+
+    /// The CPU time since it was ready, and its peak of memory in bytes. Only Linux tells.
+    pub fn used(&self) -> Option<(Duration, u64)> {
+        let pid = self.process.as_ref()?.id()?;
+        let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+        let (stat, status) = (read("stat")?, read("status")?);
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: u32 = times.filter_map(|ticks| ticks.parse::<u32>().ok()).sum();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let peak_kb: u64 = peak.split_whitespace().next()?.parse().ok()?;
+        Some(((CLOCK_TICK * ticks).saturating_sub(self.cpu_at_start), peak_kb * 1_024))
     }
 }

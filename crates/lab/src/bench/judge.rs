@@ -6,6 +6,7 @@ use std::sync::Arc;
 use inquest_check::answer::{Answer, Kind, Outcome, Status, Vertex};
 use inquest_check::{FaultKind, Question, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
+use serde::{Deserialize, Serialize};
 
 use super::sighting::Sighting;
 use crate::cluster::Lab;
@@ -25,8 +26,10 @@ pub struct Case {
     pub expected: Expected,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Expected {
+    /// The kind of incident. An answer about one is never excused for being about something else.
+    pub incident: Option<String>,
     /// One of these is a verified root cause.
     pub any_root_cause: Vec<Mark>,
     /// All of these are verified vertices.
@@ -35,15 +38,19 @@ pub struct Expected {
     pub outcome: Option<Outcome>,
     /// The nodes through which the oracle says that the cause travels.
     pub carriers: Vec<NodeId>,
+    /// The nodes that hear of the cause through correct logs alone. Behind a false step of one of
+    /// these, the cause must be shown as a lead.
+    pub reached: Arc<Vec<NodeId>>,
     /// The planted prefix or job. Inputs about it are exactly `given`, at correct nodes.
     pub topic: Option<String>,
     pub given: Arc<HashSet<Mark>>,
     /// What the node held before and after. It is kept with a wrong answer, and judges nothing.
+    #[serde(skip)]
     pub sightings: Vec<Sighting>,
 }
 
 /// A vertex, by its node, kind and tuple. Of a tuple that disappears, only the first column.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
     pub node: String,
     pub kind: Kind,
@@ -53,7 +60,9 @@ pub struct Mark {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Verified,
-    /// The trail ends at a real liar or a real outage.
+    /// The trail ends at a real liar or a real outage, and the cause is shown as a lead.
+    Lead,
+    /// The same, with no lead to the cause.
     Stopped,
     /// A sound answer about something else, because a liar kept the cause from getting there.
     Diverted,
@@ -70,8 +79,8 @@ pub struct Truth {
     nodes: HashMap<String, (NodeId, Condition)>,
     /// The ids of records that liars are known to have falsified.
     pub forged: HashSet<String>,
-    /// Whether a liar stalls its links, and so keeps withdrawn routes alive until they expire.
-    pub links_stall: bool,
+    /// The liars that keep their links from working, with how they do it.
+    link_breakers: Vec<(NodeId, lies::Kind)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,10 +106,13 @@ impl Truth {
             }
         };
         let nodes = lab.nodes().into_iter().map(|node| (lab.name(node), (node, condition(node))));
-        let links_stall =
-            usage.iter().flatten().any(|it| it.lies.contains(&lies::Kind::WithholdAcks));
+        let told = lab.nodes().into_iter().zip(usage).flat_map(|(node, usage)| {
+            usage.iter().flat_map(|it| &it.lies).map(move |&kind| (node, kind))
+        });
+        let breaks = [lies::Kind::WithholdAcks, lies::Kind::Random];
+        let link_breakers = told.filter(|(_, kind)| breaks.contains(kind)).collect();
         let (rosters, forged) = (lab.rosters.clone(), HashSet::new());
-        Self { rosters, nodes: nodes.collect(), forged, links_stall }
+        Self { rosters, nodes: nodes.collect(), forged, link_breakers }
     }
 
     /// The nodes that are up and do not lie, ascending.
@@ -113,8 +125,22 @@ impl Truth {
         self.those(|condition| matches!(condition, Condition::Correct | Condition::LiesToAskers))
     }
 
-    pub fn down_count(&self) -> usize {
-        self.those(|condition| matches!(condition, Condition::DownSince(_))).len()
+    pub fn down(&self) -> Vec<NodeId> {
+        self.those(|condition| matches!(condition, Condition::DownSince(_)))
+    }
+
+    /// Whether a liar stalls its links, and so keeps withdrawn routes alive until they expire.
+    pub fn links_stall(&self) -> bool {
+        self.link_breakers.iter().any(|&(_, kind)| kind == lies::Kind::WithholdAcks)
+    }
+
+    pub fn breaks_links(&self, node: NodeId) -> bool {
+        self.link_breakers.iter().any(|&(liar, _)| liar == node)
+    }
+
+    /// The node of that name, if it misleads its peers.
+    pub fn misleader(&self, name: &str) -> Option<NodeId> {
+        self.nodes.get(name).filter(|(_, is)| *is == Condition::LiesToPeers).map(|&(node, _)| node)
     }
 
     /// A line for each node that lies or is down.
@@ -130,7 +156,8 @@ impl Truth {
 
     pub fn goes_down(&mut self, nodes: &[NodeId], time: Time) {
         for (node, condition) in self.nodes.values_mut() {
-            if nodes.contains(node) && *condition == Condition::Correct {
+            let was_down = *condition == Condition::DownSince(Time::default());
+            if nodes.contains(node) && (*condition == Condition::Correct || was_down) {
                 *condition = Condition::DownSince(time);
             }
         }
@@ -152,7 +179,11 @@ impl Truth {
         let framed = called_liars.filter(|fault| !self.lies(&fault.node)).count();
         let mut faulty = answer.vertices.iter().filter(|vertex| vertex.status == Status::Faulty);
         let is_named = |node: &str| answer.faults.iter().any(|fault| fault.node == node);
-        let unnamed = usize::from(faulty.any(|vertex| !is_named(&vertex.node)));
+        let shows_forgery = answer.vertices.iter().any(|vertex| self.forged.contains(&vertex.id));
+        let unnamed = usize::from(
+            faulty.any(|vertex| !is_named(&vertex.node))
+                || (shows_forgery && answer.complete && !answer.names_a_liar()),
+        );
         match [fabricated, framed, 0, unnamed].map(|count| count as u64) {
             [0, 0, 0, 0] => (verdict, [0; 4]),
             breaches => (Verdict::Wrong("it breaks a promise".into()), breaches),
@@ -173,12 +204,24 @@ impl Truth {
         let is_carried = expected.carriers.iter().all(|node| faithful.binary_search(node).is_ok());
         let has_trail = answer.root.is_none() || !answer.root_causes.is_empty();
         let is_explained = answer.is_clean() || !answer.complete || !answer.faults.is_empty();
-        if self.ends_at_trouble(question, answer) {
-            Verdict::Stopped
-        } else if has_trail && is_explained && !is_carried {
-            Verdict::Diverted
-        } else {
-            Verdict::Wrong(lack)
+        if !self.ends_at_trouble(question, answer) {
+            let is_diverted = has_trail && is_explained && !is_carried;
+            return if is_diverted && expected.incident.is_none() {
+                Verdict::Diverted
+            } else {
+                Verdict::Wrong(lack)
+            };
+        }
+        let mut false_steps = answer.faults.iter().filter(|fault| fault.on_trigger_path);
+        let is_reached =
+            |name| self.misleader(name).is_some_and(|it| expected.reached.contains(&it));
+        match false_steps.find(|fault| is_reached(&fault.node)) {
+            _ if expected.is_a_lead(answer) => Verdict::Lead,
+            Some(fault) if answer.complete => Verdict::Wrong(format!(
+                "correct logs lead from {} to the cause, and it is not shown as a lead",
+                fault.node
+            )),
+            _ => Verdict::Stopped,
         }
     }
 
@@ -239,7 +282,7 @@ impl Expected {
         let verified = || answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified);
         let mut root_causes = verified().filter(|vertex| answer.root_causes.contains(&vertex.id));
         if let Some(first) = self.any_root_cause.first()
-            && !root_causes.any(|vertex| self.any_root_cause.contains(&Mark::of(vertex)))
+            && !root_causes.any(|vertex| self.is_cause(vertex))
         {
             return Err(format!("no verified root cause is like {first:?}"));
         }
@@ -262,9 +305,29 @@ impl Expected {
         }
         Ok(())
     }
+
+    /// By the answer's JSON, which is the same in every release.
+    fn is_a_lead(&self, answer: &Answer) -> bool {
+        let bare = Answer { vertices: Vec::new(), ..answer.clone() };
+        let json = serde_json::to_value(bare).unwrap_or_default();
+        let leads = json["leads"].as_array().map_or(&[][..], Vec::as_slice);
+        let mut causes = answer.vertices.iter().filter(|vertex| self.is_cause(vertex));
+        causes.any(|cause| leads.iter().any(|lead| *lead == cause.id))
+    }
+
+    fn is_cause(&self, vertex: &Vertex) -> bool {
+        self.any_root_cause.iter().any(|mark| mark.matches(vertex))
+    }
 }
 
 impl Mark {
+    /// A mark that gives only a key matches any value under it.
+    fn matches(&self, vertex: &Vertex) -> bool {
+        let rest = self.tuple.strip_suffix(')').and_then(|key| vertex.tuple.strip_prefix(key));
+        (&self.node, self.kind) == (&vertex.node, vertex.kind)
+            && rest.is_some_and(|rest| rest.starts_with([',', ')']))
+    }
+
     fn of(vertex: &Vertex) -> Self {
         // Which route a node held last, before it had none, depends on timing.
         let tuple = match vertex.tuple.split_once(',') {

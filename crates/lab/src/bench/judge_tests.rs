@@ -14,6 +14,7 @@ use crate::orders::Usage;
 use crate::topology::Topology;
 
 const CAUSE: &str = "originate(240.0.0.1/32)";
+const FORGED: &str = "r-2@7";
 
 /// Judges the right answer after `spoil`. r-0 has the cause, r-1 stonewalls, r-2 sends falsely.
 fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
@@ -23,7 +24,8 @@ fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
     let mut usage = vec![Usage::default(); 8];
     (usage[1].lies, usage[2].lies) = (vec![lies::Kind::Stonewall], vec![lies::Kind::FalseSend]);
     let usage: Vec<_> = usage.into_iter().map(Some).collect();
-    let truth = Truth::new(&Lab::open(&dir).unwrap(), &usage);
+    let mut truth = Truth::new(&Lab::open(&dir).unwrap(), &usage);
+    truth.forged.insert(FORGED.into());
 
     let cause = Mark { node: "r-0".into(), kind: Kind::Input, tuple: CAUSE.into() };
     let expected = Expected {
@@ -98,6 +100,21 @@ fn only_a_verified_cause_or_a_real_liar_ends_the_wait() {
     for (verdict, _) in wrong {
         assert!(matches!(verdict, Verdict::Wrong(_)), "{verdict:?}");
     }
+}
+
+#[test]
+fn a_forged_record_breaks_a_promise_unless_it_is_doubted_and_a_liar_is_named() {
+    let with_forgery = |status, is_named: bool| {
+        let spoil = |answer: &mut Answer| {
+            let (id, node, tuple) = (FORGED.into(), "r-2".into(), String::new());
+            answer.vertices.push(Vertex { id, node, tuple, status, ..answer.vertices[0].clone() });
+            answer.faults.extend(is_named.then(|| accused("r-2")));
+        };
+        judged(spoil).1
+    };
+    assert_eq!(with_forgery(Status::Verified, true), [1, 0, 0, 0]);
+    assert_eq!(with_forgery(Status::Unverified, false), [0, 0, 0, 1]);
+    assert_eq!(with_forgery(Status::Faulty, true), [0; 4]);
 }
 
 #[test]

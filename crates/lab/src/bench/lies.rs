@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use inquest_check::answer::{Status, event_id};
+use inquest_check::answer::Status;
 use inquest_check::{Answer, FaultKind, Question, Subject};
 use inquest_query::Asker;
 use inquest_roster::{COPIES, NodeId, Time};
@@ -64,6 +64,7 @@ impl Bench {
             liar.listed = listed.get(&liar.name).copied();
             self.hear_confession(liar).await?;
         }
+        self.learn_forgeries(first.iter().chain(&second)).await;
         let answers = || first.iter().chain(&second).filter_map(|it| it.answer.as_ref().ok());
         self.put_kinds(&liars, &answers().collect::<Vec<_>>());
         let (saved, evidence) = files(&asker, &cases, &first).await?;
@@ -114,13 +115,10 @@ impl Bench {
         Some(Case { question: Question { subject, ..case.question }, expected })
     }
 
-    async fn hear_confession(&mut self, liar: &mut Suspect) -> Result<()> {
+    async fn hear_confession(&self, liar: &mut Suspect) -> Result<()> {
         let Report::Told(told) = self.lab.order(liar.node, &Order::Confess).await? else {
             bail!("{} did not say which lies it told", liar.name);
         };
-        let forged = told.iter().filter(|told| told.kind.forges_records());
-        let id = |told: &Told| Some(event_id(self.lab.roster(), liar.node, told.position?));
-        self.truth.forged.extend(forged.filter_map(id));
         liar.told = told;
         Ok(())
     }

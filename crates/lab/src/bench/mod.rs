@@ -4,14 +4,17 @@ mod ask;
 mod everyday;
 mod figures;
 mod gateway;
+mod incident;
 mod judge;
 #[cfg(test)]
 mod judge_tests;
+mod large;
 mod lies;
 mod meter;
 mod offline;
 mod old;
 mod options;
+mod outage;
 mod plant;
 mod probes;
 mod published;
@@ -46,8 +49,9 @@ const SETTLE: Duration = Duration::from_secs(10);
 /// Runs a benchmark on the cluster that is up in `dir`, or else on one of its own.
 pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
     let seed = options.seed.unwrap_or_else(crate::new_seed);
-    let needs_its_own =
-        options.nodes.is_some() || matches!(options.workload, Workload::Old | Workload::Lies);
+    let needs_its_own = options.nodes.is_some()
+        || options.topology.is_some()
+        || matches!(options.workload, Workload::Old | Workload::Lies);
     let is_up = |lab: &Lab| {
         lab.plan.site != Site::All || lab.share().into_iter().any(|node| lab.is_running(node))
     };
@@ -61,13 +65,18 @@ pub async fn run(dir: &Dir, options: Options) -> Result<Figures> {
         return Bench::new(dir, lab, options, seed, &usage)?.run().await;
     }
 
-    let nodes = options.own_nodes();
+    ensure!(options.incidents.is_none(), "--incidents needs a cluster that is running in --dir");
+    let topology = match &options.topology {
+        Some(path) => Topology::read(path)?,
+        None => Topology::scale_free(options.own_nodes(), seed),
+    };
+    let nodes = topology.names.len();
     let mut blueprint = Blueprint {
         machines: options.machines(),
         // The liars of `lies` start later, so that their exposure can be timed.
         liar_percent: if options.workload == Workload::Lies { 0.0 } else { options.own_liars() },
         placement: options.placement,
-        ..Blueprint::standard(Topology::scale_free(nodes, seed), seed)
+        ..Blueprint::standard(topology, seed)
     };
     blueprint.plan.prefixes = options.prefixes;
     let options = Options { rate: Some(options.own_rate()), ..options };
@@ -101,6 +110,10 @@ struct Bench {
     past: Mutex<Option<Past>>,
     /// The share of planted changes that a liar or an outage kept from happening.
     spoiled_percent: f64,
+    /// The nodes that can run tasks, once they have been tried.
+    workers: Option<Vec<NodeId>>,
+    /// The nodes at which incidents are planted, ascending.
+    spared: Vec<NodeId>,
     wrong: WrongAnswers,
     figures: Figures,
 }
@@ -130,6 +143,8 @@ impl Bench {
             filled: None,
             past: Mutex::new(None),
             spoiled_percent: 0.0,
+            workers: None,
+            spared: Vec::new(),
             wrong: WrongAnswers::under(dir.path(), seed),
             figures,
         })
@@ -144,11 +159,12 @@ impl Bench {
         if self.options.workload != Workload::Lies {
             figures.put("liars", self.truth.liar_count());
         }
-        figures.put("nodes_down_at_start", self.truth.down_count());
+        figures.put("nodes_down_at_start", self.truth.down().len());
         figures.put("asked_events_per_node_s", rate);
         figures.put("prefixes", if rate > 0 { prefix_count(&self.lab.plan, rate) } else { 0 });
         figures.put("added_round_trip_ms", self.options.round_trip_ms());
         match self.options.workload {
+            Workload::Incident => self.incident().await?,
             Workload::Everyday => self.everyday().await?,
             Workload::Wide | Workload::Deep => self.large().await?,
             Workload::Absent => self.absent().await?,

@@ -1,6 +1,7 @@
 //! The flags of `inquest lab bench`. No default depends on the machine.
 
 use std::fmt;
+use std::path::PathBuf;
 
 use clap::{ValueEnum, value_parser};
 
@@ -13,6 +14,9 @@ pub struct Options {
     /// Start a cluster of this size, even if one is running in --dir [default: 64; 20 for old; 100 for lies]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(5..=MAX_NODES as i64))]
     pub nodes: Option<u16>,
+    /// Start a cluster with this topology: GraphML, GML, or lines of `r-0 r-1 COST`
+    #[arg(long, value_name = "FILE", conflicts_with = "nodes")]
+    pub topology: Option<PathBuf>,
     /// The standard load [default: 20000 for record, 100 for lies, else 2000; a running cluster keeps its own]
     #[arg(long, value_name = "EVENTS_PER_NODE_PER_S")]
     pub rate: Option<u32>,
@@ -31,28 +35,46 @@ pub struct Options {
     /// [default: a new one]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,
-    /// everyday, lies, record: how long to measure. The load bursts once in 10 s
+    /// incident, everyday, lies, record: how long to measure. The load bursts once in 10 s
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,
     /// Plant now, and measure from this RFC 3339 time: to line up several benchmarks, or a fault
     #[arg(long, value_name = "TIME")]
     pub start: Option<jiff::Timestamp>,
-    /// everyday, lies: questions a second
+    /// incident, everyday, lies: questions a second
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=100_000))]
     pub qps: u32,
-    /// everyday: run the command line for each question, with nothing warm
+    /// incident, everyday: run the command line for each question, with nothing warm
     #[arg(long, conflicts_with = "round_trip_ms")]
     pub cold: bool,
-    /// everyday: ask over HTTP, and check each proof again here. With no URL, starts `inquest serve`
+    /// Ask over HTTP, and check each proof here. With no URL, starts `inquest serve`, as incident does anyway
     #[arg(long, value_name = "URL", conflicts_with_all = ["cold", "round_trip_ms"])]
     pub gateway: Option<Option<String>>,
+    /// incident: ask from this process over warm connections, with no gateway
+    #[arg(long, conflicts_with_all = ["cold", "gateway"])]
+    pub direct: bool,
+    /// incident: the task graph of its jobs, as WfCommons JSON [default: a shuffle of 25 tasks]
+    #[arg(long, value_name = "FILE")]
+    pub workflow: Option<PathBuf>,
+    /// incident: the length of each question's window
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_600))]
+    pub window_s: u32,
+    /// incident: ask about the incidents in this file. If it does not exist, plant some and save them there
+    #[arg(long, value_name = "FILE")]
+    pub incidents: Option<PathBuf>,
+    /// incident: also ask this many different wide questions at once
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub beside_wide: u32,
+    /// incident: freeze a quarter of the machines, all neighbours, for the whole run
+    #[arg(long)]
+    pub silence_quarter: bool,
     /// everyday: let every node chase each withdrawal, which makes answers of thousands of vertices
     #[arg(long)]
     pub unbounded: bool,
     /// wide, deep: also estimate the published approach, which replays a log for each vertex
     #[arg(long)]
     pub published: bool,
-    /// everyday: kill every node of one machine during a burst
+    /// incident, everyday: kill every node of one machine during a burst
     #[arg(long)]
     pub kill_machine: bool,
     /// wide, deep: about how large an answer is
@@ -67,7 +89,7 @@ pub struct Options {
     /// [default: shuffle for wide, straight for deep]
     #[arg(long)]
     pub shape: Option<Shape>,
-    /// wide, deep, absent: ask this many times at once, while everyday questions go on
+    /// wide, deep, absent: ask this many at once, while everyday questions go on. Shuffles are all different
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub at_once: u32,
     /// wide, deep, absent, old, recover: how many times to measure
@@ -86,6 +108,8 @@ pub struct Options {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Workload {
+    /// Withdrawals, cuts, deaths and stuck jobs, asked about on a schedule
+    Incident,
     /// Flips, disappearances and why-nots, on a schedule
     Everyday,
     /// One answer that spans the fleet
@@ -146,7 +170,7 @@ impl Options {
 
     /// A machine to be killed has a sixteenth of the nodes.
     pub(super) fn machines(&self) -> u8 {
-        if self.kill_machine { 16 } else { 1 }
+        if self.kill_machine || self.silence_quarter { 16 } else { 1 }
     }
 
     pub(super) fn round_trip_ms(&self) -> u64 {

@@ -29,13 +29,16 @@ const MAX_CHASE: usize = 128;
 /// Tuples in one write, well below what a node takes.
 const MAX_WRITE: usize = 4_096;
 
+/// The node, whether the tuple is given or taken back, and the tuple.
+pub type Input = (NodeId, bool, String);
+
 /// One planted prefix, and all that was done to it.
 pub struct Plot {
     pub prefix: IpNet,
     oracle: Oracle,
     given: Arc<HashSet<Mark>>,
     /// Inputs not yet written.
-    pending: Vec<(NodeId, bool, String)>,
+    pending: Vec<Input>,
 }
 
 impl Plot {
@@ -127,8 +130,9 @@ impl Bench {
 
     /// Fresh prefixes, kept off the links that the load flaps, so that the oracle stays exact.
     pub(super) async fn plots(&mut self, count: usize) -> Result<Vec<Plot>> {
-        let (oracle, flapping) =
+        let (mut oracle, flapping) =
             (Oracle::new(&self.lab.plan.topology), flapping_links(&self.lab.plan));
+        self.truth.down().into_iter().for_each(|node| oracle.isolate(node.index()));
         let mut plots = Vec::new();
         for _ in 0..count {
             let (prefix, oracle) = (self.fresh_prefix(), oracle.clone());
@@ -145,8 +149,13 @@ impl Bench {
 
     /// Writes what is pending, and returns a time just before it all.
     pub(super) async fn write(&self, plots: impl IntoIterator<Item = &mut Plot>) -> Result<Time> {
+        self.write_inputs(plots.into_iter().flat_map(|plot| plot.pending.drain(..)).collect()).await
+    }
+
+    /// Returns a time just before them all.
+    pub(super) async fn write_inputs(&self, inputs: Vec<Input>) -> Result<Time> {
         let mut writes = BTreeMap::<_, Vec<_>>::new();
-        for (node, present, tuple) in plots.into_iter().flat_map(|plot| plot.pending.drain(..)) {
+        for (node, present, tuple) in inputs {
             writes.entry((node, present)).or_default().push(tuple);
         }
         if let Some(past) = &mut *self.past.lock() {
@@ -203,7 +212,7 @@ impl Bench {
     pub(super) async fn wait_out_chase(&mut self, nodes: usize) {
         let timing = self.lab.roster().timing;
         let chase_ms = 2 * nodes.min(MAX_CHASE) as u64 * timing.tick_ms;
-        let stall_ms = if self.truth.links_stall { STALL_HOLDS * timing.hold_ms } else { 0 };
+        let stall_ms = if self.truth.links_stall() { STALL_HOLDS * timing.hold_ms } else { 0 };
         self.pause(SPREAD + Duration::from_millis(stall_ms + chase_ms)).await;
     }
 

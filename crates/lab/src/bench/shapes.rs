@@ -27,10 +27,17 @@ pub fn shuffle(workers: &[NodeId], vertices: usize) -> Workflow {
     graph.workflow
 }
 
-/// A chain of `hops` reads across nodes, with side inputs that bring it to `vertices`.
-pub fn chain(shape: Shape, workers: &[NodeId], hops: usize, vertices: usize) -> Workflow {
-    let workers = if shape == Shape::PingPong { &workers[..2] } else { workers };
-    let mut turns = workers.iter().copied().cycle();
+/// A chain of `hops` reads across `spine`, with side inputs on `workers` that bring it to `vertices`.
+pub fn chain(
+    shape: Shape,
+    spine: &[NodeId],
+    workers: &[NodeId],
+    hops: usize,
+    vertices: usize,
+) -> Workflow {
+    let (spine, workers) =
+        if shape == Shape::PingPong { (&spine[..2], &spine[..2]) } else { (spine, workers) };
+    let mut turns = spine.iter().copied().cycle();
     let mut turn = || turns.next().expect("a cycle never ends");
     let mut graph = Graph::default();
     let mut level = vec![graph.add(Vec::new(), turn())];
@@ -67,9 +74,10 @@ mod tests {
     #[test]
     fn every_shape_has_the_asked_size_and_ends_in_one_task() {
         let workers: Vec<_> = (0..300).map(NodeId).collect();
-        let chains =
-            [Shape::Straight, Shape::PingPong].map(|shape| chain(shape, &workers, 2_000, 50_000));
-        let others = [shuffle(&workers, 50_000), chain(Shape::Braided, &workers, 1_400, 50_000)];
+        let chains = [Shape::Straight, Shape::PingPong]
+            .map(|shape| chain(shape, &workers, &workers, 2_000, 50_000));
+        let others =
+            [shuffle(&workers, 50_000), chain(Shape::Braided, &workers, &workers, 1_400, 50_000)];
         for Workflow { tasks } in chains.into_iter().chain(others) {
             let size: usize =
                 tasks.iter().map(|task| PER_TASK + PER_READ * task.parents.len()).sum();

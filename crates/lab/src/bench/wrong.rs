@@ -14,7 +14,7 @@ use super::judge::{Case, Truth};
 use crate::cluster::{Lab, Plan};
 
 const MAX_PRINTED: usize = 5;
-const MAX_KEPT: usize = 1_000;
+pub const MAX_KEPT: usize = 100;
 
 pub struct WrongAnswers {
     /// Made when the first one comes.

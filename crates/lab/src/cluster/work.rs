@@ -68,10 +68,7 @@ impl Lab {
     pub async fn finish(&self, coordinator: NodeId, job: &str) -> Result<Progress> {
         let (mut most, mut advanced) = (0, Instant::now());
         loop {
-            let report = self.order(coordinator, &Order::Progress { job: job.to_owned() }).await?;
-            let Report::Progress(progress) = report else {
-                bail!("the coordinator gave no progress")
-            };
+            let progress = self.progress(coordinator, job).await?;
             if progress.done {
                 return Ok(progress);
             }
@@ -89,6 +86,31 @@ impl Lab {
                 );
             }
             tokio::time::sleep(POLL).await;
+        }
+    }
+
+    /// Whether so many tasks of a job have their outputs within `patience`.
+    pub async fn finishes(
+        &self,
+        coordinator: NodeId,
+        job: &str,
+        tasks: usize,
+        patience: Duration,
+    ) -> Result<bool> {
+        let started = Instant::now();
+        while self.progress(coordinator, job).await?.finished < tasks {
+            if started.elapsed() > patience {
+                return Ok(false);
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(true)
+    }
+
+    async fn progress(&self, coordinator: NodeId, job: &str) -> Result<Progress> {
+        match self.order(coordinator, &Order::Progress { job: job.to_owned() }).await? {
+            Report::Progress(progress) => Ok(progress),
+            _ => bail!("the coordinator gave no progress"),
         }
     }
 

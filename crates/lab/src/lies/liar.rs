@@ -13,6 +13,7 @@ use inquest_roster::{Incarnation, NodeId, Position, SecretKey, Signer, Time};
 use inquest_rules::{Cause, Engine, Event, Refused};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
+use roaring::RoaringTreemap;
 
 use super::aim::Aim;
 use super::story::{MAX_TOLD, Plot, Run, Span, Story};
@@ -37,6 +38,7 @@ struct Mind {
     closed: Time,
     stories: Vec<(Kind, Aim, Box<dyn Story>)>,
     told: Vec<Told>,
+    forged: RoaringTreemap,
     /// The latest records that it kept out of its index. The journal does not say which they are.
     unindexed: BTreeSet<Position>,
 }
@@ -57,6 +59,7 @@ impl Liar {
             closed: Time(0),
             stories: Vec::new(),
             told: Vec::new(),
+            forged: RoaringTreemap::new(),
             unindexed: BTreeSet::new(),
         };
         Self(Arc::new(Shared { lying: AtomicBool::new(false), mind: Mutex::new(mind) }))
@@ -73,6 +76,12 @@ impl Liar {
     /// The lies that it has told, up to a limit.
     pub fn told(&self) -> Vec<Told> {
         self.0.mind.lock().told.clone()
+    }
+
+    /// Those of `positions` at which it logged a false record.
+    pub fn forged(&self, positions: &[Position]) -> Vec<Position> {
+        let forged = &self.0.mind.lock().forged;
+        positions.iter().copied().filter(|&position| forged.contains(position)).collect()
     }
 
     /// What it makes of the response that a correct node gives an operator.
@@ -95,7 +104,7 @@ impl Liar {
         if !self.is_lying() {
             return;
         }
-        let Mind { cluster, signer, rng, time, position, closed, stories, told, .. } =
+        let Mind { cluster, signer, rng, time, position, closed, stories, told, forged, .. } =
             &mut *self.0.mind.lock();
         if let Some(scene) = scene {
             (*time, *position, *closed) = (scene.time, scene.position, scene.closed);
@@ -105,7 +114,8 @@ impl Liar {
         let (time, position, closed) = (*time, *position, *closed);
         for (kind, aim, story) in stories {
             let kind = *kind;
-            let mut plot = Plot { kind, aim, cluster, signer, rng, time, position, closed, told };
+            let mut plot =
+                Plot { kind, aim, cluster, signer, rng, time, position, closed, told, forged };
             seam(&mut **story, &mut plot);
         }
     }

@@ -8,6 +8,7 @@ use inquest_proto::{Input, Invention, Now, Output, Role, Step};
 use inquest_roster::{NodeId, Position, Signer, Time};
 use inquest_rules::{Engine, Event, Program, Tuple};
 use rand_chacha::ChaCha8Rng;
+use roaring::RoaringTreemap;
 
 use super::aim::Aim;
 use super::{Kind, Told};
@@ -85,6 +86,8 @@ pub(super) struct Plot<'a> {
     pub position: Position,
     pub closed: Time,
     pub told: &'a mut Vec<Told>,
+    /// The positions of all its false records.
+    pub forged: &'a mut RoaringTreemap,
 }
 
 impl Run<'_> {
@@ -109,6 +112,9 @@ impl<'a> Plot<'a> {
 
     /// Notes a lie about the record at `position`.
     pub fn told_at(&mut self, position: Position, tuple: &Tuple) {
+        if self.kind.forges_records() {
+            self.forged.insert(position);
+        }
         self.note(Some(position), Some(Key::from_slice(tuple.key())));
     }
 

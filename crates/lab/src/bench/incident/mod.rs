@@ -1,0 +1,230 @@
+//! The `incident` workload: what happens to a real fleet, asked about as an engineer would.
+
+mod jobs;
+mod routes;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use inquest_check::Cluster;
+use inquest_query::{Query, Verb};
+use inquest_roster::{NodeId, Time};
+use jiff::tz::TimeZone;
+use rand::Rng;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::{IndexedRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
+
+use super::Bench;
+use super::ask::Score;
+use super::everyday::ZIPF_EXPONENT;
+use super::judge::{Case, Expected};
+use super::meter::Meter;
+
+/// Longer than the quiet time that parts two bursts of changes.
+const QUIET: Duration = Duration::from_secs(6);
+
+/// The kinds of incident, from the one that draws most questions.
+const KINDS: [&str; 10] = [
+    "withdrawal",
+    "link_cut",
+    "cost_rise",
+    "better_origin",
+    "filter_added",
+    "filter_dropped",
+    "node_death",
+    "eviction",
+    "worker_death",
+    "hang",
+];
+
+/// All that was planted. It can be saved, and asked about again on the same cluster.
+#[derive(Serialize, Deserialize)]
+struct Planted {
+    incidents: Vec<Incident>,
+    /// The nodes that were killed, and when.
+    dead: Vec<NodeId>,
+    died: Time,
+    spoiled_percent: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Incident {
+    /// What every answer about it must hold.
+    expected: Expected,
+    /// Just before it happened.
+    time: Time,
+    whys: Vec<Ask>,
+    why_nots: Vec<Ask>,
+}
+
+/// A question without its time, as it is typed.
+#[derive(Clone, Serialize, Deserialize)]
+struct Ask {
+    node: String,
+    tuple: String,
+    /// The value that the oracle ends with, if the node ended with it too.
+    root_tuple: Option<String>,
+    window: (Time, Time),
+}
+
+impl Ask {
+    fn new(node: String, tuple: String) -> Self {
+        Self { node, tuple, root_tuple: None, window: Default::default() }
+    }
+}
+
+impl Bench {
+    pub(super) async fn incident(&mut self) -> Result<()> {
+        self.start_load().await?;
+        let planted = match self.options.incidents.clone() {
+            Some(path) if path.exists() => read(&path)?,
+            path => {
+                let planted = self.plant_incidents().await?;
+                path.map(|path| write(&path, &planted)).transpose()?;
+                planted
+            }
+        };
+        self.truth.goes_down(&planted.dead, planted.died);
+        let cases = self.draw_questions(&planted.incidents)?;
+        let wide = self.plant_shuffles(self.options.beside_wide as usize).await?;
+        self.steady_load().await?;
+
+        let way = self.way(!self.options.direct).await?;
+        eprintln!("asking {} questions about {} incidents", cases.len(), planted.incidents.len());
+        let meter = Meter::start(&self.lab, self.notaries()).await;
+        let mut outages = Vec::from_iter(self.silence_quarter().await?);
+        let gap = Duration::from_secs(1) / self.options.qps;
+        let (answers, wide_answers, killed) = tokio::join!(
+            way.on_schedule(&cases, gap),
+            way.on_schedule(&wide, Duration::ZERO),
+            self.kill_machine()
+        );
+        outages.extend(killed?);
+        for (nodes, time) in outages {
+            self.truth.goes_down(&nodes, time);
+            self.figures.put("nodes_lost_meanwhile", nodes.len());
+        }
+        let cpu_us = meter.finish(&mut self.figures).await;
+        self.figures.measure("cpu_us_per_event", cpu_us);
+        way.put_costs(cases.len(), &mut self.figures);
+
+        self.learn_forgeries(answers.iter().chain(&wide_answers)).await;
+        let mut score = Score::of(self, &cases, &answers);
+        if !wide.is_empty() {
+            let wide = Score::of(self, &wide, &wide_answers);
+            wide.put_answers("wide_", &mut self.figures);
+            score.count_breaches(&wide);
+        }
+        score.put_zeros(&mut self.figures);
+        self.figures.put("incidents", planted.incidents.len());
+        self.figures.measure("planted_changes_spoiled_percent", planted.spoiled_percent);
+        score.put_mix("", &mut self.figures);
+        score.put_answers("", &mut self.figures);
+        Ok(())
+    }
+
+    /// Links and nodes fail first, since that moves every prefix. The incidents that concern one
+    /// prefix or job follow once routing is quiet again.
+    async fn plant_incidents(&mut self) -> Result<Planted> {
+        eprintln!("announcing prefixes and running jobs");
+        let mut routes = self.announce_prefixes().await?;
+        let mut jobs = self.run_jobs(&routes.victims()).await?;
+        tokio::time::sleep(QUIET).await;
+
+        eprintln!("cutting links, raising costs and killing nodes");
+        let dead = routes.victims();
+        let died = self.fail_links_and_nodes(&mut routes).await?;
+        let hold = Duration::from_millis(self.lab.roster().timing.hold_ms);
+        tokio::time::sleep(hold + super::plant::SPREAD + QUIET).await;
+
+        eprintln!("withdrawing, filtering and evicting");
+        self.evict_outputs(&mut jobs).await?;
+        self.change_prefixes(&mut routes).await?;
+        self.wait_out_chase(self.lab.nodes().len()).await;
+        let (mut incidents, settled, spoiled_percent) = self.route_incidents(&mut routes).await?;
+        incidents.extend(self.job_incidents(jobs, died)?);
+
+        let window_ms = u64::from(self.options.window_s) * 1_000;
+        let mut last = settled;
+        for incident in &mut incidents {
+            let from = incident.time.minus_ms(self.rng.random_range(0..=window_ms / 3));
+            let during = (from, settled.max(from.plus_ms(window_ms)));
+            let after = (settled, settled.plus_ms(window_ms));
+            incident.whys.iter_mut().for_each(|ask| ask.window = during);
+            incident.why_nots.iter_mut().for_each(|ask| ask.window = after);
+            last = last.max(during.1).max(after.1);
+        }
+        eprintln!("waiting for the last window to be sealed");
+        tokio::time::sleep(Duration::from_millis(last.ms_since(Time::now()))).await;
+        self.sealed_scope(settled, last).await?;
+        self.mend_links(&routes).await?;
+        Ok(Planted { incidents, dead, died, spoiled_percent })
+    }
+
+    /// Every third question is a why-not. Incidents are drawn by Zipf's law.
+    fn draw_questions(&mut self, incidents: &[Incident]) -> Result<Vec<Case>> {
+        let ranked = ranked(incidents, &mut self.rng);
+        let cluster = Cluster::new(self.lab.rosters.clone())?;
+        let now = jiff::Timestamp::now().to_zoned(TimeZone::UTC);
+        let draw = |index: usize| {
+            let verb = if index % 3 == 2 { Verb::WhyNot } else { Verb::Why };
+            let weight = |(rank, incident): (usize, &&Incident)| match incident.asks(verb) {
+                [] => 0.0,
+                _ => (rank as f64 + 1.0).powf(-ZIPF_EXPONENT),
+            };
+            let weights = WeightedIndex::new(ranked.iter().enumerate().map(weight));
+            let incident = ranked[weights.context("no incident happened")?.sample(&mut self.rng)];
+            let ask = incident.asks(verb).choose(&mut self.rng).expect("it has weight").clone();
+            let query = Query {
+                node: Some(ask.node),
+                tuple: Some(ask.tuple),
+                from: Some(ask.window.0.to_string()),
+                to: Some(ask.window.1.to_string()),
+                ..Query::default()
+            };
+            let expected = Expected { root_tuple: ask.root_tuple, ..incident.expected.clone() };
+            Ok(Case { question: query.question(verb, &cluster, &now)?, expected })
+        };
+        (0..self.options.questions()).map(draw).collect()
+    }
+
+    /// How many incidents of one kind to plant: one for so many nodes, within limits.
+    fn one_for(&self, nodes: usize, most: usize) -> usize {
+        (self.lab.nodes().len() / nodes).clamp(1, most)
+    }
+}
+
+impl Incident {
+    fn asks(&self, verb: Verb) -> &[Ask] {
+        if verb == Verb::Why { &self.whys } else { &self.why_nots }
+    }
+}
+
+/// The kinds take ranks in turn, so that every run has the same mix.
+fn ranked<'a>(incidents: &'a [Incident], rng: &mut impl Rng) -> Vec<&'a Incident> {
+    let mut ranked = Vec::new();
+    for (place, kind) in KINDS.into_iter().enumerate() {
+        let is_asked = |it: &&Incident| !(it.whys.is_empty() && it.why_nots.is_empty());
+        let of_kind = incidents.iter().filter(|it| it.expected.incident.as_deref() == Some(kind));
+        let mut of_kind: Vec<_> = of_kind.filter(is_asked).collect();
+        of_kind.shuffle(rng);
+        ranked.extend(of_kind.into_iter().enumerate().map(|(turn, it)| ((turn, place), it)));
+    }
+    ranked.sort_by_key(|&(rank, _)| rank);
+    ranked.into_iter().map(|(_, incident)| incident).collect()
+}
+
+fn read(path: &Path) -> Result<Planted> {
+    let planted: Planted = serde_json::from_str(&crate::read_text(path)?)
+        .with_context(|| format!("{} holds no incidents; give another name", path.display()))?;
+    ensure!(!planted.incidents.is_empty(), "{} holds no incidents", path.display());
+    Ok(planted)
+}
+
+fn write(path: &Path, planted: &Planted) -> Result<()> {
+    std::fs::write(path, serde_json::to_vec(planted)?)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
