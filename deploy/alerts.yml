@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: Too few witnesses hold the log of {{ $labels.instance }}. Check its network and their disks.
 
+      - alert: InquestUnreplayedBlocks
+        expr: inquest_unreplayed_blocks > 30
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is behind with its replays, so a lie may go unproven. Check its CPU and memory."
+
       - alert: InquestDiskDaysLeft
         expr: predict_linear(inquest_disk_free_bytes[6h], 3 * 86400) < 0
         for: 30m

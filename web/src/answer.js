@@ -75,8 +75,10 @@ function holdings({ answer }) {
 /** @param {Graph} graph */
 function faults({ answer, reply }) {
   /** @param {[number, import("./types.js").Fault]} numbered */
-  const card = ([at, fault]) => {
-    const text = reply.evidence[at];
+  const card = ([, fault]) => {
+    const text = reply.evidence.find(
+      (e) => e.node === fault.node && e.offence === fault.offence,
+    )?.text;
     const file = `${fault.node}.${fault.offence}.json`;
     return faultCard(
       fault,

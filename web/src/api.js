@@ -20,7 +20,8 @@ export function useToken(token) {
 
 /** @param {Params} question @param {AbortSignal} signal @returns {Promise<Reply>} */
 export async function ask(question, signal) {
-  return (await get(pathOf(question, "page"), signal)).json();
+  const reply = await (await get(pathOf(question, "page"), signal)).json();
+  return { ...reply, answer: JSON.parse(reply.saved) };
 }
 
 /** @param {AbortSignal} [signal] @returns {Promise<Fleet>} */

@@ -85,7 +85,9 @@ export interface Reply {
   outcome: string | null;
   command: string;
   checked_by: string;
-  evidence: (string | null)[];
+  evidence: { node: string; offence: string; text: string }[];
+  saved: string;
+  notes: string[];
 }
 
 export interface Fleet {

@@ -221,7 +221,9 @@ async function checkDownload(name) {
 
 /** A real reply, with a made-up chain of steps behind its root cause. @param {Reply} reply @param {number} steps */
 function lengthened(reply, steps) {
-  const { vertices, root_causes } = reply.answer;
+  /** @type {Reply["answer"]} */
+  const answer = JSON.parse(reply.saved);
+  const { vertices, root_causes } = answer;
   let last = vertices.find((vertex) => vertex.id === root_causes[0]);
   assert.ok(last);
   for (let step = 0; step < steps; step++) {
@@ -233,5 +235,5 @@ function lengthened(reply, steps) {
     last = vertices.at(-1);
     assert.ok(last);
   }
-  return reply;
+  return { ...reply, saved: JSON.stringify(answer) };
 }

@@ -2,26 +2,31 @@
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::response::Response;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use bytes::Bytes;
 use inquest_check::{Question, save_evidence};
-use inquest_query::{Fleet, Query, Verb};
+use inquest_query::{Fleet, Query, Source, Typed, Verb};
 use inquest_roster::decode;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::format::{self, Format, JSON};
+use crate::format::{self, Draft, Format, JSON};
 use crate::gateway::Gateway;
+use crate::source::Queued;
+use crate::status::SharedStatus;
 use crate::{Cause, Problem};
 
 const MAX_QUESTION_BYTES: usize = 64 << 10;
+const MAX_EXPORT_BYTES: usize = 32 << 20;
 
 type Shared = State<Arc<Gateway>>;
+type Status = Extension<Arc<SharedStatus>>;
 
 pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
     Router::new()
@@ -29,11 +34,14 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/faults", get(faults))
         .route("/api/faults/{node}/{kind}", get(evidence))
         .route("/api/roster", get(roster))
+        .route("/api/horizon", get(horizon))
+        .route("/api/export", post(export))
         .route("/api/proof", post(proof))
         .route("/api/present", post(present))
         .route("/api/{verb}", get(ask))
         .method_not_allowed_fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES))
+        .layer(Extension(Arc::<SharedStatus>::default()))
         .with_state(gateway)
 }
 
@@ -51,12 +59,51 @@ async fn ask(
     let Ok(verb) = named::<Verb>(verb) else { return Err(unknown().await) };
     let (query, format) = read_parameters(&parameters.unwrap_or_default())?;
     let now = Timestamp::now().to_zoned(TimeZone::UTC);
-    let mut question = query.question(verb, &gateway.asker.cluster(), &now)?;
-    if Query::ends_now(&question, &now) {
-        let present = gateway.present(question.subject.about().0).await?;
-        question = query.question_at(verb, &gateway.asker.cluster(), &now, present)?;
+    let typed = Typed::read(&Queued(&gateway), verb, query, &now).await??;
+    let (question, review) = (typed.question.clone(), typed.clone());
+    let written = gateway.answer(question, move |gateway, inquiry| {
+        let draft = Draft::new(format, gateway, inquiry);
+        let notes = review.review_at_once(&inquiry.answer, &gateway.asker.cluster())?;
+        Ok::<_, Problem>(match notes {
+            Some(notes) => Ok(draft.finish(&notes)),
+            None => Err(Box::new(draft.into_owned())),
+        })
+    });
+    match written.await?? {
+        Ok(response) => Ok(response),
+        Err(draft) => {
+            let notes = typed.review(&Queued(&gateway), &draft.answer).await?;
+            Ok(draft.finish(&notes))
+        }
     }
-    gateway.answer(question, move |gateway, inquiry| format.write(gateway, inquiry)).await
+}
+
+/// Turns an answer that the client already has into another form, so that it is not asked again.
+async fn export(
+    State(gateway): Shared,
+    RawQuery(parameters): RawQuery,
+    body: Body,
+) -> Result<Response, Problem> {
+    let (_, format) = read_parameters(&parameters.unwrap_or_default())?;
+    let bad = |error: &dyn ToString| {
+        let fix = "save the answer, and run `inquest show FILE --format dot` or `prov`";
+        Problem::new(Cause::Usage, error.to_string(), fix)
+    };
+    let convert = async {
+        let body = axum::body::to_bytes(body, MAX_EXPORT_BYTES).await.map_err(|e| bad(&e))?;
+        let written = tokio::task::spawn_blocking(move || {
+            let answer = serde_json::from_slice(&body).map_err(|e| bad(&e))?;
+            format::export(format, &answer).ok_or_else(|| bad(&"`format` is `dot` or `prov`"))
+        });
+        written.await.map_err(|e| bad(&e))?
+    };
+    gateway.in_turn(convert).await?
+}
+
+async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
+    let horizon = gateway.asker.horizon().await?.to_string();
+    let version = gateway.asker.cluster().roster().version;
+    Ok(format::json(&json!({ "horizon": horizon, "roster_version": version })))
 }
 
 async fn proof(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
@@ -75,19 +122,22 @@ async fn present(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem
     Ok(inquest_roster::encode(&gateway.present(node).await?))
 }
 
-async fn status(State(gateway): Shared) -> Result<Response, Problem> {
-    Ok(format::json(&fleet(&gateway).await?))
+async fn status(State(gateway): Shared, Extension(status): Status) -> Result<Response, Problem> {
+    Ok(format::json(&status.get(&gateway).await?))
 }
 
-async fn faults(State(gateway): Shared) -> Result<Response, Problem> {
-    Ok(format::json(&json!({ "faults": fleet(&gateway).await?.faults })))
+async fn faults(State(gateway): Shared, Extension(status): Status) -> Result<Response, Problem> {
+    let Fleet { faults, former_faults, faults_complete, .. } = &*status.get(&gateway).await?;
+    let listed = json!({ "faults": faults, "former_faults": former_faults, "faults_complete": faults_complete });
+    Ok(format::json(&listed))
 }
 
 async fn evidence(
     State(gateway): Shared,
+    Extension(status): Status,
     Path((node, kind)): Path<(String, String)>,
 ) -> Result<Response, Problem> {
-    let (fleet, name) = (fleet(&gateway).await?, format!("{node}.{kind}.json"));
+    let (fleet, name) = (status.get(&gateway).await?, format!("{node}.{kind}.json"));
     let kind = named(kind).ok();
     let mut proven = fleet.faults.iter().zip(&fleet.evidence);
     let found = proven.find(|(fault, _)| fault.node == node && Some(fault.kind) == kind);
@@ -99,10 +149,6 @@ async fn evidence(
 
 async fn roster(State(gateway): Shared) -> Response {
     format::download(JSON, "roster.json", gateway.asker.cluster().rosters().to_json())
-}
-
-async fn fleet(gateway: &Gateway) -> Result<Fleet, Problem> {
-    Ok(gateway.in_turn(gateway.asker.status()).await??)
 }
 
 /// An empty parameter counts as not given, as a form sends it.

@@ -1,11 +1,12 @@
 //! The forms in which an answer leaves the gateway.
 
+use std::borrow::Cow;
+
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use inquest_check::answer::Stats;
 use inquest_check::{Answer, Proof, Seal, save_evidence};
-use inquest_query::screen::{self, Screen};
-use inquest_query::{Inquiry, export};
+use inquest_query::{Inquiry, Noted, export, screen};
 use inquest_roster::{Hash, encode};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
@@ -37,33 +38,85 @@ pub(crate) struct Proven {
     pub stats: Stats,
 }
 
+/// An answer with all that its format needs from the walk, so that the walk can be let go.
+pub(crate) struct Draft<'a> {
+    pub answer: Cow<'a, Answer>,
+    format: Format,
+    saved: String,
+    evidence: Vec<EvidenceFile>,
+    checked_by: String,
+}
+
+#[derive(Serialize)]
+struct EvidenceFile {
+    node: String,
+    offence: String,
+    text: String,
+}
+
 /// An answer with the command line's words for it, so that the page needs none of its own.
 #[derive(Serialize)]
 struct ForPage<'a> {
-    answer: &'a Answer,
+    /// The text of the saved answer. The page shows what it says, and downloads it as it is.
+    saved: &'a str,
     /// One for each vertex.
     deeds: Vec<String>,
     outcome: Option<&'static str>,
+    notes: &'a [String],
     command: String,
     checked_by: &'a str,
-    /// The text of a file for each fault. Asking again later might not catch the liar at it.
-    evidence: Vec<Option<String>>,
+    /// Asking again later might not catch the liar at it.
+    evidence: &'a [EvidenceFile],
 }
 
-impl Format {
-    pub fn write(self, gateway: &Gateway, inquiry: &Inquiry) -> Response {
-        let answer = &inquiry.answer;
-        let file = |kind, suffix, text| {
-            download(kind, &format!("answer-{:.8}.{suffix}", answer.digest), text)
-        };
-        match self {
-            Self::Json => json(answer),
-            Self::Text => Screen::new(answer, TimeZone::UTC).verdict().into_response(),
-            Self::Saved => file(JSON, "json", gateway.asker.save(answer, &inquiry.proof())),
-            Self::Dot => file("text/vnd.graphviz", "dot", export::dot(answer)),
-            Self::Prov => file(JSON, "prov.json", export::prov(answer).to_string()),
-            Self::Page => json(&for_page(gateway, inquiry)),
+impl<'a> Draft<'a> {
+    pub fn new(format: Format, gateway: &Gateway, inquiry: &'a Inquiry) -> Self {
+        let (mut answer, mut saved, mut evidence) =
+            (Cow::Borrowed(&inquiry.answer), String::new(), Vec::new());
+        if matches!(format, Format::Saved | Format::Page) {
+            saved = gateway.asker.save(&answer, &inquiry.proof());
         }
+        if matches!(format, Format::Page) {
+            evidence = evidence_files(gateway, inquiry);
+            // Pages that came late may have filled a gap in the saved answer.
+            if !answer.complete {
+                answer = Cow::Owned(serde_json::from_str(&saved).expect("it was just written"));
+            }
+        }
+        Self { answer, format, saved, evidence, checked_by: gateway.operator.clone() }
+    }
+
+    pub fn into_owned(self) -> Draft<'static> {
+        let Self { answer, format, saved, evidence, checked_by } = self;
+        Draft { answer: Cow::Owned(answer.into_owned()), format, saved, evidence, checked_by }
+    }
+
+    pub fn finish(self, notes: &[String]) -> Response {
+        let answer = &*self.answer;
+        match self.format {
+            Format::Json => json(&Noted { answer, notes }),
+            Format::Text => Noted { answer, notes }.text(TimeZone::UTC).into_response(),
+            Format::Saved => file(answer, JSON, "json", self.saved),
+            Format::Dot | Format::Prov => export(self.format, answer).unwrap_or_default(),
+            Format::Page => json(&ForPage {
+                saved: &self.saved,
+                deeds: answer.vertices.iter().map(screen::deed).collect(),
+                outcome: answer.outcome.map(screen::outcome),
+                notes,
+                command: screen::repeat_command(&answer.question),
+                checked_by: &self.checked_by,
+                evidence: &self.evidence,
+            }),
+        }
+    }
+}
+
+/// None unless the format is one for other tools.
+pub(crate) fn export(format: Format, answer: &Answer) -> Option<Response> {
+    match format {
+        Format::Dot => Some(file(answer, "text/vnd.graphviz", "dot", export::dot(answer))),
+        Format::Prov => Some(file(answer, JSON, "prov.json", export::prov(answer).to_string())),
+        _ => None,
     }
 }
 
@@ -90,20 +143,17 @@ pub(crate) fn download(kind: &'static str, name: &str, text: String) -> Response
         .into_response()
 }
 
-fn for_page<'a>(gateway: &'a Gateway, inquiry: &'a Inquiry) -> ForPage<'a> {
-    let (answer, cluster) = (&inquiry.answer, gateway.asker.cluster());
-    let mut evidence = vec![None; inquiry.evidence.len()];
-    let faults = answer.faults.iter().zip(&inquiry.evidence).zip(&mut evidence);
-    let faults = faults.unique_by(|((fault, _), _)| (&fault.node, &fault.offence));
-    for ((_, proof), file) in faults.take(MAX_EVIDENCE_FILES) {
-        *file = save_evidence(proof, &cluster).ok();
-    }
-    ForPage {
-        answer,
-        deeds: answer.vertices.iter().map(screen::deed).collect(),
-        outcome: answer.outcome.map(screen::outcome),
-        command: screen::repeat_command(&answer.question),
-        checked_by: &gateway.operator,
-        evidence,
-    }
+fn file(answer: &Answer, kind: &'static str, suffix: &str, text: String) -> Response {
+    download(kind, &format!("answer-{:.8}.{suffix}", answer.digest), text)
+}
+
+fn evidence_files(gateway: &Gateway, inquiry: &Inquiry) -> Vec<EvidenceFile> {
+    let cluster = gateway.asker.cluster();
+    let faults = inquiry.answer.faults.iter().zip(&inquiry.evidence);
+    let faults = faults.unique_by(|(fault, _)| (&fault.node, &fault.offence));
+    let files = faults.take(MAX_EVIDENCE_FILES).filter_map(|(fault, proof)| {
+        let text = save_evidence(proof, &cluster).ok()?;
+        Some(EvidenceFile { node: fault.node.clone(), offence: fault.offence.clone(), text })
+    });
+    files.collect()
 }

@@ -12,6 +12,8 @@ mod page;
 mod problem;
 mod remote;
 mod server;
+mod source;
+mod status;
 
 pub use admission::Limits;
 pub use guard::{ShortToken, Token};

@@ -12,6 +12,9 @@ pub struct Problem {
     pub cause: Cause,
     pub error: String,
     pub fix: String,
+    /// The tuple that was probably meant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meant: Option<String>,
 }
 
 /// Stable, for scripts.
@@ -30,19 +33,25 @@ pub enum Cause {
 
 impl Problem {
     pub(crate) fn new(cause: Cause, error: impl ToString, fix: &str) -> Self {
-        Self { cause, error: error.to_string(), fix: fix.to_owned() }
+        Self { cause, error: error.to_string(), fix: fix.to_owned(), meant: None }
     }
 }
 
 impl From<BadQuery> for Problem {
     fn from(error: BadQuery) -> Self {
         let fix = match error {
-            BadQuery::Node(_) => "correct `node`; /api/status lists the nodes",
-            BadQuery::Tuple { .. } => "correct `tuple`; its key is enough, and _ matches anything",
+            BadQuery::Node(_) => "correct the node's name",
+            BadQuery::Tuple { .. } => {
+                "correct the tuple; its key is enough, and _ matches anything"
+            }
             BadQuery::Time(_) => "correct the time; without a zone it is UTC",
-            _ => "correct the question; its parameters are named like the command's options",
+            _ => "correct the question",
         };
-        Self::new(Cause::Usage, error, fix)
+        let meant = match &error {
+            BadQuery::Mistaken { meant, .. } => meant.clone(),
+            _ => None,
+        };
+        Self { meant, ..Self::new(Cause::Usage, error, fix) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{Method, Request, Uri, header};
+use axum::http::{Method, Request, StatusCode, Uri, header};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
@@ -49,6 +49,8 @@ pub enum RemoteError {
     Unreachable { url: String, reason: String },
     #[error("the gateway says: {}", .0.to_string().replace(char::is_control, " "))]
     Refused(Problem),
+    #[error("{url} replied {status}, and not as a gateway does; {}", if .status.is_server_error() { "a proxy in front of it cannot reach `inquest serve`" } else { "check the URL, and any proxy in front of it" })]
+    Foreign { url: String, status: StatusCode },
     #[error("{0} does not reply like a gateway of this version")]
     Garbled(String),
     #[error("the gateway sent a proof for another question; do not use it")]
@@ -156,6 +158,14 @@ impl Remote {
         checked.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
+    pub(crate) async fn get<T: serde::de::DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<T, RemoteError> {
+        let reply = self.call(Method::GET, path, Vec::new()).await?;
+        serde_json::from_slice(&reply).map_err(|_| self.garbled())
+    }
+
     async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, RemoteError> {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
         if let Some(token) = &self.token {
@@ -169,14 +179,15 @@ impl Remote {
         };
         match tokio::time::timeout(REPLY_WAIT, exchange).await.unwrap_or_else(|e| Err(e.into())) {
             Ok((status, body)) if status.is_success() => Ok(body),
-            Ok((_, body)) => {
-                Err(serde_json::from_slice(&body).map_or(self.garbled(), RemoteError::Refused))
-            }
+            Ok((status, body)) => Err(match serde_json::from_slice(&body) {
+                Ok(problem) => RemoteError::Refused(problem),
+                Err(_) => RemoteError::Foreign { url: self.url.clone(), status },
+            }),
             Err(error) => Err(unreachable(&self.url, &*error)),
         }
     }
 
-    fn garbled(&self) -> RemoteError {
+    pub(crate) fn garbled(&self) -> RemoteError {
         RemoteError::Garbled(self.url.clone())
     }
 }

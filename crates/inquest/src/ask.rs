@@ -10,8 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
 use inquest_gateway::Remote;
 use inquest_net::Dir;
-use inquest_query::screen::Screen;
-use inquest_query::{Asker, Query, Verb};
+use inquest_query::{Asker, Noted, Query, Typed, Verb};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
@@ -68,7 +67,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct About {
     node: String,
-    /// Such as 'route(10.4.0.0/16)'; `_` matches anything
+    /// Such as 'route(10.4.0.0/16)', where `_` matches anything; or just a prefix, address or job
     tuple: String,
     #[command(flatten)]
     options: Options,
@@ -76,7 +75,7 @@ pub struct About {
 
 #[derive(clap::Args)]
 pub struct Window {
-    /// An instant, or a minute if given without seconds [default: now]
+    /// An instant, a minute if given without seconds, or `sealed` for no wait [default: now]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     at: Option<String>,
     /// Five minutes each way
@@ -107,6 +106,12 @@ struct Handling {
     /// Write the answer with its proofs, for `check` and `show`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    #[command(flatten)]
+    via: Via,
+}
+
+#[derive(clap::Args)]
+pub struct Via {
     /// Fetch the proof through `inquest serve` at this URL. It is still checked here
     #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
     gateway: Option<String>,
@@ -115,13 +120,10 @@ struct Handling {
 }
 
 pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
-    let (verb, query, Handling { save, gateway, token }) = command.into_query();
-    match gateway.filter(|url| !url.is_empty()) {
+    let (verb, query, Handling { save, via }) = command.into_query();
+    match via.gateway(dir)? {
         None => ask_nodes(verb, query, save, dir, json).await,
-        Some(url) => {
-            let remote = Remote::new(&url, token.read()?, Cluster::new(dir.rosters()?)?)?;
-            ask_gateway(&remote, verb, query, save, dir, json).await
-        }
+        Some(remote) => ask_gateway(&remote, verb, query, save, dir, json).await,
     }
 }
 
@@ -133,12 +135,7 @@ async fn ask_nodes(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
-    let now = Zoned::now();
-    let mut question = asker.resolve(|cluster| query.question(verb, cluster, &now)).await?;
-    if Query::ends_now(&question, &now) {
-        let present = asker.present(question.subject.about().0).await?;
-        question = query.question_at(verb, &asker.cluster(), &now, present)?;
-    }
+    let typed = Typed::read(&asker, verb, query, &Zoned::now()).await??;
 
     let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
     let bar = ProgressBar::new_spinner().with_style(style);
@@ -147,11 +144,11 @@ async fn ask_nodes(
             bar.set_position(checks as u64);
         }
     };
-    let inquiry = asker.ask_watched(question, progress).await;
+    let inquiry = asker.ask_watched(typed.question.clone(), progress).await;
     bar.finish_and_clear();
     let inquiry = inquiry?;
 
-    report(&inquiry.answer, json)?;
+    report(&inquiry.answer, &typed.review(&asker, &inquiry.answer).await?, json)?;
     if let Some(path) = save {
         write(&path, asker.save(&inquiry.answer, &inquiry.proof()))?;
     }
@@ -169,19 +166,10 @@ async fn ask_gateway(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
-    let (now, known) = (Zoned::now(), remote.cluster());
-    let mut question = match query.question(verb, &known, &now) {
-        Err(error) if error.may_need_newer_roster() && remote.refresh_roster().await.is_ok() => {
-            query.question(verb, &remote.cluster(), &now)?
-        }
-        question => question?,
-    };
-    if Query::ends_now(&question, &now) {
-        let present = remote.present(question.subject.about().0).await?;
-        question = query.question_at(verb, &remote.cluster(), &now, present)?;
-    }
-    let (answer, proof) = remote.ask(&question).await?;
-    report(&answer, json)?;
+    let known = remote.cluster();
+    let typed = Typed::read(remote, verb, query, &Zoned::now()).await??;
+    let (answer, proof) = remote.ask(&typed.question).await?;
+    report(&answer, &typed.review(remote, &answer).await?, json)?;
     let rosters = remote.cluster().rosters().clone();
     if rosters.supersedes(known.rosters()) {
         let _best_effort = dir.keep_rosters(&rosters);
@@ -196,12 +184,23 @@ fn write(path: &Path, text: String) -> anyhow::Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
-pub fn report(answer: &Answer, json: bool) -> anyhow::Result<()> {
+pub fn report(answer: &Answer, notes: &[String], json: bool) -> anyhow::Result<()> {
+    let noted = Noted { answer, notes };
     if json {
-        return exit::print_json(answer);
+        return exit::print_json(&noted);
     }
-    exit::print(&Screen::new(answer, TimeZone::system()).verdict());
+    exit::print(&noted.text(TimeZone::system()));
     Ok(())
+}
+
+impl Via {
+    /// None if the nodes are to be asked directly.
+    pub fn gateway(&self, dir: &Dir) -> anyhow::Result<Option<Remote>> {
+        let Some(url) = self.gateway.as_ref().filter(|url| !url.is_empty()) else {
+            return Ok(None);
+        };
+        Ok(Some(Remote::new(url, self.token.read()?, Cluster::new(dir.rosters()?)?)?))
+    }
 }
 
 impl Command {

@@ -8,7 +8,8 @@ use inquest_check::answer::Accusation;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
-use inquest_query::{Asker, Audit, Query};
+use inquest_query::{Asker, Audit, Query, resolve};
+use inquest_rules::find_node;
 use jiff::Zoned;
 use serde_json::json;
 
@@ -30,15 +31,17 @@ pub struct Args {
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
-    let query = Query::from(args.window);
+    let mut query = Query::from(args.window);
+    query.pin_sealed(&asker).await?;
     let mut scope = query.scope(&asker.cluster(), &Zoned::now())?;
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
         scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
     }
-    let node = asker.resolve(|cluster| Ok(cluster.roster().find(args.node.trim())?)).await?;
+    let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
     let Audit { from, to, blocks, records, faults, missing } = asker.audit(node, scope).await?;
 
-    let (cluster, name) = (asker.cluster(), &args.node);
+    let cluster = asker.cluster();
+    let name = &cluster.roster().name(node);
     let (faults, evidence): (Vec<_>, Vec<_>) = faults.into_iter().unzip();
     let faults: Vec<_> = faults.iter().map(|f| Accusation::of(f, cluster.roster())).collect();
     if json {

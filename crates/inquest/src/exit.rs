@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use inquest_check::{Answer, Refused};
 use inquest_gateway::{Cause, RemoteError};
 use inquest_net::{CallError, Refusal};
+use inquest_query::screen::printable;
 use inquest_query::{AskError, BadQuery};
 use inquest_roster::UnknownNode;
 
@@ -39,6 +40,21 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
         _ if error.is::<BadQuery>() || error.is::<UnknownNode>() => USAGE,
         _ => ERROR,
     }
+}
+
+/// Ends the process with help, or with what was wrong with the arguments.
+pub fn with_usage(error: &clap::Error) -> ! {
+    let is_plain = |arg: std::ffi::OsString| arg == *printable(&arg.to_string_lossy());
+    if !error.use_stderr() || std::env::args_os().all(is_plain) {
+        error.exit();
+    }
+    complain(&error.to_string());
+    std::process::exit(USAGE.into())
+}
+
+/// An error can quote a file or an argument, which must not steer the terminal.
+pub fn complain(text: &str) {
+    text.lines().for_each(|line| eprintln!("{}", printable(line)));
 }
 
 /// A reader that has gone, as `head` does, is no reason to fail.

@@ -72,9 +72,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { dir, json, command } = Cli::parse();
+    let Cli { dir, json, command } =
+        Cli::try_parse().unwrap_or_else(|error| exit::with_usage(&error));
     run(command, &Dir::new(dir), json).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        exit::complain(&format!("error: {error:#}"));
         let code = exit::of_error(&error);
         if json {
             let report = serde_json::json!({ "error": format!("{error:#}"), "exit": code });

@@ -15,6 +15,7 @@ use crate::exit;
 
 /// How many names a line lists.
 const LISTED: usize = 12;
+const TOO_FEW: &str = "too few notaries replied";
 
 #[derive(clap::Args)]
 pub struct Faults {
@@ -56,9 +57,10 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
         eprintln!("saved {}", path.display());
     }
     if json {
-        let report =
-            serde_json::json!({ "faults": fleet.faults, "former_faults": fleet.former_faults });
+        let report = serde_json::json!({ "faults": fleet.faults, "former_faults": fleet.former_faults, "faults_complete": fleet.faults_complete });
         exit::print_json(&report)?;
+    } else if !fleet.faults_complete {
+        exit::print(&format!("other faults may be proven: {TOO_FEW}\n"));
     } else if fleet.faults.is_empty() {
         exit::print("no node has a proven fault\n");
     }
@@ -73,7 +75,11 @@ fn summary(fleet: &Fleet) -> String {
     };
     let at_fault = |kind| {
         let faults = fleet.faults.iter().filter(|fault| fault.kind == kind);
-        names(&faults.map(|fault| fault.node.clone()).collect::<Vec<_>>())
+        match (faults.map(|fault| fault.node.clone()).collect::<Vec<_>>(), fleet.faults_complete) {
+            (nodes, true) => names(&nodes),
+            (nodes, false) if nodes.is_empty() => format!("unknown: {TOO_FEW}"),
+            (nodes, false) => format!("{}, and perhaps more: {TOO_FEW}", names(&nodes)),
+        }
     };
     let Fleet { roster_version, events, .. } = fleet;
     let skewed = fleet.nodes.iter().filter(|node| fleet.skewed.contains(&node.name));

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use inquest_check::Cluster;
 use inquest_net::{Change, Dir};
-use inquest_query::{Asker, BadQuery};
-use inquest_rules::Kind;
+use inquest_query::{Asker, BadQuery, resolve};
+use inquest_rules::{Kind, find_node};
 
 use crate::exit;
 
@@ -38,9 +38,9 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
             Ok(Change { tuple, present })
         };
         let changes: Result<Vec<_>, BadQuery> = args.tuples.iter().map(change).collect();
-        Ok((roster.find(args.node.trim())?, changes?))
+        Ok((find_node(roster, &args.node)?, changes?))
     };
-    let (node, changes) = asker.resolve(parse).await?;
+    let (node, changes) = resolve(&asker, parse).await?;
     asker.locate(node).await;
     let time = asker.write(node, changes, args.why).await?.time;
     if json {

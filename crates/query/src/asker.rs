@@ -15,10 +15,10 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::cache;
 use crate::fetch::Fetcher;
 use crate::lane::Lane;
 use crate::seals::Seals;
-use crate::{BadQuery, cache};
 
 /// How long a question about the recent past waits for its seal.
 pub(crate) const SEAL_WAIT: Duration = Duration::from_secs(12);
@@ -110,19 +110,6 @@ impl Asker {
     /// The newest seal to be had. Getting it also brings [`Asker::cluster`] up to date.
     pub async fn seal(&self) -> Result<Certified, AskError> {
         self.0.seals.latest(self.client()).await.ok_or(AskError::NoSeal)
-    }
-
-    /// Reads what an operator typed, which may name something in a roster version yet to be learned.
-    pub async fn resolve<T>(
-        &self,
-        read: impl Fn(&Cluster) -> Result<T, BadQuery>,
-    ) -> Result<T, BadQuery> {
-        match read(&self.cluster()) {
-            Err(error) if error.may_need_newer_roster() && self.seal().await.is_ok() => {
-                read(&self.cluster())
-            }
-            read => read,
-        }
     }
 
     /// A seal whose horizon covers `time`, if one comes soon, and otherwise the newest.

@@ -41,6 +41,8 @@ pub struct Fleet {
     pub late: Vec<String>,
     /// The nodes whose clocks are a second or more from the asker's.
     pub skewed: Vec<String>,
+    /// Whether enough notaries replied for one to be correct. If not, more faults may be proven.
+    pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
     pub faults: Vec<Accusation>,
     /// The evidence for each of `faults`.
@@ -77,7 +79,7 @@ pub struct NodeStatus {
 
 impl Asker {
     pub async fn status(&self) -> Result<Fleet, AskError> {
-        let (seal, offered, skews) =
+        let (seal, (offered, faults_complete), skews) =
             tokio::join!(self.seal(), self.offered_evidence(), self.clock_skews());
         let (seal, cluster) = (seal?, self.cluster());
         let roster = cluster.roster();
@@ -119,6 +121,7 @@ impl Asker {
                 .collect(),
             late: late.map(|row| roster.name(row.head.signer)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
+            faults_complete,
             faults,
             evidence,
             former_faults,
@@ -127,7 +130,7 @@ impl Asker {
         })
     }
 
-    async fn offered_evidence(&self) -> Vec<Evidence> {
+    async fn offered_evidence(&self) -> (Vec<Evidence>, bool) {
         let cluster = self.cluster();
         let notaries = cluster.rosters().duties().notaries();
         let asked: Vec<_> = notaries.choose_multiple(&mut rand::rng(), ASKED).copied().collect();
@@ -140,7 +143,7 @@ impl Asker {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        offered
+        (offered, replies * 3 > asked.len())
     }
 
     async fn evidence_at(&self, notary: NodeId) -> Option<Vec<Evidence>> {

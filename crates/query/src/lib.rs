@@ -17,10 +17,15 @@ mod query;
 pub mod screen;
 mod seals;
 mod skew;
+mod source;
+mod spelling;
+mod typed;
 mod when;
 
 pub use asker::{AskError, Asker, Inquiry};
 pub use audit::Audit;
 pub use fleet::{Fleet, HorizonState, NodeStatus};
 pub use query::{BadQuery, Query, Verb};
+pub use source::{Source, resolve};
+pub use typed::{Noted, Typed};
 pub use when::{BadTime, When, parse_span_ms};

@@ -7,39 +7,18 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use inquest_check::{Certified, Cluster, Question, Refused, Subject};
+use inquest_check::{Certified, Refused};
 use inquest_net::{Request, Response};
 use inquest_roster::{NodeId, Time};
-use jiff::Zoned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::asker::SEAL_WAIT;
 use crate::seals::MAX_LOG_LEAD_MS;
-use crate::{AskError, Asker, BadQuery, Query, Verb};
+use crate::{AskError, Asker};
 
 /// How long a node has to say its time. The horizon takes longer than this to reach the present.
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);
-
-impl Query {
-    /// Whether `question`, which this query gave at `now`, runs up to the present.
-    pub fn ends_now(question: &Question, now: &Zoned) -> bool {
-        !matches!(question.subject, Subject::Event { .. })
-            && question.scope.to == Time::from(now.timestamp())
-    }
-
-    /// The question for a cluster whose time is `present`, if that is later than `now`.
-    pub fn question_at(
-        &self,
-        verb: Verb,
-        cluster: &Cluster,
-        now: &Zoned,
-        present: Time,
-    ) -> Result<Question, BadQuery> {
-        let ahead_ms = present.ms_since(Time::from(now.timestamp()));
-        self.question(verb, cluster, &now.saturating_add(Duration::from_millis(ahead_ms)))
-    }
-}
 
 impl Asker {
     /// A time at or after every write that `node` has confirmed or, with no node, that any node

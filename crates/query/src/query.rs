@@ -2,11 +2,11 @@
 
 use inquest_check::{ChangeKind, Cluster, Question, Scope, Subject};
 use inquest_roster::{NodeId, Time, UnknownNode};
-use inquest_rules::{ParseError, Pattern};
+use inquest_rules::{ParseError, Pattern, find_node, unpasted};
 use jiff::Zoned;
 use serde::{Deserialize, Serialize};
 
-use crate::{BadTime, When, parse_span_ms};
+use crate::{BadTime, Source, When, parse_span_ms};
 
 const AROUND_MS: u64 = 5 * 60_000;
 /// How far back `history` goes when no time is given.
@@ -48,6 +48,9 @@ pub enum BadQuery {
     Time(#[from] BadTime),
     #[error("{0}")]
     Usage(&'static str),
+    /// The words are well formed, but what the logs hold shows that they cannot be what was meant.
+    #[error("{reason}{}", .meant.as_ref().map(|m| format!("; did you mean `{m}`?")).unwrap_or_default())]
+    Mistaken { reason: String, meant: Option<String> },
 }
 
 impl BadQuery {
@@ -66,7 +69,7 @@ impl Query {
         let pattern = || self.pattern(cluster)?.ok_or(BadQuery::Usage("give a tuple"));
         let node = || self.node(cluster);
         let subject = match (verb, &self.event) {
-            (Verb::Why, Some(event)) => event_subject(event, cluster)?,
+            (Verb::Why, Some(event)) => self.event_subject(event, cluster)?,
             (Verb::Why, None) => {
                 Subject::Why { node: node()?, pattern: pattern()?, change: self.change }
             }
@@ -90,27 +93,27 @@ impl Query {
         Ok(Question { subject, scope })
     }
 
-    /// The window. A minute or an `around` that has not ended yet ends now.
+    /// The window. A minute, a day or an `around` that has not ended yet ends now.
     pub fn scope(&self, cluster: &Cluster, now: &Zoned) -> Result<Scope, BadQuery> {
         let when = |text: &Option<String>| text.as_ref().map(|t| When::parse(t, now)).transpose();
         let now = Time::from(now.timestamp());
-        let until = |when: When, last: Time| last.min(now.max(when.first));
+        let until = |when: &When, last: Time| last.min(now.max(when.first));
         let (from, to) =
             match (when(&self.at)?, when(&self.around)?, when(&self.from)?, when(&self.to)?) {
                 (None, None, None, None) => (now, now),
-                (Some(at), None, None, None) => (at.first, until(at, at.last)),
+                (Some(at), None, None, None) => (at.first, until(&at, at.last)),
                 (None, Some(at), None, None) => {
-                    (at.first.minus_ms(AROUND_MS), until(at, at.first.plus_ms(AROUND_MS)))
+                    (at.first.minus_ms(AROUND_MS), until(&at, at.first.plus_ms(AROUND_MS)))
                 }
                 (None, None, Some(from), None) => (from.first, now.max(from.first)),
-                (None, None, Some(from), Some(to)) => (from.first, until(to, to.last)),
-                (None, None, None, Some(to)) => (until(to, to.last), until(to, to.last)),
+                (None, None, Some(from), Some(to)) => (from.first, until(&to, to.last)),
+                (None, None, None, Some(to)) => (until(&to, to.last), until(&to, to.last)),
                 _ => {
                     return Err(BadQuery::Usage("give one of --at, --around, or --from with --to"));
                 }
             };
         if from > to {
-            return Err(BadQuery::Usage("the window ends before it starts; swap --from and --to"));
+            return Err(BadQuery::Usage("the window ends before it starts; swap its ends"));
         }
         let lookback_ms = match &self.lookback {
             None => cluster.roster().timing.lookback_ms,
@@ -120,28 +123,59 @@ impl Query {
         Ok(Scope { from, to, lookback_ms })
     }
 
-    fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {
+    /// Puts the newest sealed instant wherever the window says `sealed`.
+    pub async fn pin_sealed<S: Source>(&mut self, source: &S) -> Result<(), S::Error> {
+        let times = [&mut self.at, &mut self.around, &mut self.from, &mut self.to];
+        let mut horizon = None;
+        for time in times {
+            if time.as_ref().is_some_and(|time| time.trim().eq_ignore_ascii_case("sealed")) {
+                if horizon.is_none() {
+                    horizon = Some(source.horizon().await?.to_string());
+                }
+                time.clone_from(&horizon);
+            }
+        }
+        Ok(())
+    }
+
+    /// What was assumed in reading the window, for whoever reads the answer.
+    pub fn notes(&self, now: &Zoned) -> Vec<String> {
+        let times = [&self.at, &self.around, &self.from, &self.to].into_iter().flatten();
+        times.filter_map(|time| When::parse(time, now).ok()?.note).collect()
+    }
+
+    pub(crate) fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {
         let name = self.node.as_ref().ok_or(BadQuery::Usage("give a node and a tuple"))?;
         if name.contains('(') {
             return Err(BadQuery::Usage("the node comes first, and then the tuple"));
         }
-        Ok(cluster.roster().find(name.trim())?)
+        Ok(find_node(cluster.roster(), name)?)
     }
 
-    fn pattern(&self, cluster: &Cluster) -> Result<Option<Pattern>, BadQuery> {
+    pub(crate) fn pattern(&self, cluster: &Cluster) -> Result<Option<Pattern>, BadQuery> {
+        let program = cluster.latest_program();
         let parse = |text: &String| {
-            let pattern = cluster.latest_program().parse_pattern(text, cluster.roster());
-            pattern.map_err(|error| BadQuery::Tuple { text: text.clone(), error })
+            let text = program.tuple_for_bare(text).unwrap_or_else(|| text.clone());
+            let pattern = program.parse_pattern(&text, cluster.roster());
+            pattern.map_err(|error| BadQuery::Tuple { text, error })
         };
         self.tuple.as_ref().map(parse).transpose()
     }
-}
 
-fn event_subject(event: &str, cluster: &Cluster) -> Result<Subject, BadQuery> {
-    let parts = event.trim().rsplit_once('@').and_then(|(name, at)| Some((name, at.parse().ok()?)));
-    let (name, position) =
-        parts.ok_or(BadQuery::Usage("an event id looks like r-3@1207; `history` lists them"))?;
-    Ok(Subject::Event { node: cluster.roster().find(name)?, position })
+    /// A node or tuple beside the id must be the event's. Only the answer shows the tuple.
+    fn event_subject(&self, event: &str, cluster: &Cluster) -> Result<Subject, BadQuery> {
+        let event = unpasted(event);
+        let parts = event.rsplit_once('@').and_then(|(name, at)| Some((name, at.parse().ok()?)));
+        let (name, position) = parts.ok_or(BadQuery::Usage("an event id looks like r-3@1207"))?;
+        let node = find_node(cluster.roster(), name)?;
+        if self.node.is_some() && self.node(cluster)? != node {
+            let asked = cluster.roster().name(self.node(cluster)?);
+            let reason = format!("{event} is an event at {name}, not at {asked}");
+            return Err(BadQuery::Mistaken { reason, meant: None });
+        }
+        self.pattern(cluster)?;
+        Ok(Subject::Event { node, position })
+    }
 }
 
 fn hint(error: &ParseError) -> String {

@@ -1,40 +1,52 @@
-//! Times as people type them.
+//! Times as people type and paste them.
+
+mod stamp;
+mod zone;
 
 use inquest_roster::Time;
-use jiff::civil;
-use jiff::{Span, SpanRelativeTo, Timestamp, ToSpan, Zoned};
+use jiff::{Span, SpanRelativeTo, Zoned};
 
-const MINUTE_MS: u64 = 60_000;
+use self::stamp::Stamp;
 
-/// An instant, or a whole minute if no seconds were given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// An instant, or a whole minute or day if no more was given.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct When {
     pub first: Time,
     pub last: Time,
+    /// What was assumed in reading it, if that could surprise.
+    pub note: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "`{0}` is not a time; write 03:12, 03:12:07, 2027-01-04 03:12, 2027-01-04T03:12:07Z, \
-     Unix seconds, -5m or `5m ago`"
-)]
-pub struct BadTime(pub String);
+#[error("`{text}` {reason}")]
+pub struct BadTime {
+    text: String,
+    reason: Reason,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+enum Reason {
+    #[error(
+        "is not a time; write 03:12, 03:12:07, 2027-01-04 03:12, -5m or `sealed`, or paste a \
+         log's timestamp"
+    )]
+    Unreadable,
+    #[error("is ambiguous: {0}")]
+    Ambiguous(String),
+    #[error("is not a time: {0}")]
+    Impossible(String),
+}
 
 impl When {
     /// `now` also gives the zone of a time that names none.
     pub fn parse(text: &str, now: &Zoned) -> Result<Self, BadTime> {
-        let typed = text.trim();
-        let (typed, zone) = match typed.strip_suffix("UTC") {
-            Some(rest) => (rest.trim_end(), jiff::tz::TimeZone::UTC),
-            None => (typed, now.time_zone().clone()),
-        };
-        let now = now.with_time_zone(zone);
-        let first = relative(typed, &now).or_else(|| unix(typed)).or_else(|| calendar(typed, &now));
-        let first = first.ok_or_else(|| BadTime(text.to_owned()))?;
-        // In `03:12+01:00` the second colon belongs to the offset.
-        let clock = typed.rsplit(['T', 't', ' ']).find(|part| part.contains(':')).unwrap_or("");
-        let is_minute = clock.split(['+', '-']).next().is_some_and(|c| c.matches(':').count() == 1);
-        Ok(Self { first, last: if is_minute { first.plus_ms(MINUTE_MS - 1) } else { first } })
+        let typed = inquest_rules::unpasted(text);
+        match relative(&typed, now).or_else(|| unix(&typed)) {
+            Some(time) => Ok(Self { first: time, last: time, note: None }),
+            None => Stamp::read(&typed)
+                .and_then(|stamp| stamp.when(now))
+                .map_err(|reason| BadTime { text: text.to_owned(), reason }),
+        }
     }
 }
 
@@ -46,73 +58,144 @@ pub fn parse_span_ms(text: &str) -> Option<u64> {
 }
 
 fn relative(typed: &str, now: &Zoned) -> Option<Time> {
-    let now = Time::from(now.timestamp());
+    let (typed, now) = (typed.to_lowercase(), Time::from(now.timestamp()));
     if typed == "now" {
         return Some(now);
     }
-    let ago = typed.strip_prefix('-').or_else(|| typed.strip_suffix("ago"))?;
-    Some(now.minus_ms(parse_span_ms(ago)?))
+    let ago = typed.strip_prefix("now-").or_else(|| typed.strip_prefix('-'));
+    Some(now.minus_ms(parse_span_ms(ago.or_else(|| typed.strip_suffix("ago"))?)?))
 }
 
-/// Small numbers and milliseconds are refused: `0312` is more likely a mistyped minute.
+/// Seconds, milliseconds, microseconds or nanoseconds: only one of them gives a year from 2001 to
+/// 2286. Other numbers are refused, since `0312` is more likely a mistyped minute.
 fn unix(typed: &str) -> Option<Time> {
-    let seconds = typed.parse::<f64>().ok().filter(|s| (1e8..1e11).contains(s))?;
-    Some(Time(((seconds * 1e6).round() / 1e3) as u64))
-}
-
-fn calendar(typed: &str, now: &Zoned) -> Option<Time> {
-    if !typed.contains(':') {
-        return None;
-    }
-    if let Ok(timestamp) = typed.parse::<Timestamp>() {
-        return Some(timestamp.into());
-    }
-    let local = |at: civil::DateTime| at.to_zoned(now.time_zone().clone()).ok();
-    if let Ok(at) = typed.parse::<civil::DateTime>() {
-        return Some(local(at)?.timestamp().into());
-    }
-    let padded = if typed.find(':') == Some(1) { format!("0{typed}") } else { typed.to_owned() };
-    let clock = padded.parse::<civil::Time>().ok().filter(|_| !typed.contains(['+', '-']))?;
-    let today = local(now.date().to_datetime(clock))?;
-    let latest = if today <= *now { today } else { today.checked_sub(1.day()).ok()? };
-    Some(latest.timestamp().into())
+    let typed = typed.trim_start_matches('@');
+    let (whole, fraction) = typed.split_once('.').unwrap_or((typed, ""));
+    let digits = format!("{whole}{fraction}000");
+    let fits =
+        matches!(whole.len(), 10 | 13 | 16 | 19) && digits.bytes().all(|b| b.is_ascii_digit());
+    fits.then(|| digits[..13].parse().ok().map(Time))?
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn window(text: &str) -> Result<(String, u64), BadTime> {
-        let now: Zoned = "2027-01-04T12:00:30+01:00[+01:00]".parse().unwrap();
-        When::parse(text, &now).map(|when| (when.first.to_string(), when.last.ms_since(when.first)))
+    const WINTER: &str = "2027-01-04T12:00:30+01:00[Europe/Berlin]";
+
+    fn read(text: &str, now: &str) -> Result<When, String> {
+        When::parse(text, &now.parse().unwrap()).map_err(|error| error.to_string())
     }
 
     #[test]
-    fn reads_every_documented_form() {
+    fn reads_what_people_type() {
         for (text, first, length_ms) in [
             ("03:12", "2027-01-04T02:12:00.000Z", 59_999),
             ("3:12", "2027-01-04T02:12:00.000Z", 59_999),
             ("12:00", "2027-01-04T11:00:00.000Z", 59_999),
-            ("12:01", "2027-01-03T11:01:00.000Z", 59_999),
+            ("12:00:32", "2027-01-04T11:00:32.000Z", 0),
+            ("11:12pm", "2027-01-03T22:12:00.000Z", 59_999),
+            ("12:05 AM", "2027-01-03T23:05:00.000Z", 59_999),
+            ("yesterday 03:12", "2027-01-03T02:12:00.000Z", 59_999),
+            ("03:12Z", "2027-01-04T03:12:00.000Z", 59_999),
             ("03:12:07.412 UTC", "2027-01-04T03:12:07.412Z", 0),
             (" 2027-01-04 03:12 ", "2027-01-04T02:12:00.000Z", 59_999),
-            ("2027-01-04T03:12:07Z", "2027-01-04T03:12:07.000Z", 0),
             ("2027-01-04T03:12+02:00", "2027-01-04T01:12:00.000Z", 59_999),
             ("2027-01-04 03:12:07.123456-05:00", "2027-01-04T08:12:07.123Z", 0),
-            ("1799032327.412", "2027-01-04T03:12:07.412Z", 0),
+            ("2027-01-04 03:12[Asia/Tokyo]", "2027-01-03T18:12:00.000Z", 59_999),
+            ("03:12 Asia/Tokyo", "2027-01-03T18:12:00.000Z", 59_999),
+            ("2027-01-03", "2027-01-02T23:00:00.000Z", 86_399_999),
+            ("2026-10-25", "2026-10-24T22:00:00.000Z", 89_999_999),
+            ("Dec 31 23:59", "2026-12-31T22:59:00.000Z", 59_999),
             ("-5m", "2027-01-04T10:55:30.000Z", 0),
+            ("\u{2212}5m", "2027-01-04T10:55:30.000Z", 0),
+            ("now-5m", "2027-01-04T10:55:30.000Z", 0),
             ("5m ago", "2027-01-04T10:55:30.000Z", 0),
             ("2 days ago", "2027-01-02T11:00:30.000Z", 0),
             ("now", "2027-01-04T11:00:30.000Z", 0),
         ] {
-            assert_eq!(window(text), Ok((first.to_owned(), length_ms)), "{text}");
+            let when = read(text, WINTER).unwrap();
+            let read = (when.first.to_string(), when.last.ms_since(when.first));
+            assert_eq!(read, (first.to_owned(), length_ms), "{text}");
         }
     }
 
     #[test]
-    fn refuses_what_is_ambiguous() {
-        for text in ["", "0312", "25:00", "5m", "01/02/2027 03:12", "1799032327412", "yesterday"] {
-            assert_eq!(window(text), Err(BadTime(text.to_owned())));
+    fn reads_one_instant_from_every_kind_of_log() {
+        for text in [
+            "2027-01-04T03:12:07Z",
+            "2027-01-04 04:12:07.000 CET",
+            "2027-01-04 00:12:07.000 -03",
+            "2027-01-04 12:12:07 JST",
+            "2027-01-03 22:12:07 EST",
+            "2027-01-04T12:12:07+09:00[Asia/Tokyo]",
+            "2027-01-04T03:12:07Z[Asia/Tokyo]",
+            "Jan  4 04:12:07",
+            "Jan 04 04:12:07",
+            "2027/01/04 04:12:07",
+            "*Jan  4 04:12:07.000:",
+            ".Jan  4 2027 03:12:07.000 UTC:",
+            "03:12:07.000 UTC Mon Jan 4 2027",
+            "Mon 2027-01-04 04:12:07 CET",
+            "2027-01-04T03:12:07+0000",
+            "Mon Jan  4 03:12:07 UTC 2027",
+            "Mon 04 Jan 2027 04:12:07 AM CET",
+            "Mon, 04 Jan 2027 03:12:07 +0000",
+            "2027-01-04 03:12:07 +0000 UTC",
+            "2027-01-04 05:12:07 UTC+2",
+            "[04/Jan/2027:03:12:07 +0000]",
+            "2027-01-04 04:12:07,000",
+            "January 4, 2027 at 4:12:07\u{202f}AM",
+            "\u{201c}2027\u{2011}01\u{2011}04 04:12:07\u{201d}",
+            "1799032327",
+            "@1799032327.000",
+            "1799032327000",
+            "1799032327000000000",
+        ] {
+            let when = read(text, WINTER).unwrap();
+            assert_eq!([when.first, when.last], [Time(1_799_032_327_000); 2], "{text}");
         }
+    }
+
+    #[test]
+    fn refuses_what_it_would_have_to_guess() {
+        for (text, reason) in [
+            ("", "not a time"),
+            ("0312", "not a time"),
+            ("25:00", "not a time"),
+            ("5m", "not a time"),
+            ("03:12 r-7", "not a time"),
+            ("01/02/2027 03:12", "year first"),
+            ("03:12 IST", "+05:30"),
+            ("03:12 XYZ", "no zone"),
+            ("12:02", "2027-01-03 12:02"),
+            ("Tue Jan 4 03:12:07 2027", "Monday"),
+            ("2027-01-04T03:12+02:00[Asia/Tokyo]", "disagree"),
+            ("2026-10-25 02:30", "+02:00 or +01:00"),
+            ("2026-03-29 02:30", "skipped"),
+        ] {
+            let error = read(text, WINTER).unwrap_err();
+            assert!(error.contains(reason), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_time_of_day_follows_the_clocks_when_they_change() {
+        let first = |text, now| read(text, now).map(|when| when.first.to_string());
+        let autumn = "2026-10-25T02:40+01:00[Europe/Berlin]";
+        assert!(first("02:30", autumn).unwrap_err().contains("twice"));
+        assert_eq!(first("02:30 CEST", autumn).unwrap(), "2026-10-25T00:30:00.000Z");
+        assert_eq!(first("02:30 CET", autumn).unwrap(), "2026-10-25T01:30:00.000Z");
+        // The second pass is still far off.
+        let first_pass = "2026-10-25T02:40+02:00[Europe/Berlin]";
+        assert_eq!(first("02:30", first_pass).unwrap(), "2026-10-25T00:30:00.000Z");
+        let spring = "2026-03-08T01:10-04:00[America/Havana]";
+        assert!(first("00:45", spring).unwrap_err().contains("skipped"));
+    }
+
+    #[test]
+    fn yesterday_is_never_assumed_silently() {
+        assert!(read("23:00", WINTER).unwrap().note.unwrap().contains("2027-01-03"));
+        assert_eq!(read("11:00", WINTER).unwrap().note, None);
     }
 }

@@ -34,6 +34,7 @@ pub use pattern::Pattern;
 pub use program::{Invalid, Program};
 pub use syntax::ParseError;
 pub use table::{Column, Kind, Table};
+pub use text::{find_node, unpasted};
 pub use tuple::{MAX_KEY_BYTES, MAX_TUPLE_BYTES, TableId, Tuple};
 pub use value::{Type, Value};
 

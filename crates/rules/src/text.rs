@@ -2,12 +2,13 @@
 //!
 //! A message that a node sent shows its peer as `to r-3`.
 
-use std::net::IpAddr;
+mod pasted;
 
 use inquest_roster::{NodeId, Roster};
 use ipnet::IpNet;
 
-use crate::syntax::{Mistake, Word, unquote};
+pub use self::pasted::{find_node, unpasted};
+use crate::syntax::{Mistake, Word};
 use crate::{Invalid, Kind, ParseError, Pattern, Program, Table, Tuple, Type, Value};
 
 const SENT_TO: &str = "to ";
@@ -30,6 +31,27 @@ impl Program {
     pub fn parse_pattern(&self, text: &str, roster: &Roster) -> Result<Pattern, ParseError> {
         let read = || Typed::read(self, text, roster)?.pattern(self);
         read().map_err(|mistake| mistake.located(text))
+    }
+
+    /// The tuple that a bare prefix, address or name stands for: `route(10.4.9.9)` or `done(etl)`.
+    /// Its table is the first derived one whose whole key is such a value. None if the text is a
+    /// tuple or a table already.
+    pub fn tuple_for_bare(&self, text: &str) -> Option<String> {
+        let text = trimmed(text, 0).text;
+        let bare = unpasted(text);
+        if bare.is_empty() || bare.contains('(') || self.table_spelled(&bare).is_some() {
+            return None;
+        }
+        let ty = if pasted::looks_like_prefix(&bare) { Type::Prefix } else { Type::Text };
+        let is_keyed_so = |table: &&Table| {
+            table.kind == Kind::Derived && table.key_columns == 1 && table.columns[0].ty == ty
+        };
+        Some(format!("{}({text})", self.tables.iter().find(is_keyed_so)?.name))
+    }
+
+    fn table_spelled(&self, name: &str) -> Option<&Table> {
+        let in_any_case = || self.tables.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+        self.table_named(name).or_else(in_any_case)
     }
 
     /// Text that reads back as the same tuple or key. An invalid tuple is shown as its bytes.
@@ -127,11 +149,16 @@ struct Typed<'a> {
 impl<'a> Typed<'a> {
     fn read(program: &'a Program, text: &'a str, roster: &Roster) -> Result<Self, Mistake> {
         let whole = trimmed(text, 0);
+        let unwrapped = whole.text.trim_start_matches(pasted::QUOTES);
+        let offset = whole.offset + whole.text.len() - unwrapped.len();
+        let is_wrapping = |c| pasted::QUOTES.contains(&c) || ".,;".contains(c);
+        let whole = trimmed(unwrapped.trim_end_matches(is_wrapping), offset);
         let (name, rest) = whole.text.split_at(whole.text.find('(').unwrap_or(whole.text.len()));
         let mut arguments =
             split(Word { text: rest, offset: whole.offset + name.len() }, '(', ')')?;
         let name = trimmed(name, whole.offset);
-        let table = Table::named(&program.tables, name)?;
+        let table = program.table_spelled(name.text);
+        let table = table.map_or_else(|| Table::named(&program.tables, name), Ok)?;
         arguments.pop_if(|last| matches!(last.text, "..." | "…"));
         if arguments.len() > table.columns.len() {
             return Err(table.wrong_count(name, arguments.len()));
@@ -144,10 +171,11 @@ impl<'a> Typed<'a> {
         }
         let (mut values, mut address) = (Vec::new(), None);
         for (index, (&word, column)) in arguments.iter().zip(&table.columns).enumerate() {
-            if column.ty == Type::Prefix && word.text.parse::<IpAddr>().is_ok() {
+            if column.ty == Type::Prefix && pasted::address(&unpasted(word.text)).is_some() {
                 address = address.or(Some(index));
             }
-            values.push((word.text != "_").then(|| value(word, column.ty, roster)).transpose()?);
+            let is_given = !matches!(word.text, "_" | "*");
+            values.push(is_given.then(|| value(word, column.ty, roster)).transpose()?);
         }
         Ok(Self { name, table, is_outgoing, arguments, values, address })
     }
@@ -189,7 +217,7 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
     if word.text.is_empty() {
         return Err(word.mistake("a column is empty").hint("`_` matches anything"));
     }
-    let text = match unquote(word.text).filter(|_| word.text.starts_with(['"', '\''])) {
+    let text = match pasted::unquote(word.text) {
         Some((content, len)) if len == word.text.len() => content,
         _ => word.text.to_owned(),
     };
@@ -198,12 +226,12 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
         Type::Int => text.parse().map(Value::Int).map_err(|_| not_a("a whole number from 0 up")),
         Type::Text => Ok(Value::Text(text)),
         Type::Node => node(Word { text: &text, ..word }, roster).map(Value::Node),
-        Type::Prefix => match text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)) {
-            Ok(net) if net == net.trunc() => Ok(Value::Prefix(net)),
-            Ok(net) => {
+        Type::Prefix => match pasted::prefix(&unpasted(&text)) {
+            Some(net) if net == net.trunc() => Ok(Value::Prefix(net)),
+            Some(net) => {
                 Err(not_a("a network's own prefix").hint(format!("did you mean {}?", net.trunc())))
             }
-            Err(_) => Err(not_a("a prefix").hint("write it as 10.4.0.0/16 or 2001:db8::/32")),
+            None => Err(not_a("a prefix").hint("write it as 10.4.0.0/16 or 2001:db8::/32")),
         },
         Type::Path => {
             let nodes = split(word, '[', ']')?.into_iter().map(|word| node(word, roster));
@@ -215,7 +243,7 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
 /// `#12` is how a node that the roster lacks is shown.
 fn node(word: Word, roster: &Roster) -> Result<NodeId, Mistake> {
     let numbered = word.text.strip_prefix('#').and_then(|number| number.parse().ok()).map(NodeId);
-    numbered.map_or_else(|| roster.find(word.text), Ok).map_err(|unknown| {
+    numbered.map_or_else(|| find_node(roster, word.text), Ok).map_err(|unknown| {
         let mistake =
             word.mistake(format!("the roster has no node `{}`", word.text.escape_debug()));
         mistake.hint(format!("the nearest name is `{}`", unknown.nearest))
@@ -237,7 +265,7 @@ fn split(list: Word<'_>, open: char, close: char) -> Result<Vec<Word<'_>>, Mista
     }
     loop {
         let unbroken = match rest.text.chars().next() {
-            Some('"' | '\'') => unquote(rest.text).map(|(_, len)| len),
+            Some(c) if pasted::opens_text(c) => pasted::unquote(rest.text).map(|(_, len)| len),
             Some('[') => rest.text.find(']'),
             _ => Some(0),
         };
@@ -252,7 +280,11 @@ fn split(list: Word<'_>, open: char, close: char) -> Result<Vec<Word<'_>>, Mista
 }
 
 fn trimmed(text: &str, offset: usize) -> Word<'_> {
-    Word { text: text.trim(), offset: offset + text.len() - text.trim_start().len() }
+    let start = text.trim_start_matches(pasted::is_blank);
+    Word {
+        text: start.trim_end_matches(pasted::is_blank),
+        offset: offset + text.len() - start.len(),
+    }
 }
 
 /// Whether a text would read as something else without quotes.

@@ -4,6 +4,7 @@
 mod common;
 mod exports;
 mod http;
+mod typing;
 
 use common::{Cluster, inquest};
 use http::{Gateway, replaying};

@@ -171,15 +171,16 @@ impl<'a> Screen<'a> {
         self.line("CHANGES", format!("{count} {}{cut}", self.window()));
         for change in &self.answer.changes {
             let (time, did) = (self.time(&change.time, "%F %H:%M:%S%.3f"), changed(change.change));
-            let _ = writeln!(self.text, "  {time}  {:<14} {did:<11} {}", change.id, change.tuple);
+            let row = format!("  {time}  {:<14} {did:<11} {}", change.id, change.tuple);
+            let _ = writeln!(self.text, "{}", printable(&row));
         }
     }
 
     fn holdings(&mut self) {
         let answer = self.answer;
         for (index, tuple) in answer.tuples.iter().enumerate() {
-            let node = answer.nodes.get(index).map(|node| format!("{node:<8}"));
-            let _ = writeln!(self.text, "{}{tuple}", node.unwrap_or_default());
+            let node = answer.nodes.get(index).map(|node| format!("{node:<7} "));
+            let _ = writeln!(self.text, "{}", printable(&(node.unwrap_or_default() + tuple)));
         }
         if answer.tuples.is_empty() {
             let (tuple, time) = (&answer.question.tuple, &answer.question.to);
@@ -316,8 +317,10 @@ fn fault_label(fault: &Accusation) -> &'static str {
 }
 
 /// Liars choose some of this text, and must not be able to steer the terminal with it.
-pub(crate) fn printable(text: &str) -> String {
-    text.replace(char::is_control, "\u{fffd}")
+/// Nor may marks of direction and line separators make one tuple look like another.
+pub fn printable(text: &str) -> String {
+    let reorders = |c| matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.replace(|c: char| c.is_control() || reorders(c), "\u{fffd}")
 }
 
 fn place(on_trigger_path: bool) -> &'static str {

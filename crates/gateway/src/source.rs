@@ -1,0 +1,60 @@
+//! Both ends of a gateway as a [`Source`] of answers.
+
+use std::sync::Arc;
+
+use inquest_check::{Answer, Cluster, Question};
+use inquest_query::Source;
+use inquest_roster::{NodeId, Time};
+
+use crate::gateway::Gateway;
+use crate::{Problem, Remote, RemoteError};
+
+/// The gateway's own asker, under the limits that hold for every client.
+pub(crate) struct Queued<'a>(pub &'a Arc<Gateway>);
+
+impl Source for Queued<'_> {
+    type Error = Problem;
+
+    fn cluster(&self) -> Arc<Cluster> {
+        self.0.asker.cluster()
+    }
+
+    async fn horizon(&self) -> Result<Time, Problem> {
+        Ok(self.0.asker.horizon().await?)
+    }
+
+    async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
+        self.0.present(node).await
+    }
+
+    async fn answer(&self, question: Question) -> Result<Answer, Problem> {
+        Ok(self.0.in_turn(self.0.asker.answer(question)).await??)
+    }
+}
+
+impl Source for Remote {
+    type Error = RemoteError;
+
+    fn cluster(&self) -> Arc<Cluster> {
+        self.cluster()
+    }
+
+    /// On the gateway's word. A false one can only make a question older, and the answer shows it.
+    async fn horizon(&self) -> Result<Time, RemoteError> {
+        let said: serde_json::Value = self.get("/api/horizon").await?;
+        if said["roster_version"].as_u64() > Some(self.cluster().roster().version.into()) {
+            self.refresh_roster().await?;
+        }
+        let horizon =
+            said["horizon"].as_str().and_then(|text| text.parse::<jiff::Timestamp>().ok());
+        horizon.map(Time::from).ok_or_else(|| self.garbled())
+    }
+
+    async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
+        self.present(node).await
+    }
+
+    async fn answer(&self, question: Question) -> Result<Answer, RemoteError> {
+        Ok(self.ask(&question).await?.0)
+    }
+}

@@ -1,0 +1,62 @@
+//! Where a client's answers come from: the nodes, or a gateway.
+
+use std::sync::Arc;
+
+use inquest_check::{Answer, Cluster, Question};
+use inquest_roster::{NodeId, Time};
+
+use crate::{AskError, Asker, BadQuery};
+
+pub trait Source: Sync {
+    type Error: Send;
+
+    fn cluster(&self) -> Arc<Cluster>;
+
+    /// The newest sealed instant. Getting it also brings [`Source::cluster`] up to date.
+    fn horizon(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send;
+
+    /// See [`Asker::present`].
+    fn present(
+        &self,
+        node: Option<NodeId>,
+    ) -> impl Future<Output = Result<Time, Self::Error>> + Send;
+
+    /// A checked answer.
+    fn answer(
+        &self,
+        question: Question,
+    ) -> impl Future<Output = Result<Answer, Self::Error>> + Send;
+}
+
+/// Reads what an operator typed, which may name something in a roster version yet to be learned.
+pub async fn resolve<T>(
+    source: &impl Source,
+    read: impl Fn(&Cluster) -> Result<T, BadQuery>,
+) -> Result<T, BadQuery> {
+    match read(&source.cluster()) {
+        Err(error) if error.may_need_newer_roster() && source.horizon().await.is_ok() => {
+            read(&source.cluster())
+        }
+        read => read,
+    }
+}
+
+impl Source for Asker {
+    type Error = AskError;
+
+    fn cluster(&self) -> Arc<Cluster> {
+        self.cluster()
+    }
+
+    async fn horizon(&self) -> Result<Time, AskError> {
+        Ok(self.seal().await?.horizon())
+    }
+
+    async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
+        self.present(node).await
+    }
+
+    async fn answer(&self, question: Question) -> Result<Answer, AskError> {
+        Ok(self.ask(question).await?.answer)
+    }
+}

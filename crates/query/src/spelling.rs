@@ -1,0 +1,228 @@
+//! Whether an answer is about what the operator meant. "None" is true of any typo, so an answer
+//! that found nothing is followed by a few small questions about what does exist.
+
+use std::time::Duration;
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Cluster, Question, Scope, Subject};
+use inquest_roster::NodeId;
+use inquest_rules::{Kind, Pattern, Table, Type, Value};
+
+use crate::{BadQuery, Source};
+
+/// How long an answer is held back for those questions.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+/// Notes for an answer that [`may_be_about_a_typo`], or a refusal if it clearly is. `typed` is the
+/// tuple as it was typed.
+pub(crate) async fn check(
+    source: &impl Source,
+    typed: &str,
+    question: &Question,
+    answer: &Answer,
+) -> Result<Vec<String>, BadQuery> {
+    let (node, Some(pattern)) = question.subject.about() else { return Ok(Vec::new()) };
+    let cluster = source.cluster();
+    let is_bare = cluster.latest_program().tuple_for_bare(typed).is_some();
+    let scope = Scope { from: question.scope.to, ..question.scope };
+    let search = Search { source, cluster: &cluster, node, pattern, scope, is_bare };
+    let mut notes = Vec::new();
+    let searched = tokio::time::timeout(PATIENCE, search.run(question, answer, &mut notes));
+    searched.await.unwrap_or(Ok(())).map(|()| notes)
+}
+
+/// Whether the answer would look the same if its tuple had never existed.
+pub(crate) fn may_be_about_a_typo(answer: &Answer) -> bool {
+    let is_empty = answer.root.is_none()
+        && answer.tuples.is_empty()
+        && answer.changes.is_empty()
+        && answer.nearest.is_empty();
+    let was_there = matches!(
+        answer.outcome,
+        Some(Outcome::Happened | Outcome::NeverRetracted | Outcome::ArrivedLate)
+    );
+    answer.question.tuple.is_some() && if answer.outcome.is_some() { !was_there } else { is_empty }
+}
+
+struct Search<'a, S> {
+    source: &'a S,
+    cluster: &'a Cluster,
+    node: Option<NodeId>,
+    pattern: &'a Pattern,
+    /// The end of the question's window.
+    scope: Scope,
+    /// Whether only a value was typed, so that its table is a guess.
+    is_bare: bool,
+}
+
+impl<S: Source> Search<'_, S> {
+    async fn run(
+        &self,
+        question: &Question,
+        answer: &Answer,
+        notes: &mut Vec<String>,
+    ) -> Result<(), BadQuery> {
+        let tuple = self.show(self.pattern);
+        let never = |node| {
+            let node = self.cluster.roster().name(node);
+            format!("{tuple} matches nothing that {node} has held, as far back as was searched")
+        };
+        match question.subject {
+            _ if !answer.complete => {}
+            Subject::Why { node, change: None, .. }
+            | Subject::History { node, .. }
+            | Subject::Effects { node, .. } => notes.push(never(node)),
+            Subject::Get { node, .. } => {
+                let pattern = self.pattern.clone();
+                if let Some(past) = self.ask(Subject::History { node, pattern }).await {
+                    match past.changes.last() {
+                        Some(last) => {
+                            let (time, id) = (&last.time, &last.id);
+                            notes.push(format!(
+                                "it last changed at {time}: inquest why --event {id}"
+                            ));
+                            return Ok(());
+                        }
+                        None => notes.extend(past.complete.then(|| never(node))),
+                    }
+                }
+            }
+            Subject::Find { .. } => notes.push(
+                "check the spelling; `inquest changes` tells whether it came and went".to_owned(),
+            ),
+            _ => {}
+        }
+        let is_unexplained = answer.outcome.is_none_or(|outcome| {
+            matches!(
+                outcome,
+                Outcome::NeverOriginated | Outcome::NotOriginated | Outcome::NeverHeld
+            )
+        });
+        if is_unexplained && answer.complete {
+            notes.extend(self.covering_prefix().await);
+        }
+        notes.extend(self.names().await?);
+        Ok(())
+    }
+
+    /// What is held in place of a prefix that has the wrong length.
+    async fn covering_prefix(&self) -> Option<String> {
+        let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+        let net =
+            program.pattern_values(self.pattern).into_iter().find_map(|value| match value {
+                Some(Value::Prefix(net)) if !self.pattern.address() => Some(net),
+                _ => None,
+            })?;
+        let by_address =
+            self.show(self.pattern).replacen(&net.to_string(), &net.addr().to_string(), 1);
+        let held = self.held(self.node, program.parse_pattern(&by_address, roster).ok()?).await?;
+        let key = program.parse_key(held.tuples.first()?, roster).ok()?;
+        let key = (!self.pattern.matches_key(key.key())).then(|| program.show(&key, roster))?;
+        Some(format!("the longest match for {} is {key}", net.addr()))
+    }
+
+    /// Holds each text in the pattern against the input table that introduces such names: a job
+    /// against `job(JOB)`, and then a task against `task(JOB, TASK)`.
+    async fn names(&self) -> Result<Option<String>, BadQuery> {
+        let program = self.cluster.latest_program();
+        let Some(table) = program.table(self.pattern.table()) else { return Ok(None) };
+        let mut values = program.pattern_values(self.pattern);
+        let (mut columns, mut earlier, mut holder) = (Vec::new(), Vec::new(), self.node);
+        for (index, column) in table.columns.iter().enumerate() {
+            let typed = match &values[index] {
+                Some(Value::Text(typed)) => typed.clone(),
+                None if column.ty == Type::Text => break,
+                _ => continue,
+            };
+            columns.push(column.clone());
+            let introduces = |it: &&Table| it.kind == Kind::Input && it.columns == columns;
+            let Some(list) = program.tables().iter().find(introduces) else { break };
+            let Ok(all) = program.pattern(list.id, &earlier) else { break };
+            let (mut known, mut is_all) = self.names_in(holder, &all).await;
+            if earlier.is_empty() && holder.is_some() && !known.iter().any(|(n, _)| *n == typed) {
+                (known, is_all) = self.names_in(None, &all).await;
+            }
+            if let Some((_, node)) = known.iter().find(|(name, _)| *name == typed) {
+                holder = Some(*node);
+                earlier.push(Some(Value::Text(typed)));
+                continue;
+            }
+            let distance =
+                |name: &str| strsim::osa_distance(&name.to_lowercase(), &typed.to_lowercase());
+            let nearest = known.into_iter().map(|(name, _)| name).min_by_key(|name| distance(name));
+            let is_other_case = nearest.as_ref().is_some_and(|name| distance(name) == 0);
+            if !is_all && !is_other_case {
+                return Ok(None);
+            }
+            values[index] = nearest.map(Value::Text);
+            let meant =
+                values[index].as_ref().and_then(|_| program.pattern(table.id, &values).ok());
+            let meant = meant.map(|it| if self.pattern.is_outgoing() { it.outgoing() } else { it });
+            return self.unknown(
+                &column.name,
+                &typed,
+                meant.map(|it| self.show(&it)),
+                is_other_case,
+            );
+        }
+        let elsewhere = holder.filter(|&holder| self.node.is_some_and(|node| node != holder));
+        let given = elsewhere.zip(columns.first());
+        let name = |node| self.cluster.roster().name(node);
+        Ok(given.map(|(node, column)| format!("that {} was given to {}", column.name, name(node))))
+    }
+
+    /// A name that is merely new is no mistake: a script may be waiting for it to appear.
+    fn unknown(
+        &self,
+        what: &str,
+        typed: &str,
+        meant: Option<String>,
+        is_other_case: bool,
+    ) -> Result<Option<String>, BadQuery> {
+        let reason = format!("no {what} `{typed}` was found");
+        if is_other_case {
+            return Err(BadQuery::Mistaken { reason, meant });
+        }
+        if self.is_bare {
+            let tables = self.cluster.latest_program().tables().iter().map(|table| &table.name);
+            let table = tables.into_iter().find(|name| strsim::osa_distance(name, typed) <= 2);
+            let reason = format!("there is no table `{typed}`, and {reason}");
+            return Err(BadQuery::Mistaken { reason, meant: table.cloned().or(meant) });
+        }
+        let nearest = meant.map(|meant| format!("; the nearest is in {meant}"));
+        Ok(Some(reason + &nearest.unwrap_or_default()))
+    }
+
+    /// The last column of each match, with the node that holds it, and whether those are all.
+    async fn names_in(
+        &self,
+        node: Option<NodeId>,
+        pattern: &Pattern,
+    ) -> (Vec<(String, NodeId)>, bool) {
+        let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+        let held = self.held(node, pattern.clone()).await.unwrap_or_default();
+        let name = |(index, text): (usize, &String)| {
+            let holder = node.or_else(|| roster.find(held.nodes.get(index)?).ok())?;
+            match program.values(&program.parse_tuple(text, roster).ok()?).pop()?? {
+                Value::Text(name) => Some((name, holder)),
+                _ => None,
+            }
+        };
+        (held.tuples.iter().enumerate().filter_map(name).collect(), held.complete)
+    }
+
+    async fn held(&self, node: Option<NodeId>, pattern: Pattern) -> Option<Answer> {
+        match node {
+            Some(node) => self.ask(Subject::Get { node, pattern }).await,
+            None => self.ask(Subject::Find { pattern }).await,
+        }
+    }
+
+    async fn ask(&self, subject: Subject) -> Option<Answer> {
+        self.source.answer(Question { subject, scope: self.scope }).await.ok()
+    }
+
+    fn show(&self, pattern: &Pattern) -> String {
+        self.cluster.latest_program().show_pattern(pattern, self.cluster.roster())
+    }
+}

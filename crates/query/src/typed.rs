@@ -1,0 +1,124 @@
+//! From typed words to a question, and from its answer back to whoever typed them. The command line
+//! and the gateway both go this way.
+
+use std::time::Duration;
+
+use inquest_check::{Answer, Cluster, Question, Subject};
+use inquest_roster::{NodeId, Time};
+use jiff::Zoned;
+use jiff::tz::TimeZone;
+
+use crate::screen::{Screen, printable};
+use crate::spelling::{self, may_be_about_a_typo};
+use crate::{BadQuery, Query, Source, Verb, resolve};
+
+/// A question with the words that it was read from.
+#[derive(Clone)]
+pub struct Typed {
+    pub question: Question,
+    query: Query,
+    notes: Vec<String>,
+}
+
+impl Typed {
+    /// The outer error is the source's, and the inner one the operator's.
+    pub async fn read<S: Source>(
+        source: &S,
+        verb: Verb,
+        mut query: Query,
+        now: &Zoned,
+    ) -> Result<Result<Self, BadQuery>, S::Error> {
+        let read =
+            |query: &Query, cluster: &Cluster, now: &Zoned| query.question(verb, cluster, now);
+        let end = |question: &Question| {
+            let is_dated = !matches!(question.subject, Subject::Event { .. });
+            is_dated.then_some((question.subject.about().0, question.scope.to))
+        };
+        let question = read_in_cluster_time(source, &mut query, now, read, end).await?;
+        Ok(question.map(|question| Self { question, notes: query.notes(now), query }))
+    }
+
+    /// The notes for an answer, or a refusal if it shows that the question was mistyped.
+    pub async fn review(
+        &self,
+        source: &impl Source,
+        answer: &Answer,
+    ) -> Result<Vec<String>, BadQuery> {
+        if let Some(notes) = self.review_at_once(answer, &source.cluster())? {
+            return Ok(notes);
+        }
+        let typed = self.query.tuple.as_deref().unwrap_or_default();
+        Ok([self.notes.clone(), spelling::check(source, typed, &self.question, answer).await?]
+            .concat())
+    }
+
+    /// As [`Typed::review`], or None if that has to ask further questions.
+    pub fn review_at_once(
+        &self,
+        answer: &Answer,
+        cluster: &Cluster,
+    ) -> Result<Option<Vec<String>>, BadQuery> {
+        self.check_event(answer, cluster)?;
+        Ok((!may_be_about_a_typo(answer)).then(|| self.notes.clone()))
+    }
+
+    /// Refuses an event that is not a change of the tuple that was typed beside its id.
+    fn check_event(&self, answer: &Answer, cluster: &Cluster) -> Result<(), BadQuery> {
+        let root = answer.vertices.iter().find(|vertex| Some(&vertex.id) == answer.root.as_ref());
+        let (Some(_), Some(root), Some(pattern)) =
+            (&self.query.event, root, self.query.pattern(cluster)?)
+        else {
+            return Ok(());
+        };
+        let (program, roster) = (cluster.latest_program(), cluster.roster());
+        let read = |text| program.parse_tuple(text, roster).or(program.parse_key(text, roster));
+        let mut sides =
+            std::iter::once(&root.tuple).chain(&root.before).filter_map(|t| read(t).ok());
+        if sides.any(|tuple| pattern.covering().iter().any(|pattern| pattern.matches(&tuple))) {
+            return Ok(());
+        }
+        let asked = program.show_pattern(&pattern, roster);
+        let reason = format!("{} is a change of {}, not of {asked}", root.id, root.tuple);
+        Err(BadQuery::Mistaken { reason, meant: None })
+    }
+}
+
+/// Reads a query whose window may end at the newest sealed instant, or at the cluster's present,
+/// which can be ahead of `now`. `end` gives the node that is asked and the end of the window.
+pub(crate) async fn read_in_cluster_time<S: Source, T>(
+    source: &S,
+    query: &mut Query,
+    now: &Zoned,
+    read: impl Fn(&Query, &Cluster, &Zoned) -> Result<T, BadQuery>,
+    end: impl Fn(&T) -> Option<(Option<NodeId>, Time)>,
+) -> Result<Result<T, BadQuery>, S::Error> {
+    query.pin_sealed(source).await?;
+    let first = resolve(source, |cluster| read(query, cluster, now)).await;
+    match first.as_ref().ok().and_then(end) {
+        Some((node, to)) if to == Time::from(now.timestamp()) => {
+            let ahead = Duration::from_millis(source.present(node).await?.ms_since(to));
+            Ok(read(query, &source.cluster(), &now.saturating_add(ahead)))
+        }
+        _ => Ok(first),
+    }
+}
+
+/// An answer as a client prints it, with what was noticed about the way in which it was asked.
+#[derive(serde::Serialize)]
+pub struct Noted<'a> {
+    #[serde(flatten)]
+    pub answer: &'a Answer,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    pub notes: &'a [String],
+}
+
+impl Noted<'_> {
+    /// The notes go before the last line, which is the command that repeats the question.
+    pub fn text(&self, zone: TimeZone) -> String {
+        let mut text = Screen::new(self.answer, zone).verdict();
+        let last_line = text.trim_end().rfind('\n').map_or(0, |at| at + 1);
+        let notes = self.notes.iter().map(|note| format!("NOTE    {}\n", printable(note)));
+        text.insert_str(last_line, &notes.collect::<String>());
+        text
+    }
+}

@@ -1,0 +1,112 @@
+//! The zone of a timestamp: an offset, a name such as `Asia/Tokyo`, an abbreviation, or none.
+
+use itertools::Itertools;
+use jiff::civil::{Date, DateTime};
+use jiff::tz::{self, AmbiguousOffset, Offset, TimeZone};
+use jiff::{Timestamp, Zoned};
+
+use super::Reason;
+
+#[derive(Default)]
+pub(super) struct Zone {
+    offset: Option<Offset>,
+    named: Option<TimeZone>,
+    abbreviation: Option<String>,
+}
+
+impl Zone {
+    /// None if the word is no zone.
+    pub fn take(&mut self, word: &str) -> Option<()> {
+        let upper = word.to_uppercase();
+        let from_utc = ["UTC", "GMT", "Z"].iter().find_map(|utc| upper.strip_prefix(utc));
+        match from_utc.unwrap_or(&upper) {
+            "" => self.offset = self.offset.or(Some(Offset::UTC)),
+            signed if signed.starts_with(['+', '-']) => self.offset = Some(parse_offset(signed)?),
+            _ if word.contains('/') => self.named = Some(TimeZone::get(word).ok()?),
+            _ if word.len() <= 5 && word.bytes().all(|byte| byte.is_ascii_alphabetic()) => {
+                self.abbreviation.replace(upper).is_none().then_some(())?
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// The offsets at which clocks showed `at`, earliest instant first. None if they skipped it.
+    pub fn offsets(&self, at: DateTime, now: &Zoned) -> Result<Vec<Offset>, Reason> {
+        match (self.offset, &self.named, &self.abbreviation) {
+            (Some(offset), Some(zone), _)
+                if offset != Offset::UTC && !offsets_in(zone, at).contains(&offset) =>
+            {
+                Err(Reason::Impossible("its offset and its zone disagree".to_owned()))
+            }
+            (Some(offset), ..) => Ok(vec![offset]),
+            (None, zone, Some(abbreviation)) => {
+                Ok(vec![abbreviated(abbreviation, zone.as_ref().unwrap_or(now.time_zone()), at)?])
+            }
+            (None, zone, None) => Ok(offsets_in(zone.as_ref().unwrap_or(now.time_zone()), at)),
+        }
+    }
+
+    pub fn today(&self, now: &Zoned) -> Date {
+        // An abbreviation that is out of season may still be right for the stamp's own date.
+        let zone = self.time_zone(now.datetime(), now).unwrap_or_else(|_| now.time_zone().clone());
+        now.with_time_zone(zone).date()
+    }
+
+    pub fn start_of(&self, date: Date, now: &Zoned) -> Result<Timestamp, Reason> {
+        let start = date.to_zoned(self.time_zone(date.into(), now)?);
+        Ok(start.map_err(|_| Reason::Unreadable)?.timestamp())
+    }
+
+    pub fn show(offset: Offset) -> String {
+        Timestamp::UNIX_EPOCH.to_zoned(offset.to_time_zone()).strftime("%:z").to_string()
+    }
+
+    fn time_zone(&self, at: DateTime, now: &Zoned) -> Result<TimeZone, Reason> {
+        Ok(match (self.offset, &self.named, &self.abbreviation) {
+            (Some(offset), ..) => offset.to_time_zone(),
+            (None, Some(zone), _) => zone.clone(),
+            (None, None, Some(name)) => abbreviated(name, now.time_zone(), at)?.to_time_zone(),
+            (None, None, None) => now.time_zone().clone(),
+        })
+    }
+}
+
+/// `+1`, `+01`, `+0100` or `+01:00`.
+fn parse_offset(text: &str) -> Option<Offset> {
+    let (sign, digits) = text.split_at(1);
+    let padding = if digits.split(':').next()?.len() == 1 { "0" } else { "" };
+    let zone = jiff::fmt::temporal::DateTimeParser::new()
+        .parse_time_zone(format!("{sign}{padding}{digits}"));
+    zone.ok()?.to_fixed_offset().ok()
+}
+
+fn offsets_in(zone: &TimeZone, at: DateTime) -> Vec<Offset> {
+    match zone.to_ambiguous_timestamp(at).offset() {
+        AmbiguousOffset::Unambiguous { offset } => vec![offset],
+        AmbiguousOffset::Fold { before, after } => vec![before, after],
+        AmbiguousOffset::Gap { .. } => Vec::new(),
+    }
+}
+
+/// What an abbreviation meant at that time in the reader's own zone, or else in all that used it.
+fn abbreviated(name: &str, own: &TimeZone, at: DateTime) -> Result<Offset, Reason> {
+    let meaning = |zone: &TimeZone| {
+        offsets_in(zone, at).into_iter().find(|offset| {
+            let instant = offset.to_timestamp(at);
+            instant.is_ok_and(|t| zone.to_offset_info(t).abbreviation().eq_ignore_ascii_case(name))
+        })
+    };
+    if let Some(offset) = meaning(own) {
+        return Ok(offset);
+    }
+    let zones = tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok());
+    match zones.filter_map(|zone| meaning(&zone)).sorted().dedup().collect_vec()[..] {
+        [] => Err(Reason::Impossible(format!("no zone was called {name} on {}", at.date()))),
+        [only] => Ok(only),
+        ref several => {
+            let offsets = several.iter().map(|&offset| Zone::show(offset)).join(" or ");
+            Err(Reason::Ambiguous(format!("in place of {name}, write {offsets}")))
+        }
+    }
+}

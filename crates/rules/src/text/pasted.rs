@@ -1,0 +1,160 @@
+//! Names, addresses and quoted texts as they come out of chats, tickets and routers.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use inquest_roster::{NodeId, Roster, UnknownNode};
+use ipnet::{IpNet, Ipv4Net};
+
+use crate::syntax;
+
+pub(super) const QUOTES: [char; 10] = ['"', '\'', '`', '“', '”', '„', '‘', '’', '«', '»'];
+
+/// The text without the quotes round it, with plain spaces and hyphens, and with nothing invisible.
+/// Not for a text value, in which each character counts.
+pub fn unpasted(text: &str) -> String {
+    let text = text.trim_matches(|c| is_blank(c) || QUOTES.contains(&c));
+    let plain = |c| match c {
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
+        _ if c.is_whitespace() => ' ',
+        _ => c,
+    };
+    text.chars().filter(|&c| !is_invisible(c)).map(plain).collect()
+}
+
+/// A node by its name or, where that fits just one, by its name in another case, its name with a
+/// domain, or its address.
+pub fn find_node(roster: &Roster, text: &str) -> Result<NodeId, UnknownNode> {
+    if let Some((node, _)) = roster.members().find(|(_, member)| member.name == text) {
+        return Ok(node);
+    }
+    let name = unpasted(text);
+    let name = name.trim_end_matches([':', ',', '.']);
+    let short = name.split_once('.').filter(|(_, domain)| domain.contains(char::is_alphabetic));
+    let mut fitting = roster.members().filter(|(_, member)| {
+        let host = member.address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']));
+        let is = |known: &str| !name.is_empty() && known.eq_ignore_ascii_case(name);
+        is(&member.name)
+            || is(&member.address)
+            || host.is_some_and(is)
+            || short.is_some_and(|(short, _)| member.name.eq_ignore_ascii_case(short))
+    });
+    match (fitting.next(), fitting.next()) {
+        (Some((node, _)), None) => Ok(node),
+        _ => roster.find(name),
+    }
+}
+
+pub(super) fn is_blank(c: char) -> bool {
+    c.is_whitespace() || is_invisible(c)
+}
+
+pub(super) fn opens_text(c: char) -> bool {
+    matches!(c, '"' | '\'' | '“' | '”' | '„' | '‘' | '«')
+}
+
+/// The content and length of the quoted text at the start of `text`. Editors curl quotes, often
+/// the wrong way round or only at one end.
+pub(super) fn unquote(text: &str) -> Option<(String, usize)> {
+    let open = text.chars().next().filter(|&c| opens_text(c))?;
+    let closers = match open {
+        '"' | '\'' => return syntax::unquote(text),
+        '‘' => &['’', '\''][..],
+        _ => &['”', '“', '»', '"'],
+    };
+    let rest = &text[open.len_utf8()..];
+    let (at, close) = rest.match_indices(closers).next()?;
+    Some((rest[..at].to_owned(), open.len_utf8() + at + close.len()))
+}
+
+/// An address, perhaps with a port, brackets or an interface.
+pub(super) fn address(text: &str) -> Option<IpAddr> {
+    let alone = || text.trim_matches(['[', ']']).split('%').next()?.parse::<IpAddr>().ok();
+    let with_port = || text.parse::<SocketAddr>().ok().map(|socket| socket.ip());
+    Some(alone().or_else(with_port)?.to_canonical())
+}
+
+/// `10.4.0.0/16`, `10.4/16`, `10.4.0.0 255.255.0.0`, `10.4.0.0/255.255.0.0`, or an address.
+pub(super) fn prefix(text: &str) -> Option<IpNet> {
+    if let Some(net) = text.parse().ok().or_else(|| address(text).map(IpNet::from)) {
+        return Some(net);
+    }
+    let (network, length) = text.split_once(['/', ' '])?;
+    let network = network.trim();
+    let zeros = ".0".repeat(3_usize.checked_sub(network.matches('.').count())?);
+    let network: Ipv4Addr = format!("{network}{zeros}").parse().ok()?;
+    let length = length.trim_start_matches(['/', ' ']);
+    let net = match length.parse::<Ipv4Addr>() {
+        Ok(mask) => Ipv4Net::with_netmask(network, mask),
+        Err(_) => Ipv4Net::new(network, length.parse().ok().filter(|_| text.contains('/'))?),
+    };
+    net.ok().map(IpNet::V4)
+}
+
+/// Whether it is meant as a prefix or an address, even a mistyped one.
+pub(super) fn looks_like_prefix(text: &str) -> bool {
+    let is_dotted = text.chars().all(|c| c.is_ascii_digit() || "./ *".contains(c));
+    prefix(text).is_some() || (is_dotted && text.contains('.')) || text.contains("::")
+}
+
+/// Zero-width spaces, byte order marks, soft hyphens and marks of direction.
+fn is_invisible(c: char) -> bool {
+    matches!(c, '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{2066}'..='\u{2069}' | '\u{feff}')
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_roster::{Member, PublicKey, Standing, Timing};
+
+    use super::*;
+    use crate::Program;
+
+    fn read(text: &str) -> Result<String, String> {
+        let member = |number| Member {
+            name: format!("r-{number}"),
+            key: PublicKey([number; 32]),
+            address: format!("192.0.2.{}:740{number}", number.min(2)),
+            standing: Standing::Active,
+        };
+        let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
+        let nodes = (0..4).map(member).collect();
+        let roster = Roster { version: 0, nodes, operators, program, timing };
+        let routing = include_str!("../../../../programs/routing.rules");
+        let jobs = include_str!("../../../../programs/jobs.rules");
+        let program = Program::parse(&format!("{routing}{jobs}")).unwrap();
+        let text = program.tuple_for_bare(text).unwrap_or(text.to_owned());
+        let pattern = program.parse_pattern(&text, &roster).map_err(|error| error.message)?;
+        Ok(program.show_pattern(&pattern, &roster))
+    }
+
+    #[test]
+    fn a_pasted_tuple_reads_as_the_clean_one() {
+        for (pasted, clean) in [
+            ("10.4.0.0/16", "route(10.4.0.0/16)"),
+            ("10.4/16", "route(10.4.0.0/16)"),
+            ("10.4.0.0 255.255.0.0", "route(10.4.0.0/16)"),
+            ("`Route(10.4.0.0/255.255.0.0)`.", "route(10.4.0.0/16)"),
+            ("‘route(10.4.0.0/16\u{200b})’", "route(10.4.0.0/16)"),
+            ("10.4.9.9:443", "route(10.4.9.9)"),
+            ("::ffff:10.4.9.9", "route(10.4.9.9)"),
+            ("[2001:DB8::1]:443", "route(2001:db8::1)"),
+            ("route(*, R\u{2011}3)", "route(_, r-3, _, _)"),
+            ("link(r-1.example.com)", "link(r-1)"),
+            ("link(192.0.2.1)", "link(r-1)"),
+            ("done(“Nightly”)", "done(Nightly)"),
+            ("task(“a, b”, ‘c’)", "task(\"a, b\", c)"),
+            ("done(\"“kept”\")", "done(\"“kept”\")"),
+            ("done(\"*\")", "done(\"*\")"),
+            ("nightly-2", "done(nightly-2)"),
+            ("link", "link(_)"),
+        ] {
+            assert_eq!(read(pasted).as_deref(), Ok(clean), "{pasted}");
+        }
+    }
+
+    #[test]
+    fn what_could_mean_two_things_is_refused() {
+        for text in ["10.4", "10.4.*.*", "10.4.0.0 0.0.255.255", "link(192.0.2.2)", "link(r-1.1)"] {
+            assert!(read(text).is_err(), "{text}");
+        }
+    }
+}
