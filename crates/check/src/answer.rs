@@ -34,7 +34,8 @@ pub struct Answer {
     pub change_count: u64,
     /// Whether the window has more changes than could be counted.
     pub more_changes: bool,
-    /// Changes outside the window that may be the one that was meant. Not under the digest.
+    /// Changes outside the window that may be the one that was meant. This is the only field that
+    /// later events can change, and it is not under the digest.
     pub nearest: Vec<Change>,
     /// Nearest to the question first.
     pub vertices: Vec<Vertex>,
@@ -71,12 +72,17 @@ pub enum Outcome {
     NeverSent,
     SentNotReceived,
     LostSelection,
+    /// Only in files that release 1 saved. What came after the window is in [`Answer::nearest`].
     ArrivedLate,
     Happened,
     /// `--gone`: what it rests on was never taken back.
     NeverRetracted,
     /// `--gone`: it was not there to go away.
     NeverHeld,
+    /// The rules allowed a choice that it needs, and the application did not make it.
+    NotChosen,
+    /// The input existed, but only at nodes from which nothing leads here.
+    Unreachable,
     Unknown,
 }
 

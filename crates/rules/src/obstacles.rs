@@ -1,5 +1,7 @@
 //! Why the rules give no tuple that matches a pattern: one level of a why-not answer.
 
+mod furthest;
+
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Position};
 
@@ -16,6 +18,9 @@ use crate::{Derivation, Facts, Kind, Pattern, Program, RuleId, Support};
 pub enum Obstacle {
     /// A rule needs a tuple that matches, and there is none.
     Missing(Pattern),
+    /// The same for an input or a choice, where the rule has the thing that it would pass on. Only
+    /// [`Program::furthest_obstacles`] tells this from `Missing`.
+    Unmet(Pattern),
     /// The rule needs the record `by` to be absent.
     Blocked { rule: RuleId, by: Position },
     /// The rule's condition `text` is false of the records `on`.
@@ -25,6 +30,16 @@ pub enum Obstacle {
     /// The rules give this tuple, and the node does not hold it. A send is owed until the next
     /// flush; anything else that is owed at the end of a step is the node's fault.
     Owed(Derivation),
+}
+
+/// A way of deriving a tuple that failed in a rule's body.
+struct Branch {
+    obstacle: Obstacle,
+    rule: RuleId,
+    /// The variables that the question gives.
+    bound: Slots,
+    /// The records that it had matched.
+    on: Support,
 }
 
 impl Program {
@@ -40,16 +55,44 @@ impl Program {
         pattern: &Pattern,
         facts: &mut F,
     ) -> Result<Vec<Obstacle>, F::Error> {
+        self.collect(me, pattern, facts, false)
+    }
+
+    /// As [`Self::obstacles`], but for an explanation: without the ways that were never in
+    /// question, and with [`Obstacle::Unmet`]. It may read more.
+    pub fn furthest_obstacles<F: Facts>(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        facts: &mut F,
+    ) -> Result<Vec<Obstacle>, F::Error> {
+        self.collect(me, pattern, facts, true)
+    }
+
+    fn collect<F: Facts>(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        facts: &mut F,
+        furthest: bool,
+    ) -> Result<Vec<Obstacle>, F::Error> {
         let reader = Reader::new(self, facts);
         let (mut obstacles, mut short) = (Vec::new(), Vec::new());
-        self.search(me, pattern, &reader, &mut obstacles, &mut short);
+        let search = |pattern: &Pattern, into: &mut Vec<_>, short: &mut _| {
+            let mut branches = self.search(me, pattern, &reader, into, short);
+            if furthest {
+                self.keep_furthest(me, pattern, &reader, &mut branches);
+            }
+            into.extend(branches.into_iter().map(|branch| branch.obstacle));
+        };
+        search(pattern, &mut obstacles, &mut short);
         let mut searched = HashSet::default();
         while let Some(counted) = short.pop() {
             if !searched.insert(counted.clone()) {
                 continue;
             }
             if self.table_at(counted.space).kind == Kind::Derived {
-                self.search(me, &counted, &reader, &mut obstacles, &mut short);
+                search(&counted, &mut obstacles, &mut short);
             } else if reader.list(counted.clone()).is_empty() {
                 obstacles.push(Obstacle::Missing(counted));
             }
@@ -59,7 +102,8 @@ impl Program {
         reader.finish(obstacles)
     }
 
-    /// Adds a pattern's obstacles to `into`, and to `short` what a count found too few of.
+    /// The branches that fail. Adds to `into` why the others give nothing that is held, and to
+    /// `short` what a count found too few of.
     fn search<F: Facts>(
         &self,
         me: NodeId,
@@ -67,8 +111,8 @@ impl Program {
         reader: &Reader<F>,
         into: &mut Vec<Obstacle>,
         short: &mut Vec<Pattern>,
-    ) {
-        let Some(table) = self.table_of(pattern) else { return };
+    ) -> Vec<Branch> {
+        let Some(table) = self.table_of(pattern) else { return Vec::new() };
         let mut scratch = Scratch::default();
         let (mut blamed, mut candidates, mut is_allowed) = (Vec::new(), Vec::new(), false);
         for rule in self.writers_of(pattern.space) {
@@ -82,7 +126,9 @@ impl Program {
                     Outcome::Solved if table.kind == Kind::Choice => is_allowed = true,
                     Outcome::Solved if index == 0 => candidates.push(solver.derivation()),
                     Outcome::Failed(step) if index == 0 || is_near_miss(solver, step) => {
-                        self.blame(solver, step, &mut blamed);
+                        let (rule, on) = (rule.id, solver.partial_support());
+                        let branch = |obstacle| Branch { obstacle, rule, bound, on: on.clone() };
+                        blamed.extend(self.blame(solver, step).into_iter().map(branch));
                         let counts = short_counts(solver, plan, step);
                         short.extend(
                             counts.into_iter().map(|rows| self.wanted(rows, &solver.scratch.env)),
@@ -93,25 +139,26 @@ impl Program {
             }
         }
         if is_allowed {
-            return short.clear();
+            short.clear();
+            return Vec::new();
         }
         into.extend(candidates.into_iter().filter_map(|it| self.unheld(me, pattern, it, reader)));
-        into.append(&mut blamed);
+        blamed
     }
 
     fn wanted(&self, probe: &Probe, env: &Env) -> Pattern {
         probe.atom.pattern(self.table_at(probe.atom.space), probe.given, env)
     }
 
-    fn blame<S: Source>(&self, solver: &mut Solver<S>, step: &Step, into: &mut Vec<Obstacle>) {
+    fn blame<S: Source>(&self, solver: &mut Solver<S>, step: &Step) -> Vec<Obstacle> {
         let rule = solver.rule.id;
         let missing =
             |probe, solver: &Solver<S>| Obstacle::Missing(self.wanted(probe, &solver.scratch.env));
         let filter = match step {
-            Step::Join(probe) => return into.push(missing(probe, solver)),
+            Step::Join(probe) => return vec![missing(probe, solver)],
             Step::Filter { filter, .. } => &solver.rule.body.filters[*filter],
         };
-        let (before, mut on) = (into.len(), solver.partial_support());
+        let (mut into, mut on) = (Vec::new(), solver.partial_support());
         match &filter.check {
             Check::Not(rows) => solver.each(rows, |_, row| {
                 into.push(Obstacle::Blocked { rule, by: row.position });
@@ -129,9 +176,10 @@ impl Program {
             }),
             Check::Let { .. } | Check::Test { .. } => {}
         }
-        if into.len() == before {
+        if into.is_empty() {
             into.push(Obstacle::Condition { rule, text: filter.text.clone(), on });
         }
+        into
     }
 
     /// Why a candidate that matches is not what the node holds, if it is not.

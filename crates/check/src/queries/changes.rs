@@ -1,4 +1,7 @@
-//! The changes to a pattern in a window.
+//! The changes to a pattern in a window. Those of an address are the changes of whichever prefix
+//! was its longest match at the time.
+
+mod address;
 
 use std::ops::Range;
 
@@ -6,6 +9,7 @@ use inquest_log::{Reach, Read, Record, Searched, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
+pub(super) use self::address::{longest_match, resolve};
 use super::{Loss, first_that_holds};
 use crate::{ChangeKind, Claim, Scope, View};
 
@@ -140,9 +144,13 @@ impl Search<'_> {
                 limit,
                 Reach { snapshots, ..Reach::ALL },
             )?;
-            for version in newest.iter().rev().filter(|v| self.pattern.matches_key(&v.key)) {
+            for version in newest.iter().rev().filter(|version| belongs(self.pattern, version)) {
                 match self.matching(version)? {
-                    Some(change) if change.is_real() => return Ok(Some(change)),
+                    Some(change) if change.is_real() => {
+                        let cut_since = cut_at.filter(|&cut| cut > change.position);
+                        self.found.unsearched = unsearched(self.view, cut_since)?;
+                        return Ok(Some(change));
+                    }
                     other => renewal = renewal.or(other),
                 }
             }
@@ -160,7 +168,8 @@ impl Search<'_> {
         if renewal.is_some() {
             return Ok(renewal);
         }
-        let standing = self.view.live(self.pattern, end)?;
+        let Some(in_force) = longest_match(self.view, self.pattern, end)? else { return Ok(None) };
+        let standing = self.view.live(&in_force, end)?;
         let newest = standing.into_iter().map(|(_, record)| record).max_by_key(|r| r.position);
         Ok(match newest {
             Some(record) => changed(self.view, &record)?.filter(|change| self.wanted(change)),
@@ -182,8 +191,8 @@ impl Search<'_> {
     fn wanted(&self, change: &Changed) -> bool {
         let mut sides = std::iter::once(&change.tuple).chain(&change.before);
         let by_key = self.pattern.keys_only() == *self.pattern;
-        self.kind.is_none_or(|kind| kind == change.kind)
-            && (by_key || sides.any(|tuple| self.pattern.matches(tuple)))
+        let matches = |tuple| self.pattern.covering().iter().any(|it| it.matches(tuple));
+        self.kind.is_none_or(|kind| kind == change.kind) && (by_key || sides.any(matches))
     }
 }
 
@@ -196,7 +205,7 @@ pub(super) fn versions(
 ) -> Read<(Vec<Version>, bool)> {
     let mut versions = under_prefix(view, pattern, positions, limit, Reach::ALL)?.versions;
     let cut = versions.len() >= limit;
-    versions.retain(|version| pattern.matches_key(&version.key));
+    versions.retain(|version| belongs(pattern, version));
     Ok((versions, cut))
 }
 
@@ -219,7 +228,7 @@ pub(super) fn recent_versions(
 ) -> Read<(Vec<Version>, Option<Time>)> {
     let reach = Reach { only_last: true, snapshots, ..Reach::ALL };
     let mut found = under_prefix(view, pattern, view.floor..end, limit, reach)?;
-    found.versions.retain(|version| pattern.matches_key(&version.key));
+    found.versions.retain(|version| belongs(pattern, version));
     Ok((found.versions, unsearched(view, found.cut_at)?))
 }
 
@@ -251,7 +260,8 @@ pub(super) fn first_after(
     Ok(None)
 }
 
-fn under_prefix(
+/// The newest `limit` versions under a pattern's prefix, by position.
+pub(super) fn under_prefix(
     view: &View,
     pattern: &Pattern,
     positions: Range<Position>,
@@ -260,36 +270,16 @@ fn under_prefix(
 ) -> Read<Searched> {
     if positions.is_empty() {
         return Ok(Searched::default());
+    } else if address::is_in_key(pattern) {
+        return address::changes(view, pattern, positions, limit, reach);
     }
     let reach = Reach { whole_key: pattern.exact_key().is_some(), ..reach };
     view.log.changes_within(&pattern.prefix(), positions, limit, reach)
 }
 
-/// The longest prefix that is held at the end of the window, unless a longer one changed in it.
-/// If none was found, also the time up to which none was looked for.
-pub(super) fn resolve(
-    view: &View,
-    scope: &Scope,
-    pattern: &Pattern,
-) -> Read<(Pattern, Option<Time>)> {
-    let start = view.position_after(scope.from.minus_ms(1))?;
-    let end = view.position_after(scope.to)?;
-    let covering = pattern.covering();
-    for candidate in &covering {
-        let changed = !versions(view, candidate, start..end, 1)?.0.is_empty();
-        if changed || !view.live(candidate, end)?.is_empty() {
-            return Ok((candidate.clone(), None));
-        }
-    }
-    let mut unsearched = None;
-    for candidate in &covering {
-        let (found, cut) = recent_versions(view, candidate, end, 1, SNAPSHOTS_FOR_ALL)?;
-        if !found.is_empty() {
-            return Ok((candidate.clone(), None));
-        }
-        unsearched = unsearched.max(cut);
-    }
-    Ok((covering.first().unwrap_or(pattern).clone(), unsearched))
+/// Whether a version that [`under_prefix`] gave is one of the pattern's.
+fn belongs(pattern: &Pattern, version: &Version) -> bool {
+    address::is_in_key(pattern) || pattern.matches_key(&version.key)
 }
 
 /// The tuple that the event at `position` took the place of.

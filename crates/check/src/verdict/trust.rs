@@ -81,7 +81,6 @@ impl Graph<'_> {
         let not_given =
             self.unsearched.map_or(Outcome::NeverOriginated, |_| Outcome::NotOriginated);
         Some(match self.ranked_obstacles().find(trusted).map(|(outcome, _)| outcome) {
-            Some(Outcome::SentNotReceived) if !self.nearest.is_empty() => Outcome::ArrivedLate,
             // That nobody originated it is known only if everybody was heard.
             None | Some(Outcome::NeverOriginated) if doubted => Outcome::Unknown,
             Some(Outcome::NeverOriginated) => not_given,

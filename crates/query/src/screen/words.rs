@@ -80,6 +80,8 @@ pub fn outcome(outcome: Outcome) -> &'static str {
         Outcome::Happened => "did happen after all",
         Outcome::NeverRetracted => "what it rests on was never taken back",
         Outcome::NeverHeld => "it was not there to go away",
+        Outcome::NotChosen => "allowed, but the application did not do it",
+        Outcome::Unreachable => "originated, but cut off from here",
         Outcome::Unknown => "unknown",
     }
 }

@@ -174,7 +174,9 @@ impl<'a> Sweep<'a> {
         for obstacle in obstacles {
             let hindrance = match obstacle {
                 Obstacle::Missing(_) if is_moot => continue,
-                Obstacle::Missing(pattern) => Hindrance::Missing(pattern),
+                Obstacle::Missing(pattern) | Obstacle::Unmet(pattern) => {
+                    Hindrance::Missing(pattern)
+                }
                 Obstacle::Blocked { by, .. } => Hindrance::Blocked { by },
                 Obstacle::Condition { text, on, .. } => {
                     relied.extend(&on);

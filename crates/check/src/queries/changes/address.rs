@@ -1,0 +1,136 @@
+//! An address stands for its longest match at each instant: the longest prefix that covers it, of
+//! those whose keys the node holds.
+
+use std::ops::Range;
+
+use inquest_log::{Reach, Read, Searched};
+use inquest_roster::{Position, Time};
+use inquest_rules::Pattern;
+
+use super::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions, under_prefix, versions};
+use crate::{Scope, View};
+
+pub(super) fn is_in_key(pattern: &Pattern) -> bool {
+    pattern.address() && pattern.keys_only().address()
+}
+
+/// The pattern that is in force before a position. Without an address, that is the pattern itself.
+pub(crate) fn longest_match(
+    view: &View,
+    pattern: &Pattern,
+    before: Position,
+) -> Read<Option<Pattern>> {
+    if !pattern.address() {
+        return Ok(Some(pattern.clone()));
+    }
+    Ok(first_held(view, &pattern.covering(), before)?.cloned())
+}
+
+/// The longest match at the end of the window, or else the last one that there was, or else the
+/// host route. With the host route, also the time up to which nothing was looked for.
+pub(crate) fn resolve(
+    view: &View,
+    scope: &Scope,
+    pattern: &Pattern,
+) -> Read<(Pattern, Option<Time>)> {
+    let start = view.position_after(scope.from.minus_ms(1))?;
+    let end = view.position_after(scope.to)?;
+    if let Some(held) = longest_match(view, pattern, end)? {
+        return Ok((held, None));
+    }
+    let (mut last, mut unsearched) = (versions(view, pattern, start..end, 1)?.0, None);
+    if last.is_empty() {
+        (last, unsearched) = recent_versions(view, pattern, start, 1, SNAPSHOTS_FOR_ALL)?;
+    }
+    let mut covering = pattern.covering();
+    let went = covering.iter().position(|it| last.iter().any(|last| it.matches_key(&last.key)));
+    Ok((covering.swap_remove(went.unwrap_or(0)), unsearched.filter(|_| went.is_none())))
+}
+
+/// As [`under_prefix`], leaving out what changed under a longer prefix. Most prefixes never
+/// changed, and finding that out reads a run for each snapshot. So a bounded search starts short.
+pub(super) fn changes(
+    view: &View,
+    pattern: &Pattern,
+    positions: Range<Position>,
+    limit: usize,
+    reach: Reach,
+) -> Read<Searched> {
+    let covering = pattern.covering();
+    let is_bounded = reach.snapshots != Reach::ALL.snapshots;
+    let most = if is_bounded { reach.snapshots.min(SNAPSHOTS_FOR_ONE) } else { reach.snapshots };
+    let mut snapshots = if is_bounded { 1 } else { most };
+    loop {
+        let found =
+            search(view, &covering, positions.clone(), limit, Reach { snapshots, ..reach })?;
+        if found.cut_at.is_none() || snapshots >= most {
+            return Ok(found);
+        }
+        snapshots = most.min(snapshots * 4);
+    }
+}
+
+fn search(
+    view: &View,
+    covering: &[Pattern],
+    Range { start, mut end }: Range<Position>,
+    limit: usize,
+    reach: Reach,
+) -> Read<Searched> {
+    let mut found = Searched::default();
+    // A prefix can use up the limit on changes that a longer one hides, so this may take rounds.
+    while start < end && found.versions.len() < limit && found.cut_at.is_none() {
+        let (mut from, mut longer, mut versions) = (start, Vec::new(), Vec::new());
+        for prefix in covering {
+            let own = under_prefix(view, prefix, from..end, limit, reach)?;
+            found.cut_at = found.cut_at.max(own.cut_at);
+            if own.versions.len() >= limit {
+                from = own.versions.first().map_or(from, |oldest| oldest.position);
+            }
+            let is_held = !view.indexed(prefix, end)?.is_empty();
+            let ever_went = own.versions.iter().any(|version| !version.live);
+            let is_in_play = is_held || !own.versions.is_empty();
+            for version in own.versions.into_iter().filter(|it| prefix.matches_key(&it.key)) {
+                if first_held(view, &longer, version.position)?.is_none() {
+                    versions.push(version);
+                }
+            }
+            // One that stood throughout hides all shorter ones.
+            if is_held && !ever_went && is_held_at(view, prefix, from, &versions)? {
+                break;
+            }
+            longer.extend(is_in_play.then(|| prefix.clone()));
+        }
+        found.versions.extend(versions.into_iter().filter(|version| version.position >= from));
+        found.cut_at = found.cut_at.filter(|&cut| cut > from);
+        end = from;
+    }
+    found.versions.sort_by_key(|version| version.position);
+    found.versions.drain(..found.versions.len().saturating_sub(limit));
+    Ok(found)
+}
+
+/// Whether a prefix is held once the record at `position` is logged, if none of its `versions` went.
+fn is_held_at(
+    view: &View,
+    prefix: &Pattern,
+    position: Position,
+    versions: &[inquest_log::Version],
+) -> Read<bool> {
+    let came_then =
+        versions.iter().any(|it| it.position == position && prefix.matches_key(&it.key));
+    Ok(came_then || !view.indexed(prefix, position)?.is_empty())
+}
+
+fn first_held<'p>(
+    view: &View,
+    prefixes: &'p [Pattern],
+    before: Position,
+) -> Read<Option<&'p Pattern>> {
+    for prefix in prefixes {
+        if !view.indexed(prefix, before)?.is_empty() {
+            return Ok(Some(prefix));
+        }
+    }
+    Ok(None)
+}
