@@ -8,12 +8,15 @@ use inquest_net::Change;
 use inquest_proto::{LinkMessage, Message};
 use inquest_roster::{NodeId, Time, encode};
 
+use super::truth::Wire;
+
 #[derive(Default)]
 pub(super) struct History {
     /// The writes that applications were told are saved, with their log time.
     pub confirmed: Vec<(NodeId, Time, Vec<Change>)>,
     /// Every batch of messages that a correct node signed.
     pub batches: Vec<Batch>,
+    pub wire: Wire,
     /// Evidence that nodes published unasked: when, and who.
     pub published: Vec<(Time, NodeId, Evidence)>,
     /// Each seal by height, and when it first appeared.

@@ -52,14 +52,25 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
     pub promise: &'static str,
+    /// How an answer broke it, in words that name no node. Empty if the fleet did.
+    pub kind: String,
     pub detail: String,
+}
+
+impl Violation {
+    fn heading(&self) -> String {
+        format!("{}: {}", self.promise, self.kind).trim_end_matches(": ").to_owned()
+    }
+
+    fn of_the_fleet(promise: &'static str, detail: impl Into<String>) -> Self {
+        Self { promise, kind: String::new(), detail: detail.into() }
+    }
 }
 
 /// One run. With `only`, its liars tell that lie, whichever the seed would draw.
 pub fn run(seed: u64, only: Option<Kind>) -> Report {
     catch_unwind(|| run::run(seed, only)).unwrap_or_else(|_| {
-        let violations =
-            vec![Violation { promise: "progress", detail: "a node or the asker panicked".into() }];
+        let violations = vec![Violation::of_the_fleet("progress", "a node or the asker panicked")];
         Report { seed, violations, ..Report::default() }
     })
 }

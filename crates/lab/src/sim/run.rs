@@ -8,10 +8,10 @@ use rand_chacha::ChaCha8Rng;
 use super::asking::{self, Asked};
 use super::host::Host;
 use super::plan::{Action, Plan};
-use super::promises::{self, Case, EXPOSURE_LIMIT_MS};
-use super::truth::Truth;
+use super::promises::{Case, EXPOSURE_LIMIT_MS};
+use super::truth::{SealedLog, Truth};
 use super::world::World;
-use super::{Report, convergence, setup};
+use super::{Report, Violation, convergence, setup};
 use crate::cluster::node_id;
 use crate::lies::Kind;
 use crate::seeded;
@@ -32,6 +32,8 @@ struct Run {
     suspects: Vec<NodeId>,
     questions: Vec<Question>,
     asked: Vec<Asked>,
+    /// A liar may allow no copy of its log and then lose its disk, so its log is read as it grows.
+    logs: Vec<SealedLog>,
 }
 
 pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
@@ -46,7 +48,9 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     };
     let suspects = liars.flat_map(around).collect();
     let (rng, began) = (seeded(seed, "questions", 0), world.now);
-    let mut run = Run { world, rng, began, suspects, questions: Vec::new(), asked: Vec::new() };
+    let logs = world.nodes().map(|_| SealedLog::default()).collect();
+    let (questions, asked) = (Vec::new(), Vec::new());
+    let mut run = Run { world, rng, began, suspects, questions, asked, logs };
 
     tracing::debug!(
         "liars: {:?}",
@@ -123,6 +127,9 @@ impl Run {
 
     fn ask_anew(&mut self, count: usize, calm: bool) {
         let Some(seal) = self.seal() else { return };
+        for liar in self.world.nodes().filter(|&node| self.world.is_liar(node)) {
+            self.logs[liar.index()].extend_from(&self.world, &seal, liar);
+        }
         for _ in 0..count {
             if let Some(question) =
                 asking::draw(&self.world, &seal, &self.suspects, self.began, &mut self.rng)
@@ -134,6 +141,7 @@ impl Run {
     }
 
     /// Repeats the earlier questions, asks new ones, and asks those again with nodes out of reach.
+    /// One that meets a liar is asked twice more: the liar may tell another story, or none.
     fn ask_in_calm(&mut self) {
         let Some(seal) = self.seal() else { return };
         let earlier = self.questions.len();
@@ -143,6 +151,21 @@ impl Run {
             let unreachable: Vec<_> =
                 self.world.nodes().filter(|_| self.rng.random_bool(share)).collect();
             self.ask(&seal, number, &unreachable, unreachable.is_empty());
+            let meets_a_liar = self.asked.iter().filter(|it| it.number == number).any(|asked| {
+                let mut owners = asked.verdict.answer.vertices.iter().map(|vertex| &vertex.node);
+                owners.any(|name| {
+                    self.world.cluster.roster().find(name).is_ok_and(|it| self.world.is_liar(it))
+                })
+            });
+            if meets_a_liar {
+                self.ask(&seal, number, &[], true);
+                self.ask(
+                    &seal,
+                    number,
+                    &self.world.nodes().filter(|&it| self.world.is_liar(it)).collect::<Vec<_>>(),
+                    false,
+                );
+            }
         }
     }
 
@@ -176,13 +199,16 @@ impl Run {
     fn judge(mut self, seed: u64, kind: Option<Kind>, healed: Time) -> Report {
         let mut report = Report { seed, kind, nodes: self.world.hosts.len(), ..Report::default() };
         let Some(seal) = self.seal() else {
-            report.violations.push(promises::no_seal());
+            report.violations.push(Violation::of_the_fleet("progress", "there never was a seal"));
             return report;
         };
         if kind.is_some_and(Kind::shows_in_replay) {
             self.await_witnesses();
         }
-        let truth = Truth::of(&self.world, &seal);
+        let world = &self.world;
+        world.nodes().for_each(|node| self.logs[node.index()].extend_from(world, &seal, node));
+        let liars = world.nodes().filter(|&node| world.is_liar(node)).collect();
+        let truth = Truth::new(&world.cluster, self.logs, &world.history.wire, liars);
         if tracing::enabled!(tracing::Level::DEBUG) {
             truth.trace();
         }

@@ -1,11 +1,11 @@
 //! Many runs, added up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
 
-use super::Report;
+use super::{Report, Violation};
 
 /// The most broken runs that are printed.
 const MAX_LISTED: usize = 40;
@@ -17,6 +17,8 @@ pub struct Summary {
     pub by_lie: BTreeMap<&'static str, Tally>,
     /// How many runs had their liars in each placement.
     pub by_placement: BTreeMap<&'static str, u64>,
+    /// For each way of breaking a promise, how many runs did so, by lie.
+    pub by_violation: BTreeMap<String, BTreeMap<&'static str, u64>>,
     /// The runs that broke a promise, by seed.
     pub broken: Vec<Report>,
 }
@@ -28,7 +30,7 @@ pub struct Tally {
     pub lies: u64,
     /// Nodes that told at least one.
     pub liars: u64,
-    /// Liars of which an answer showed a false record, or met another contradiction.
+    /// Liars of which an answer showed something false, by the ground truth.
     pub touched: u64,
     /// Liars that an answer named, with evidence.
     pub named: u64,
@@ -46,6 +48,9 @@ impl Summary {
         self.by_lie.entry(lie_of(&report)).or_default().add(&report.tally);
         if let Some(placement) = report.placement {
             *self.by_placement.entry(placement.name()).or_default() += 1;
+        }
+        for kind in report.violations.iter().map(Violation::heading).collect::<BTreeSet<_>>() {
+            *self.by_violation.entry(kind).or_default().entry(lie_of(&report)).or_default() += 1;
         }
         if !report.violations.is_empty() {
             self.broken
@@ -92,6 +97,10 @@ impl fmt::Display for Summary {
                     violation.promise, violation.detail
                 )?;
             }
+        }
+        for (kind, by_lie) in &self.by_violation {
+            let counts: Vec<_> = by_lie.iter().map(|(lie, runs)| format!("{lie} {runs}")).collect();
+            writeln!(f, "{:>6} {kind} ({})", by_lie.values().sum::<u64>(), counts.join(", "))?;
         }
         let Tally { runs, vertices, confirmed_writes, .. } = self.total;
         write!(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_proto::{Input, Message, NEVER, Output, Phase, Role};
+use inquest_proto::{Input, LinkMessage, Message, NEVER, Output, Phase, Role};
 use inquest_roster::{COPIES, NodeId, Time};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -241,6 +241,9 @@ impl World {
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        if let Message::Link(LinkMessage::Batch(envelope)) = &message {
+            self.history.wire.saw(from, to, &envelope.batch);
+        }
         if !self.is_liar(from) {
             self.history.saw_message(from, to, &message);
         }

@@ -1,18 +1,21 @@
 //! A contradiction that an answer touches names a liar, with evidence that checks offline, and a
 //! correct node is never called a liar.
 
-use inquest_check::{Fault, FaultKind, Subject};
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_check::answer::Status;
+use inquest_check::{Fault, FaultKind};
+use inquest_roster::{COPIES, NodeId};
 
-use super::{Case, Falsehood, each_answer};
+use super::answers::{Answers, Judged};
+use super::{Case, Finding};
 use crate::lies::Told;
 
 /// How long a lie that replay can see may go unproven.
 pub const EXPOSURE_LIMIT_MS: u64 = 10_000;
 
 pub(super) fn check(case: &Case) -> Vec<String> {
-    let mut broken = in_answers(case);
-    broken.extend(case.proven.iter().filter_map(|(_, fault)| unjust(case, fault)));
+    let unjust = case.proven.iter().filter(|(_, fault)| is_unjust(&case.answers, fault));
+    let mut broken: Vec<_> =
+        unjust.map(|(_, fault)| format!("a correct node is accused: {}", fault.summary)).collect();
     for (_, node, evidence) in
         case.world.history.published.iter().filter(|(_, node, _)| !case.world.is_liar(*node))
     {
@@ -24,60 +27,43 @@ pub(super) fn check(case: &Case) -> Vec<String> {
     broken
 }
 
-fn in_answers(case: &Case) -> Vec<String> {
-    each_answer(case, |asked, answer, broken| {
-        let evidence = asked.verdict.evidence.iter();
-        let faults: Vec<_> =
-            evidence.filter_map(|evidence| evidence.verify(&case.world.cluster).ok()).collect();
-        broken.extend(faults.iter().filter_map(|fault| unjust(case, fault)));
-        if faults.len() != answer.faults.len() {
-            broken.push("a fault comes without evidence that checks".into());
+pub(super) fn in_answer(answers: &Answers, judged: &Judged) -> Vec<Finding> {
+    let (Judged { asked, answer, falsehoods }, truth) = (judged, answers.truth);
+    let evidence = asked.verdict.evidence.iter();
+    let faults: Vec<_> = evidence.filter_map(|it| it.verify(truth.cluster).ok()).collect();
+    let unjust = faults.iter().filter(|fault| is_unjust(answers, fault));
+    let mut broken: Vec<_> = unjust
+        .map(|it| Finding::new(format!("\"{}\"", it.summary), "accuses a correct node"))
+        .collect();
+    if faults.len() != answer.faults.len() {
+        broken.push(Finding::new("a fault", "comes without evidence that checks"));
+    }
+    if asked.checks_offline == Some(false) {
+        broken.push(Finding::new("its proof", "gives another answer offline"));
+    }
+    for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Faulty) {
+        if answers.node(&vertex.node).is_none_or(|node| !answers.names(answer, node)) {
+            broken.push(Finding::new(&vertex.id, "is faulty, and its node is not named"));
         }
-        if asked.checks_offline == Some(false) {
-            broken.push("its proof gives another answer offline".into());
-        }
-        if !answer.complete || !faults.is_empty() {
-            return;
-        }
-        let false_vertices =
-            answer.vertices.iter().filter(|vertex| case.falsehood(vertex) != Falsehood::None);
-        broken.extend(
-            false_vertices.map(|vertex| format!("{} is false, and nobody is named", vertex.id)),
-        );
-        if let Subject::Get { node, pattern } = &asked.question.subject
-            && !case.hid_own_word(*node)
-            && !is_lost(case, *node, asked.question.scope.to)
-            // How a node dates its own records is its own word, until a record is shown.
-            && case.truth.logs[node.index()].is_sorted_by_key(|record| record.time)
-        {
-            let (program, roster) =
-                (case.world.cluster.latest_program(), case.world.cluster.roster());
-            let held = case.truth.state_at(*node, asked.question.scope.to).select(pattern);
-            let held: Vec<_> = held.iter().map(|(_, tuple)| program.show(tuple, roster)).collect();
-            if held != answer.tuples {
-                broken.push(format!(
-                    "it gives {:?} for {held:?}, and nobody is named",
-                    answer.tuples
-                ));
-            }
-        }
-    })
+    }
+    // A sender that has lost the end of its log cannot show what it sent.
+    let has_damaged_sender =
+        |node| answers.damaged.iter().any(|&sender| !truth.wire.sessions(sender, node).is_empty());
+    let unnamed = falsehoods.iter().filter(|it| {
+        !(it.is_vouched
+            || it.is_behind_a_gap
+            || answers.names(answer, it.node)
+            || has_damaged_sender(it.node))
+    });
+    broken.extend(
+        unnamed.map(|it| Finding::new(&it.subject, format!("{}, and names nobody", it.what))),
+    );
+    broken
 }
 
-/// Whether a liar has since lost the only copy of its log up to `time`, and the truth with it.
-fn is_lost(case: &Case, node: NodeId, time: Time) -> bool {
-    let log = &case.truth.logs[node.index()];
-    case.world.is_liar(node)
-        && case.world.history.damaged.contains(&node)
-        && case.seal.row(node).is_some_and(|row| (log.len() as u64) < row.head.body.end)
-        && log.last().is_none_or(|last| last.time <= time)
-}
-
-fn unjust(case: &Case, fault: &Fault) -> Option<String> {
-    let lost_data =
-        fault.kind == FaultKind::LostData && case.world.history.damaged.contains(&fault.node);
-    (!case.world.is_liar(fault.node) && !lost_data)
-        .then(|| format!("a correct node is accused: {}", fault.summary))
+fn is_unjust(answers: &Answers, fault: &Fault) -> bool {
+    let lost_data = fault.kind == FaultKind::LostData && answers.damaged.contains(&fault.node);
+    !answers.truth.liars.contains(&fault.node) && !lost_data
 }
 
 /// A sealed lie that replay can see is proven soon, unless the liar's witnesses are liars too.

@@ -1,87 +1,58 @@
-//! A verified vertex is a real record, with real causes, that the question really leads to.
+//! Whatever an answer shows with no mark of doubt is so in some run in which every node obeys the
+//! rules, and which agrees with every correct node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_check::{Answer, Scope, Subject};
-use inquest_log::Entry;
+use inquest_check::{Answer, Subject};
 
-use super::{Case, Falsehood, each_answer};
+use super::Finding;
+use super::answers::{Answers, Judged};
+use super::falsehoods::record_of;
+use crate::sim::truth::Truth;
 
-pub(super) fn check(case: &Case) -> Vec<String> {
-    each_answer(case, |asked, answer, broken| {
-        let looks_back = !matches!(asked.question.subject, Subject::Effects { .. });
-        let connected = if looks_back { connected(answer) } else { BTreeSet::new() };
-        for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
-            if !is_authentic(case, vertex) {
-                broken.push(format!("{} is verified, but is not in the sealed log", vertex.id));
-            } else if !is_absent_as_shown(case, asked.question.scope, vertex) {
-                broken.push(format!("{} is verified as absent, but the log differs", vertex.id));
-            } else if case.falsehood(vertex) == Falsehood::Fabricated {
-                broken.push(format!("{} is verified, but is fabricated", vertex.id));
-            } else if looks_back && !matches_its_send(case, answer, vertex) {
-                broken.push(format!("{} has a verified cause that is not its send", vertex.id));
-            } else if looks_back && !connected.contains(vertex.id.as_str()) {
-                broken
-                    .push(format!("{} is verified, but only a false step leads to it", vertex.id));
-            }
-        }
-    })
+pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
+    let Judged { asked, answer, falsehoods } = judged;
+    let vouched = falsehoods.iter().filter(|falsehood| falsehood.is_vouched);
+    let mut broken: Vec<_> = vouched.map(|it| Finding::new(&it.subject, &it.what)).collect();
+    let looks_back = !matches!(asked.question.subject, Subject::Effects { .. });
+    let connected = if looks_back { connected(answer) } else { BTreeSet::new() };
+    for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
+        let what = if !is_authentic(answers, vertex) {
+            "is not in the sealed log"
+        } else if looks_back && !matches_its_send(answers.truth, answer, vertex) {
+            "has a verified cause that is not its send"
+        } else if looks_back && !connected.contains(vertex.id.as_str()) {
+            "hangs only from a false step"
+        } else {
+            continue;
+        };
+        broken.push(Finding::new(&vertex.id, what));
+    }
+    broken
 }
 
-fn is_authentic(case: &Case, vertex: &Vertex) -> bool {
-    let Some((node, position)) = case.record_of(vertex) else { return true };
-    let Some(record) = case.truth.record(node, position) else {
-        // A bit may have flipped in the only copy that a liar allowed.
-        let is_sealed = case.seal.row(node).is_some_and(|row| position < row.head.body.end);
-        return is_sealed && case.world.is_liar(node);
+fn is_authentic(Answers { truth, damaged, .. }: &Answers, vertex: &Vertex) -> bool {
+    let Some((node, position)) = record_of(truth, &vertex.id) else { return true };
+    let Some(record) = truth.record(node, position) else {
+        // A bit may have flipped in another page of the block, in the only copy that a liar allowed.
+        return truth.liars.contains(&node) && !damaged.is_empty();
     };
-    let (program, roster) = (case.world.cluster.latest_program(), case.world.cluster.roster());
+    let (program, roster) = (truth.cluster.latest_program(), truth.cluster.roster());
     let present = record.entry.event().filter(|event| event.present);
     record.time.to_string() == vertex.time
         && present.is_none_or(|event| program.show(&event.tuple, roster) == vertex.tuple)
 }
 
-/// Whether a correct node held no match during the window, or else the vertex says that it did.
-fn is_absent_as_shown(case: &Case, scope: Scope, vertex: &Vertex) -> bool {
-    let is_absence = vertex.kind == Kind::Absent && !vertex.withdrawal;
-    let Some(node) = case.node(&vertex.node).filter(|&at| is_absence && !case.world.is_liar(at))
-    else {
-        return true;
-    };
-    let (program, roster) = (case.world.cluster.latest_program(), case.world.cluster.roster());
-    // A liar can make a correct node's peer, and so its patterns, name a node that does not exist.
-    let Ok(pattern) = program.parse_pattern(&vertex.tuple, roster) else {
-        return vertex.tuple.contains('#');
-    };
-    let (mut at_start, mut appeared) = (BTreeMap::new(), false);
-    for record in case.truth.logs[node.index()].iter().take_while(|it| it.time <= scope.to) {
-        if record.entry == Entry::Lost && record.time <= scope.from {
-            at_start.clear();
-        }
-        let Some(event) = record.entry.event() else { continue };
-        let matches = event.present && pattern.matches(&event.tuple);
-        if record.time <= scope.from {
-            at_start.insert(event.tuple.key(), matches);
-        } else {
-            appeared |= matches;
-        }
-    }
-    let was_held = appeared || at_start.into_values().any(|matches| matches);
-    was_held == vertex.note.as_ref().is_some_and(|note| note.contains("for part of the window"))
-}
-
-fn matches_its_send(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
-    let Some((node, position)) = case.record_of(vertex).filter(|_| vertex.kind == Kind::Receive)
-    else {
-        return true;
-    };
+fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
+    let receive = record_of(truth, &vertex.id).filter(|_| vertex.kind == Kind::Receive);
+    let Some((node, position)) = receive else { return true };
     let causes = answer.vertices.iter().filter(|cause| vertex.causes.contains(&cause.id));
     let mut verified = causes
         .filter(|cause| cause.status == Status::Verified)
-        .filter_map(|cause| case.record_of(cause));
-    !verified.any(|(peer, sent_at)| case.truth.record(peer, sent_at).is_some())
-        || case.truth.event(node, position).is_none_or(|receive| case.truth.was_sent(node, receive))
+        .filter_map(|cause| record_of(truth, &cause.id));
+    !verified.any(|(peer, sent_at)| truth.record(peer, sent_at).is_some())
+        || truth.event(node, position).is_none_or(|receive| truth.was_sent(node, receive))
 }
 
 /// The vertices that nothing cites, and all that verified ones among them lead to.

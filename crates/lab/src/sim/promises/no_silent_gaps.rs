@@ -6,44 +6,59 @@ use inquest_check::Answer;
 use inquest_check::answer::{Gap, Status, Vertex};
 use inquest_roster::{COPIES, NodeId};
 
-use super::{Case, each_answer};
+use super::answers::Judged;
+use super::{Case, Finding};
 use crate::sim::convergence::leaves_log_alone;
 
-pub(super) fn check(case: &Case) -> Vec<String> {
-    each_answer(case, |asked, answer, broken| {
-        if answer.complete != answer.missing.is_empty() {
-            broken.push("it is complete and lists gaps, or partial and lists none".into());
-        }
-        let ids: BTreeSet<_> = answer.vertices.iter().map(|vertex| &vertex.id).collect();
-        let is_cut = |vertex: &&Vertex| vertex.causes.iter().any(|cause| !ids.contains(cause));
-        if let Some(vertex) = answer.vertices.iter().find(is_cut).filter(|_| answer.complete) {
-            broken.push(format!("a cause of {} is left out, and no gap is listed", vertex.id));
-        }
-        let whole = case.complete_answer(asked.number).filter(|_| !answer.complete);
-        if let Some(extra) = whole.and_then(|whole| verified_beyond(answer, whole)) {
-            broken.push(format!("it verifies {}, which the complete answer lacks", extra.id));
-        }
-        if !asked.calm {
-            return;
-        }
-        let is_about_a_loss =
-            |reason: &str| case.world.history.damaged.iter().any(|&node| mentions(reason, node));
-        for gap in answer.missing.iter().filter(|gap| !is_justified(case, answer, gap)) {
-            broken.push(format!("nothing justifies the gap at {}: {}", gap.node, gap.reason));
-        }
-        let doubted = answer
-            .vertices
-            .iter()
-            .find(|vertex| vertex.status != Status::Verified)
-            .filter(|vertex| !case.node(&vertex.node).is_some_and(|node| case.hid_own_word(node)))
-            .filter(|vertex| !vertex.reason.as_deref().is_some_and(is_about_a_loss));
-        if let Some(vertex) = doubted.filter(|_| answer.complete && answer.faults.is_empty()) {
-            broken.push(format!(
-                "nothing justifies the doubt about {}: {:?}",
-                vertex.id, vertex.reason
-            ));
-        }
-    })
+pub(super) fn check(case: &Case, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
+    let mut broken = Vec::new();
+    if answer.complete != answer.missing.is_empty() {
+        broken.push(Finding::new("it", "is complete and lists gaps, or partial and lists none"));
+    }
+    let ids: BTreeSet<_> = answer.vertices.iter().map(|vertex| &vertex.id).collect();
+    let is_cut = |vertex: &&Vertex| vertex.causes.iter().any(|cause| !ids.contains(cause));
+    if let Some(vertex) = answer.vertices.iter().find(is_cut).filter(|_| answer.complete) {
+        broken.push(Finding::new(&vertex.id, "lacks a cause, and no gap is listed"));
+    }
+    let whole = case.answers.complete_answer(asked.number).filter(|_| !answer.complete);
+    if let Some(extra) = whole.and_then(|whole| verified_beyond(answer, whole)) {
+        broken.push(Finding::new(&extra.id, "is verified, and not in the complete answer"));
+    }
+    if !asked.calm {
+        return broken;
+    }
+    for gap in answer.missing.iter().filter(|gap| !is_justified(case, answer, gap)) {
+        let subject = format!("the gap at {} ({})", gap.node, gap.reason);
+        broken.push(Finding::new(subject, "has no cause"));
+    }
+    for vertex in answer.vertices.iter().filter(|it| is_doubted_for_nothing(case, answer, it)) {
+        let subject = format!("the doubt about {} ({:?})", vertex.id, vertex.reason);
+        broken.push(Finding::new(subject, "has no cause"));
+    }
+    broken
+}
+
+/// A true vertex may be doubted if it is a liar's, if it is next to a gap or a lost disk, or if only
+/// doubtful steps lead to it.
+fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
+    let Some(node) = case.answers.node(&vertex.node) else { return false };
+    let is_doubted = |it: &Vertex| it.status != Status::Verified;
+    let is_neighbour =
+        |it: &&Vertex| it.causes.contains(&vertex.id) || vertex.causes.contains(&it.id);
+    let mut neighbours = answer.vertices.iter().filter(is_neighbour);
+    let mut damaged = case.world.history.damaged.iter();
+    is_doubted(vertex)
+        && answer.complete
+        && case.told(node).is_empty()
+        && !damaged
+            .any(|&it| it == node || vertex.reason.as_ref().is_some_and(|why| mentions(why, it)))
+        && !(neighbours.any(is_doubted) && has_a_source_of_doubt(case, answer))
+}
+
+fn has_a_source_of_doubt(case: &Case, answer: &Answer) -> bool {
+    let doubted = answer.vertices.iter().filter(|vertex| vertex.status != Status::Verified);
+    let mut owners = doubted.filter_map(|vertex| case.answers.node(&vertex.node));
+    !case.world.history.damaged.is_empty() || owners.any(|node| !case.told(node).is_empty())
 }
 
 /// Asking again may only fill an answer in.
@@ -55,10 +70,10 @@ fn verified_beyond<'a>(partial: &'a Answer, whole: &Answer) -> Option<&'a Vertex
 /// Whether the gap is at a node that explains it, or names one. Witnesses answer for a damaged
 /// disk, so a gap there must be one that asking again cannot fill.
 fn is_justified(case: &Case, answer: &Answer, gap: &Gap) -> bool {
-    let Some(at) = case.node(&gap.node) else { return false };
+    let Some(at) = case.answers.node(&gap.node) else { return false };
     let is_damaged = |node| case.world.history.damaged.contains(&node);
     let explains =
-        |node| is_damaged(node) || (case.names(answer, node) && !has_whole_log(case, node));
+        |node| is_damaged(node) || (case.answers.names(answer, node) && !has_whole_log(case, node));
     let mut others = case.world.nodes().filter(|&node| node != at);
     !has_whole_log(case, at)
         || (is_damaged(at) && !gap.retry)

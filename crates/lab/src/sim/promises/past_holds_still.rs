@@ -1,21 +1,27 @@
-//! Complete answers to one question share one digest, and seals never take anything back.
+//! Complete answers to one question share one digest and one status for each vertex, and seals never
+//! take anything back.
 
-use super::{Case, each_answer};
+use super::answers::{Answers, Judged, outline};
+use super::{Case, Finding};
+
+pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
+    let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
+    let differs = first.and_then(|first| {
+        let mut pairs = first.vertices.iter().zip(&answer.vertices);
+        let finding = if first.digest == answer.digest {
+            let (vertex, _) = pairs.find(|(one, other)| one.status != other.status)?;
+            Finding::new(&vertex.id, "has another status in an earlier complete answer")
+        } else {
+            Finding::new("it", "has another digest than an earlier complete answer")
+        };
+        tracing::debug!("the first answer: {}", outline(first));
+        Some(finding)
+    });
+    Vec::from_iter(differs)
+}
 
 pub(super) fn check(case: &Case) -> Vec<String> {
-    let mut broken = each_answer(case, |asked, answer, broken| {
-        if let Some(first) = case
-            .complete_answer(asked.number)
-            .filter(|first| answer.complete && first.digest != answer.digest)
-        {
-            tracing::debug!(
-                "the first answer: {}",
-                serde_json::to_string_pretty(first).unwrap_or_default()
-            );
-            broken.push("two complete answers have different digests".into());
-        }
-    });
-    let history = &case.world.history;
+    let (history, mut broken) = (&case.world.history, Vec::new());
     broken.extend(
         history.forks.iter().map(|height| format!("there are two seals at height {height}")),
     );

@@ -39,7 +39,7 @@ pub(super) fn check(case: &Case) -> Vec<String> {
 
 /// A write that changed nothing leaves no record, but then the key already had that value.
 fn was_logged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
-    let log = &case.truth.logs[node.index()];
+    let log = &case.truth.logs[node.index()].records;
     let of_key = |record: &&Record| {
         record.entry.event().is_some_and(|event| event.tuple.key() == change.tuple.key())
     };

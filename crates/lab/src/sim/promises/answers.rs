@@ -1,0 +1,96 @@
+//! A run's answers beside its ground truth: all that it takes to judge what they show.
+
+use std::collections::BTreeSet;
+
+use inquest_check::Answer;
+use inquest_roster::NodeId;
+
+use super::falsehoods::{Falsehood, falsehoods};
+use super::{Finding, lies_have_names, no_false_green, past_holds_still};
+use crate::sim::Violation;
+use crate::sim::asking::Asked;
+use crate::sim::truth::Truth;
+
+pub(in crate::sim) struct Answers<'a> {
+    pub truth: &'a Truth<'a>,
+    /// Nodes whose disk was wiped, rolled back or damaged.
+    pub damaged: &'a BTreeSet<NodeId>,
+    pub(super) all: Vec<Judged<'a>>,
+}
+
+pub(super) struct Judged<'a> {
+    pub asked: &'a Asked,
+    pub answer: &'a Answer,
+    pub falsehoods: Vec<Falsehood>,
+}
+
+impl<'a> Answers<'a> {
+    pub fn new(truth: &'a Truth<'a>, damaged: &'a BTreeSet<NodeId>, asked: &'a [Asked]) -> Self {
+        let judge = |asked: &'a Asked| {
+            let answer = &asked.verdict.answer;
+            Judged { asked, answer, falsehoods: falsehoods(truth, &asked.question, answer) }
+        };
+        Self { truth, damaged, all: asked.iter().map(judge).collect() }
+    }
+
+    pub fn violations(&self) -> Vec<Violation> {
+        let mut found = self.each("no false green", no_false_green::check);
+        found.extend(self.each("lies have names", lies_have_names::in_answer));
+        found.extend(self.each("the past holds still", past_holds_still::in_answer));
+        found
+    }
+
+    /// The liars of which an answer showed something false.
+    pub fn touched(&self) -> BTreeSet<NodeId> {
+        let nodes = self.all.iter().flat_map(|it| &it.falsehoods).map(|it| it.node);
+        nodes.filter(|node| self.truth.liars.contains(node)).collect()
+    }
+
+    pub fn named(&self) -> BTreeSet<NodeId> {
+        let faults = self.all.iter().flat_map(|it| &it.answer.faults);
+        faults.filter_map(|fault| self.node(&fault.node)).collect()
+    }
+
+    /// Runs `check` on each answer, and keeps the first finding of each kind.
+    pub(super) fn each(
+        &self,
+        promise: &'static str,
+        check: impl Fn(&Self, &Judged) -> Vec<Finding>,
+    ) -> Vec<Violation> {
+        let mut found = Vec::new();
+        for judged @ Judged { asked, answer, .. } in &self.all {
+            let mut kinds = BTreeSet::new();
+            for Finding { subject, what } in check(self, judged) {
+                let (number, verb) = (asked.number, &answer.question.verb);
+                let detail = format!("question {number} ({verb}): {subject} {what}");
+                if kinds.insert(what.clone()) {
+                    tracing::debug!("{detail}: {}", outline(answer));
+                    found.push(Violation { promise, kind: what, detail });
+                }
+            }
+        }
+        found
+    }
+
+    /// The first complete answer to a question.
+    pub(super) fn complete_answer(&self, number: usize) -> Option<&'a Answer> {
+        let answers = self.all.iter().filter(|judged| judged.asked.number == number);
+        answers.map(|judged| judged.answer).find(|answer| answer.complete)
+    }
+
+    pub(super) fn node(&self, name: &str) -> Option<NodeId> {
+        self.truth.cluster.roster().find(name).ok()
+    }
+
+    pub(super) fn names(&self, answer: &Answer, node: NodeId) -> bool {
+        answer.faults.iter().any(|fault| self.node(&fault.node) == Some(node))
+    }
+}
+
+/// The answer with a line for each vertex.
+pub(super) fn outline(answer: &Answer) -> String {
+    let head = Answer { vertices: Vec::new(), ..answer.clone() };
+    let lines = std::iter::once(serde_json::to_string(&head));
+    let lines = lines.chain(answer.vertices.iter().map(serde_json::to_string));
+    lines.flatten().collect::<Vec<_>>().join("\n    ")
+}

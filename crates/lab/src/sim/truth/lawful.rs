@@ -1,0 +1,450 @@
+//! What a node would have held at each moment, had it obeyed the rules.
+//!
+//! Only its inputs, its choices, its resets and the order of its steps come from its own log. It
+//! believes what its peers really sent, as far as it logged or acknowledged that. All the rest is
+//! derived afresh. A message that it left out of its log gets a moment without a record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use inquest_log::{BlockInfo, Commitment, Entry, Record};
+use inquest_roster::{NodeId, Position, Signed, Time};
+use inquest_rules::{Cause, Event, Kind, Pattern, TableId, Tuple};
+
+use super::Truth;
+use super::rules::{Derivation, Key, Rules, State};
+
+/// Where a liar's log leaves a choice of runs that all agree with the correct nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reading {
+    /// Inputs, choices, batches and resets that count as never taken, since its index denies them.
+    pub denied: BTreeSet<Position>,
+    /// Whether it believes what other liars signed for it, and not what it logged.
+    pub hears_liars: bool,
+    /// Peers that could not be asked what it had acknowledged.
+    pub unheard: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub struct LawfulRun {
+    /// The first is the empty start.
+    pub moments: Vec<Moment>,
+    /// The moment of each step, by the position of its first record.
+    pub steps: BTreeMap<Position, usize>,
+    pub changes: BTreeMap<Key, Vec<Change>>,
+    /// The receives of what had been sent, and was next.
+    pub told: BTreeSet<Position>,
+    /// The records that are dated out of order, or outside their block.
+    pub misdated: BTreeSet<Position>,
+    /// The blocks that have such records, with their moments.
+    uncertain: Vec<(RangeInclusive<Time>, RangeInclusive<usize>)>,
+    /// The times for which a missing block leaves the state unknown.
+    unknown: Vec<RangeInclusive<Time>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub time: Time,
+    pub roster_version: u32,
+    /// The last flush before this moment.
+    pub last_flush: usize,
+}
+
+pub struct Change {
+    pub moment: usize,
+    pub tuple: Option<Tuple>,
+    pub derivation: Option<Derivation>,
+}
+
+/// How much of which session the node has been told.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Cursor {
+    session: usize,
+    until: Position,
+}
+
+#[derive(Default)]
+struct Link {
+    cursor: Option<Cursor>,
+    /// The end of the batch that the node is in the middle of.
+    batch_until: Option<Position>,
+    /// When its beliefs run out.
+    expiry: Option<Time>,
+    /// The `sent_at` of each belief.
+    beliefs: BTreeMap<Key, Position>,
+}
+
+struct Runner<'a> {
+    truth: &'a Truth<'a>,
+    me: NodeId,
+    reading: &'a Reading,
+    run: LawfulRun,
+    now: Moment,
+    state: State,
+    links: BTreeMap<NodeId, Link>,
+    /// What it acknowledged to correct peers, and is yet to be held to.
+    acks: Vec<&'a Signed<Commitment>>,
+    changed: BTreeSet<TableId>,
+    changed_since_flush: BTreeSet<TableId>,
+    reopened: BTreeSet<NodeId>,
+}
+
+impl LawfulRun {
+    pub(super) fn of(truth: &Truth, me: NodeId, reading: &Reading) -> Self {
+        let (log, now) = (&truth.logs[me.index()], Moment::START);
+        let mut runner = Runner {
+            truth,
+            me,
+            reading,
+            run: Self { moments: vec![now], ..Self::default() },
+            now,
+            state: State::new(),
+            links: BTreeMap::new(),
+            acks: truth
+                .acknowledgements(me)
+                .filter(|it| !reading.unheard.contains(&it.body.to))
+                .collect(),
+            changed: BTreeSet::new(),
+            changed_since_flush: BTreeSet::new(),
+            reopened: BTreeSet::new(),
+        };
+        let (mut end, mut known_to) = (0, Time(0));
+        for block in &log.blocks {
+            let starts_empty = block.origin == block.positions.start;
+            if block.positions.start != end && !starts_empty {
+                continue;
+            }
+            if block.positions.start != end {
+                runner.run.unknown.push(known_to.plus_ms(1)..=block.closed);
+            }
+            runner.block(block, log.within(block.positions.clone()));
+            (end, known_to) = (block.positions.end, block.closed);
+        }
+        runner.run.unknown.push(known_to.plus_ms(1)..=Time(u64::MAX));
+        runner.run
+    }
+
+    /// The moments that may be the last one up to `time`: one, unless the node's dates are out of
+    /// order there, and none if no disk has that part of the log.
+    pub fn moments_at(&self, time: Time) -> Option<RangeInclusive<usize>> {
+        if self.unknown.iter().any(|times| times.contains(&time)) {
+            return None;
+        }
+        let last = self.moments.partition_point(|moment| moment.time <= time) - 1;
+        let uncertain = self.uncertain.iter().find(|(times, _)| times.contains(&time));
+        Some(uncertain.map_or(last..=last, |(_, moments)| moments.clone()))
+    }
+
+    /// The last change to a key, up to and including a moment.
+    pub fn last_change(&self, key: &[u8], moment: usize) -> Option<&Change> {
+        self.changes.get(key)?.iter().rfind(|change| change.moment <= moment)
+    }
+
+    pub fn value(&self, key: &[u8], moment: usize) -> Option<&Tuple> {
+        self.last_change(key, moment)?.tuple.as_ref()
+    }
+
+    /// In key order.
+    pub fn held(&self, pattern: &Pattern, moment: usize) -> Vec<&Tuple> {
+        let keys = self.changes.keys().filter(|key| pattern.matches_key(key));
+        keys.filter_map(|key| self.value(key, moment)).filter(|it| pattern.matches(it)).collect()
+    }
+
+    pub fn state(&self, rules: &Rules, moment: usize) -> State {
+        let fact = |key: &Key| {
+            let change = self.last_change(key, moment)?;
+            Some((key.clone(), rules.fact(change.tuple.as_ref()?, change.moment)?))
+        };
+        self.changes.keys().filter_map(fact).collect()
+    }
+}
+
+impl Moment {
+    const START: Self = Self { time: Time(0), roster_version: 0, last_flush: 0 };
+}
+
+impl<'a> Runner<'a> {
+    fn block(&mut self, block: &BlockInfo, records: &[Record]) {
+        let (first, misdated) = (self.moment(), self.run.misdated.len());
+        let mut latest = block.opened;
+        for step in records.chunk_by(|_, next| !next.entry.opens_step()) {
+            let opener = &step[0];
+            let is_misdated = |it: &&Record| {
+                it.time != opener.time || !(latest..=block.closed).contains(&it.time)
+            };
+            self.run.misdated.extend(step.iter().filter(is_misdated).map(|it| it.position));
+            if !self.run.misdated.contains(&opener.position) {
+                latest = opener.time;
+            }
+            self.catch_up(block, opener.position, latest, Some(opener));
+            if !self.reading.denied.contains(&opener.position) {
+                self.step(block, opener, latest);
+            }
+        }
+        self.catch_up(block, block.positions.end, block.closed, None);
+        self.begin(block.closed);
+        self.flush();
+        if self.run.misdated.len() > misdated {
+            self.run.uncertain.push((block.opened..=block.closed, first..=self.moment()));
+        }
+    }
+
+    /// What must have happened before the record `next`, although the log may not say so.
+    fn catch_up(
+        &mut self,
+        block: &BlockInfo,
+        position: Position,
+        time: Time,
+        next: Option<&Record>,
+    ) {
+        let event = next.and_then(|next| next.entry.event());
+        let receiving_from = event.filter(|it| matches!(it.cause, Cause::Receive { .. }));
+        for peer in self.links.keys().copied().collect::<Vec<_>>() {
+            let link = self.link(peer);
+            let is_over = receiving_from.is_none_or(|receive| receive.tuple.peer() != peer);
+            if let (Some(cursor), Some(until)) =
+                (link.cursor, link.batch_until.take_if(|_| is_over))
+            {
+                self.told_unlogged(peer, Cursor { until, ..cursor }, Time(0));
+            }
+        }
+        let is_due = |ack: &mut &Signed<Commitment>| {
+            ack.incarnation == block.incarnation
+                && (ack.body.position <= position || ack.body.time < time)
+        };
+        for ack in self.acks.extract_if(.., is_due).collect::<Vec<_>>() {
+            let (peer, by) = (ack.body.to, time.min(ack.body.time.plus_ms(1)));
+            let acked = ack.body.received.and_then(|acked| {
+                let session = self.truth.wire.sessions(peer, self.me).iter().rposition(|session| {
+                    let mut ends = session.commitments.keys();
+                    session.start == acked.session
+                        && ends.any(|&it| it.0 == acked.until && it.1 <= by)
+                });
+                Some(Cursor { session: session?, until: acked.until })
+            });
+            acked.inspect(|&cursor| self.told_unlogged(peer, cursor, by));
+        }
+        let expiries = self.links.iter().filter_map(|(&peer, link)| Some((link.expiry?, peer)));
+        for (expiry, peer) in expiries.filter(|&(at, _)| at < time).collect::<BTreeSet<_>>() {
+            self.begin(expiry.plus_ms(1));
+            self.believe(peer);
+            self.derive();
+        }
+    }
+
+    fn told_unlogged(&mut self, peer: NodeId, cursor: Cursor, time: Time) {
+        if self.link(peer).cursor < Some(cursor) {
+            self.begin(time);
+            self.link(peer).cursor = Some(cursor);
+            self.believe(peer);
+            self.derive();
+        }
+    }
+
+    fn step(&mut self, block: &BlockInfo, opener: &Record, time: Time) {
+        let next = opener.entry.event().and_then(|event| self.next_message(event, opener.time));
+        if let Some((peer, cursor)) = next {
+            self.told_unlogged(peer, cursor, time);
+        }
+        self.begin(time);
+        self.run.steps.insert(opener.position, self.moment());
+        match &opener.entry {
+            Entry::Event { event, .. } => self.event(opener.position, event, next),
+            Entry::Batch(commitment) => self.batch(commitment),
+            Entry::Reset { peer, .. } => {
+                *self.link(*peer) = Link::default();
+                let is_belief = |key: &&Key| {
+                    let tuple = Tuple::new(key, &[]);
+                    self.is_belief(&tuple) && tuple.peer() == *peer
+                };
+                let beliefs: Vec<_> = self.state.keys().filter(is_belief).cloned().collect();
+                beliefs.iter().for_each(|key| self.set(key, None, None));
+            }
+            Entry::Open { peer } => _ = self.reopened.insert(*peer),
+            Entry::Flush => self.flush(),
+            Entry::Lost => {
+                self.links.clear();
+                let keys: Vec<_> = self.state.keys().cloned().collect();
+                keys.iter().for_each(|key| self.set(key, None, None));
+            }
+            _ => {}
+        }
+        if self.now.roster_version != block.roster_version {
+            self.now.roster_version = block.roster_version;
+            *self.run.moments.last_mut().expect("one has begun") = self.now;
+            self.changed.extend((1..=127).map(TableId));
+        }
+        self.derive();
+    }
+
+    fn event(&mut self, position: Position, event: &Event, next: Option<(NodeId, Cursor)>) {
+        let (key, peer) = (event.tuple.key(), event.tuple.peer());
+        let tuple = event.present.then_some(&event.tuple);
+        match (&event.cause, self.rules().kind(event.tuple.table())) {
+            (Cause::Input, Some(Kind::Input)) | (Cause::Choice { .. }, Some(Kind::Choice)) => {
+                self.set(key, tuple, None)
+            }
+            (Cause::Receive { .. }, _) if self.is_belief(&event.tuple) && !self.hears(peer) => {
+                self.run.told.insert(position);
+                self.set(key, tuple, None);
+            }
+            (cause, _) => {
+                let Some((peer, cursor)) = next else { return };
+                if *cause == (Cause::Receive { sent_at: cursor.until }) {
+                    self.run.told.insert(position);
+                }
+                self.link(peer).cursor = Some(Cursor { until: cursor.until + 1, ..cursor });
+                self.believe(peer);
+            }
+        }
+    }
+
+    /// Where the peer sent what the event says, if that was by `time` and is news to the node.
+    fn next_message(&self, event: &Event, time: Time) -> Option<(NodeId, Cursor)> {
+        let peer = event.tuple.peer();
+        if !self.is_belief(&event.tuple) || !self.hears(peer) {
+            return None;
+        }
+        let (link, mut found) = (self.links.get(&peer), Vec::new());
+        for (session, sent) in self.truth.wire.sessions(peer, self.me).iter().enumerate() {
+            for (&until, (message, signed)) in &sent.messages {
+                let cursor = Cursor { session, until };
+                let is_named = event.cause == Cause::Receive { sent_at: until };
+                let is_in_batch = link.is_some_and(|link| link.batch_until > Some(until));
+                if (&message.tuple, message.present) == (&event.tuple, event.present)
+                    && link.and_then(|link| link.cursor) <= Some(cursor)
+                    && (is_in_batch || is_named && *signed <= time)
+                {
+                    found.push((!is_named, cursor));
+                }
+            }
+        }
+        Some((peer, found.into_iter().min()?.1))
+    }
+
+    fn batch(&mut self, commitment: &Signed<Commitment>) {
+        let peer = commitment.signer;
+        let sessions = self.truth.wire.sessions(peer, self.me);
+        let session =
+            sessions.iter().position(|it| it.has(commitment)).filter(|_| self.hears(peer));
+        let (Some(session), Some(span)) = (session, commitment.body.sent) else { return };
+        let link = self.link(peer);
+        if link.cursor <= Some(Cursor { session, until: span.until }) {
+            link.cursor = link.cursor.max(Some(Cursor { session, until: span.from }));
+            link.batch_until = Some(span.until);
+            self.believe(peer);
+        }
+    }
+
+    /// Makes the beliefs from a peer those that its cursor gives.
+    fn believe(&mut self, peer: NodeId) {
+        let Some(Cursor { session, until }) = self.link(peer).cursor else { return };
+        let session = &self.truth.wire.sessions(peer, self.me)[session];
+        let hold_ms = self.truth.cluster.roster().timing.hold_ms;
+        let expiry = session.vouched_at(until).map(|time| time.plus_ms(hold_ms));
+        let expiry = expiry.filter(|&expiry| expiry >= self.now.time);
+        let mut standing = BTreeMap::new();
+        for (_, (message, _)) in session.messages.range(..until).filter(|_| expiry.is_some()) {
+            standing.insert(message.tuple.key(), message);
+        }
+        standing.retain(|_, message| message.present);
+        let beliefs = standing.iter().map(|(key, it)| (key.to_vec(), it.sent_at)).collect();
+        self.link(peer).expiry = expiry;
+        let before = std::mem::replace(&mut self.link(peer).beliefs, beliefs);
+        for key in before.keys().filter(|key| !standing.contains_key(&key[..])) {
+            self.set(key, None, None);
+        }
+        for (key, message) in standing {
+            if before.get(key) != Some(&message.sent_at) {
+                self.set(key, Some(&message.tuple), None);
+            }
+        }
+    }
+
+    fn derive(&mut self) {
+        if !self.changed.is_empty() {
+            self.evaluate(Kind::Derived);
+            self.changed_since_flush.append(&mut self.changed);
+        }
+    }
+
+    fn flush(&mut self) {
+        self.changed.append(&mut self.changed_since_flush);
+        if !self.reopened.is_empty() {
+            self.changed.extend((1..=127).map(TableId));
+        }
+        if !self.changed.is_empty() {
+            self.evaluate(Kind::Message);
+        }
+        self.changed.clear();
+        self.reopened.clear();
+        self.now.last_flush = self.moment();
+    }
+
+    /// Brings each table of a kind into line with the rules, if anything that it reads has changed.
+    fn evaluate(&mut self, kind: Kind) {
+        let (rules, is_send) = (self.rules(), kind == Kind::Message);
+        for (table, reads) in self.truth.order(self.now.roster_version, kind) {
+            if !reads.iter().any(|read| self.changed.contains(read)) {
+                continue;
+            }
+            let candidates = rules.candidates(self.me, *table, &self.state);
+            let space = 2 * table.0 + u8::from(is_send);
+            let held = self.state.keys().filter(|key| key[0] == space);
+            let gone: Vec<_> = held.filter(|key| !candidates.contains_key(*key)).cloned().collect();
+            gone.iter().for_each(|key| self.set(key, None, None));
+            for (key, mut all) in candidates {
+                let best = all.swap_remove(0);
+                let old =
+                    self.run.last_change(&key, usize::MAX).and_then(|it| it.derivation.as_ref());
+                let stays = old.is_some_and(|old| {
+                    (&old.tuple, old.rule, &old.support) == (&best.tuple, best.rule, &best.support)
+                });
+                if !stays || is_send && self.reopened.contains(&best.tuple.peer()) {
+                    self.set(&key, Some(&best.tuple.clone()), Some(best));
+                }
+            }
+        }
+    }
+
+    fn set(&mut self, key: &[u8], tuple: Option<&Tuple>, derivation: Option<Derivation>) {
+        let moment = self.moment();
+        let fact = tuple.and_then(|tuple| self.rules().fact(tuple, moment));
+        let tuple = fact.as_ref().map(|fact| fact.tuple.clone());
+        let before = match fact {
+            Some(fact) => self.state.insert(key.to_vec(), fact),
+            None => self.state.remove(key),
+        };
+        if before.is_some() || tuple.is_some() {
+            self.changed.insert(Tuple::new(key, &[]).table());
+            let changes = self.run.changes.entry(key.to_vec()).or_default();
+            changes.push(Change { moment, tuple, derivation });
+        }
+    }
+
+    fn begin(&mut self, time: Time) {
+        self.now.time = self.now.time.max(time);
+        self.run.moments.push(self.now);
+    }
+
+    fn moment(&self) -> usize {
+        self.run.moments.len() - 1
+    }
+
+    fn rules(&self) -> &'a Rules<'a> {
+        self.truth.rules(self.now.roster_version)
+    }
+
+    fn link(&mut self, peer: NodeId) -> &mut Link {
+        self.links.entry(peer).or_default()
+    }
+
+    fn is_belief(&self, tuple: &Tuple) -> bool {
+        self.rules().kind(tuple.table()) == Some(Kind::Message) && !tuple.is_outgoing()
+    }
+
+    /// Whether beliefs from this peer come from the wire. What two liars agree on is beyond checking.
+    fn hears(&self, peer: NodeId) -> bool {
+        self.reading.hears_liars || !self.truth.liars.contains(&peer)
+    }
+}

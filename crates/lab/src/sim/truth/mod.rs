@@ -1,0 +1,167 @@
+//! The ground truth: every sealed log, all that was sent, and what each node should have logged.
+//!
+//! The checker under test reads a few pages by lookups. This reads every record in order, and runs
+//! each node again with an evaluator of its own.
+
+mod flaws;
+mod lawful;
+mod rules;
+mod sealed;
+mod wire;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use inquest_check::Cluster;
+use inquest_log::{Commitment, Entry, Record};
+use inquest_roster::{NodeId, Position, Signed};
+use inquest_rules::{Cause, Event, Kind, TableId};
+
+pub(super) use self::flaws::{Comparison, support};
+use self::lawful::{LawfulRun, Reading};
+use self::rules::Rules;
+pub(super) use self::sealed::{SealedLog, sealed_records};
+pub(super) use self::wire::Wire;
+
+pub(super) struct Truth<'a> {
+    pub cluster: &'a Cluster,
+    pub logs: Vec<SealedLog>,
+    pub wire: &'a Wire,
+    pub liars: BTreeSet<NodeId>,
+    /// By roster version.
+    programs: Vec<Program<'a>>,
+    runs: RefCell<BTreeMap<(NodeId, Reading), Rc<LawfulRun>>>,
+}
+
+struct Program<'a> {
+    rules: Rules<'a>,
+    derived: Order,
+    messages: Order,
+}
+
+/// Tables in the order of their evaluation, each with the tables that it reads.
+type Order = Vec<(TableId, Vec<TableId>)>;
+
+impl<'a> Truth<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        logs: Vec<SealedLog>,
+        wire: &'a Wire,
+        liars: BTreeSet<NodeId>,
+    ) -> Self {
+        let program = |roster: &'a inquest_roster::Roster| {
+            let rules = Rules::new(&roster.program, cluster.latest_program());
+            let [derived, messages] = [Kind::Derived, Kind::Message].map(|kind| {
+                rules.tables(kind).into_iter().map(|table| (table, rules.read_by(table))).collect()
+            });
+            Program { rules, derived, messages }
+        };
+        let programs = cluster.rosters().versions().map(program).collect();
+        Self { cluster, logs, wire, liars, programs, runs: RefCell::default() }
+    }
+
+    pub fn record(&self, node: NodeId, position: Position) -> Option<&Record> {
+        self.logs.get(node.index())?.record(position)
+    }
+
+    pub fn event(&self, node: NodeId, position: Position) -> Option<&Event> {
+        self.record(node, position)?.entry.event()
+    }
+
+    /// Whether the event is a receive whose send is in the peer's log.
+    pub fn was_sent(&self, node: NodeId, receive: &Event) -> bool {
+        let Cause::Receive { sent_at } = receive.cause else { return false };
+        self.event(receive.tuple.peer(), sent_at).is_some_and(|send| {
+            send.tuple == receive.tuple.mirrored(node) && send.present == receive.present
+        })
+    }
+
+    /// Each run of the node that obeys the rules and agrees with every correct node. A correct node
+    /// has one. A liar's inputs, delays and resets are its own word, which it may give one way in
+    /// its log and another in its index, but not for the records that an answer has `shown`.
+    pub fn comparisons(
+        &'a self,
+        node: NodeId,
+        shown: &BTreeSet<Position>,
+        unheard: &BTreeSet<NodeId>,
+    ) -> Vec<Comparison<'a>> {
+        let mut readings = BTreeSet::from([Reading::default()]);
+        if self.liars.contains(&node) {
+            for denied in [BTreeSet::new(), self.deniable(node, shown)] {
+                for hears_liars in [false, self.liars.len() > 1] {
+                    let unheard = if denied.is_empty() { BTreeSet::new() } else { unheard.clone() };
+                    readings.insert(Reading { denied: denied.clone(), hears_liars, unheard });
+                }
+            }
+        }
+        let compare = |reading: Reading| {
+            let mut runs = self.runs.borrow_mut();
+            let run = runs.entry((node, reading));
+            let run = run.or_insert_with_key(|(_, it)| Rc::new(LawfulRun::of(self, node, it)));
+            Comparison { truth: self, node, run: run.clone() }
+        };
+        readings.into_iter().map(compare).collect()
+    }
+
+    /// The node's log beside the run that takes it at its word wherever it may.
+    pub fn comparison(&'a self, node: NodeId) -> Comparison<'a> {
+        self.comparisons(node, &BTreeSet::new(), &BTreeSet::new()).swap_remove(0)
+    }
+
+    /// Prints every log.
+    pub fn trace(&'a self) {
+        let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+        for (node, log) in (0..).map(NodeId).zip(&self.logs) {
+            let comparison = self.comparison(node);
+            for Record { position, time, entry, .. } in &log.records {
+                let what = match entry {
+                    Entry::Event { event: Event { tuple, present, cause }, .. } => {
+                        let sign = if *present { '+' } else { '-' };
+                        format!("{sign}{} {cause:?}", program.show(tuple, roster))
+                    }
+                    Entry::Batch(said) | Entry::Ack(said) => {
+                        format!("r-{} says {:?}", said.signer.0, said.body)
+                    }
+                    other => format!("{other:?}"),
+                };
+                let hidden = if log.unindexed.contains(position) { ", unindexed" } else { "" };
+                let flaw = comparison.flaw(*position).map(|flaw| format!(", which {flaw}"));
+                let flaw = flaw.unwrap_or_default();
+                tracing::debug!("r-{}@{position} {time} {what}{hidden}{flaw}", node.0);
+            }
+        }
+    }
+
+    /// The steps that the node's index denies and that are its own word. A receive is not, unless
+    /// its whole batch is denied or its sender is a liar.
+    fn deniable(&self, node: NodeId, shown: &BTreeSet<Position>) -> BTreeSet<Position> {
+        let log = &self.logs[node.index()];
+        let admitted: BTreeSet<_> =
+            shown.iter().filter_map(|&at| Some(log.record(at)?.step)).collect();
+        let unindexed = log.unindexed.difference(&admitted).filter_map(|&at| log.record(at));
+        unindexed.filter(|record| record.entry.opens_step()).map(|it| it.position).collect()
+    }
+
+    /// The node's commitments in the logs of its correct peers.
+    fn acknowledgements(&self, node: NodeId) -> impl Iterator<Item = &Signed<Commitment>> {
+        let correct = (0..).map(NodeId).zip(&self.logs).filter(|(it, _)| !self.liars.contains(it));
+        correct.flat_map(|(_, log)| &log.records).filter_map(move |record| match &record.entry {
+            Entry::Batch(said) | Entry::Ack(said) if said.signer == node => Some(&**said),
+            _ => None,
+        })
+    }
+
+    fn rules(&self, roster_version: u32) -> &Rules<'a> {
+        &self.program(roster_version).rules
+    }
+
+    fn order(&self, roster_version: u32, kind: Kind) -> &Order {
+        let program = self.program(roster_version);
+        if kind == Kind::Message { &program.messages } else { &program.derived }
+    }
+
+    fn program(&self, roster_version: u32) -> &Program<'a> {
+        &self.programs[(roster_version as usize).min(self.programs.len() - 1)]
+    }
+}

@@ -1,0 +1,71 @@
+//! What each node really signed for each peer, as it went out on the network.
+//!
+//! A sender's log may lose its end with a disk. This never does.
+
+use std::collections::BTreeMap;
+
+use inquest_log::{Batch, Commitment, Message};
+use inquest_roster::{Incarnation, NodeId, Position, Signed, Time};
+
+#[derive(Default)]
+pub struct Wire {
+    /// By sender and receiver, oldest first.
+    links: BTreeMap<(NodeId, NodeId), Vec<Session>>,
+}
+
+pub struct Session {
+    /// The position of its `Open` record. After a lost disk, another session may have the same.
+    pub start: Position,
+    incarnations: Vec<Incarnation>,
+    /// By `sent_at`, each with the date of the first commitment that covered it.
+    pub messages: BTreeMap<Position, (Message, Time)>,
+    /// The commitments, by their `until` and date.
+    pub commitments: BTreeMap<(Position, Time), Signed<Commitment>>,
+}
+
+impl Wire {
+    pub fn saw(&mut self, from: NodeId, to: NodeId, Batch { commitment, messages }: &Batch) {
+        let Some(span) = commitment.body.sent else { return };
+        let (sessions, life) = (self.links.entry((from, to)).or_default(), commitment.incarnation);
+        let known = sessions.iter().rposition(|session| {
+            session.start == span.session
+                && (span.from != span.session || session.incarnations.contains(&life))
+        });
+        let index = known.unwrap_or_else(|| {
+            let (incarnations, messages, commitments) = Default::default();
+            sessions.push(Session { start: span.session, incarnations, messages, commitments });
+            sessions.len() - 1
+        });
+        let (session, time) = (&mut sessions[index], commitment.body.time);
+        if !session.incarnations.contains(&life) {
+            session.incarnations.push(life);
+        }
+        for message in messages {
+            session.messages.entry(message.sent_at).or_insert_with(|| (message.clone(), time));
+        }
+        session.commitments.insert((span.until, time), commitment.clone());
+    }
+
+    pub fn sessions(&self, from: NodeId, to: NodeId) -> &[Session] {
+        self.links.get(&(from, to)).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Session {
+    pub fn has(&self, commitment: &Signed<Commitment>) -> bool {
+        let Commitment { time, sent, .. } = commitment.body;
+        let known = sent.and_then(|span| self.commitments.get(&(span.until, time)));
+        known.is_some_and(|known| {
+            known.body.sent == sent && known.incarnation == commitment.incarnation
+        })
+    }
+
+    /// The date of the last commitment that a receiver can hold without any message from `until` on.
+    /// A batch that it is in the middle of counts.
+    pub fn vouched_at(&self, until: Position) -> Option<Time> {
+        let next = self.messages.range(until..).next().map_or(Position::MAX, |(&at, _)| at);
+        let begun = self.messages.range(..until).next_back().map(|(_, &(_, time))| time);
+        let whole = self.commitments.keys().take_while(|(end, _)| *end <= next);
+        whole.map(|&(_, time)| time).chain(begun).max()
+    }
+}
