@@ -42,7 +42,8 @@ impl<'a> Answers<'a> {
 
     /// The liars of which an answer showed something false.
     pub fn touched(&self) -> BTreeSet<NodeId> {
-        let nodes = self.all.iter().flat_map(|it| &it.falsehoods).map(|it| it.node);
+        let shown = self.all.iter().flat_map(|it| &it.falsehoods);
+        let nodes = shown.filter(|it| it.is_vouched || !it.is_behind_a_gap).map(|it| it.node);
         nodes.filter(|node| self.truth.liars.contains(node)).collect()
     }
 

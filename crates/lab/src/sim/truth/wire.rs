@@ -64,8 +64,9 @@ impl Session {
     /// A batch that it is in the middle of counts.
     pub fn vouched_at(&self, until: Position) -> Option<Time> {
         let next = self.messages.range(until..).next().map_or(Position::MAX, |(&at, _)| at);
-        let begun = self.messages.range(..until).next_back().map(|(_, &(_, time))| time);
-        let whole = self.commitments.keys().take_while(|(end, _)| *end <= next);
-        whole.map(|&(_, time)| time).chain(begun).max()
+        let is_held = |it: &&Signed<Commitment>| {
+            it.body.sent.is_some_and(|span| span.until <= next || span.from < until)
+        };
+        self.commitments.values().filter(is_held).map(|it| it.body.time).max()
     }
 }
