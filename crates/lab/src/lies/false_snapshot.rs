@@ -7,13 +7,12 @@ use inquest_log::Record;
 use inquest_roster::Position;
 use inquest_rules::{Engine, Event};
 
-use super::cover::BlindSpot;
-use super::stale_belief::Withdrawals;
+use super::hide_withdrawal::HideWithdrawal;
 use super::story::{Plot, Story};
 
 #[derive(Default)]
 pub(super) struct FalseSnapshot {
-    withdrawal: Option<Position>,
+    withdrawals: HideWithdrawal,
     begun: bool,
 }
 
@@ -25,14 +24,12 @@ impl Story for FalseSnapshot {
         at: Position,
         event: &Event,
     ) -> bool {
-        let ignored = Withdrawals::ignores(plot, engine, at, event);
-        self.withdrawal = ignored.then_some(at);
-        ignored
+        self.withdrawals.ignores(plot, engine, at, event)
     }
 
     /// A withdrawal may never come, so it also hides the first change of any kind.
     fn indexes(&mut self, plot: &mut Plot, record: &Record) -> bool {
-        if self.withdrawal == Some(record.position) {
+        if !self.withdrawals.indexes(plot, record) {
             self.begun = true;
             return false;
         }

@@ -34,7 +34,7 @@ impl BlindSpot for BetterOffers {
 
 /// A derived tuple or a send that an event would do away with.
 pub(super) struct Held {
-    tuple: Tuple,
+    pub tuple: Tuple,
     support: Vec<Position>,
     /// The support of what would take its place.
     yields_to: Vec<Position>,

@@ -56,12 +56,21 @@ kinds! {
     "withhold-acks" withhold_acks::WithholdAcks,
     "flood" flood::Flood,
     "random" random::Random,
+    "hide-change" hide_change::HideChange,
+    "late-step" late_step::LateStep,
+    "false-before" false_before::FalseBefore,
+    "hide-withdrawal" hide_withdrawal::HideWithdrawal,
+    "keep-after-reset" keep_after_reset::KeepAfterReset,
+    "delay-acked" delay_acked::DelayAcked,
+    "hide-rival" hide_rival::HideRival,
+    "false-obstacle" false_obstacle::FalseObstacle,
+    "bury-lie" bury_lie::BuryLie,
 }
 
 impl Kind {
     /// Whether the record at [`Told::position`](super::Told::position) is itself false.
     pub fn forges_records(self) -> bool {
-        matches!(self, Self::FalseSend | Self::FalseCause | Self::Backdate)
+        matches!(self, Self::FalseSend | Self::FalseCause | Self::Backdate | Self::FalseBefore)
     }
 
     /// Whether the lie is in the node's own log, so that one correct witness proves it unasked.
@@ -77,6 +86,14 @@ impl Kind {
                 | Self::SuppressSend
                 | Self::FalseSnapshot
                 | Self::Backdate
+                | Self::HideChange
+                | Self::LateStep
+                | Self::FalseBefore
+                | Self::HideWithdrawal
+                | Self::KeepAfterReset
+                | Self::HideRival
+                | Self::FalseObstacle
+                | Self::BuryLie
         )
     }
 }

@@ -140,6 +140,15 @@ impl Conduct for Liar {
                 return Ok(());
             }
         }
+        if let Step::Reset { peer } = *step {
+            let mut ignored = false;
+            self.each(Some(scene), |story, plot| {
+                ignored |= story.ignores_reset(plot, engine, at, peer)
+            });
+            if ignored {
+                return Ok(());
+            }
+        }
         step.run(engine, at, out)?;
         let mut run = Run { step, at, events: out };
         self.each(Some(scene), |story, plot| story.edit(plot, engine, &mut run));

@@ -31,6 +31,17 @@ pub(super) trait Story: Send {
         false
     }
 
+    /// The same for a reset, whose effects would start at `at`.
+    fn ignores_reset(
+        &mut self,
+        plot: &mut Plot,
+        engine: &mut Engine,
+        at: Position,
+        peer: NodeId,
+    ) -> bool {
+        false
+    }
+
     /// Sees the events of a step that the engine has run.
     fn edit(&mut self, plot: &mut Plot, engine: &mut Engine, run: &mut Run) {}
 

@@ -48,7 +48,12 @@ impl World {
             Action::Cut { side, one_way } => self.network.cut(&side, self.nodes(), one_way),
             Action::Mend => self.network.mend(),
             Action::Weather(weather) => self.network.weather = weather,
-            Action::Upgrade => self.upgrade(),
+            Action::Upgrade => {
+                let name = format!("known_{}", self.cluster.roster().version + 1);
+                self.add_rules(&format!(
+                    "derived {name}(prefix: prefix).\nrule see_{name}: {name}(P) :- route(P, _, _, _).\n"
+                ));
+            }
         }
     }
 
@@ -90,13 +95,10 @@ impl World {
         }
     }
 
-    fn upgrade(&mut self) {
+    pub fn add_rules(&mut self, rules: &str) {
         let mut next = self.cluster.roster().clone();
         next.version += 1;
-        let name = format!("known_{}", next.version);
-        next.program += &format!(
-            "derived {name}(prefix: prefix).\nrule see_{name}: {name}(P) :- route(P, _, _, _).\n"
-        );
+        next.program += rules;
         let rosters =
             self.cluster.rosters().extended(&root_key(), next).expect("the roster is valid");
         self.cluster = Arc::new(Cluster::new(rosters).expect("the new rule parses"));

@@ -4,12 +4,13 @@ use inquest_check::{Certified, Question, Scope, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Signer, Time, decode};
+use inquest_rules::{Kind, Tuple};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::plan::{JOB, PREFIXES};
-use super::truth::sealed_records;
+use super::truth::{SealedLog, sealed_records};
 use super::world::World;
 
 pub(super) struct Asked {
@@ -62,10 +63,52 @@ pub(super) fn draw(
     };
     let from =
         if matches!(subject, Subject::Get { .. } | Subject::Find { .. }) { to } else { from };
-    // A short lookback turns the first inputs into standing leaves.
-    let lookback_ms =
-        if rng.random_bool(0.2) { 1_500 } else { world.cluster.roster().timing.lookback_ms };
-    Some(Question { subject, scope: Scope { from, to, lookback_ms } })
+    Some(Question { subject, scope: Scope { from, to, lookback_ms: lookback_ms(world, rng) } })
+}
+
+/// A question about one of the records that follow a lie, by key or by value, around its time.
+pub(super) fn aim(
+    world: &World,
+    seal: &Certified,
+    logs: &[SealedLog],
+    rng: &mut ChaCha8Rng,
+) -> Option<Question> {
+    let host = world.hosts.iter().filter(|host| host.liar.is_some()).choose(rng)?;
+    let told = host.liar.as_ref()?.lives.iter().flat_map(|life| life.told());
+    let (node, lie) = (host.me, told.filter(|told| told.position.is_some()).choose(rng)?);
+    let (first, reach) = (lie.position?, *[4, 30, 200].choose(rng)?);
+    let records = logs[node.index()].within(first..first.saturating_add(reach)).iter();
+    let (record, event) = records.filter_map(|it| Some((it, it.entry.event()?))).choose(rng)?;
+    let program = world.cluster.latest_program();
+    let is_derived =
+        |tuple: &&Tuple| program.table(tuple.table()).is_some_and(|it| it.kind == Kind::Derived);
+    let derived = logs[node.index()].records.iter().filter_map(|it| it.entry.event());
+    let other = derived.map(|it| &it.tuple).filter(is_derived).choose(rng);
+    let tuple = other.filter(|_| rng.random_bool(0.4)).unwrap_or(&event.tuple);
+    let pattern = program.pattern_of_key(tuple.key())?;
+    let subject = match rng.random_range(0..12) {
+        0..3 => Subject::Event { node, position: record.position },
+        3..5 => Subject::Why { node, pattern, change: None },
+        5 => Subject::Get { node, pattern },
+        6 => Subject::Get { node, pattern: program.pattern(tuple.table(), &[]).ok()? },
+        7 => Subject::WhyNot { node, pattern },
+        8 => Subject::WhyNot { node, pattern: program.pattern_of(tuple)? },
+        9 => Subject::WhyStill { node, pattern },
+        10 => Subject::History { node, pattern },
+        _ => Subject::Effects { node, pattern: Some(pattern) },
+    };
+    let mut span_ms = || {
+        let longest = [0, 0, 400, 3_000][rng.random_range(0..4)];
+        rng.random_range(0..=longest)
+    };
+    let to = record.time.plus_ms(span_ms()).min(seal.horizon());
+    let from = if matches!(subject, Subject::Get { .. }) { to } else { to.minus_ms(span_ms()) };
+    Some(Question { subject, scope: Scope { from, to, lookback_ms: lookback_ms(world, rng) } })
+}
+
+/// A short lookback turns the first inputs into standing leaves.
+fn lookback_ms(world: &World, rng: &mut ChaCha8Rng) -> u64 {
+    if rng.random_bool(0.2) { 1_500 } else { world.cluster.roster().timing.lookback_ms }
 }
 
 /// Asks while the world stands still. `None` if the question is refused.

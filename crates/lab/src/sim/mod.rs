@@ -9,6 +9,7 @@ mod asking;
 mod convergence;
 mod history;
 mod host;
+mod luck;
 mod network;
 mod past;
 mod plan;

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::asking::{self, Asked};
 use super::host::Host;
+use super::luck::Luck;
 use super::plan::{Action, Plan};
 use super::promises::{Case, EXPOSURE_LIMIT_MS};
 use super::truth::{SealedLog, Truth};
@@ -23,6 +24,7 @@ const RECOVERY_LIMIT_MS: u64 = 30_000;
 const REPAIR_LIMIT_MS: u64 = 5_000;
 const QUESTIONS_IN_TURMOIL: usize = 2;
 const QUESTIONS_IN_CALM: usize = 10;
+const QUESTIONS_ABOUT_LIES: usize = 12;
 
 struct Run {
     world: World,
@@ -61,8 +63,9 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
         world.nodes().all(|node| world.is_recording(node))
     });
     run.began = run.world.now;
+    let mut luck = Luck::new(kind, &plan);
     for (time, action) in &plan.timeline {
-        run.world.run_until(run.began.plus_ms(*time));
+        luck.run_until(&mut run.world, run.began.plus_ms(*time));
         tracing::debug!("{}: {action:?}", run.world.now);
         match action {
             Action::Ask => run.ask_anew(QUESTIONS_IN_TURMOIL, false),
@@ -72,6 +75,7 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     let healed = run.world.now;
     run.settle(&plan, kind);
     run.ask_in_calm();
+    run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
     Report { placement, ..run.judge(seed, kind, healed) }
 }
 
@@ -141,7 +145,6 @@ impl Run {
     }
 
     /// Repeats the earlier questions, asks new ones, and asks those again with nodes out of reach.
-    /// One that meets a liar is asked twice more: the liar may tell another story, or none.
     fn ask_in_calm(&mut self) {
         let Some(seal) = self.seal() else { return };
         let earlier = self.questions.len();
@@ -151,21 +154,32 @@ impl Run {
             let unreachable: Vec<_> =
                 self.world.nodes().filter(|_| self.rng.random_bool(share)).collect();
             self.ask(&seal, number, &unreachable, unreachable.is_empty());
-            let meets_a_liar = self.asked.iter().filter(|it| it.number == number).any(|asked| {
-                let mut owners = asked.verdict.answer.vertices.iter().map(|vertex| &vertex.node);
-                owners.any(|name| {
-                    self.world.cluster.roster().find(name).is_ok_and(|it| self.world.is_liar(it))
-                })
-            });
-            if meets_a_liar {
-                self.ask(&seal, number, &[], true);
-                self.ask(
-                    &seal,
-                    number,
-                    &self.world.nodes().filter(|&it| self.world.is_liar(it)).collect::<Vec<_>>(),
-                    false,
-                );
+            self.ask_again(&seal, number);
+        }
+    }
+
+    /// Asks about what liars logged just after they lied.
+    fn ask_about_lies(&mut self, rng: &mut ChaCha8Rng) {
+        let Some(seal) = self.seal() else { return };
+        for _ in 0..QUESTIONS_ABOUT_LIES {
+            if let Some(question) = asking::aim(&self.world, &seal, &self.logs, rng) {
+                self.questions.push(question);
+                self.ask(&seal, self.questions.len() - 1, &[], true);
+                self.ask_again(&seal, self.questions.len() - 1);
             }
+        }
+    }
+
+    /// A liar may tell another story, or none. Its witnesses then answer for it.
+    fn ask_again(&mut self, seal: &Certified, number: usize) {
+        let liars: Vec<_> = self.world.nodes().filter(|&node| self.world.is_liar(node)).collect();
+        let names: Vec<_> =
+            liars.iter().map(|&liar| self.world.cluster.roster().name(liar)).collect();
+        let earlier = self.asked.iter().filter(|asked| asked.number == number);
+        let mut vertices = earlier.flat_map(|asked| &asked.verdict.answer.vertices);
+        if vertices.any(|vertex| names.contains(&vertex.node)) {
+            self.ask(seal, number, &[], true);
+            self.ask(seal, number, &liars, false);
         }
     }
 

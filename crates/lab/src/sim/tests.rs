@@ -27,29 +27,51 @@ fn every_promise_holds_under_each_lie() {
 /// A change to the plan or the lies moves these seeds off their cases. Sweeps then find new ones.
 #[test]
 fn every_promise_holds_where_one_once_broke() {
+    use Kind::*;
     let cases = [
-        (99, Some(Kind::StaleBelief), "a logged withdrawal passed as still in flight"),
-        (18, Some(Kind::HideBetter), "a logged offer passed as still in flight"),
-        (14, Some(Kind::HideBetter), "a better route came between a selection and its send"),
-        (101_313, None, "a dropped message passed as still in flight"),
-        (102_134, None, "an unindexed withdrawal passed as still in flight"),
-        (101_577, None, "a batch with no receives passed as still being logged"),
-        (102_744, None, "a belief outlived its session, and the claim was made within a step"),
-        (110_718, None, "a dropped withdrawal was older than the lookback"),
-        (500_582, Some(Kind::Random), "an ignored withdrawal was lost with its sender's disk"),
-        (500_157, Some(Kind::Random), "a restored disk went on while the whole fleet was down"),
-        (14_003_972, None, "an unheard sender had withdrawn a belief later in the same batch"),
-        (601_796, None, "a liar's word had a withdrawal that was yet to arrive"),
-        (1_002_566, None, "a prefetch met a liar that the offline check did not"),
-        (9_007_648, None, "a restart from the journal indexed a record that a liar had hidden"),
-        (9_005_573, None, "a send that was lost with a disk passed as not yet sealed"),
-        (2_006_857, None, "the one correct copy of a stonewaller's log had to be repaired first"),
-        (7_200_595, None, "a liar's send to a node that does not exist was waited for"),
-        (11_011_891, None, "a liar's word had a withdrawal that the network had held up"),
-        (11_020_751, None, "a write was confirmed although a bit had flipped in its only copy"),
-        (12_022_673, None, "a liar forgot in a power cut what it had kept out of its index"),
+        (99, StaleBelief, "a logged withdrawal passed as still in flight"),
+        (18, HideBetter, "a logged offer passed as still in flight"),
+        (14, HideBetter, "a better route came between a selection and its send"),
+        (101_313, DropAcked, "a dropped message passed as still in flight"),
+        (102_134, FalseSnapshot, "an unindexed withdrawal passed as still in flight"),
+        (101_577, DropAcked, "a batch with no receives passed as still being logged"),
+        (
+            102_744,
+            FalseSnapshot,
+            "a belief outlived its session, and the claim was made within a step",
+        ),
+        (110_718, DropAcked, "a dropped withdrawal was older than the lookback"),
+        (500_582, Random, "an ignored withdrawal was lost with its sender's disk"),
+        (500_157, Random, "a restored disk went on while the whole fleet was down"),
+        (
+            14_003_972,
+            FalseSnapshot,
+            "an unheard sender had withdrawn a belief later in the same batch",
+        ),
+        (601_796, HideBetter, "a liar's word had a withdrawal that was yet to arrive"),
+        (1_002_566, RewriteLog, "a prefetch met a liar that the offline check did not"),
+        (
+            9_007_648,
+            FalseSnapshot,
+            "a restart from the journal indexed a record that a liar had hidden",
+        ),
+        (9_005_573, StaleBelief, "a send that was lost with a disk passed as not yet sealed"),
+        (
+            2_006_857,
+            Stonewall,
+            "the one correct copy of a stonewaller's log had to be repaired first",
+        ),
+        (7_200_595, Random, "a liar's send to a node that does not exist was waited for"),
+        (11_011_891, HideBetter, "a liar's word had a withdrawal that the network had held up"),
+        (11_020_751, Drip, "a write was confirmed although a bit had flipped in its only copy"),
+        (
+            12_022_673,
+            FalseSnapshot,
+            "a liar forgot in a power cut what it had kept out of its index",
+        ),
+        (14_006_764, FalseSnapshot, "a hidden withdrawal was lost with its sender's disk"),
     ];
     for (seed, kind, case) in cases {
-        assert_eq!(run(seed, kind).violations, [], "{case}");
+        assert_eq!(run(seed, Some(kind)).violations, [], "{case}");
     }
 }

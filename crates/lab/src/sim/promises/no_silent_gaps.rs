@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use inquest_check::Answer;
-use inquest_check::answer::{Gap, Status, Vertex};
+use inquest_check::answer::{Gap, Kind, Status, Vertex};
 use inquest_roster::{COPIES, NodeId};
 
 use super::answers::Judged;
@@ -38,8 +38,8 @@ pub(super) fn check(case: &Case, Judged { asked, answer, .. }: &Judged) -> Vec<F
     broken
 }
 
-/// A true vertex may be doubted if it is a liar's, if it is next to a gap or a lost disk, or if only
-/// doubtful steps lead to it.
+/// A true vertex may be doubted if it is a liar's, if it needs a lost disk, or if a doubt spreads to it
+/// along an edge, or from behind a standing leaf.
 fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
     let Some(node) = case.answers.node(&vertex.node) else { return false };
     let is_doubted = |it: &Vertex| it.status != Status::Verified;
@@ -52,13 +52,16 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
         && case.told(node).is_empty()
         && !damaged
             .any(|&it| it == node || vertex.reason.as_ref().is_some_and(|why| mentions(why, it)))
-        && !(neighbours.any(is_doubted) && has_a_source_of_doubt(case, answer))
+        && !((vertex.kind == Kind::Standing || neighbours.any(is_doubted))
+            && has_a_source_of_doubt(case, answer))
 }
 
 fn has_a_source_of_doubt(case: &Case, answer: &Answer) -> bool {
     let doubted = answer.vertices.iter().filter(|vertex| vertex.status != Status::Verified);
     let mut owners = doubted.filter_map(|vertex| case.answers.node(&vertex.node));
-    !case.world.history.damaged.is_empty() || owners.any(|node| !case.told(node).is_empty())
+    !case.world.history.damaged.is_empty()
+        || !answer.faults.is_empty()
+        || owners.any(|node| !case.told(node).is_empty())
 }
 
 /// Asking again may only fill an answer in.

@@ -21,7 +21,7 @@ pub struct Comparison<'a> {
 pub enum Flaw {
     #[error("is misdated")]
     Misdated,
-    #[error("was never sent")]
+    #[error("was never sent, or had arrived before")]
     NeverSent,
     #[error("does not follow from what it cites")]
     DoesNotFollow,
