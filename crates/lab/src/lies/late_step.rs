@@ -27,7 +27,7 @@ impl Story for LateStep {
         let is_withheld = event.cause == Cause::Input
             && !event.present
             && plot.concerns(&event.tuple)
-            && has_effect(plot, engine, at, event);
+            && displaced(plot, engine, at, event).iter().any(|held| !held.tuple.is_outgoing());
         if is_withheld {
             plot.told_at(at, &event.tuple);
             self.withheld.push((at, event.clone()));
@@ -38,15 +38,11 @@ impl Story for LateStep {
     /// Once nothing rests on an input any more, it goes without a trace.
     fn edit(&mut self, plot: &mut Plot, engine: &mut Engine, run: &mut Run) {
         self.withheld.retain(|(at, removal)| {
-            let is_needed = !run.is_flush() || has_effect(plot, engine, *at, removal);
+            let is_needed = !run.is_flush() || !displaced(plot, engine, *at, removal).is_empty();
             if !is_needed {
                 engine.restore(*at, removal);
             }
             is_needed
         });
     }
-}
-
-fn has_effect(plot: &Plot, engine: &mut Engine, at: Position, removal: &Event) -> bool {
-    !displaced(plot, engine, at, removal).is_empty()
 }
