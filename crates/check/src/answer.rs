@@ -1,9 +1,12 @@
 //! An answer as clients see it. docs/questions.md describes each field.
 
+mod trails;
+
 use inquest_roster::{Hash, NodeId, Position, Roster};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub use self::trails::{Burst, Folded, InFlight, Wait, WaitKind, Work};
 use crate::{ChangeKind, Fault, FaultKind};
 
 pub const ANSWER_VERSION: u32 = 1;
@@ -19,6 +22,24 @@ pub struct Answer {
     pub complete: bool,
     pub root: Option<String>,
     pub root_causes: Vec<String>,
+    /// Authentic inputs, choices and resets behind a fault or a gap. They are never verified.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leads: Option<Vec<String>>,
+    /// `why`: the window's bursts, latest first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bursts: Option<Vec<Burst>>,
+    /// Whether the window has earlier bursts than those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more_bursts: bool,
+    /// `why`: news on its way that will end something that the new value rests on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub in_flight: Vec<InFlight>,
+    /// `why-late`: longest first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits: Option<Vec<Wait>>,
+    /// `effects` of a liar: the vertices that rest on a false step and still stand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tainted: Option<Vec<String>>,
     /// Why-not only.
     pub outcome: Option<Outcome>,
     /// Set if the answer rests on finding no earlier change, and the search for one stopped at this
@@ -55,6 +76,9 @@ pub struct Asked {
     pub event: Option<String>,
     pub change: Option<ChangeKind>,
     pub gone: bool,
+    /// A `why` about the last burst, and not one change. Left out otherwise, also of the digest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub burst: bool,
     pub from: String,
     pub to: String,
     pub lookback_ms: u64,
@@ -127,6 +151,12 @@ pub struct Vertex {
     /// `effects`: whether it still stood at the end of the window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub live: Option<bool>,
+    /// Set if `trigger` is an earlier change to the same key, with a hunt in between.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folded: Option<Folded>,
+    /// The false step, gap or reset behind which this vertex was found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,19 +243,23 @@ impl Answer {
     }
 
     /// Covers the question and what was found, but not how far it is trusted.
-    pub(crate) fn digest(&self) -> Hash {
+    /// Of the vertices, it covers the first `digested`.
+    pub(crate) fn digest(&self, digested: usize) -> Hash {
         let run = |run: &[Vertex]| {
             let facts = run.iter().map(|v| {
                 (&v.id, &v.time, v.kind, &v.tuple, &v.before, v.withdrawal, &v.trigger, &v.causes)
             });
             Hash::of_value("vertices", &facts.collect::<Vec<_>>())
         };
-        let vertices: Vec<_> = match self.vertices.len() {
-            ..=DIGEST_RUN => self.vertices.chunks(DIGEST_RUN).map(run).collect(),
-            _ => self.vertices.par_chunks(DIGEST_RUN).map(run).collect(),
+        let vertices: Vec<_> = match digested {
+            ..=DIGEST_RUN => self.vertices[..digested].chunks(DIGEST_RUN).map(run).collect(),
+            _ => self.vertices[..digested].par_chunks(DIGEST_RUN).map(run).collect(),
         };
         let listed = (&self.tuples, &self.nodes, &self.changes, self.change_count);
-        Hash::of_value("answer", &(&self.question, &self.root, vertices, listed))
+        let digest = Hash::of_value("answer", &(&self.question, &self.root, vertices, listed));
+        let Some(bursts) = &self.bursts else { return digest };
+        let bursts: Vec<_> = bursts.iter().map(|b| (&b.first, &b.last, b.changes)).collect();
+        Hash::of_value("bursts", &(digest, bursts))
     }
 }
 

@@ -24,7 +24,7 @@ pub use cluster::{BadProgram, Cluster};
 pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Served, Unproven};
 pub use log_check::{LogCheck, MAX_TASKS_PER_LOG};
 pub use lookup::{Lookup, Reader};
-pub use queries::{Frame, LogQuery, Received, Rigour, Task, Told, Window};
+pub use queries::{Follow, Frame, LogQuery, Received, Rigour, Task, Told, TrailQuery, Window};
 pub use question::{ChangeKind, Question, Scope, Subject};
 pub use saved::{
     CHECKER, Checked, Content, Excerpt, Match, Proof, Rejected, check_file, save_answer,

@@ -2,6 +2,8 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
+use crate::Follow;
+
 /// An explanation is a pure function of this and the sealed logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
@@ -47,6 +49,16 @@ pub enum Subject {
     Find {
         pattern: Pattern,
     },
+    /// The window's last burst of changes: why the old value ended, and why the new one holds.
+    Burst {
+        node: NodeId,
+        pattern: Pattern,
+    },
+    /// Where the time went between the last change and its cause.
+    WhyLate {
+        node: NodeId,
+        pattern: Pattern,
+    },
 }
 
 /// The time that a question is about. Both ends are included.
@@ -56,6 +68,17 @@ pub struct Scope {
     pub to: Time,
     /// Causes this much older than `from` are standing leaves.
     pub lookback_ms: u64,
+}
+
+impl Question {
+    pub(crate) fn follow(&self) -> Follow {
+        match self.subject {
+            Subject::Effects { .. } => Follow::Effects,
+            Subject::Burst { .. } => Follow::Conditions,
+            Subject::WhyLate { .. } => Follow::Triggers,
+            _ => Follow::Causes,
+        }
+    }
 }
 
 impl Scope {
@@ -79,7 +102,8 @@ pub enum ChangeKind {
 impl Subject {
     pub fn verb(&self) -> &'static str {
         match self {
-            Self::Why { .. } | Self::Event { .. } => "why",
+            Self::Why { .. } | Self::Event { .. } | Self::Burst { .. } => "why",
+            Self::WhyLate { .. } => "why-late",
             Self::WhyNot { .. } | Self::WhyStill { .. } => "why-not",
             Self::Effects { .. } => "effects",
             Self::History { .. } => "history",
@@ -92,6 +116,8 @@ impl Subject {
     pub fn about(&self) -> (Option<NodeId>, Option<&Pattern>) {
         match self {
             Self::Why { node, pattern, .. }
+            | Self::Burst { node, pattern }
+            | Self::WhyLate { node, pattern }
             | Self::WhyNot { node, pattern }
             | Self::WhyStill { node, pattern }
             | Self::History { node, pattern }

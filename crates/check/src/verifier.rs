@@ -102,7 +102,6 @@ impl Verifier {
     }
 
     fn frame(&self) -> Frame {
-        let forward = matches!(self.question.subject, Subject::Effects { .. });
-        Frame { scope: self.question.scope, forward }
+        Frame { scope: self.question.scope, follow: self.question.follow() }
     }
 }

@@ -15,6 +15,7 @@ mod obstacles;
 mod pattern;
 mod plan;
 mod program;
+mod reads;
 mod rule;
 mod solve;
 pub mod syntax;

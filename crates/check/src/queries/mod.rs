@@ -15,6 +15,7 @@ mod state;
 mod step;
 mod task;
 mod told;
+mod trail;
 mod trigger;
 
 use inquest_log::{Cursor, Key, Message, Read};
@@ -34,8 +35,10 @@ pub(crate) use source::Source;
 pub(crate) use state::State;
 pub(crate) use step::Step;
 pub(crate) use task::Found;
-pub use task::{Frame, Task};
+pub use task::{Follow, Frame, Task};
 pub use told::{Told, Window};
+pub use trail::TrailQuery;
+pub(crate) use trail::{Burst, Bursts, Fold, PAUSE_MS, TrailFinding, Trigger, Work};
 
 use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Topic, View};
 
@@ -84,6 +87,8 @@ pub enum LogQuery {
     Version(Time),
     /// The record that a receive names as its send.
     Source(Box<Received>),
+    /// A part of a trail, or of what lies around it.
+    Trail(TrailQuery),
 }
 
 /// How a node's beliefs are held against their senders. Either way the causes are proven.
@@ -113,6 +118,7 @@ pub(crate) enum Finding {
     Version(u32),
     Source(Source),
     Effects(Effects),
+    Trail(TrailFinding),
     Proof(Option<Box<Evidence>>),
     /// In place of any other: what was asked for may lie in this span.
     Lost(Loss),
@@ -211,6 +217,7 @@ impl LogQuery {
             Self::Version(time) => Finding::Version(sent::version_by(view, *time, *time)?),
             Self::Source(received) => Finding::Source(Source::read(view, received)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
+            Self::Trail(query) => Finding::Trail(query.run(view, frame)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
                 Finding::Position(effects::arrival(view, scope, message, *time)?)

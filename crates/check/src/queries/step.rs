@@ -5,7 +5,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Tuple};
 
 use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Frame, LogQuery, Received, Rigour, changes, first_that_holds, trigger};
+use super::{Follow, Frame, LogQuery, Received, Rigour, changes, first_that_holds, trail, trigger};
 use crate::view::message_in;
 use crate::{Claim, View};
 
@@ -26,6 +26,8 @@ pub(crate) struct Step {
     /// For a send: it is known to have been the last of its key at all times before this.
     pub stood_before: Time,
     pub checked: Scrutinised,
+    /// The causes that the walk goes on to, if not all.
+    followed: Option<Vec<Position>>,
 }
 
 impl Step {
@@ -43,9 +45,13 @@ impl Step {
             runner_up: None,
             stood_before: Time(0),
             checked: Scrutinised::default(),
+            followed: None,
         };
+        if !step.standing {
+            step.followed = trail::followed(view, frame, &step.record)?;
+        }
         let is_send = step.record.entry.event().is_some_and(|event| event.tuple.is_outgoing());
-        if is_send && !step.standing && !frame.forward {
+        if is_send && !step.standing && frame.follow != Follow::Effects {
             step.stood_before = stood_before(view, &step.record, frame.scope.to)?;
         }
         // A send from just before the lookback may be the cause of a receive from within it.
@@ -74,7 +80,8 @@ impl Step {
         }
         let scrutiny = || {
             let mut scrutiny = Scrutiny::of_record(view, &step.record, rigour, frame.scope.to)?;
-            scrutiny.causes_are_vertices = !frame.forward && !step.standing;
+            scrutiny.causes_are_vertices =
+                frame.follow != Follow::Effects && !step.standing && step.followed.is_none();
             Ok(scrutiny)
         };
         match &event.cause {
@@ -91,9 +98,14 @@ impl Step {
         matches!(self.checked.offence.as_deref(), Some(Claim::DoesNotFollow { .. }))
     }
 
-    /// The records of the same log that this one cites, its trigger first.
+    /// The records of the same log that this one cites and the walk goes on to, its trigger first.
     pub fn local_causes(&self) -> Vec<Position> {
-        if self.standing { Vec::new() } else { causes_of(&self.record) }
+        let all = || if self.standing { Vec::new() } else { causes_of(&self.record) };
+        self.followed.clone().unwrap_or_else(all)
+    }
+
+    pub fn trigger(&self) -> Option<Position> {
+        trigger_of(&self.record)
     }
 
     /// For a send, the question that finds its receive.
@@ -105,7 +117,7 @@ impl Step {
 
     pub(super) fn follow_ups(&self, node: NodeId, frame: &Frame) -> Vec<(NodeId, LogQuery)> {
         let mut leads: Vec<_> = self.checked.follow_ups(node).collect();
-        if frame.forward {
+        if frame.follow == Follow::Effects {
             leads.push((node, LogQuery::Effects { position: self.record.position }));
             leads.extend(self.arrival(node));
             return leads;
@@ -173,14 +185,21 @@ impl Step {
     }
 }
 
-pub(super) fn causes_of(record: &Record) -> Vec<Position> {
-    let (trigger, support) = match record.entry.event().map(|event| &event.cause) {
-        Some(Cause::Rule { trigger, support, .. }) => (Some(*trigger), &support[..]),
+fn trigger_of(record: &Record) -> Option<Position> {
+    match &record.entry.event()?.cause {
+        Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } => Some(*trigger),
         // The last requirement to be met is what made a choice possible.
-        Some(Cause::Choice { support, .. }) => (support.iter().copied().max(), &support[..]),
-        Some(Cause::Reset { reset }) => (Some(*reset), &[][..]),
-        _ => return Vec::new(),
+        Cause::Choice { support, .. } => support.iter().copied().max(),
+        Cause::Input | Cause::Receive { .. } => None,
+    }
+}
+
+pub(super) fn causes_of(record: &Record) -> Vec<Position> {
+    let support = match record.entry.event().map(|event| &event.cause) {
+        Some(Cause::Rule { support, .. } | Cause::Choice { support, .. }) => &support[..],
+        _ => &[],
     };
+    let trigger = trigger_of(record);
     let others = support.iter().copied().filter(|&cause| Some(cause) != trigger);
     let earlier = trigger.into_iter().chain(others).filter(|&c| c < record.position);
     itertools::Itertools::unique(earlier).collect()

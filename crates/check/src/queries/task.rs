@@ -26,8 +26,19 @@ pub enum Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Frame {
     pub scope: Scope,
-    /// Whether the walk goes from causes to effects.
-    pub forward: bool,
+    pub follow: Follow,
+}
+
+/// Where a walk goes from each record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Follow {
+    /// To its trigger and its supports.
+    Causes,
+    Effects,
+    /// To its supports. Triggers are followed only along trails.
+    Conditions,
+    /// To its trigger alone.
+    Triggers,
 }
 
 pub(crate) type Found = Result<Arc<Finding>, Unread>;
@@ -150,6 +161,10 @@ impl Finding {
                     state.upstream.iter().map(|(peer, sent)| (*peer, LogQuery::state(sent)));
                 state.checked.follow_ups(node).chain(upstream).collect()
             }
+            Self::Trail(found) => match task {
+                Task::Query(LogQuery::Trail(query)) => query.follow_ups(found, node),
+                _ => Vec::new(),
+            },
             Self::Absence(absence) => absence.follow_ups(view),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
             Self::Removal(removal) => Vec::from_iter(removal.position.map(step)),

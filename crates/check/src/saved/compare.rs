@@ -84,6 +84,7 @@ fn facts(mut answer: Answer) -> Answer {
         }
     }
     answer.missing.iter_mut().for_each(|gap| gap.reason.clear());
+    answer.bursts.iter_mut().flatten().for_each(|burst| burst.sentence_before = None);
     answer.stats.nodes = 0;
     Answer { faults: answer.faults.into_iter().map(charge).collect(), ..answer }
 }

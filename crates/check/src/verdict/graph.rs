@@ -10,6 +10,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Pattern, Tuple};
 use smallvec::SmallVec;
 
+use super::trails::Trails;
 use crate::answer::Outcome;
 use crate::queries::{Changed, Changes, Finding, State, Step};
 use crate::{Certified, Cluster, Evidence, Fault, LogCheck, LogQuery, Question, Subject, Task};
@@ -103,6 +104,7 @@ pub(super) struct Graph<'w> {
     pub changes: Option<(NodeId, &'w Changes)>,
     pub nearest: Vec<(NodeId, &'w Changed)>,
     pub held: Vec<(NodeId, &'w Tuple)>,
+    pub trails: Trails<'w>,
 }
 
 impl Id {
@@ -160,6 +162,7 @@ impl<'w> Graph<'w> {
             changes: None,
             nearest: Vec::new(),
             held: Vec::new(),
+            trails: Trails::default(),
         }
     }
 

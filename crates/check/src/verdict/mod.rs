@@ -14,12 +14,16 @@
 
 mod absences;
 mod agreement;
+mod bursts;
 mod confront;
 mod graph;
+mod leads;
 mod levels;
 mod records;
 mod render;
+mod trails;
 mod trust;
+mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -45,6 +49,7 @@ pub(crate) fn reach(
     graph.start();
     graph.expand_from(0);
     graph.follow_retracted();
+    graph.follow_trails();
     if !graph.wanted.is_empty() {
         return Err(graph.wanted);
     }
@@ -56,6 +61,7 @@ pub(crate) fn reach(
     graph.mark_disproved();
     graph.doubt_circles();
     graph.demand_connection();
+    graph.mark_leads();
     Ok(graph.into_verdict())
 }
 
@@ -64,7 +70,9 @@ impl<'w> Graph<'w> {
     fn start(&mut self) -> Option<()> {
         match &self.question.subject {
             Subject::Why { node, pattern, change } => self.start_at_change(*node, pattern, *change),
-            Subject::Effects { node, pattern: Some(pattern) } => {
+            Subject::Burst { node, pattern } => self.start_at_burst(*node, pattern),
+            Subject::WhyLate { node, pattern }
+            | Subject::Effects { node, pattern: Some(pattern) } => {
                 self.start_at_change(*node, pattern, None)
             }
             &Subject::Event { node, position } => {

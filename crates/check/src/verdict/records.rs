@@ -48,7 +48,7 @@ impl<'w> Graph<'w> {
         for (index, position) in step.local_causes().into_iter().enumerate() {
             let cause = self.record(node, position, Some(at));
             self.vertices[at].next.extend(cause);
-            if index == 0 {
+            if index == 0 && step.trigger() == Some(position) {
                 self.vertices[at].trigger = cause;
             }
         }

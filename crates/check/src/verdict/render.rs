@@ -1,5 +1,7 @@
 //! The graph as the [`Answer`] that clients see.
 
+mod trails;
+
 use inquest_log::{Entry, Note, ResetReason};
 use inquest_roster::{Hash, NodeId, Roster, Time};
 use inquest_rules::{Cause, Event, Program, Tuple};
@@ -20,7 +22,7 @@ const RUN: usize = 1024;
 impl Graph<'_> {
     pub fn into_verdict(self) -> Verdict {
         let ids = map(&self.vertices, |_, vertex| self.id(&vertex.id));
-        let paths = self.trigger_paths();
+        let paths = self.cause_paths();
         let mut on_path = vec![false; ids.len()];
         paths.iter().for_each(|&at| on_path[at] = true);
         let on_path = |under: Option<usize>| under.is_none_or(|at| on_path[at]);
@@ -75,7 +77,8 @@ impl Graph<'_> {
             ..Answer::default()
         };
         answer.stats.nodes = self.read.len();
-        answer.digest = answer.digest().to_string();
+        self.render_trails(&mut answer, &ids);
+        answer.digest = answer.digest(self.trails.digested.unwrap_or(ids.len())).to_string();
         Verdict {
             answer,
             evidence: self.faults.iter().map(|(_, proof, _)| (*proof).clone()).collect(),
@@ -114,6 +117,8 @@ impl Graph<'_> {
                 note: vertex.note.clone(),
                 runner_up: None,
                 live: vertex.live,
+                folded: None,
+                behind: None,
             };
             self.describe(vertex, &mut rendered);
             rendered
@@ -213,6 +218,7 @@ impl Graph<'_> {
             },
             change: if let Subject::Why { change, .. } = subject { *change } else { None },
             gone: matches!(subject, Subject::WhyStill { .. }),
+            burst: matches!(subject, Subject::Burst { .. }),
             from: scope.from.to_string(),
             to: scope.to.to_string(),
             lookback_ms: scope.lookback_ms,

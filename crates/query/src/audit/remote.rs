@@ -76,7 +76,7 @@ impl Remote {
             .filter(|&position| starts_chunk(position) && is_under_wrong(position))
             .map(|position| Task::Prove(Box::new(Claim::Malformed(Lookup::Record { position }))))
             .collect();
-        let frame = Frame { scope, forward: false };
+        let frame = Frame { scope, follow: inquest_check::Follow::Causes };
         let request = inquest_find::Request {
             head: head.clone(),
             frame,

@@ -1,0 +1,247 @@
+//! The queries that follow a trail of triggers, and that look around it.
+
+mod bursts;
+mod fold;
+mod work;
+
+use inquest_log::{Key, LinkKey, Reach, Read, Record};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Cause, Pattern, Tuple};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::bursts::{Burst, Bursts, QUIET_MS};
+pub(crate) use self::fold::{Fold, PAUSE_MS};
+pub(crate) use self::work::Work;
+use super::changes::{MAX_VERSIONS, versions};
+use super::step::causes_of;
+use super::{Follow, Frame, LogQuery, Received};
+use crate::view::message_in;
+use crate::{Claim, View};
+
+/// How many of a record's supports are searched for news that is on its way.
+const MAX_STANDING: usize = 16;
+/// How many earlier records of a key are listed, and through how many snapshots they are sought.
+const MAX_EARLIER: usize = 8;
+const EARLIER_SNAPSHOTS: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TrailQuery {
+    /// The window's bursts.
+    Bursts(Box<Pattern>),
+    /// Where a trail goes on from a record.
+    Trigger(Position),
+    /// Whether a record still stood at the end of the window.
+    Standing(Position),
+    /// Takes one of the last two to a message's sender, if it did send that message.
+    Across { received: Box<Received>, is_trigger: bool },
+    /// The record that superseded a send by `time`, as far as the log is sealed.
+    NextSend { key: Box<Key>, after: Position, time: Time },
+    /// The last change to a pattern in the quiet time up to `time`, as far as the log is sealed.
+    Recent { pattern: Box<Pattern>, time: Time },
+    /// The peers from which the node had a session at `time`, or shortly before.
+    Senders(Time),
+    /// What the node logged from `since` up to a position.
+    Work { since: Time, before: Position },
+    /// The last few records of a record's key before it.
+    Earlier(Position),
+}
+
+#[derive(Debug)]
+pub(crate) enum TrailFinding {
+    Bursts(Bursts),
+    Trigger(Trigger),
+    /// It stood, and the queries go on to what it rests on.
+    Stands(Vec<(NodeId, LogQuery)>),
+    IsTheSend(bool),
+    Record(Option<Record>),
+    Senders(Vec<NodeId>),
+    Work(Option<Work>),
+    /// Oldest first.
+    Earlier(Vec<Record>),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Trigger {
+    /// The record of the same log at which the trail goes on.
+    pub next: Option<Position>,
+    pub fold: Option<Fold>,
+    /// For a receive, the query that goes on at its sender.
+    onward: Option<(NodeId, TrailQuery)>,
+    /// For a belief that went with a reset, the query for what its sender could not deliver.
+    pub undelivered: Option<(NodeId, TrailQuery)>,
+}
+
+impl From<TrailQuery> for LogQuery {
+    fn from(query: TrailQuery) -> Self {
+        Self::Trail(query)
+    }
+}
+
+impl TrailQuery {
+    pub(super) fn run(&self, view: &View, frame: &Frame) -> Read<TrailFinding> {
+        let sealed = |time: Time| view.position_after(time.min(view.head.body.closed));
+        Ok(match self {
+            Self::Bursts(pattern) => {
+                TrailFinding::Bursts(Bursts::read(view, &frame.scope, pattern)?)
+            }
+            Self::Trigger(position) => TrailFinding::Trigger(Trigger::read(view, *position)?),
+            Self::Standing(position) => standing(view, *position, frame.scope.to)?,
+            Self::Across { received, .. } => {
+                let send = view.cause(received.message.sent_at)?;
+                TrailFinding::IsTheSend(received.was_sent_by(&send))
+            }
+            Self::NextSend { key, after, time } => {
+                TrailFinding::Record(next_change(view, key, *after, sealed(*time)?)?)
+            }
+            Self::Recent { pattern, time } => {
+                let positions = sealed(time.minus_ms(QUIET_MS))?.max(view.floor)..sealed(*time)?;
+                let limit = if pattern.is_exact() { 1 } else { MAX_VERSIONS };
+                let last = versions(view, pattern, positions, limit)?.0.pop();
+                let record = last.map(|last| record_of(view, &last.key, last.position));
+                TrailFinding::Record(record.transpose()?.flatten())
+            }
+            Self::Senders(time) => {
+                let mut links = view.log.state(&LinkKey::Incoming.prefix(), sealed(*time)?)?;
+                let earlier = sealed(time.minus_ms(QUIET_MS))?;
+                links.extend(view.log.state(&LinkKey::Incoming.prefix(), earlier)?);
+                let peers = links.iter().map(|link| Tuple::new(&link.key, &[]).peer());
+                TrailFinding::Senders(peers.sorted().dedup().collect())
+            }
+            Self::Work { since, before } => TrailFinding::Work(Work::read(view, *since, *before)?),
+            Self::Earlier(position) => TrailFinding::Earlier(earlier(view, *position)?),
+        })
+    }
+
+    pub(super) fn follow_ups(&self, found: &TrailFinding, node: NodeId) -> Vec<(NodeId, LogQuery)> {
+        let trail = |at| [(node, LogQuery::step(at)), (node, Self::Trigger(at).into())];
+        match (self, found) {
+            (_, TrailFinding::Bursts(bursts)) => {
+                let ends = bursts.explained().flat_map(|burst| [burst.last, burst.first]);
+                let stands = bursts.latest.first().map(|last| Self::Standing(last.last).into());
+                ends.flat_map(trail).chain(stands.map(|query| (node, query))).collect()
+            }
+            (_, TrailFinding::Trigger(Trigger { next, onward, undelivered, .. })) => {
+                let elsewhere = onward.iter().chain(undelivered).cloned();
+                let elsewhere = elsewhere.map(|(peer, query)| (peer, query.into()));
+                next.iter().copied().flat_map(trail).chain(elsewhere).collect()
+            }
+            (_, TrailFinding::Stands(next)) => next.clone(),
+            (Self::Across { received, is_trigger }, TrailFinding::IsTheSend(true)) => {
+                let query = if *is_trigger { Self::Trigger } else { Self::Standing };
+                vec![(node, query(received.message.sent_at).into())]
+            }
+            (Self::NextSend { .. }, TrailFinding::Record(Some(send))) => {
+                trail(send.position).into()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn across(node: NodeId, receive: &Record, is_trigger: bool) -> Option<(NodeId, Self)> {
+        let message = message_in(receive)?;
+        let (sender, received) = (message.tuple.peer(), Received { receiver: node, message });
+        Some((sender, Self::Across { received: Box::new(received), is_trigger }))
+    }
+}
+
+impl Trigger {
+    fn read(view: &View, position: Position) -> Read<Self> {
+        if position < view.floor || (Claim::DoesNotFollow { position }).holds(view)? {
+            return Ok(Self::default());
+        }
+        let (node, record) = (view.node(), view.log.record(position)?);
+        let fold = Fold::read(view, &record)?;
+        let mut undelivered = None;
+        if let Some(event) = record.entry.event()
+            && let Cause::Reset { .. } = event.cause
+            && let Some(belief) = view.standing(event.tuple.key(), position)?
+            && let Some(message) = message_in(&belief)
+        {
+            let key = Box::new(Key::from_slice(event.tuple.mirrored(node).key()));
+            let query = TrailQuery::NextSend { key, after: message.sent_at, time: record.time };
+            undelivered = Some((event.tuple.peer(), query));
+        }
+        let next = fold.as_ref().map(|fold| fold.first).or(causes_of(&record).first().copied());
+        Ok(Self { next, fold, onward: TrailQuery::across(node, &record, true), undelivered })
+    }
+}
+
+/// The causes of a record that a walk goes on to, if that is not all of them.
+pub(super) fn followed(view: &View, frame: &Frame, record: &Record) -> Read<Option<Vec<Position>>> {
+    let Some(event) = record.entry.event() else { return Ok(None) };
+    let (Cause::Rule { support, .. } | Cause::Choice { support, .. }) = &event.cause else {
+        return Ok(None);
+    };
+    let mut causes = match frame.follow {
+        Follow::Causes | Follow::Effects => return Ok(None),
+        Follow::Conditions | Follow::Triggers => causes_of(record),
+    };
+    let Some(&trigger) = causes.first() else { return Ok(None) };
+    if frame.follow == Follow::Triggers {
+        // A send that waited for its session was due as soon as all that it rests on was there.
+        let is_resend = view.cause(trigger)?.entry.event().is_none();
+        let due = causes[1..].iter().copied().max().filter(|_| is_resend);
+        return Ok(Some([trigger].into_iter().chain(due).collect()));
+    }
+    if support.contains(&trigger) {
+        return Ok(None);
+    }
+    causes.remove(0);
+    // What a stopgap rested on explains nothing once it has gone again.
+    if !causes.is_empty() && fold::fell_back(view, record)? {
+        let end = view.position_after(frame.scope.to.min(view.head.body.closed))?;
+        let last = view.log.version(event.tuple.key(), end)?;
+        if last.is_none_or(|last| last.position != record.position) {
+            causes.clear();
+        }
+    }
+    Ok(Some(causes))
+}
+
+fn standing(view: &View, position: Position, time: Time) -> Read<TrailFinding> {
+    let (node, record) = (view.node(), view.cause(position)?);
+    let Some(event) = record.entry.event().filter(|event| event.present) else {
+        return Ok(TrailFinding::Record(None));
+    };
+    let (key, end) = (event.tuple.key(), view.position_after(time)?);
+    if view.log.version(key, end)?.is_none_or(|last| last.position != position) {
+        let is_send = event.tuple.is_outgoing();
+        let next = if is_send { next_change(view, key, position, end)? } else { None };
+        return Ok(TrailFinding::Record(next));
+    }
+    Ok(TrailFinding::Stands(match &event.cause {
+        _ if position < view.floor => Vec::new(),
+        Cause::Rule { support, .. } => {
+            let causes = support.iter().filter(|&&cause| cause < position).take(MAX_STANDING);
+            causes.map(|&cause| (node, TrailQuery::Standing(cause).into())).collect()
+        }
+        _ => {
+            let onward = TrailQuery::across(node, &record, false);
+            Vec::from_iter(onward.map(|(sender, query)| (sender, query.into())))
+        }
+    }))
+}
+
+fn earlier(view: &View, position: Position) -> Read<Vec<Record>> {
+    let Some((key, _)) = view.cause(position)?.entry.key() else { return Ok(Vec::new()) };
+    let reach = Reach { whole_key: true, only_last: false, snapshots: EARLIER_SNAPSHOTS };
+    let found =
+        view.log.changes_within(&key, view.floor.min(position)..position, MAX_EARLIER, reach)?;
+    let records = found.versions.iter().map(|version| record_of(view, &key, version.position));
+    records.flatten_ok().collect()
+}
+
+/// The first record of a key after a position and the lookback, and before `end`.
+fn next_change(view: &View, key: &[u8], after: Position, end: Position) -> Read<Option<Record>> {
+    let Some(keys) = view.cluster.latest_program().pattern_of_key(key) else { return Ok(None) };
+    let positions = after.saturating_add(1).max(view.floor)..end;
+    let next = versions(view, &keys, positions, MAX_VERSIONS)?.0.into_iter().next();
+    Ok(next.map(|next| record_of(view, key, next.position)).transpose()?.flatten())
+}
+
+/// A liar's index can point at the record of any other key.
+fn record_of(view: &View, key: &[u8], position: Position) -> Read<Option<Record>> {
+    let record = view.cause(position)?;
+    Ok(record.entry.event().is_some_and(|event| event.tuple.key() == key).then_some(record))
+}

@@ -1,0 +1,147 @@
+//! A window's changes, grouped into bursts.
+
+use inquest_log::Read;
+use inquest_roster::{Position, Time};
+use inquest_rules::{Pattern, Tuple};
+
+use super::record_of;
+use crate::queries::changes::{MAX_VERSIONS, superseded, versions};
+use crate::queries::{Changed, Changes};
+use crate::{ChangeKind, Scope, View};
+
+/// A burst is a run of changes to one key with no quiet time of this length between them.
+pub(crate) const QUIET_MS: u64 = 5_000;
+/// How far before the window a burst is followed.
+const BEFORE_WINDOW_MS: u64 = 60_000;
+/// The most quiet times by which a burst is followed back, however long the window is.
+const MAX_STRETCHES: usize = 256;
+const MAX_BURSTS: usize = 20;
+/// How many of the latest changes are read at a time. It is what `why` lists anyway.
+const AT_A_TIME: u16 = 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct Bursts {
+    /// Latest first.
+    pub latest: Vec<Burst>,
+    /// Whether the window has earlier ones.
+    pub more: bool,
+    /// The burst that began the longest absence, if that is not the last.
+    longest_absence: Option<usize>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Burst {
+    pub key: Pattern,
+    pub first: Position,
+    pub last: Position,
+    pub from: Time,
+    pub to: Time,
+    pub before: Option<Tuple>,
+    pub after: Option<Tuple>,
+    pub changes: u64,
+    /// It began before `from`, further back than a burst is followed.
+    pub is_cut: bool,
+}
+
+impl Bursts {
+    pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
+        let (mut bursts, mut window) = (Self::default(), *scope);
+        for _ in 0..MAX_BURSTS {
+            let changes = Changes::read(view, &window, pattern, None, AT_A_TIME)?;
+            for last in changes.latest.iter().rev().filter(|c| Some(c.position) <= changes.lead) {
+                let is_late = bursts.latest.is_empty() || last.time >= scope.from;
+                if is_late && let Some(burst) = bursts.ending_with(view, scope, last)? {
+                    bursts.latest.push(burst);
+                }
+            }
+            let Some((oldest, burst)) = changes.latest.first().zip(bursts.latest.last()) else {
+                break;
+            };
+            // A burst of the one key that matches holds every change of its time.
+            let is_one_key = pattern.is_exact() && !pattern.address();
+            window.to =
+                if is_one_key { burst.from.min(oldest.time) } else { oldest.time }.minus_ms(1);
+            bursts.more = window.to >= scope.from
+                && (changes.more || changes.count > changes.latest.len() as u64)
+                && (!is_one_key || has_changes(view, &window, pattern)?);
+            if !bursts.more || bursts.latest.len() >= MAX_BURSTS {
+                break;
+            }
+        }
+        bursts.longest_absence = bursts.longest_absence(scope.to).filter(|&index| index > 0);
+        Ok(bursts)
+    }
+
+    /// The last burst, and the one that began the longest absence.
+    pub fn explained(&self) -> impl Iterator<Item = &Burst> {
+        self.latest.first().into_iter().chain(self.longest_absence.map(|at| &self.latest[at]))
+    }
+
+    /// None if the change is part of a burst that is listed already.
+    fn ending_with(&self, view: &View, scope: &Scope, last: &Changed) -> Read<Option<Burst>> {
+        let key = view.cause(last.position)?.entry.key();
+        let key = key.and_then(|(key, _)| view.cluster.latest_program().pattern_of_key(&key));
+        let is_new = |key: &Pattern| {
+            !self.latest.iter().any(|burst| burst.key == *key && burst.first <= last.position)
+        };
+        key.filter(is_new).map(|key| Burst::read(view, scope, key, last)).transpose()
+    }
+
+    fn longest_absence(&self, end: Time) -> Option<usize> {
+        let length = |(index, burst): (usize, &Burst)| {
+            let next = self.latest[..index].iter().rfind(|later| later.key == burst.key);
+            let length = next.map_or(end, |next| next.from).ms_since(burst.to);
+            burst.after.is_none().then_some((length, index))
+        };
+        self.latest.iter().enumerate().filter_map(length).max().map(|(_, index)| index)
+    }
+}
+
+impl Burst {
+    /// Goes back a quiet time at a step, so that it reads few records of a busy key.
+    fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {
+        let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
+        let (mut positions, mut from, mut is_cut) = (vec![last.position], last.time, true);
+        for _ in 0..MAX_STRETCHES {
+            let (first, quiet) = (positions[positions.len() - 1], from.minus_ms(QUIET_MS));
+            let start =
+                if first < view.floor { first } else { view.position_after(quiet.max(limit))? };
+            let (earlier, _) = versions(view, &key, start.max(view.floor)..first, MAX_VERSIONS)?;
+            let Some(earliest) = earlier.first() else {
+                is_cut = quiet < limit && first >= view.floor;
+                break;
+            };
+            from = view.log.record(earliest.position)?.time;
+            positions.extend(earlier.iter().rev().map(|version| version.position));
+        }
+        let mut burst = Self {
+            first: last.position,
+            last: last.position,
+            from: last.time,
+            to: last.time,
+            before: last.before.clone(),
+            after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
+            changes: 1,
+            is_cut,
+            key,
+        };
+        // A record that only renews its causes ends nothing.
+        for (later, &position) in positions.iter().enumerate().skip(1).rev() {
+            let Some(record) = record_of(view, &burst.key.prefix(), position)? else { continue };
+            let Some(event) = record.entry.event() else { continue };
+            let before = superseded(view, position, event)?;
+            if !event.present || before.as_ref() != Some(&event.tuple) {
+                (burst.first, burst.from, burst.before) = (position, record.time, before);
+                burst.changes += later as u64;
+                break;
+            }
+        }
+        Ok(burst)
+    }
+}
+
+fn has_changes(view: &View, window: &Scope, key: &Pattern) -> Read<bool> {
+    let positions =
+        view.position_after(window.from.minus_ms(1))?..view.position_after(window.to)?;
+    Ok(!versions(view, key, positions, 1)?.0.is_empty())
+}

@@ -1,0 +1,94 @@
+//! Skipping the hunt for a way out.
+//!
+//! When a value loses its support, a node falls back on one rival after another, each of which
+//! may be dead already. The news that began this is the cause; the rest only follows from it.
+
+use inquest_log::{Read, Record};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, Derivation, RuleId, Support, Tuple};
+
+use super::record_of;
+use crate::View;
+use crate::view::message_in;
+
+/// A key that held still for this long had settled, so what came next has a cause of its own.
+pub(crate) const PAUSE_MS: u64 = 1_000;
+/// Fewer changes than this are cheap to follow, and may well have different causes.
+const MIN_FOLDED: usize = 3;
+/// A longer hunt takes several folds.
+const MAX_FOLDED: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) struct Fold {
+    /// The change that ended the key's best value since it last held still.
+    pub first: Position,
+    #[expect(dead_code, reason = "read once spans are verified")]
+    pub since: Time,
+    /// The changes after that one, latest first, from the one whose trigger is skipped.
+    pub skipped: Vec<Position>,
+}
+
+impl Fold {
+    /// None unless a message made the record fall back, and it was not the first to do so.
+    pub(super) fn read(view: &View, record: &Record) -> Read<Option<Self>> {
+        if !fell_back(view, record)? || message_in(&view.log.record(record.step)?).is_none() {
+            return Ok(None);
+        }
+        let (mut later, mut skipped) = (record.clone(), Vec::new());
+        let mut best: Option<(Tuple, Position, Time, usize)> = None;
+        while let Some(earlier) = previous(view, &later)? {
+            if let Some(held) = earlier.entry.event().filter(|event| event.present)
+                && best.as_ref().is_none_or(|(best, ..)| is_better(view, &held.tuple, best))
+            {
+                best = Some((held.tuple.clone(), later.position, later.time, skipped.len()));
+            }
+            let had_settled = later.time.ms_since(earlier.time) >= PAUSE_MS;
+            if had_settled || earlier.position < view.floor || skipped.len() == MAX_FOLDED {
+                break;
+            }
+            skipped.push(std::mem::replace(&mut later, earlier).position);
+        }
+        Ok(best.filter(|&(.., count)| count >= MIN_FOLDED).map(|(_, first, since, count)| {
+            skipped.truncate(count);
+            Self { first, since, skipped }
+        }))
+    }
+}
+
+/// Whether a record's trigger only took a rival away, and left a worse value or none.
+pub(super) fn fell_back(view: &View, record: &Record) -> Read<bool> {
+    let Some(event) = record.entry.event() else { return Ok(false) };
+    let Cause::Rule { trigger, support, replaces: Some(_), .. } = &event.cause else {
+        return Ok(false);
+    };
+    let table = view.cluster.latest_program().table(event.tuple.table());
+    if !table.is_some_and(|table| table.selects()) || support.contains(trigger) {
+        return Ok(false);
+    }
+    let old = previous(view, record)?;
+    let old = old.as_ref().and_then(|old| old.entry.event());
+    Ok(old.is_some_and(|old| !event.present || is_better(view, &old.tuple, &event.tuple)))
+}
+
+/// The key's record before this one. After an absence, only if that was shorter than a pause.
+fn previous(view: &View, record: &Record) -> Read<Option<Record>> {
+    let Some(event) = record.entry.event() else { return Ok(None) };
+    let (key, position) = (event.tuple.key(), record.position);
+    let earlier = match event.cause {
+        Cause::Rule { replaces: Some(earlier), .. } => Some(earlier).filter(|&at| at < position),
+        _ => {
+            let since = view.position_after(record.time.minus_ms(PAUSE_MS))?.max(view.floor);
+            view.log.last_change(key, position, since.min(position))?.map(|last| last.position)
+        }
+    };
+    Ok(earlier.map(|earlier| record_of(view, key, earlier)).transpose()?.flatten())
+}
+
+fn is_better(view: &View, one: &Tuple, other: &Tuple) -> bool {
+    let bare = |tuple: &Tuple| Derivation {
+        tuple: tuple.clone(),
+        rule: RuleId(0),
+        support: Support::new(),
+    };
+    view.cluster.latest_program().outranks(&bare(one), &bare(other))
+}

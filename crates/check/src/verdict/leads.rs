@@ -1,0 +1,184 @@
+//! Leads: what lies behind a false step or a gap.
+//!
+//! A liar can cite anything, so nothing that it cites is followed. The rules say which keys the
+//! message that it signed depends on, and its senders' own logs say what they had just told it on
+//! those keys. A lead is authentic, but nothing shows that it was the cause.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
+use inquest_log::Record;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::{Cause, Pattern, Tuple, Value};
+use itertools::Itertools;
+
+use super::graph::{Graph, Trust};
+use super::trust::is_self_reported;
+use crate::TrailQuery;
+use crate::queries::{PAUSE_MS, TrailFinding};
+use crate::view::message_in;
+
+/// How many nodes one answer looks behind.
+const MAX_BREAKS: usize = 12;
+/// How many of the latest changes that reached such a node are followed.
+const MAX_FOLLOWED: usize = 3;
+
+/// Where a trail can no longer be trusted.
+struct Break {
+    node: NodeId,
+    /// What the node sent on, or the key that was asked about.
+    key: Pattern,
+    /// When that had happened, by the clock of its receiver.
+    time: Time,
+    /// The nodes that its receiver's belief named, for when the node's own log cannot be read.
+    named: Vec<NodeId>,
+    under: usize,
+}
+
+impl<'w> Graph<'w> {
+    pub fn find_leads(&mut self) {
+        let trails: Vec<_> = self.trails.from.values().cloned().collect();
+        let mut breaks: VecDeque<_> = trails.iter().filter_map(|t| self.break_in(t)).collect();
+        let mut seen = HashSet::default();
+        while let Some(at) = breaks.pop_front() {
+            if seen.len() == MAX_BREAKS || !seen.insert((at.node, at.key.clone())) {
+                continue;
+            }
+            for (node, record) in self.reached(&at, &mut breaks) {
+                let Some(first) = self.expanded(node, record.position, at.under) else { continue };
+                let trail = self.trail_from(first);
+                if !self.wanted.is_empty() {
+                    continue;
+                }
+                self.trails.behind.entry(first).or_insert(at.under);
+                let sound = &trail[..self.first_doubt(&trail).unwrap_or(trail.len())];
+                let is_lead = |&&at: &&usize| {
+                    self.step_at(at).is_some_and(|step| is_self_reported(&step.record.entry))
+                };
+                let leads: Vec<_> = sound.iter().filter(is_lead).collect();
+                self.trails.leads.extend(leads);
+                breaks.extend(self.break_in(&trail));
+            }
+        }
+    }
+
+    /// Call this last. A lead that another trail has verified as a cause is no lead.
+    pub fn mark_leads(&mut self) {
+        if self.trails.leads.is_empty() {
+            return;
+        }
+        let causes = self.root_causes(&self.cause_paths());
+        let leads = self.trails.leads.iter().copied().unique();
+        let is_faulty = |at: usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
+        self.trails.leads = leads.filter(|&at| !causes.contains(&at) && !is_faulty(at)).collect();
+        for &lead in &self.trails.leads {
+            let reason = "a lead: authentic, but a fault or a gap lies between it and the question";
+            self.vertices[lead].trust = Trust::unverified(reason);
+        }
+    }
+
+    /// The break at a trail's first vertex that is not verified, or at a send that it lacks.
+    fn break_in(&self, trail: &[usize]) -> Option<Break> {
+        let node_at = |index: usize| self.vertices[trail[index]].id.node();
+        let doubt = self.first_doubt(trail);
+        let is_cut = doubt.is_none_or(|doubt| {
+            // A receive is in doubt whenever its sender cannot be read.
+            let is_faulty = |&at: &usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
+            !trail.iter().any(is_faulty) && node_at(doubt) == node_at(trail.len() - 1)
+        });
+        let last = self.step_at(*trail.last()?).filter(|step| !step.standing);
+        if is_cut && last.is_some_and(|last| message_in(&last.record).is_some()) {
+            return self.break_at_sender(trail[trail.len() - 1], trail[trail.len() - 1]);
+        }
+        let (doubt, under) = (doubt?, trail[doubt?]);
+        match (0..doubt).rfind(|&index| node_at(index) != node_at(doubt)) {
+            Some(receive) => self.break_at_sender(trail[receive], under),
+            None => {
+                let Record { time, entry, .. } = &self.step_at(trail[0])?.record;
+                let key =
+                    self.cluster.latest_program().pattern_of_key(entry.event()?.tuple.key())?;
+                Some(Break { node: node_at(0), key, time: *time, named: Vec::new(), under })
+            }
+        }
+    }
+
+    fn break_at_sender(&self, receive: usize, under: usize) -> Option<Break> {
+        let (record, program) = (&self.step_at(receive)?.record, self.cluster.latest_program());
+        let (belief, receiver) = (&record.entry.event()?.tuple, self.vertices[receive].id.node());
+        // A withdrawal names nobody, but the value that it ended may.
+        let ended = self.vertices.iter().filter(|vertex| vertex.trigger == Some(receive));
+        let named = ended.filter_map(|vertex| vertex.before).chain([belief]);
+        Some(Break {
+            node: belief.peer(),
+            key: program.pattern_of_key(belief.key())?.mirrored(receiver),
+            time: record.time,
+            named: named
+                .flat_map(|tuple| self.nodes_in(tuple))
+                .filter(|&n| n != receiver)
+                .collect(),
+            under,
+        })
+    }
+
+    /// The latest changes that reached the node on the keys that the rules read: what its senders
+    /// logged as sent to it, and its own inputs and resets. Adds a break for a sender that is named
+    /// and cannot be read.
+    fn reached(&mut self, at: &Break, breaks: &mut VecDeque<Break>) -> Vec<(NodeId, &'w Record)> {
+        let (senders, is_readable) = match self.optional(at.node, TrailQuery::Senders(at.time)) {
+            Some(TrailFinding::Senders(senders)) => (&senders[..], true),
+            _ if self.wanted.is_empty() => (&[][..], false),
+            _ => return Vec::new(),
+        };
+        let mut found = Vec::new();
+        for source in self.cluster.latest_program().sources(at.node, &at.key) {
+            let recent = |keys: Pattern| TrailQuery::Recent { pattern: keys.into(), time: at.time };
+            if let Some(TrailFinding::Record(Some(own))) =
+                self.optional(at.node, recent(source.clone()))
+                && let Some(Cause::Input | Cause::Reset { .. }) =
+                    own.entry.event().map(|e| &e.cause)
+            {
+                found.push((at.node, own));
+            }
+            let peers = match source.peer() {
+                Some(peer) => vec![peer],
+                None if source.is_message() => senders.iter().chain(&at.named).copied().collect(),
+                None => Vec::new(),
+            };
+            for peer in peers.into_iter().unique().filter(|&peer| peer != at.node) {
+                let sent = source.mirrored(at.node);
+                match self.optional(peer, recent(sent.clone())) {
+                    Some(TrailFinding::Record(send)) => {
+                        found.extend(send.iter().map(|s| (peer, s)))
+                    }
+                    _ if !is_readable && self.wanted.is_empty() => breaks.push_back(Break {
+                        node: peer,
+                        key: sent,
+                        named: at.named.clone(),
+                        ..*at
+                    }),
+                    _ => {}
+                }
+            }
+        }
+        if !self.wanted.is_empty() {
+            return Vec::new();
+        }
+        // The node's own records come last, so that it cannot crowd out what others logged.
+        let (own, mut told): (Vec<_>, Vec<_>) = found.into_iter().partition(|(n, _)| *n == at.node);
+        told.sort_by_key(|(_, record)| Reverse(record.time));
+        let latest = told.first().map_or(at.time, |(_, record)| record.time);
+        told.retain(|(_, record)| latest.ms_since(record.time) < PAUSE_MS);
+        told.into_iter().take(MAX_FOLLOWED).chain(own).collect()
+    }
+
+    fn nodes_in(&self, tuple: &Tuple) -> Vec<NodeId> {
+        let values = self.cluster.latest_program().values(tuple).into_iter().flatten();
+        let nodes = values.flat_map(|value| match value {
+            Value::Node(node) => vec![node],
+            Value::Path(path) => path.to_vec(),
+            _ => Vec::new(),
+        });
+        nodes.collect()
+    }
+}

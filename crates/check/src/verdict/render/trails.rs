@@ -1,0 +1,132 @@
+//! The parts of an [`Answer`] that come from its trails.
+
+use inquest_log::Record;
+use itertools::Itertools;
+
+use super::super::graph::{Body, Graph, Trust};
+use super::super::waits::Wait;
+use super::{describe_link, kind_of};
+use crate::answer::{self, Folded, InFlight, event_id};
+use crate::queries::{Burst, Follow, Work};
+use crate::{Answer, Subject};
+
+/// How many of a fold's changes are listed by id.
+const FOLDED_IDS: usize = 10;
+
+impl Graph<'_> {
+    /// The vertices among which the root causes are, the most direct first.
+    pub fn cause_paths(&self) -> Vec<usize> {
+        let mut paths = self.trigger_paths();
+        if self.question.follow() == Follow::Triggers {
+            paths = self.root.iter().flat_map(|&root| self.trails_of(root)).collect();
+        }
+        let is_on_path: foldhash::HashSet<_> = paths.iter().copied().collect();
+        let starts = self.trails.from.keys().filter(|start| is_on_path.contains(start));
+        let ends = self.trails.burst_ends.first().into_iter().flatten();
+        let more: Vec<_> = starts.chain(ends).flat_map(|&start| self.trails_of(start)).collect();
+        paths.into_iter().chain(more).unique().collect()
+    }
+
+    /// A question that follows no trails gets none of these fields, as in its older saved answers.
+    pub(super) fn render_trails(&self, answer: &mut Answer, ids: &[String]) {
+        let named = |list: &[usize]| list.iter().map(|&at| ids[at].clone()).collect::<Vec<_>>();
+        for (&at, fold) in &self.trails.folds {
+            let id = |&position| event_id(self.roster(), self.vertices[at].id.node(), position);
+            let ids = fold.skipped.iter().take(FOLDED_IDS).map(id).collect();
+            answer.vertices[at].folded = Some(Folded { changes: fold.skipped.len(), ids });
+        }
+        for (&at, &under) in &self.trails.behind {
+            answer.vertices[at].behind = Some(ids[under].clone());
+        }
+        if self.trails.digested.is_some() {
+            answer.leads = Some(named(&self.trails.leads));
+        }
+        match self.question.subject {
+            Subject::Burst { .. } => {
+                let bursts = self.trails.bursts.iter().flat_map(|bursts| &bursts.latest);
+                answer.bursts = Some(bursts.map(|burst| self.burst(burst, ids)).collect());
+                answer.more_bursts = self.trails.bursts.is_some_and(|bursts| bursts.more);
+                let in_flight = self.trails.in_flight.iter();
+                answer.in_flight = in_flight.filter_map(|&at| self.news(at, ids)).collect();
+            }
+            Subject::WhyLate { .. } => {
+                let waits = self.trails.waits.iter();
+                answer.waits = Some(waits.map(|wait| self.wait(wait, ids)).collect());
+            }
+            Subject::Effects { pattern: None, .. } if !self.faults.is_empty() => {
+                answer.tainted = Some(named(&self.tainted()));
+            }
+            _ => {}
+        }
+    }
+
+    fn burst(&self, burst: &Burst, ids: &[String]) -> answer::Burst {
+        let node = self.question.subject.about().0;
+        let id = |position| node.map(|node| event_id(self.roster(), node, position));
+        let mut explained = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
+        let index = explained.position(|other| other.last == burst.last);
+        let ends = index.into_iter().flat_map(|index| &self.trails.burst_ends[index]);
+        let trails: Vec<_> = ends.flat_map(|&end| self.trails_of(end)).unique().collect();
+        let sentence = |tuple| self.program().sentence(tuple, self.roster());
+        answer::Burst {
+            from: burst.from.to_string(),
+            to: burst.to.to_string(),
+            before: burst.before.as_ref().map(|tuple| self.show(tuple)),
+            after: burst.after.as_ref().map(|tuple| self.show(tuple)),
+            sentence_before: burst.before.as_ref().and_then(sentence),
+            changes: burst.changes,
+            first: id(burst.first).unwrap_or_default(),
+            last: id(burst.last).unwrap_or_default(),
+            cut: burst.is_cut,
+            causes: self.root_causes(&trails).into_iter().map(|at| ids[at].clone()).collect(),
+        }
+    }
+
+    fn news(&self, at: usize, ids: &[String]) -> Option<InFlight> {
+        let Body::Message { receiver, time, .. } = self.vertices[at].body else { return None };
+        Some(InFlight {
+            from: self.roster().name(self.vertices[at].id.node()),
+            to: self.roster().name(receiver),
+            since: time.to_string(),
+            vertex: ids[at].clone(),
+        })
+    }
+
+    fn wait(&self, wait: &Wait, ids: &[String]) -> answer::Wait {
+        let work = |Work { records, opener }: &Work| {
+            let Record { position, entry, .. } = opener;
+            let (kind, tuple) = match entry.event() {
+                Some(event) => (kind_of(event), self.show(&event.tuple)),
+                None => {
+                    let (kind, tuple, _) = describe_link(entry, self.roster());
+                    (kind, tuple)
+                }
+            };
+            let id = event_id(self.roster(), wait.node, *position);
+            answer::Work { id, kind, tuple, records: *records }
+        };
+        answer::Wait {
+            node: self.roster().name(wait.node),
+            peer: wait.peer.map(|peer| self.roster().name(peer)),
+            kind: wait.kind,
+            ms: wait.to.ms_since(wait.from),
+            from: wait.from.to_string(),
+            vertex: ids[wait.vertex].clone(),
+            self_reported: wait.is_self_reported,
+            work: wait.work.map(work),
+        }
+    }
+
+    /// The vertices that follow from a false step, and still stand.
+    fn tainted(&self) -> Vec<usize> {
+        let is_false = |&at: &usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
+        let mut queue: Vec<_> = (0..self.vertices.len()).filter(is_false).collect();
+        let mut follows = vec![false; self.vertices.len()];
+        while let Some(at) = queue.pop() {
+            let effects = self.vertices[at].next.iter();
+            queue.extend(effects.filter(|&&next| !std::mem::replace(&mut follows[next], true)));
+        }
+        let stands = |&at: &usize| follows[at] && self.vertices[at].live == Some(true);
+        (0..self.vertices.len()).filter(stands).collect()
+    }
+}

@@ -1,0 +1,198 @@
+//! Trails: the chains of triggers that lead from a change to its causes.
+//!
+//! Under [`Follow::Conditions`] a vertex leads only to what it rests on. This module adds the
+//! triggers, for the few vertices that are on a trail.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use inquest_roster::{NodeId, Position};
+
+use super::graph::{Body, Graph, Trust};
+use super::waits::Wait;
+use crate::queries::{Bursts, Finding, Fold, Follow, Step, TrailFinding, Trigger};
+use crate::view::message_in;
+use crate::{Task, TrailQuery};
+
+/// How many records are searched for news that is on its way.
+const MAX_STANDING: usize = 1024;
+
+/// Vertices, from a change back towards its cause.
+pub(super) type Trail = Vec<usize>;
+
+#[derive(Default)]
+pub(super) struct Trails<'w> {
+    pub bursts: Option<&'w Bursts>,
+    /// For each burst that is explained, the vertices of its last and first change.
+    pub burst_ends: Vec<Vec<usize>>,
+    /// Every trail but those to leads, by the vertex that it starts at.
+    pub from: BTreeMap<usize, Trail>,
+    pub folds: BTreeMap<usize, &'w Fold>,
+    /// Messages that will end something that the root rests on.
+    pub in_flight: Vec<usize>,
+    /// The vertices from this one on are outside the digest, since a later seal, or evidence, can
+    /// add more. No earlier vertex has an edge to them.
+    pub digested: Option<usize>,
+    /// The first vertex of each of their trails, and the vertex that it lies behind.
+    pub behind: BTreeMap<usize, usize>,
+    pub leads: Vec<usize>,
+    /// For `why-late`, longest first.
+    pub waits: Vec<Wait<'w>>,
+}
+
+impl<'w> Graph<'w> {
+    /// Call this once all other vertices are there and expanded.
+    pub fn follow_trails(&mut self) {
+        let obstacles = self.obstacles.iter().map(|&(_, at)| at);
+        let starts: Vec<_> =
+            self.root.iter().chain(&self.starts).copied().chain(obstacles).collect();
+        match self.question.follow() {
+            Follow::Conditions => {
+                for &start in &starts {
+                    let trail = self.trail_from(start);
+                    self.trails.from.insert(start, trail);
+                }
+            }
+            Follow::Triggers => _ = self.follow_waits(),
+            Follow::Causes | Follow::Effects => return,
+        }
+        self.find_in_flight();
+        self.trails.digested = Some(self.vertices.len());
+        // What follows depends on which vertices are verified.
+        if self.wanted.is_empty() {
+            self.mark_disproved();
+            starts.into_iter().for_each(|start| _ = self.follow_undelivered(start));
+            self.find_leads();
+        }
+    }
+
+    /// The trails of a vertex: its own, and that of a withdrawal behind its reset.
+    pub fn trails_of(&self, start: usize) -> Vec<usize> {
+        let own = self.trails.from.get(&start).map_or(&[][..], Vec::as_slice);
+        let behind = self.trails.behind.iter().filter(|(_, under)| own.contains(under));
+        let behind = behind.filter_map(|(first, _)| self.trails.from.get(first)).flatten();
+        own.iter().chain(behind).copied().collect()
+    }
+
+    /// Follows triggers from a vertex that has been expanded.
+    pub fn trail_from(&mut self, start: usize) -> Trail {
+        let (mut trail, mut seen) = (Trail::new(), HashSet::default());
+        let mut next = Some(start);
+        while let Some(at) = next.filter(|&at| seen.insert(at)) {
+            trail.push(at);
+            next = self.vertices[at].trigger.or_else(|| self.add_trigger(at));
+        }
+        trail
+    }
+
+    /// The vertex of a record, expanded.
+    pub fn expanded(&mut self, node: NodeId, position: Position, under: usize) -> Option<usize> {
+        let known = self.vertices.len();
+        let vertex = self.record(node, position, Some(under));
+        self.expand_from(known);
+        vertex
+    }
+
+    /// A finding that is listed as a gap under a vertex if it cannot be had.
+    pub fn trail_query(
+        &mut self,
+        node: NodeId,
+        query: TrailQuery,
+        under: Option<usize>,
+    ) -> Option<&'w TrailFinding> {
+        match self.query(node, query.into(), under)? {
+            Finding::Trail(found) => Some(found),
+            _ => None,
+        }
+    }
+
+    /// A finding that the answer can do without.
+    pub fn optional(&mut self, node: NodeId, query: TrailQuery) -> Option<&'w TrailFinding> {
+        match self.find(node, &Task::Query(query.into()))? {
+            Ok(Finding::Trail(found)) => Some(found),
+            _ => None,
+        }
+    }
+
+    pub fn step_at(&self, at: usize) -> Option<&'w Step> {
+        match self.vertices[at].body {
+            Body::Step(step) => Some(step),
+            _ => None,
+        }
+    }
+
+    /// The first vertex of a trail that is not verified, as an index into it.
+    pub fn first_doubt(&self, trail: &[usize]) -> Option<usize> {
+        trail.iter().position(|&at| self.vertices[at].trust != Trust::Verified)
+    }
+
+    fn trigger_of(&mut self, at: usize) -> Option<&'w Trigger> {
+        let step = self.step_at(at).filter(|step| !step.standing)?;
+        step.record.entry.event().filter(|_| message_in(&step.record).is_none())?;
+        let query = TrailQuery::Trigger(step.record.position);
+        match self.trail_query(self.vertices[at].id.node(), query, Some(at))? {
+            TrailFinding::Trigger(trigger) => Some(trigger),
+            _ => None,
+        }
+    }
+
+    fn add_trigger(&mut self, at: usize) -> Option<usize> {
+        let trigger = self.trigger_of(at)?;
+        let next = self.expanded(self.vertices[at].id.node(), trigger.next?, at)?;
+        if self.trails.digested.is_none_or(|digested| at >= digested) {
+            self.vertices[at].trigger = Some(next);
+            self.vertices[at].next.insert(0, next);
+            self.trails.folds.extend(trigger.fold.as_ref().map(|fold| (at, fold)));
+        }
+        Some(next)
+    }
+
+    /// If a verified trail ends with a reset, follows what the sender had logged by then in place
+    /// of the message that the reset took away.
+    fn follow_undelivered(&mut self, start: usize) -> Option<()> {
+        let trail = self.trails.from.get(&start)?;
+        let &[.., belief, reset] = &trail[..] else { return None };
+        if self.first_doubt(trail).is_some() || self.step_at(reset)?.record.entry.event().is_some()
+        {
+            return None;
+        }
+        let (sender, query) = self.trigger_of(belief)?.undelivered.clone()?;
+        let TrailFinding::Record(Some(send)) = self.optional(sender, query)? else { return None };
+        let send = self.expanded(sender, send.position, reset)?;
+        let trail = self.trail_from(send);
+        self.starts.push(send);
+        self.trails.behind.insert(send, reset);
+        self.trails.from.insert(send, trail);
+        Some(())
+    }
+
+    /// Goes down what the last burst's value rests on, to each send that had been superseded.
+    fn find_in_flight(&mut self) -> Option<()> {
+        self.trails.bursts?;
+        let (mut queue, mut seen) = (vec![self.root?], HashSet::default());
+        while let Some(at) = queue.pop() {
+            let Some(step) = self.step_at(at) else { continue };
+            if seen.len() == MAX_STANDING || !seen.insert(at) {
+                continue;
+            }
+            let node = self.vertices[at].id.node();
+            match self.trail_query(node, TrailQuery::Standing(step.record.position), Some(at)) {
+                Some(TrailFinding::Stands(causes)) => {
+                    let is_asked = |&&next: &&usize| {
+                        let position = self.step_at(next).map(|cause| cause.record.position);
+                        let query = position.map(|at| (node, TrailQuery::Standing(at).into()));
+                        message_in(&step.record).is_some()
+                            || query.is_some_and(|q| causes.contains(&q))
+                    };
+                    queue.extend(self.vertices[at].next.iter().filter(is_asked));
+                }
+                Some(TrailFinding::Record(Some(next))) if self.root != Some(at) => {
+                    let leaf = self.in_flight(at, node, next);
+                    self.trails.in_flight.extend(leaf);
+                }
+                _ => {}
+            }
+        }
+        Some(())
+    }
+}

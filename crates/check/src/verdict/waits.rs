@@ -1,0 +1,131 @@
+//! `why-late`: the waits on the chain of triggers that decided when a change happened.
+
+use std::cmp::Reverse;
+
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Cause;
+
+use super::graph::{Body, Graph};
+use crate::answer::WaitKind;
+use crate::queries::{TrailFinding, Work};
+use crate::view::message_in;
+use crate::{LogQuery, TrailQuery};
+
+const MAX_WAITS: usize = 50;
+/// So many of the longest waits are held against signatures, and searched for other work.
+const MAX_EXAMINED: usize = 16;
+/// Shorter waits are the ordinary pace of ticks.
+const EXAMINED_MS: u64 = 100;
+
+pub(super) struct Wait<'w> {
+    pub node: NodeId,
+    pub peer: Option<NodeId>,
+    pub kind: WaitKind,
+    pub from: Time,
+    pub to: Time,
+    /// The vertex that ended it.
+    pub vertex: usize,
+    pub is_self_reported: bool,
+    pub work: Option<&'w Work>,
+}
+
+impl<'w> Graph<'w> {
+    pub fn follow_waits(&mut self) -> Option<()> {
+        let (mut trail, mut waits) = (vec![self.root?], Vec::new());
+        while let Some(&at) = trail.last().filter(|_| trail.len() <= self.vertices.len()) {
+            // Of a send that waited for its session, that is what made it due.
+            let Some(&cause) = self.vertices[at].next.last() else { break };
+            let mut wait = self.wait_between(cause, at)?;
+            let receive = trail.len().checked_sub(2).map(|index| trail[index]);
+            if wait.kind == WaitKind::Reset
+                && let Some(lost) = receive.and_then(|receive| self.lost_in_reset(receive))
+            {
+                wait.from = wait.from.max(lost);
+                waits.push(wait);
+                trail.extend(self.vertices[at].trigger);
+                break;
+            }
+            waits.push(wait);
+            trail.push(cause);
+        }
+        self.trails.from.insert(trail[0], trail);
+        let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
+        waits.sort_by_key(longest_first);
+        let mut unsent = Vec::new();
+        for wait in waits.iter_mut().take(MAX_EXAMINED) {
+            if wait.to.ms_since(wait.from) >= EXAMINED_MS {
+                unsent.extend(self.examine(wait));
+            }
+        }
+        waits.append(&mut unsent);
+        waits.retain(|wait| wait.from < wait.to);
+        waits.sort_by_key(longest_first);
+        waits.truncate(MAX_WAITS);
+        self.trails.waits = waits;
+        Some(())
+    }
+
+    fn wait_between(&self, cause: usize, at: usize) -> Option<Wait<'w>> {
+        let (vertex, record) = (&self.vertices[at], &self.step_at(at)?.record);
+        let from = match &self.vertices[cause].body {
+            Body::Message { time, .. } => *time,
+            _ => self.step_at(cause)?.record.time,
+        };
+        let event = record.entry.event()?;
+        let (kind, peer) = match event.cause {
+            Cause::Receive { .. } => (WaitKind::InFlight, Some(event.tuple.peer())),
+            Cause::Choice { .. } => (WaitKind::Choice, None),
+            _ if !event.tuple.is_outgoing() => (WaitKind::Queued, None),
+            _ if vertex.trigger == Some(cause) => (WaitKind::Unsent, Some(event.tuple.peer())),
+            _ => (WaitKind::Reset, Some(event.tuple.peer())),
+        };
+        let (node, is_self_reported) = (vertex.id.node(), kind != WaitKind::InFlight);
+        Some(Wait {
+            node,
+            peer,
+            kind,
+            from,
+            to: record.time,
+            vertex: at,
+            is_self_reported,
+            work: None,
+        })
+    }
+
+    /// When a reset took away the very belief that a receive brings back.
+    fn lost_in_reset(&mut self, receive: usize) -> Option<Time> {
+        let record = &self.step_at(receive)?.record;
+        let (node, query) =
+            (self.vertices[receive].id.node(), TrailQuery::Earlier(record.position));
+        let TrailFinding::Earlier(earlier) = self.trail_query(node, query, Some(receive))? else {
+            return None;
+        };
+        let [.., held, lost] = &earlier[..] else { return None };
+        let was_reset = matches!(lost.entry.event()?.cause, Cause::Reset { .. });
+        (was_reset && held.entry.event()?.tuple == record.entry.event()?.tuple).then_some(lost.time)
+    }
+
+    /// Names the work that a wait was behind. A message is in flight only from the time that its
+    /// sender signed it, so this also returns the sender's wait before that.
+    fn examine(&mut self, wait: &mut Wait<'w>) -> Option<Wait<'w>> {
+        let (record, under) = (&self.step_at(wait.vertex)?.record, Some(wait.vertex));
+        let mut unsent = None;
+        if let Some(message) = message_in(record) {
+            let query = LogQuery::Batch { position: record.position };
+            let signed = self.receipt(wait.node, query, under).ok()?.0.commitment.body.time;
+            let signed = signed.clamp(wait.from, wait.to);
+            let (node, peer) = (message.tuple.peer(), Some(wait.node));
+            unsent = Some(Wait { node, peer, kind: WaitKind::Unsent, to: signed, ..*wait });
+            wait.from = signed;
+        }
+        if matches!(wait.kind, WaitKind::InFlight | WaitKind::Unsent) {
+            let query = TrailQuery::Work { since: wait.from, before: record.position };
+            if let Some(TrailFinding::Work(Some(work))) = self.trail_query(wait.node, query, under)
+            {
+                (wait.kind, wait.work, wait.is_self_reported) =
+                    (WaitKind::Queued, Some(work), true);
+            }
+        }
+        unsent
+    }
+}
