@@ -3,7 +3,8 @@
 //! Every node runs a [`Reporter`] and a [`Notary`]; the notary sleeps unless the roster gives it a
 //! seat, or it is drawn as a guest, to lead without a vote.
 //! Both are state machines without I/O. Call `tick` once at the start, and whenever
-//! `next_deadline` has passed. Deadlines are on the steady clock. `docs/seal.md` has the protocol.
+//! `next_deadline` has passed, and then write what `Notary::start_saving` gives. Deadlines are on the
+//! steady clock. `docs/seal.md` has the protocol.
 //!
 //! A bad notary needs no hook here. Dropping a [`Message::Forward`] on its way in leaves out heads,
 //! dropping a [`Message::Propose`] on its way out never proposes, and a second [`Message::Vote`]
@@ -25,6 +26,7 @@ mod tally;
 mod tendermint;
 mod vrf;
 mod waking;
+mod write_behind;
 
 pub use clock::Now;
 pub use ledger::Ledger;

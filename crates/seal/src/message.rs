@@ -66,6 +66,10 @@ pub enum Message {
         locked: Option<u32>,
     },
     Standing(Box<Standing>),
+    /// To every notary: the sender's votes wait this long for its disk.
+    SlowDisk {
+        write_ms: u64,
+    },
 }
 
 /// A head, and the proof that it extends the sealed one.

@@ -6,6 +6,7 @@ mod height;
 mod leading;
 mod rounds;
 mod serving;
+mod slow_disks;
 mod spreading;
 mod voting;
 
@@ -25,6 +26,7 @@ use crate::punctuality::Punctuality;
 use crate::reports::Reports;
 use crate::saved::{Entry, Journal};
 use crate::waking::Waking;
+use crate::write_behind::WriteBehind;
 use crate::{Message, Now, Proposal, Save, Saved};
 
 pub struct Notary {
@@ -34,6 +36,8 @@ pub struct Notary {
     lots: Lots,
     clocks: Clocks,
     journal: Journal,
+    write_behind: WriteBehind,
+    slow_disks: slow_disks::SlowDisks,
     reports: Reports,
     offers: Offers,
     /// None once this notary is past every round that an earlier run could have voted in.
@@ -68,11 +72,8 @@ pub struct Notary {
     out: NotaryOutput,
 }
 
-/// Make `saves` durable, in order, before anything in `sends` leaves. If that fails, drop the sends
-/// and the notary, and start a new one from what is saved.
 #[derive(Debug, Default)]
 pub struct NotaryOutput {
-    pub saves: Vec<Save>,
     /// Some are to this node's own reporter.
     pub sends: Vec<(NodeId, Message)>,
     /// Two votes of one notary that conflict.
@@ -95,6 +96,7 @@ impl Notary {
         let mut height = Height::after(&tip, &rosters, now.steady);
         height.restore(entries, now.steady);
         let mut lots = Lots::new("notary", &signer);
+        let journal_lot = lots.draw();
         let last_seal = Some(tip.header()).filter(|it| it.height > 0).map(|it| it.time);
         Self {
             waking: Some(Waking::new(height.number, height.wished)),
@@ -106,7 +108,9 @@ impl Notary {
             rosters,
             now,
             lots,
-            journal: Journal::default(),
+            journal: Journal::new(journal_lot),
+            write_behind: WriteBehind::default(),
+            slow_disks: Default::default(),
             reports: Reports::default(),
             offers: Offers::default(),
             tip,
@@ -149,19 +153,29 @@ impl Notary {
         if self.journal.is_due() {
             self.save_base();
         }
-        out.saves.append(&mut self.out.saves);
         out.sends.append(&mut self.out.sends);
         out.double_votes.append(&mut self.out.double_votes);
     }
 
+    /// What to make durable next, in order. Meanwhile call `tick` now and then, and at the end
+    /// [`Notary::saved`]. If the write fails, drop the notary and start a new one from what is saved.
+    pub fn start_saving(&mut self, now: Now) -> Option<Vec<Save>> {
+        self.write_behind.start(now.steady)
+    }
+
+    pub fn saved(&mut self, now: Now, out: &mut NotaryOutput) {
+        for (to, message) in self.write_behind.finish(now.steady) {
+            self.post(to, message);
+        }
+        self.tick(now, out);
+    }
+
     pub fn next_deadline(&self) -> Option<Time> {
         let catch_up = self.wants_catch_up().then_some(self.catch_up_at);
-        if !self.takes_part() {
-            return catch_up;
-        }
-        let own =
-            [catch_up, self.forward_at, Some(self.greeting.due), Some(self.height.deadline())];
-        own.into_iter().flatten().min()
+        let timers =
+            [self.greeting.due, self.give_up_at()].into_iter().chain(self.height.deadline());
+        let timers = timers.chain(self.forward_at).filter(|_| self.takes_part());
+        timers.chain(catch_up).chain(self.write_behind.deadline()).min()
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
@@ -202,6 +216,7 @@ impl Notary {
             Message::Vote(vote) => self.on_vote(from, vote),
             Message::Overlooked(report) if self.is_seated() => self.on_overlooked(from, &report),
             Message::Overlooked(_) => {}
+            Message::SlowDisk { write_ms } => self.on_slow_disk(from, write_ms),
         }
     }
 
@@ -213,6 +228,7 @@ impl Notary {
         self.catch_up();
         if self.takes_part() {
             self.greet();
+            self.tell_if_disk_is_slow();
             self.keep_time();
             self.forward();
             self.propose();
@@ -249,6 +265,12 @@ impl Notary {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
+        if let Some(message) = self.write_behind.hold(to, message) {
+            self.post(to, message);
+        }
+    }
+
+    fn post(&mut self, to: NodeId, message: Message) {
         if to == self.me() && !message.is_for_reporter() {
             self.to_self.push_back(message);
         } else {
@@ -263,12 +285,13 @@ impl Notary {
     }
 
     fn save(&mut self, entry: &Entry) {
-        self.out.saves.push(self.journal.append(self.height.number, entry));
+        self.write_behind.push(self.journal.append(self.height.number, entry), self.now.steady);
     }
 
     /// A base has all that was appended before it.
     fn save_base(&mut self) {
-        self.out.saves = vec![self.journal.base(&self.tip.ledger, &self.height.entries())];
+        let base = self.journal.base(&self.tip.ledger, &self.height.entries());
+        self.write_behind.push(base, self.now.steady);
     }
 }
 
@@ -291,7 +314,10 @@ fn cost(message: &Message) -> u32 {
     match message {
         Message::AskSeal { .. } | Message::Behind { .. } => 8,
         Message::Want { item: crate::Item::Changes(_), .. } => 4,
-        Message::AskRow { .. } | Message::Hello { .. } | Message::Want { .. } => 1,
+        Message::AskRow { .. }
+        | Message::Hello { .. }
+        | Message::Want { .. }
+        | Message::SlowDisk { .. } => 1,
         _ => 0,
     }
 }

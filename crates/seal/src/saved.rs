@@ -37,8 +37,9 @@ pub(crate) enum Entry {
 }
 
 /// Counts bytes, to know when a new base is due.
-#[derive(Default)]
 pub(crate) struct Journal {
+    /// The share of the limit that this notary uses, so that not all write a base in the same seal.
+    percent: usize,
     base_bytes: usize,
     appended_bytes: usize,
 }
@@ -79,6 +80,10 @@ impl Saved {
 }
 
 impl Journal {
+    pub fn new(lot: u64) -> Self {
+        Self { percent: 60 + (lot % 41) as usize, base_bytes: 0, appended_bytes: 0 }
+    }
+
     pub fn append(&mut self, height: u64, entry: &Entry) -> Save {
         let bytes = encode(&(height, entry));
         self.appended_bytes += bytes.len();
@@ -88,12 +93,13 @@ impl Journal {
     /// Also true before the first base of this run, which clears what earlier runs appended.
     pub fn is_due(&self) -> bool {
         let first = self.base_bytes == 0 && self.appended_bytes > 0;
-        first || self.appended_bytes > MIN_JOURNAL_BYTES.max(JOURNAL_BASES * self.base_bytes)
+        let limit_bytes = MIN_JOURNAL_BYTES.max(JOURNAL_BASES * self.base_bytes);
+        first || self.appended_bytes > limit_bytes * self.percent / 100
     }
 
     pub fn base(&mut self, ledger: &Ledger, entries: &[Entry]) -> Save {
         let bytes = encode(&(ledger, entries));
-        *self = Self { base_bytes: bytes.len(), appended_bytes: 0 };
+        (self.base_bytes, self.appended_bytes) = (bytes.len(), 0);
         Save::Base(bytes)
     }
 }

@@ -190,6 +190,20 @@ fn time_that_was_sealed_ahead_slews_back_to_the_clocks() {
 }
 
 #[test]
+fn the_horizon_holds_while_disks_are_slow() {
+    for (nodes, slow, write_ms) in
+        [(4, 4, 500), (20, 7, 500), (20, 7, 1_400), (20, 3, 1_400), (80, 16, 1_200)]
+    {
+        let mut fleet = Fleet::healthy(nodes, 1);
+        for notary in fleet.notaries().into_iter().take(slow) {
+            fleet.machine(notary).write_ms = write_ms;
+        }
+        let worst_ms = fleet.run(120_000);
+        assert!(worst_ms < 10_000, "{slow} disks of {nodes} nodes take {write_ms} ms: {worst_ms}");
+    }
+}
+
+#[test]
 fn a_leader_cannot_date_a_seal_as_it_likes() {
     let mut fleet = Fleet::healthy(20, 1);
     let leader = fleet.leader();
@@ -405,6 +419,28 @@ fn nothing_forks_and_no_correct_notary_votes_twice() {
         }
         fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
         fleet.network.loss = 0.0;
+        fleet.run_until(10_000, Fleet::is_healthy);
+    }
+}
+
+#[test]
+fn nothing_forks_when_power_cuts_drop_writes_that_are_under_way() {
+    for seed in seeds(8) {
+        let mut fleet = Fleet::new(7, seed);
+        fleet.add_twin(NodeId(0));
+        fleet.start_all();
+        for _ in 0..30 {
+            let (all, slowest_ms) = (fleet.rng.random_bool(0.5), fleet.rng.random_range(1..600));
+            for node in (1..7).map(NodeId) {
+                fleet.machine(node).write_ms = fleet.rng.random_range(0..slowest_ms);
+                if all || fleet.rng.random_bool(0.2) {
+                    fleet.start(node);
+                }
+            }
+            let ms = fleet.rng.random_range(500..8_000);
+            fleet.run(ms);
+        }
+        fleet.machines.iter_mut().for_each(|machine| machine.write_ms = 0);
         fleet.run_until(10_000, Fleet::is_healthy);
     }
 }

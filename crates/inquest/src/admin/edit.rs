@@ -54,6 +54,11 @@ pub enum Edit {
         #[arg(value_parser = clap::value_parser!(u64).range(1..=36_500))]
         days: u64,
     },
+    /// Change how long a node keeps what a silent peer told it [at first: 6]
+    Hold {
+        #[arg(value_parser = clap::value_parser!(u64).range(3..=600))]
+        seconds: u64,
+    },
     /// Let a key ask questions, or change what it may do
     Allow {
         #[arg(value_parser = name)]
@@ -150,6 +155,7 @@ impl Edit {
                 draft.roster.program = text;
             }
             Self::Retention { days } => draft.roster.timing.retention_ms = days * 86_400_000,
+            Self::Hold { seconds } => draft.roster.timing.hold_ms = seconds * 1_000,
             Self::Allow { name, key, write } => {
                 let operators = &mut draft.roster.operators;
                 let allowed = Operator { name, key, may_write: write };

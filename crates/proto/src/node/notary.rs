@@ -1,6 +1,7 @@
-//! Gives the notary a disk: nothing that it says leaves before what it saved is durable.
+//! Gives the notary a disk. Writes run aside, so that a slow disk delays only its votes.
 
 use std::io;
+use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use inquest_check::{Evidence, Seal};
 use inquest_roster::{Hash, Time};
@@ -8,14 +9,16 @@ use inquest_seal::{Notary, NotaryOutput, Save, Saved};
 use inquest_store::{Folder, Journal};
 
 use super::{Credentials, RETRY_MS};
-use crate::{Input, Machine, Message, Now, Output};
+use crate::{Aside, Input, Machine, Message, Now, Output};
 
 const BASE_FILE: &str = "base";
 const JOURNAL_FILE: &str = "votes";
+const MAX_POLL_MS: u64 = 50;
 
 pub(super) struct NotaryMachine {
     credentials: Credentials,
     folder: Folder,
+    aside: Aside,
     /// `None` before the first timer, and after a failed write.
     running: Option<Running>,
     start_at: Time,
@@ -27,13 +30,33 @@ pub(super) struct NotaryMachine {
 
 struct Running {
     notary: Notary,
+    /// `None` while a write has them.
+    files: Option<Files>,
+    writing: Option<Writing>,
+}
+
+struct Files {
+    folder: Folder,
     journal: Journal,
-    waiting: NotaryOutput,
+}
+
+struct Writing {
+    done: Receiver<io::Result<Files>>,
+    since: Time,
+    next_poll: Time,
 }
 
 impl NotaryMachine {
-    pub fn new(credentials: Credentials, folder: Folder) -> Self {
-        Self { credentials, folder, running: None, start_at: Time(0), announced: 0, failing: false }
+    pub fn new(credentials: Credentials, folder: Folder, aside: Aside) -> Self {
+        Self {
+            credentials,
+            folder,
+            aside,
+            running: None,
+            start_at: Time(0),
+            announced: 0,
+            failing: false,
+        }
     }
 
     fn try_handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) -> io::Result<()> {
@@ -48,38 +71,27 @@ impl NotaryMachine {
                 self.running.insert(running)
             }
         };
-        let Running { notary, waiting, .. } = running;
+        let mut said = NotaryOutput::default();
         match input {
             Input::Message { from, message: Message::Seal(message) } => {
-                notary.receive(now, from, message, waiting)
+                running.notary.receive(now, from, message, &mut said)
             }
-            Input::Cluster(cluster) => notary.set_rosters(cluster.rosters().clone()),
+            Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
             Input::Timer => {
-                notary.tick(now, waiting);
-                running.save(&self.folder)?;
+                running.notary.tick(now, &mut said);
+                while running.advance_write(now, self.aside, &mut said)? {}
             }
             _ => {}
         }
-        if running.waiting.saves.is_empty() {
-            let NotaryOutput { sends, double_votes, .. } = std::mem::take(&mut running.waiting);
+        let send = |(to, message)| Output::Send { to, message: Message::Seal(message) };
+        out.extend(said.sends.into_iter().map(send));
+        let accuse = |votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))));
+        out.extend(said.double_votes.into_iter().map(accuse));
+        if let Some(seal) = running.notary.latest().filter(|it| it.header.height > self.announced) {
+            (self.announced, self.failing) = (seal.header.height, false);
             out.extend(
-                sends
-                    .into_iter()
-                    .map(|(to, message)| Output::Send { to, message: Message::Seal(message) }),
+                Seal::clone(seal).certify(self.credentials.cluster.rosters()).map(Output::Seal),
             );
-            out.extend(
-                double_votes
-                    .into_iter()
-                    .map(|votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))))),
-            );
-            if let Some(seal) =
-                running.notary.latest().filter(|seal| seal.header.height > self.announced)
-            {
-                (self.announced, self.failing) = (seal.header.height, false);
-                out.extend(
-                    Seal::clone(seal).certify(self.credentials.cluster.rosters()).map(Output::Seal),
-                );
-            }
         }
         Ok(())
     }
@@ -90,28 +102,61 @@ impl NotaryMachine {
         let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;
         journal.sync()?;
         let rosters = self.credentials.cluster.rosters().clone();
-        let mut notary =
+        let notary =
             Notary::new(self.credentials.fresh_signer(), rosters, Saved { base, appended }, now);
-        let mut waiting = NotaryOutput::default();
-        notary.tick(now, &mut waiting);
-        Ok(Running { notary, journal, waiting })
+        let files = Files { folder: self.folder.clone(), journal };
+        Ok(Running { notary, files: Some(files), writing: None })
     }
 }
 
 impl Running {
-    fn save(&mut self, folder: &Folder) -> io::Result<()> {
-        let mut unsynced = false;
-        for save in self.waiting.saves.drain(..) {
-            unsynced = matches!(save, Save::Append(_));
+    /// Starts or ends a write, if it can.
+    fn advance_write(
+        &mut self,
+        now: Now,
+        aside: Aside,
+        said: &mut NotaryOutput,
+    ) -> io::Result<bool> {
+        if let Some(writing) = &mut self.writing {
+            match writing.done.try_recv() {
+                Ok(files) => (self.files, self.writing) = (Some(files?), None),
+                Err(TryRecvError::Disconnected) => return Err(io::Error::other("no thread wrote")),
+                Err(TryRecvError::Empty) => {
+                    let wait_ms = (now.steady.ms_since(writing.since) / 8).clamp(1, MAX_POLL_MS);
+                    writing.next_poll = now.steady.plus_ms(wait_ms);
+                    return Ok(false);
+                }
+            }
+            self.notary.saved(now, said);
+        }
+        let Some(saves) = self.notary.start_saving(now) else { return Ok(false) };
+        let mut files = self.files.take().expect("the last write has given the files back");
+        let (tell, done) = channel();
+        aside(Box::new(move || drop(tell.send(files.write(saves).map(|()| files)))));
+        self.writing = Some(Writing { done, since: now.steady, next_poll: now.steady });
+        Ok(true)
+    }
+}
+
+/// The folder's lock must outlast a write.
+impl Drop for Writing {
+    fn drop(&mut self) {
+        let _ = self.done.recv();
+    }
+}
+
+impl Files {
+    fn write(&mut self, saves: Vec<Save>) -> io::Result<()> {
+        for save in saves {
             match save {
                 Save::Base(base) => {
-                    folder.save(BASE_FILE, &base)?;
+                    self.folder.save(BASE_FILE, &base)?;
                     self.journal.reset(journal_base(&base));
                 }
                 Save::Append(entry) => self.journal.append(&entry),
             }
         }
-        if unsynced { self.journal.sync() } else { Ok(()) }
+        self.journal.sync()
     }
 }
 
@@ -128,8 +173,10 @@ impl Machine for NotaryMachine {
     fn next_deadline(&self) -> Time {
         match &self.running {
             None => self.start_at,
-            Some(running) if !running.waiting.saves.is_empty() => Time(0),
-            Some(running) => running.notary.next_deadline().unwrap_or(crate::NEVER),
+            Some(Running { notary, writing, .. }) => {
+                let poll = writing.as_ref().map(|writing| writing.next_poll);
+                notary.next_deadline().into_iter().chain(poll).min().unwrap_or(crate::NEVER)
+            }
         }
     }
 }

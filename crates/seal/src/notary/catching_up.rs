@@ -48,6 +48,7 @@ impl Notary {
         let (signer, rosters) = (self.signer.clone(), self.rosters.clone());
         let last = std::mem::replace(self, Self::new(signer, rosters, Saved::default(), self.now));
         (self.journal, self.allowance, self.out) = (last.journal, last.allowance, last.out);
+        self.write_behind = last.write_behind;
     }
 
     /// Whether former notaries may have made up its tip.

@@ -143,10 +143,10 @@ impl Height {
         true
     }
 
-    pub fn deadline(&self) -> Time {
+    pub fn deadline(&self) -> Option<Time> {
         let fetches = self.fetches.values().map(|&(at, _)| at);
-        let Round { give_up_at, propose_at, judge_at, .. } = self.round;
-        fetches.chain(propose_at).chain(judge_at).fold(give_up_at, Time::min)
+        let Round { propose_at, judge_at, .. } = self.round;
+        fetches.chain(propose_at).chain(judge_at).min()
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inquest_check::seal::{Header, Phase};
-use inquest_roster::{NodeId, decode};
+use inquest_roster::{NodeId, Time, decode};
 
 use super::Notary;
 use super::height::{Height, Round};
@@ -59,11 +59,18 @@ impl Notary {
         self.wish(self.height.round.number.saturating_add(1));
     }
 
+    /// Proposing takes no write, so only a leader that has done so gets more time for slow disks.
+    pub(super) fn give_up_at(&self) -> Time {
+        let Height { wished, round, .. } = &self.height;
+        let is_voting = round.proposal.is_some() && *wished == round.number;
+        round.give_up_at.plus_ms(if is_voting { self.slow_disks.allowance_ms } else { 0 })
+    }
+
     pub(super) fn keep_time(&mut self) {
-        let Height { wished, round, pace, .. } = &mut self.height;
-        if self.now.steady < round.give_up_at {
+        if self.now.steady < self.give_up_at() {
             return;
         }
+        let Height { wished, round, pace, .. } = &mut self.height;
         round.give_up_at = self.now.steady.plus_ms(pace.repeat_ms());
         if *wished > round.number {
             self.tell_wish();
@@ -120,6 +127,7 @@ impl Notary {
         if !self.takes_part() {
             return;
         }
+        self.review_slow_disks();
         self.sealed(last.round.leader);
         self.tell_guests();
         if followed {
@@ -137,13 +145,14 @@ impl Notary {
     /// Goes by the seals' own times, so that delays and backdating cannot add up.
     fn time_leader(&mut self, before: &Header) {
         let (now, pace, header) = (self.cluster_time(), self.height.pace, self.tip.header());
-        let round = &mut self.height.round;
+        let (round, allowance_ms) = (&mut self.height.round, self.slow_disks.allowance_ms);
+        let now = now.minus_ms(allowance_ms);
         round.ends_at = round.ends_at.minus_ms(now.ms_since(header.time));
         round.give_up_at = round.give_up_at.min(round.ends_at);
         match header.round {
-            0 => self
-                .punctuality
-                .sealed(now.ms_since(before.time) > pace.seal_ms + pace.propose_ms(0)),
+            0 => self.punctuality.sealed(
+                now.ms_since(before.time) > pace.seal_ms + pace.propose_ms(0) + allowance_ms,
+            ),
             _ => self.punctuality.leader_changed(),
         }
         if self.punctuality.has_run_out() {

@@ -22,6 +22,8 @@ pub struct Machine {
     /// Only machines on one side reach each other.
     pub side: u8,
     pub clock_error_ms: i64,
+    /// How long a write takes. Those that are under way at a crash are lost.
+    pub write_ms: u64,
     /// Whether the log stands still, as when its witnesses are gone.
     pub stuck: bool,
     /// How far its heads are behind when it reports them.
@@ -54,6 +56,8 @@ struct Process {
     inbox: BTreeMap<(u64, u64), (NodeId, Message)>,
     delivered: u64,
     next_block_us: u64,
+    /// When the notary's write ends, and what it has.
+    writing: Option<(u64, Vec<Save>)>,
     /// When the core, and the network card, are free again.
     busy_us: u64,
     sending_us: u64,
@@ -76,6 +80,7 @@ impl Machine {
             lie: None,
             side: 0,
             clock_error_ms: 0,
+            write_ms: 0,
             stuck: false,
             closes_early_ms: 0,
             witness: NodeId(0),
@@ -109,6 +114,7 @@ impl Machine {
             inbox: BTreeMap::new(),
             delivered: 0,
             next_block_us: now_us + random % BLOCK_US,
+            writing: None,
             busy_us: now_us,
             sending_us: now_us,
         });
@@ -153,7 +159,14 @@ impl Machine {
         let deadlines = [process.notary.next_deadline(), process.reporter.next_deadline()];
         let timers = deadlines.into_iter().flatten().map(|time| time.0.saturating_mul(1_000));
         let arrival = process.inbox.keys().next().map(|&(at_us, _)| at_us);
-        Some(timers.chain(arrival).fold(process.next_block_us, u64::min).max(process.busy_us))
+        let written = process.writing.as_ref().map(|&(at_us, _)| at_us);
+        Some(
+            timers
+                .chain(arrival)
+                .chain(written)
+                .fold(process.next_block_us, u64::min)
+                .max(process.busy_us),
+        )
     }
 
     pub fn run(&mut self, span_us: Range<u64>, metered: bool) -> Vec<Send> {
@@ -200,8 +213,15 @@ impl Machine {
                 process.reporter.tick(now.steady, &mut reported);
             }
         }
+        if let Some((_, saves)) = process.writing.take_if(|(done_us, _)| *done_us <= at_us) {
+            saves.into_iter().for_each(|save| self.save(save));
+            process.notary.saved(now, &mut notarial);
+        }
+        if let Some(saves) = process.notary.start_saving(now) {
+            let bases = saves.iter().filter(|save| matches!(save, Save::Base(_))).count() as u64;
+            process.writing = Some((at_us + (1 + 2 * bases) * self.write_ms * 1_000, saves));
+        }
         let spent_us = cpu_us() - before_us;
-        notarial.saves.into_iter().for_each(|save| self.save(save));
         self.double_voters.extend(notarial.double_votes.iter().map(|[vote, _]| vote.signer));
         let mut sends = match self.lie {
             Some(lie) => lie.tells(notarial.sends, &process.signer),
