@@ -37,3 +37,35 @@ fn a_starved_fleet_makes_few_copies_and_catches_up() {
     let copies: Vec<_> = copies.collect();
     assert!(copies.iter().all(|&count| count <= 6), "copies of each log: {copies:?}");
 }
+
+/// Either `go` or `start` would give a thousand million tuples.
+#[test]
+fn a_runaway_rule_is_refused_whether_an_input_or_a_peer_sets_it_off() {
+    let rules = "input link(peer: node). input a(x: int). input go(x: int). input tell(x: int).
+        message start(peer: node, x: int). derived b(x: int, y: int, z: int).
+        rule told: start(N, X) :- tell(X), link(N).
+        rule own: b(X, Y, Z) :- go(_), a(X), a(Y), a(Z).
+        rule heard: b(X, Y, Z) :- start(_, 1), a(X), a(Y), a(Z).";
+    let cluster = Cluster::empty();
+    let (rules, links) =
+        (cluster.file("rules.inq", rules), cluster.file("links", "r-0 r-1\nr-2 r-3"));
+    cluster.run(&["lab", "up", "--topology", &links, "--program", &rules]).ok();
+    let many: Vec<_> = (0..1_000).map(|x| format!("a({x})")).collect();
+    cluster.run(&[vec!["put", "r-0"], many.iter().map(String::as_str).collect()].concat()).ok();
+
+    let refused = cluster.run(&["put", "r-0", "go(1)"]);
+    assert!(refused.code != 0 && refused.stderr.contains("would derive more"), "{refused}");
+    cluster.write("put", "r-1", "tell(1)");
+    eventually(|| {
+        let log = std::fs::read_to_string(cluster.path("logs/r-0.log")).unwrap();
+        log.contains("derive too much from its messages").then_some(()).ok_or(log)
+    });
+
+    cluster.write("put", "r-0", "a(1000)");
+    cluster.await_tuples("r-0", "a(1000)", &["a(1000)"]);
+    cluster.await_tuples("r-0", "a(999)", &["a(999)"]);
+    cluster.await_tuples("r-0", "b(0, 0, 0)", &[]);
+    cluster.await_tuples("r-0", "go(_)", &[]);
+    cluster.run(&["audit", "r-0"]).ok();
+    assert_eq!(cluster.ask(&["status"]).json()["faults"], serde_json::json!([]));
+}

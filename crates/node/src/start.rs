@@ -77,7 +77,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         cluster: cluster.clone(),
         seed,
         conduct,
-        tuning: Tuning { aside, replay_bytes: replay_bytes(), ..Tuning::default() },
+        tuning: tuning(),
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
     let hub = Arc::new(Hub {
@@ -205,9 +205,11 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
-/// A quarter of the memory, since the replay that is at work may hold twice as much again.
-fn replay_bytes() -> usize {
-    host::memory_bytes().map_or(Tuning::default().replay_bytes, |bytes| bytes / 4)
+fn tuning() -> Tuning {
+    let tuning = Tuning { aside, ..Tuning::default() };
+    // The replay that is at work may hold twice as much again.
+    let shares = |bytes| Tuning { state_bytes: bytes / 2, replay_bytes: bytes / 4, ..tuning };
+    host::memory_bytes().map_or(tuning, shares)
 }
 
 /// If no thread can start, the job is dropped, and the recorder starts over as after a failed write.

@@ -173,6 +173,7 @@ impl Steps {
         let (engine, out) = (&mut self.engine, &mut self.expected);
         out.clear();
         let pending = engine.pending();
+        engine.limit(self.max_bytes);
         match &opener.entry {
             Entry::Event { event, .. } => run(engine, at, event, out),
             Entry::Reset { peer, .. } => engine.reset(at + 1, *peer, at, out),
@@ -181,6 +182,9 @@ impl Steps {
             Entry::Upgrade { .. } => engine.upgrade(at + 1, program.clone(), at, out),
             Entry::Lost => *engine = Engine::new(program.clone(), court.view.node()),
             Entry::Batch(_) | Entry::Ack(_) => {}
+        }
+        if engine.is_over_budget() {
+            return Err(Unread::TooLarge);
         }
         let flushes = matches!(opener.entry, Entry::Flush);
         self.open = Some(Step { flushes, misdated, agreed: 0, end: at });
@@ -225,7 +229,11 @@ impl Steps {
         self.expected.clear();
         self.expected.shrink_to(MAX_UNDONE_KEYS);
         if self.engine.has_pending() {
+            self.engine.limit(self.max_bytes);
             self.engine.flush(end, &mut self.expected);
+            if self.engine.is_over_budget() {
+                return Err(Unread::TooLarge);
+            }
         }
         if !self.expected.is_empty() {
             let expected = &self.expected;

@@ -2,7 +2,6 @@
 
 use inquest_log::{Batch, Entry, ResetReason};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::PREFETCHED_KEYS;
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{Envelope, Fit, LinkMessage, check_batch, heartbeat_ms};
@@ -100,13 +99,22 @@ impl Recorder {
         self.want(now.steady.plus_ms(dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS))));
     }
 
-    pub(super) fn log_batch(&mut self, batch: Batch) {
-        self.counters.messages_received += batch.messages.len() as u64;
-        self.scribe.append(Entry::Batch(Box::new(batch.commitment)));
-        for messages in batch.messages.chunks(PREFETCHED_KEYS) {
-            self.scribe.engine.expect(messages.iter().map(|message| &message.tuple));
-            messages.iter().for_each(|message| self.scribe.apply(&Step::Receive(message)));
+    /// Whether it was logged. If the rules would give too much, its sender is barred instead.
+    pub(super) fn log_batch(&mut self, now: Moment, batch: &Batch) -> bool {
+        let is_logged = self.scribe.receive(batch).is_ok();
+        if is_logged {
+            self.counters.messages_received += batch.messages.len() as u64;
+        } else {
+            let (from, barred_ms) =
+                (batch.commitment.signer, self.hold_ms().saturating_mul(BARRED_HOLDS));
+            let peer = self.scribe.cluster.roster().name(from);
+            tracing::error!(
+                peer,
+                "the rules would derive too much from its messages; cutting the link"
+            );
+            self.links.entry(from).or_default().barred_until = now.steady.plus_ms(barred_ms);
         }
+        is_logged
     }
 
     pub(super) fn fan_in(&self) -> usize {
@@ -172,26 +180,29 @@ impl Recorder {
         self.hurried |= acknowledges && link.sender.has_full_batch();
         let sendable = link.sender.deadline(0).filter(|_| acknowledges);
         let fit = link.receiver.fit(&batch.commitment).filter(|_| !is_barred);
-        let accepted = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
+        let (signed, count) = (batch.commitment.clone(), batch.messages.len());
+        let fits = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
             && expiry > self.scribe.time;
-
-        if accepted {
+        if fits {
             if fit == Some(Fit::Replaces) {
                 self.reset(from, ResetReason::Reopened);
             }
+            self.scribe.seam(|conduct, scene, _| conduct.accept(scene, &mut batch));
+        }
+
+        let accepted = fits && self.log_batch(now, &batch);
+        if accepted {
             let receiver = &mut self.links.entry(from).or_default().receiver;
-            receiver.hold(&batch.commitment);
-            receiver.unacknowledged += batch.messages.len();
+            receiver.hold(&signed);
+            receiver.unacknowledged += count;
             self.hurried |= receiver.has_full_batch();
             self.next_expiry = self.next_expiry.min(expiry);
-            self.scribe.seam(|conduct, scene, _| conduct.accept(scene, &mut batch));
-            self.log_batch(batch);
         } else {
-            if fit.is_some_and(|fit| fit != Fit::Repeats) {
+            if !fits && fit.is_some_and(|fit| fit != Fit::Repeats) {
                 self.say_holding(from, serial, out);
             }
             if acknowledges {
-                self.scribe.append(Entry::Ack(Box::new(batch.commitment)));
+                self.scribe.append(Entry::Ack(Box::new(signed)));
             }
         }
 

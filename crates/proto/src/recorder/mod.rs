@@ -80,6 +80,8 @@ pub struct Tuning {
     pub inline_records: usize,
     /// The memory that a witness's replays may keep between them.
     pub replay_bytes: usize,
+    /// What the node's own state may take, with the step that is adding to it.
+    pub state_bytes: usize,
 }
 
 /// Starts no thread, so that one seed gives one run.
@@ -90,6 +92,7 @@ impl Default for Tuning {
             aside: |job| job(),
             inline_records: 8_192,
             replay_bytes: 1 << 30,
+            state_bytes: 1 << 31,
         }
     }
 }
@@ -190,6 +193,7 @@ impl Recorder {
         self.invent(now);
         self.review_sessions(now);
         self.flush(now, false);
+        self.scribe.check()?;
         self.save(now, storage)?;
 
         self.pace.spend(now.steady, self.timing().tick_ms);
@@ -207,6 +211,7 @@ impl Recorder {
         let time = self.scribe.time;
         let wants_record = self.scribe.packer.here().is_some_and(|it| it.wants_record(time));
         self.flush(now, wants_record);
+        self.scribe.check()?;
         self.scribe.packer.feed(&self.scribe.unsynced)?;
         self.scribe.packer.wait_until_idle()?;
         self.store_packed(now, storage)?;
@@ -319,7 +324,7 @@ impl Recorder {
             match invention {
                 Invention::Write { tuple, present } => drop(self.give(&tuple, present, None)),
                 Invention::Receive(message) => self.scribe.apply(&Step::Receive(&message)),
-                Invention::Batch(batch) => self.log_batch(*batch),
+                Invention::Batch(batch) => _ = self.log_batch(now, &batch),
                 Invention::Flush => self.flush(now, true),
                 Invention::Span { to } => self.force_span(now, to),
             }

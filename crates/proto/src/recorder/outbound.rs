@@ -45,7 +45,7 @@ impl Recorder {
         }
         self.scribe.append(Entry::Flush);
         let (me, links) = (self.scribe.signer.node, &mut self.links);
-        let _ = self.scribe.run_with(&Step::Flush, None, |record| {
+        self.scribe.apply_with(&Step::Flush, |record| {
             let Some(event) = record.entry.event() else { return };
             if let Some(link) = links.get_mut(&event.tuple.peer()) {
                 let (tuple, present) = (event.tuple.mirrored(me), event.present);

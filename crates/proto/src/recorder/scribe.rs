@@ -1,17 +1,22 @@
 //! Turns steps into records, and records into blocks.
 
+use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_log::{Block, Encoded, Entry, Note, Packer, Record};
+use inquest_log::{Batch, Block, Encoded, Entry, Note, Packer, Record};
 use inquest_roster::{Position, Signer, Time};
-use inquest_rules::{Engine, Event, Refused, TableId};
+use inquest_rules::{Engine, Event, PREFETCHED_KEYS, Refused, TableId};
 
 use super::packing::Packing;
 use crate::{Change, Conduct, Scene, Step};
 
 /// Room for more events than this is kept only while flushes need it.
 const KEPT_EVENTS: usize = 8_192;
+/// The most that one input or one batch may take: about 8 million events, or a few seconds.
+const MAX_STEP_BYTES: usize = 1 << 31;
+/// The same for a step that only takes something back, or that the node may not refuse.
+const MAX_NEEDED_STEP_BYTES: usize = MAX_STEP_BYTES.saturating_mul(4);
 
 pub(super) struct Scribe {
     pub cluster: Arc<Cluster>,
@@ -32,6 +37,10 @@ pub(super) struct Scribe {
     step: Position,
     events: Vec<Event>,
     watched: u128,
+    /// See [`Tuning::state_bytes`](super::Tuning::state_bytes).
+    state_bytes: usize,
+    /// Whether a step that may not be refused has gone past its budget. Nothing more may be saved.
+    is_overrun: bool,
 }
 
 /// Borrows only the fields that a scene needs, so that the engine can be lent beside it.
@@ -70,6 +79,8 @@ impl Scribe {
             changes: Vec::new(),
             events: Vec::new(),
             watched: 0,
+            state_bytes: tuning.state_bytes,
+            is_overrun: false,
         }
     }
 
@@ -96,21 +107,93 @@ impl Scribe {
         call(&*self.conduct, scene!(self), &mut self.engine)
     }
 
-    /// Runs a step and logs its events, with the note on the first.
+    /// Runs an input or a choice and logs its events, with the note on the first.
     pub fn run(&mut self, step: &Step, note: Option<Box<Note>>) -> Result<(), Refused> {
-        self.run_with(step, note, |_| {})
-    }
-
-    /// As `run`, and shows each record as it was logged.
-    pub fn run_with(
-        &mut self,
-        step: &Step,
-        mut note: Option<Box<Note>>,
-        mut logged: impl FnMut(&Record),
-    ) -> Result<(), Refused> {
+        let adds =
+            matches!(step, Step::Input { present: true, .. } | Step::Choice { present: true, .. });
+        self.engine.begin(self.budget(adds));
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
+        self.end_attempt()?;
+        self.log_events(events, note, |_| {});
+        result
+    }
+
+    /// Logs a batch and all its effects, or else nothing. A part would be a lie.
+    pub fn receive(&mut self, batch: &Batch) -> Result<(), Refused> {
+        if !batch.messages.is_empty() {
+            self.engine.begin(self.budget(batch.messages.iter().any(|message| message.present)));
+        }
+        let (mut all, mut events) = (std::mem::take(&mut self.events), Vec::new());
+        for messages in batch.messages.chunks(PREFETCHED_KEYS) {
+            self.engine.expect(messages.iter().map(|message| &message.tuple));
+            for step in messages.iter().map(Step::Receive) {
+                let position = self.position() + 1 + all.len() as u64;
+                let scene = &Scene { position, ..*scene!(self) };
+                let _ = self.conduct.step(scene, &mut self.engine, position, &step, &mut events);
+                all.append(&mut events);
+            }
+        }
+        self.end_attempt()?;
+        self.append(Entry::Batch(Box::new(batch.commitment.clone())));
+        self.log_events(all, None, |_| {});
+        Ok(())
+    }
+
+    /// Runs a step that may not be refused.
+    pub fn apply(&mut self, step: &Step) {
+        self.apply_with(step, |_| {});
+    }
+
+    /// As `apply`, and shows each record as it was logged.
+    pub fn apply_with(&mut self, step: &Step, logged: impl FnMut(&Record)) {
+        // A flush gives no more than the steps before it have paid for.
+        let is_flush = matches!(step, Step::Flush);
+        self.engine.limit(if is_flush { usize::MAX } else { self.budget(false) });
+        let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
+        if !self.is_overrun {
+            let _ = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
+            self.is_overrun = self.engine.is_over_budget();
+        }
+        self.engine.limit(usize::MAX);
         let count = events.len();
+        if !self.is_overrun {
+            self.log_events(events, None, logged);
+        }
+        if is_flush {
+            self.events.shrink_to(KEPT_EVENTS.max(3 * count).min(8 * KEPT_EVENTS));
+        }
+    }
+
+    /// Fails if the records that are not durable yet must never be.
+    pub fn check(&self) -> io::Result<()> {
+        let text =
+            "other rules: these derive more from a reset or an upgrade than the node can hold";
+        if self.is_overrun { Err(io::Error::new(io::ErrorKind::OutOfMemory, text)) } else { Ok(()) }
+    }
+
+    fn budget(&self, adds: bool) -> usize {
+        match adds {
+            true => MAX_STEP_BYTES.min(self.state_bytes.saturating_sub(self.engine.weight())),
+            false => MAX_NEEDED_STEP_BYTES.min(self.state_bytes),
+        }
+    }
+
+    fn end_attempt(&mut self) -> Result<(), Refused> {
+        if self.engine.is_over_budget() {
+            self.engine.roll_back();
+            return Err(Refused::OverBudget);
+        }
+        self.engine.commit();
+        Ok(())
+    }
+
+    fn log_events(
+        &mut self,
+        mut events: Vec<Event>,
+        mut note: Option<Box<Note>>,
+        mut logged: impl FnMut(&Record),
+    ) {
         for event in events.drain(..) {
             if self.watched & bit(event.tuple.table()) != 0 && !event.tuple.is_outgoing() {
                 let (tuple, present) = (event.tuple.clone(), event.present);
@@ -120,16 +203,7 @@ impl Scribe {
             self.log(&mut record);
             logged(&record);
         }
-        if matches!(step, Step::Flush) {
-            events.shrink_to(KEPT_EVENTS.max(3 * count).min(8 * KEPT_EVENTS));
-        }
         self.events = events;
-        result
-    }
-
-    /// Runs a step that the rules cannot refuse.
-    pub fn apply(&mut self, step: &Step) {
-        let _ = self.run(step, None);
     }
 
     pub fn append(&mut self, entry: Entry) -> Position {

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use inquest_roster::{NodeId, Position};
 use smallvec::SmallVec;
 
+use super::budget::Meter;
 use super::code::{Op, RuleCode};
 use super::fact::Row;
 use super::lookup::{Lookup, Register, Registers, Way};
@@ -23,8 +24,9 @@ use crate::expr::ME;
 const SMALL_GROUP: usize = 32;
 const MAX_REMEMBERED_GROUPS: usize = 4096;
 
-/// Memory that outlasts one run. It never affects a result.
+/// Memory that outlasts one run. Within the budget, it never affects a result.
 pub(super) struct Scratch {
+    pub meter: Meter,
     pub registers: Registers,
     /// The record of each plain atom.
     pub matched: [Position; MAX_LITERALS],
@@ -45,7 +47,8 @@ pub(super) struct Machine<'a> {
 impl Scratch {
     pub fn new(me: NodeId) -> Box<Self> {
         let (matched, suspects) = Default::default();
-        let mut scratch = Box::new(Self { registers: [0; _], matched, suspects });
+        let meter = Meter::of(usize::MAX);
+        let mut scratch = Box::new(Self { meter, registers: [0; _], matched, suspects });
         scratch.registers[usize::from(ME)] = from_node(me.0);
         scratch
     }
@@ -207,6 +210,9 @@ impl<'a> Machine<'a> {
             };
             family.remember(bucket);
             while let Some(cells) = unread.split_off(..usize::from(space.member.width)) {
+                if !self.scratch.meter.visit() {
+                    return;
+                }
                 let row = Row { stem, cells };
                 if atom.rest.unify(row, &mut self.scratch.registers)
                     && !visit(self, bucket, row.position(), row.peer())

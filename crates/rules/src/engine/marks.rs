@@ -53,6 +53,14 @@ pub(super) struct Stem {
     marks: u32,
 }
 
+/// How far some marks went at one time.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    marks: usize,
+    stems: usize,
+    words: usize,
+}
+
 /// A derivation of a known key: its rule and the length of its support, its values, its support.
 #[derive(Clone, Copy)]
 pub(super) struct Derived<'a> {
@@ -146,6 +154,35 @@ impl Marks {
             self.peers.push(mark.peer);
         }
         self.counts[peer] += 1;
+    }
+
+    /// With the copy that sorting makes.
+    #[inline(always)]
+    pub fn bytes(&self) -> usize {
+        2 * size_of_val(&self.marks[..])
+            + size_of_val(&self.stems[..])
+            + size_of_val(&self.words[..])
+    }
+
+    #[inline]
+    pub fn extent(&self) -> Extent {
+        Extent { marks: self.marks.len(), stems: self.stems.len(), words: self.words.len() }
+    }
+
+    /// Forgets the marks that were added since `extent`.
+    pub fn truncate(&mut self, extent: Extent) {
+        for mark in self.marks.drain(extent.marks.min(self.marks.len())..) {
+            self.counts[usize::from(mark.peer)] -= 1;
+        }
+        self.peers.retain(|&peer| self.counts[usize::from(peer)] > 0);
+        self.stems.truncate(extent.stems);
+        self.words.truncate(extent.words);
+        if let Some(last) = self.stems.last_mut() {
+            last.marks = self.marks.len() as u32 - last.first_mark;
+        }
+        if self.is_empty() {
+            self.clear();
+        }
     }
 
     /// The derivation that a mark saw begin.

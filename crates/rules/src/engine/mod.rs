@@ -5,8 +5,10 @@
 //! rows     fact, family, space      all rows with one stem in one run of words; index, slots, store
 //! plans    code, lookup, machine    rules as operations on registers
 //! a step   spread, marks, step      the keys that a change bears on, evaluated in order; trigger
+//! limits   budget                   what steps may take, and taking them back
 //! ```
 
+mod budget;
 mod code;
 mod compute;
 mod fact;
@@ -69,6 +71,11 @@ pub enum Refused {
         "the requirements of this `{table}` are not met; `why-not` names those that are missing"
     )]
     Unmet { table: String },
+    #[error(
+        "the rules would derive more from this than the node can hold; look for a rule that joins \
+         tables which share no variable"
+    )]
+    OverBudget,
 }
 
 impl Engine {
@@ -114,6 +121,9 @@ impl Engine {
         } else {
             self.program.writers_of(space).next().map(|rule| (rule.id, Support::new()))
         };
+        if self.is_over_budget() {
+            return Err(Refused::OverBudget);
+        }
         let Some((rule, support)) = grounds else {
             return Err(Refused::Unmet { table: self.program.table_at(space).name.clone() });
         };
@@ -265,7 +275,8 @@ impl Engine {
     #[inline]
     fn tidy(&mut self) {
         let values = &self.state.values;
-        if (values.is_nursery_full() || values.is_sweep_due()) && !self.has_pending() {
+        let is_due = values.is_nursery_full() || values.is_sweep_due();
+        if is_due && !self.has_pending() && !self.state.undo.is_open() {
             self.sweep();
         }
     }

@@ -81,7 +81,9 @@ impl Engine {
         upgrade: Position,
         out: &mut Vec<Event>,
     ) {
+        let meter = self.state.scratch.meter;
         self.restore_program(program);
+        self.state.scratch.meter = meter;
         // What keys hold may not even fit the heads of the rules that now have those numbers.
         self.marks.iter_mut().for_each(|marks| marks.is_stale = true);
         let mut step = self.step(at, out);

@@ -101,7 +101,8 @@ impl<'a> Marker<'a> {
 }
 
 #[inline(always)]
-fn push(machine: &Machine, rule: &RuleCode, phase: Phase, mark: Mark, marks: &mut Marks) {
+fn push(machine: &mut Machine, rule: &RuleCode, phase: Phase, mark: Mark, marks: &mut Marks) {
+    let bytes = marks.bytes();
     let seen = match phase {
         _ if !rule.is_telling => Seen::SOMETHING,
         Phase::Before => Seen::ENDED,
@@ -113,6 +114,7 @@ fn push(machine: &Machine, rule: &RuleCode, phase: Phase, mark: Mark, marks: &mu
     };
     let peer = rule.peer.map_or(0, |register| to_node(machine.get(register)));
     marks.push(rule.space, machine.all(&rule.stem), Mark { seen, peer, ..mark });
+    machine.scratch.meter.take(marks.bytes() - bytes);
 }
 
 /// Appends a solution as a [`Derived`], with the plain atoms' records as its support.

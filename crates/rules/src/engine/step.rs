@@ -11,6 +11,7 @@ use std::cell::RefCell;
 use inquest_roster::{NodeId, Position};
 
 use super::PREFETCHED_KEYS;
+use super::budget::Undo;
 use super::code::{Code, SENDS};
 use super::fact::{Fact, Row, same};
 use super::family::Place;
@@ -28,6 +29,8 @@ use crate::{Cause, Event, Program, Support, Tuple};
 const MIN_PREFETCHED_STEMS: usize = 4;
 /// The buckets of so many stems fit in a core's own cache.
 const CACHED_STEMS: usize = 512;
+/// An event, its row, and what it takes to undo it.
+const EVENT_BYTES: usize = size_of::<Event>() + 64;
 
 /// Everything of an engine but its program and its marks.
 pub(super) struct State {
@@ -38,7 +41,8 @@ pub(super) struct State {
     pub env: RefCell<Env>,
     /// The levels that have marks, one bit each.
     pub dirty: u128,
-    scratch: Box<Scratch>,
+    pub undo: Undo,
+    pub scratch: Box<Scratch>,
     /// For [`Step::best`].
     best: Vec<Word>,
 }
@@ -57,8 +61,8 @@ pub(super) struct Step<'a> {
 
 impl State {
     pub fn new(me: NodeId, store: Store, values: Values) -> Self {
-        let (changes, env, best) = Default::default();
-        Self { me, store, values, changes, env, dirty: 0, scratch: Scratch::new(me), best }
+        let (changes, env, undo, best) = Default::default();
+        Self { me, store, values, changes, env, dirty: 0, undo, scratch: Scratch::new(me), best }
     }
 
     #[inline]
@@ -85,6 +89,9 @@ impl Step<'_> {
     ) {
         fact.set_position(self.next);
         self.next = self.next.saturating_add(1);
+        self.state.undo.note(&self.state.store, space, place, fact.row());
+        let support = origin.map_or(0, |origin| size_of_val(origin.support));
+        self.state.scratch.meter.take(EVENT_BYTES + 2 * support);
         let (uses, new) = (self.code.uses(space), present.then(|| fact.row()));
         if uses.readers.is_empty() {
             return self.state.store.set(space, place, new, origin);
@@ -134,6 +141,9 @@ impl Step<'_> {
         let (lower, rest) = self.marks.split_at_mut(level);
         let mut step = Step { program, code, state: self.state, marks: lower, out: self.out, next };
         step.state.dirty &= !(1 << level);
+        if step.state.scratch.meter.is_spent() {
+            return rest[0].clear();
+        }
         rest[0].sort(&step.state.values);
         let Marks { marks, stems, words, is_stale, .. } = &mut rest[0];
         // Sends visit a stem once for each peer. Unless they are many, it stays in the cache.
@@ -158,6 +168,9 @@ impl Step<'_> {
                 Seen::SOMETHING => step.best(stem.space(), fact.row(), &mut best),
                 seen => Marks::began(words, seen),
             };
+            if step.state.scratch.meter.is_spent() {
+                break;
+            }
             step.revise(stem.space(), &mut fact, run, *is_stale, derived);
         }
         release(&mut best);

@@ -128,9 +128,27 @@ impl Trial {
                 assert!(sends.into_iter().all(|(at, _)| at > open), "seed {}", self.seed);
             }
             7..25 => self.flush(),
+            25..32 => self.try_and_take_back(here),
             _ => self.write(here),
         }
         (6..self.model.tables.len()).for_each(|table| self.check_table(table));
+    }
+
+    /// Only one of the two engines makes the attempt, so later steps show any trace of it.
+    fn try_and_take_back(&mut self, here: Position) {
+        self.rebuilt.begin(self.rng.random_range(0..4_000));
+        let mut out = Vec::new();
+        for _ in 0..4 {
+            let (table, present) = (self.rng.random_range(0..6), self.rng.random_bool(0.65));
+            let (tuple, at) = (self.random_tuple(table).1, here + out.len() as Position);
+            let tuple = if present { tuple } else { tuple.key_only() };
+            match self.model.tables[table].kind {
+                "input" => drop(self.rebuilt.input(at, tuple, present, &mut out)),
+                "choice" => drop(self.rebuilt.choose(at, tuple, present, &mut out)),
+                _ => self.rebuilt.receive(at, tuple, present, 0, &mut out),
+            }
+        }
+        self.rebuilt.roll_back();
     }
 
     fn write(&mut self, here: Position) {
