@@ -1,33 +1,29 @@
-//! What a log's owner may say in place of sending the pages that prove it.
+//! What a sender may sign in place of sending the pages that prove it.
 //!
-//! Most of what a confrontation reads is about messages that did *not* cause the step. Proving all
-//! of it takes tens of kilobytes a peer. So each end of a link just says what it has. If the two
-//! agree, either it is true or both lie, and what two colluders told each other is beyond checking
-//! in any case. If they differ, the verdict reads both logs. No cause is ever taken on a word.
+//! Most peers of a step only confirm what they sent, and proving that takes tens of kilobytes each.
+//! If the sender's attestation agrees with the receiver's sealed log, either it is true or both lie,
+//! and what two colluders told each other is beyond checking in any case. If not, the verdict reads
+//! the sender's log. So an attestation never convicts, and never proves a cause.
 
 use foldhash::HashMap;
-use inquest_log::{Head, Message, PageRef, Read, Unread};
-use inquest_roster::{Hash, Position, Signed, Statement};
-use inquest_rules::Pattern;
+use inquest_log::{Head, PageRef, Read, Unread};
+use inquest_roster::{Hash, Signed, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::queries::{Told, Window};
-use crate::view::message_in;
-use crate::{Cluster, View};
+use crate::rule::is_quiet;
+use crate::{Cluster, Told, View, Window};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Topic {
-    /// The receiver's end: its beliefs before a position.
-    Beliefs { pattern: Pattern, before: Position },
-    /// The sender's end.
     Told(Window),
+    Quiet(Window),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Remark {
-    Beliefs(Vec<(Position, Message)>),
     Told(Told),
+    Quiet(bool),
 }
 
 /// Remarks about the log with this root.
@@ -38,7 +34,7 @@ pub struct Attestation {
 }
 
 impl Statement for Attestation {
-    const KIND: &'static str = "word";
+    const KIND: &'static str = "attestation";
 }
 
 /// Where a view gets its remarks. `prove` reads one from the view's own pages.
@@ -62,12 +58,8 @@ pub(crate) struct Attested {
 impl Topic {
     pub fn read(&self, view: &View) -> Read<Remark> {
         Ok(match self {
-            Self::Beliefs { pattern, before } => {
-                let live = view.live(pattern, *before)?;
-                let beliefs = live.iter().filter_map(|(_, r)| Some((r.position, message_in(r)?)));
-                Remark::Beliefs(beliefs.collect())
-            }
-            Self::Told(window) => Remark::Told(Told::against_word(view, window)?),
+            Self::Told(window) => Remark::Told(Told::read(view, window)?),
+            Self::Quiet(window) => Remark::Quiet(is_quiet(view, window)?),
         })
     }
 }

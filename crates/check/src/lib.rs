@@ -12,6 +12,7 @@ mod log_check;
 mod lookup;
 mod queries;
 mod question;
+mod rule;
 mod saved;
 pub mod seal;
 mod verdict;
@@ -24,8 +25,9 @@ pub use cluster::{BadProgram, Cluster};
 pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Served, Unproven};
 pub use log_check::{LogCheck, MAX_TASKS_PER_LOG};
 pub use lookup::{Lookup, Reader};
-pub use queries::{Follow, Frame, LogQuery, Received, Rigour, Task, Told, TrailQuery, Window};
+pub use queries::{Follow, Frame, LogQuery, Received, Task, TrailQuery};
 pub use question::{ChangeKind, Question, Scope, Subject};
+pub use rule::{Later, Told, Window};
 pub use saved::{
     CHECKER, Checked, Content, Excerpt, Match, Proof, Rejected, check_file, save_answer,
     save_evidence,

@@ -1,5 +1,6 @@
 //! One node's log, read with the roster at hand.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 use parking_lot::RwLock;
 
+use crate::rule::Progress;
 use crate::{Attester, Cluster, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
@@ -31,7 +33,8 @@ pub struct View<'a> {
 /// Lookups that many looks of one question repeat.
 #[derive(Default)]
 pub struct Memo {
-    speakers: Remembered<(Position, Position), Arc<[NodeId]>>,
+    linked: Remembered<Range<Position>, Arc<[NodeId]>>,
+    progress: Remembered<(NodeId, Position), Option<Progress>>,
     positions: Remembered<Time, Position>,
     blocks: Remembered<Time, Range<Position>>,
     states: Remembered<(Vec<u8>, Position), Arc<[Version]>>,
@@ -191,16 +194,23 @@ impl<'a> View<'a> {
         Ok(next.as_ref().and_then(message_in).is_some_and(|next| next.tuple.peer() == peer))
     }
 
-    /// The peers whose sessions moved in a span of positions.
-    pub(crate) fn spoke(&self, from: Position, before: Position) -> Read<Arc<[NodeId]>> {
-        remembered(&self.memo.speakers, (from, before), || {
-            let links = self.log.last_changes(&LinkKey::Incoming.prefix(), before, from)?;
-            let mut peers: Vec<_> = links.iter().map(|l| Tuple::new(&l.key, &[]).peer()).collect();
-            // The batch that was being logged at `from` may have gone on.
-            let opener = message_in(&self.log.record(self.log.record(from)?.step)?);
-            peers.extend(opener.map(|message| message.tuple.peer()));
-            Ok(peers.into())
+    /// The peers from which a session was open at some time in a span.
+    pub(crate) fn linked(&self, span: Range<Position>) -> Read<Arc<[NodeId]>> {
+        // Whole blocks, so that their steps share the lookup.
+        let start = self.log.block_at(span.start.saturating_sub(1))?.positions.start;
+        let end = self.log.block_at(span.end.saturating_sub(1))?.positions.end;
+        remembered(&self.memo.linked, start..end, || {
+            let links = LinkKey::Incoming.prefix();
+            let mut versions = self.log.state(&links, end)?;
+            versions.extend(self.log.last_changes(&links, end, start)?);
+            let peers = versions.iter().map(|link| Tuple::new(&link.key, &[]).peer());
+            Ok(peers.collect::<BTreeSet<_>>().into_iter().collect())
         })
+    }
+
+    /// How far `peer` had acknowledged this node's session to it, before a position.
+    pub(crate) fn progress(&self, peer: NodeId, before: Position) -> Read<Option<Progress>> {
+        remembered(&self.memo.progress, (peer, before), || Progress::read(self, peer, before))
     }
 
     /// The batch logged at `position`, with the position of each receive, if its sender signed

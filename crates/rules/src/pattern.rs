@@ -71,6 +71,14 @@ impl Pattern {
         pattern
     }
 
+    /// Every key that has the same first column, from or to any peer.
+    pub fn by_first_column(&self) -> Self {
+        let mut pattern = self.keys_only();
+        let kept = usize::from(self.key().len() > usize::from(self.is_message));
+        pattern.columns.iter_mut().skip(kept).for_each(|(_, given)| *given = None);
+        pattern
+    }
+
     /// The other end, if this is a message and names one.
     pub fn peer(&self) -> Option<NodeId> {
         let (_, given) = self.key().last().filter(|_| self.is_message)?;

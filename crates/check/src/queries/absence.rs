@@ -13,7 +13,6 @@ use self::sweep::Sweep;
 use super::LogQuery;
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, recent_versions};
 use super::effects::all_versions;
-use super::scrutiny::Scrutinised;
 use crate::{Scope, View};
 
 #[derive(Debug)]
@@ -29,7 +28,6 @@ pub(crate) struct Absence {
     pub hindrances: Vec<Hindrance>,
     /// Inputs that were taken back at or before this time may be missing from `hindrances`.
     pub unsearched: Option<Time>,
-    pub checked: Scrutinised,
 }
 
 /// The record that last took a match away, unless there has been one since.
@@ -92,7 +90,7 @@ impl Absence {
     pub(super) fn follow_ups(&self, view: &View) -> Vec<(NodeId, LogQuery)> {
         let node = view.node();
         let absence = |pattern| LogQuery::Absence(Box::new(pattern));
-        let mut leads: Vec<_> = self.checked.follow_ups(node).collect();
+        let mut leads: Vec<_> = Vec::new();
         if self.ever_absent {
             leads.extend(self.senders.iter().map(|(peer, sent)| (*peer, absence(sent.clone()))));
             leads.extend(

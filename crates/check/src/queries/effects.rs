@@ -92,7 +92,7 @@ pub(super) fn arrival(
 }
 
 /// Every version of a pattern's keys in a span, or [`Unread::TooLarge`].
-pub(super) fn all_versions(
+pub(crate) fn all_versions(
     view: &View,
     pattern: &Pattern,
     positions: Range<Position>,

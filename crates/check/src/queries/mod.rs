@@ -8,15 +8,12 @@ mod changes;
 mod effects;
 mod loss;
 mod receipt;
-mod scrutiny;
 mod sent;
 mod source;
 mod state;
 mod step;
 mod task;
-mod told;
 mod trail;
-mod trigger;
 
 use inquest_log::{Cursor, Key, Message, Read};
 use inquest_roster::{NodeId, Position, Time};
@@ -25,10 +22,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use absence::{Absence, Hindrance};
 pub(crate) use changes::{Changed, Changes};
-pub(crate) use effects::Effects;
+pub(crate) use effects::{Effects, all_versions};
 use loss::Loss;
-pub(crate) use receipt::Receipt;
-pub(crate) use scrutiny::{Heard, Scrutinised};
+pub(crate) use receipt::{Receipt, Session};
 pub(crate) use sent::Sent;
 pub use source::Received;
 pub(crate) use source::Source;
@@ -36,19 +32,23 @@ pub(crate) use state::State;
 pub(crate) use step::Step;
 pub(crate) use task::Found;
 pub use task::{Follow, Frame, Task};
-pub use told::{Told, Window};
 pub use trail::TrailQuery;
 pub(crate) use trail::{Burst, Bursts, Fold, PAUSE_MS, TrailFinding, Trigger, Work};
 
-use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Topic, View};
+use crate::rule::Replay;
+use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Told, Topic, View, Window};
 
 /// How long after a window an appearance still counts as late.
 const LATE_MS: u64 = 600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LogQuery {
-    /// A record, checked against its causes and the node's state.
-    Step { position: Position, rigour: Rigour },
+    /// A record, checked against what it cites.
+    Step { position: Position },
+    /// The same record, checked by running the rules across its step.
+    Replay { position: Position },
+    /// The index of some keys, checked by running the rules across a window.
+    Interval(Box<Window>),
     /// The time of a record, unless it is older than `kept_from`.
     Dated { position: Position, kept_from: Time },
     /// The longest prefix that covers the address in a pattern.
@@ -56,13 +56,18 @@ pub enum LogQuery {
     /// The latest `limit` changes in the window.
     Changes { pattern: Box<Pattern>, kind: Option<ChangeKind>, limit: u16 },
     /// What stood at the end of the window.
-    State(Box<Pattern>, Rigour),
+    State(Box<Pattern>),
     /// What kept a tuple from appearing during the window.
     Absence(Box<Pattern>),
-    /// What a peer can have believed of this node's sends. If it rests on one, that is proven.
-    Told { window: Box<Window>, proven: bool },
-    /// The sends that a peer at `cursor` must believe, and whether there were more by `time`.
-    Sent { pattern: Box<Pattern>, cursor: Option<Cursor>, time: Time },
+    /// What a peer can have believed of this node's sends. The node may attest it.
+    Told(Box<Window>),
+    /// The same, from its pages.
+    ProvenTold(Box<Window>),
+    /// Whether it had sent nobody anything under some keys. The node may attest it.
+    Quiet(Box<Window>),
+    /// The sends that a peer must believe, given the cursor and date of the commitment that it
+    /// `held`, and whether there were more by `time`.
+    Sent { keys: Box<Pattern>, held: Option<(Cursor, Time)>, time: Time },
     /// The last send or withdrawal of a key that `cursor` covers, within the lookback or else
     /// `since` a position.
     LastSent { key: Box<Key>, cursor: Cursor, since: Option<Position> },
@@ -81,8 +86,8 @@ pub enum LogQuery {
     Sends,
     /// Where a message sent at `time` was received.
     Arrival { message: Box<Message>, time: Time },
-    /// How far the node had logged the messages of `peer`.
-    Reached { peer: NodeId, before: Position },
+    /// The commitment that the node held from `peer`.
+    Session { peer: NodeId, before: Position, time: Time },
     /// The roster version that the node was under.
     Version(Time),
     /// The record that a receive names as its send.
@@ -91,20 +96,13 @@ pub enum LogQuery {
     Trail(TrailQuery),
 }
 
-/// How a node's beliefs are held against their senders. Either way the causes are proven.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Rigour {
-    /// By each end's word. This can only pass a step, or call for the other way.
-    Quick,
-    /// By both logs, at the commitment that the node held. This can convict.
-    Thorough,
-}
-
 #[derive(Debug)]
 pub(crate) enum Finding {
     Step(Box<Step>),
     Dated(Option<Time>),
-    Reached(Option<Cursor>),
+    Session(Session),
+    Replay(Box<Replay>),
+    Quiet(bool),
     Resolved((Pattern, Option<Time>)),
     Removal(absence::Removal),
     Changes(Box<Changes>),
@@ -126,12 +124,12 @@ pub(crate) enum Finding {
 
 impl LogQuery {
     pub fn step(position: Position) -> Self {
-        Self::Step { position, rigour: Rigour::Quick }
+        Self::Step { position }
     }
 
     /// Whether it only confirms a part of the trail, and so can wait until all of that is found.
     pub fn only_confirms(&self) -> bool {
-        matches!(self, Self::Told { .. } | Self::Reached { .. })
+        matches!(self, Self::Told(_) | Self::Quiet(_))
     }
 
     pub(crate) fn dated(position: Position, cluster: &Cluster, seal: &Certified) -> Self {
@@ -140,7 +138,11 @@ impl LogQuery {
     }
 
     pub(crate) fn state(pattern: &Pattern) -> Self {
-        Self::State(Box::new(pattern.clone()), Rigour::Quick)
+        Self::State(Box::new(pattern.clone()))
+    }
+
+    pub(crate) fn interval(pattern: &Pattern, from: Time, to: Time) -> Self {
+        Self::Interval(Box::new(Window { keys: pattern.keys_only(), from, to }))
     }
 
     /// Whether its finding speaks for the whole window, and is of no use for a part of it.
@@ -156,9 +158,11 @@ impl LogQuery {
             return Ok(Finding::Lost(loss));
         }
         Ok(match self {
-            Self::Step { position, rigour } => {
-                Finding::Step(Box::new(Step::read(view, frame, *position, *rigour)?))
+            Self::Step { position } => Finding::Step(Box::new(Step::read(view, frame, *position)?)),
+            Self::Replay { position } => {
+                Finding::Replay(Box::new(Replay::of_record(view, *position)?))
             }
+            Self::Interval(window) => Finding::Replay(Box::new(Replay::of_interval(view, window)?)),
             Self::Dated { position, kept_from } => {
                 Finding::Dated(dated(view, *position, *kept_from)?)
             }
@@ -166,22 +170,14 @@ impl LogQuery {
             Self::Changes { pattern, kind, limit } => {
                 Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
             }
-            Self::State(pattern, rigour) => {
-                Finding::State(Box::new(State::read(view, scope, pattern, *rigour)?))
-            }
-            Self::Told { window, proven: true } => Finding::Told(Told::read(view, window)?),
-            Self::Told { window, proven: false } => {
-                match view.remark(Topic::Told((**window).clone()))? {
-                    Remark::Told(told) => Finding::Told(told),
-                    Remark::Beliefs(_) => Finding::Position(None),
-                }
-            }
+            Self::State(pattern) => Finding::State(Box::new(State::read(view, scope, pattern)?)),
+            Self::Told(window) => view.remark(Topic::Told((**window).clone()))?.into(),
+            Self::Quiet(window) => view.remark(Topic::Quiet((**window).clone()))?.into(),
+            Self::ProvenTold(window) => Finding::Told(Told::read(view, window)?),
             Self::Absence(pattern) => {
                 Finding::Absence(Box::new(Absence::read(view, scope, pattern)?))
             }
-            Self::Sent { pattern, cursor, time } => {
-                Finding::Sent(Sent::read(view, pattern, *cursor, *time)?)
-            }
+            Self::Sent { keys, held, time } => Finding::Sent(Sent::read(view, keys, *held, *time)?),
             Self::LastSent { key, cursor, since } => {
                 // A session can be older than the logs that are kept.
                 let recent = cursor.session.max(since.unwrap_or(view.floor).min(cursor.until));
@@ -211,8 +207,8 @@ impl LogQuery {
                 )?;
                 Finding::Later(later.map(Box::new))
             }
-            Self::Reached { peer, before } => {
-                Finding::Reached(view.link(*peer, *before)?.map(|link| link.cursor))
+            Self::Session { peer, before, time } => {
+                Finding::Session(Session::read(view, *peer, *before, *time)?)
             }
             Self::Version(time) => Finding::Version(sent::version_by(view, *time, *time)?),
             Self::Source(received) => Finding::Source(Source::read(view, received)?),
@@ -223,6 +219,15 @@ impl LogQuery {
                 Finding::Position(effects::arrival(view, scope, message, *time)?)
             }
         })
+    }
+}
+
+impl From<Remark> for Finding {
+    fn from(remark: Remark) -> Self {
+        match remark {
+            Remark::Told(told) => Self::Told(told),
+            Remark::Quiet(is_quiet) => Self::Quiet(is_quiet),
+        }
     }
 }
 
@@ -237,7 +242,10 @@ fn dated(view: &View, position: Position, kept_from: Time) -> Read<Option<Time>>
 }
 
 /// The first of `claims` that holds.
-fn first_that_holds(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Option<Claim>> {
+pub(crate) fn first_that_holds(
+    view: &View,
+    claims: impl IntoIterator<Item = Claim>,
+) -> Read<Option<Claim>> {
     for claim in claims {
         if claim.holds(view)? {
             return Ok(Some(claim));

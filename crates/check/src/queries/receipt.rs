@@ -6,7 +6,7 @@ use inquest_rules::Tuple;
 
 use super::first_that_holds;
 use crate::view::{gallop, message_in};
-use crate::{Claim, View};
+use crate::{Claim, Link, View};
 
 #[derive(Debug)]
 pub(crate) enum Receipt {
@@ -20,6 +20,35 @@ pub(crate) enum Receipt {
     /// The receiver has no such signature, or ignored it.
     Offence(Claim),
     Unsettled,
+}
+
+/// The commitment that a node held from a peer at one moment.
+#[derive(Debug)]
+pub(crate) struct Session {
+    /// None if no session was open, or its last commitment was older than the hold time.
+    pub link: Option<Link>,
+    /// The end of the step that the moment is in.
+    pub step_end: Position,
+    pub offence: Option<Claim>,
+}
+
+impl Session {
+    pub(super) fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
+        let Some(last) = before.checked_sub(1) else {
+            return Ok(Self { link: None, step_end: 0, offence: None });
+        };
+        let hold_ms = view.rules_at(last)?.1.hold_ms;
+        let is_fresh = |link: &Link| time.ms_since(link.commitment.body.time) <= hold_ms;
+        let link = view.link(peer, before)?.filter(is_fresh);
+        let offence = match link.as_ref().filter(|link| link.commitment.body.time > time) {
+            Some(early) => {
+                let next = before.min(view.head.body.end - 1);
+                first_that_holds(view, held_early(view, early.position, next, time)?)?
+            }
+            None => None,
+        };
+        Ok(Self { link, step_end: view.step_end(last)?, offence })
+    }
 }
 
 impl Receipt {
@@ -135,12 +164,7 @@ impl Receipt {
 
 /// The claims against a node whose record `last` is dated `time` or earlier, although it follows a
 /// batch that was signed later. Either it logged that too early, or the dates fall in between.
-pub(super) fn held_early(
-    view: &View,
-    batch: Position,
-    last: Position,
-    time: Time,
-) -> Read<[Claim; 3]> {
+fn held_early(view: &View, batch: Position, last: Position, time: Time) -> Read<[Claim; 3]> {
     let is_later = |offset| Ok(view.log.record(batch + offset)?.time > time);
     let fall = last.min(batch + gallop(last.saturating_sub(batch), is_later)?);
     let misdated = |position| Claim::Misdated { position };

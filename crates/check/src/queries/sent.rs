@@ -13,11 +13,12 @@ const MAX_LATER: usize = 256;
 
 #[derive(Debug, Default)]
 pub(crate) struct Sent {
-    /// What the receiver must believe at its cursor, in its form and in key order.
+    /// What the receiver must believe at `until`, in its form and in key order.
     pub standing: Vec<Message>,
-    /// The cursor lies beyond all that the sender had logged by then, as after a lost disk. This is
-    /// how far it had got, and `standing` is as of there.
-    pub fell_short_at: Option<Position>,
+    /// The receiver's cursor or, if that lies further, how far the sender had got when it signed.
+    pub until: Position,
+    /// The rest of the way to the cursor is not sealed yet. Otherwise the sender has lost it.
+    pub is_unsealed: bool,
     /// Whether there was a send on these keys that the cursor does not cover.
     pub behind: bool,
     /// If so, the receiver's latest commitments, which say how far it had really got.
@@ -31,15 +32,16 @@ impl Sent {
     pub(super) fn read(
         view: &View,
         pattern: &Pattern,
-        cursor: Option<Cursor>,
+        held: Option<(Cursor, Time)>,
         time: Time,
     ) -> Read<Self> {
-        let mut sent = Self::default();
-        let now = view.position_after(time.min(view.head.body.closed))?;
-        if let Some(mut cursor) = cursor {
-            if cursor.until > now && time <= view.head.body.closed {
-                (cursor.until, sent.fell_short_at) = (now, Some(now));
-            }
+        let (mut sent, closed) = (Self::default(), view.head.body.closed);
+        let now = view.position_after(time.min(closed))?;
+        if let Some((mut cursor, signed)) = held {
+            let reached = now.min(view.position_after(signed.min(closed))?);
+            sent.is_unsealed = cursor.until > reached && closed < signed.min(time);
+            cursor.until = cursor.until.min(reached);
+            sent.until = cursor.until;
             for (_, record) in view.live(pattern, cursor.until)? {
                 let in_session = record.position >= cursor.session;
                 sent.standing.extend(message_out(view.node(), &record).filter(|_| in_session));
@@ -60,7 +62,7 @@ impl Sent {
 }
 
 /// The last commitments from `peer` before a position: the one with its sends, and the bare one.
-pub(super) fn latest_acks(
+fn latest_acks(
     view: &View,
     peer: NodeId,
     now: Position,

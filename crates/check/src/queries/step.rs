@@ -1,93 +1,61 @@
-//! One record, with every check that its own log can settle.
+//! One record, and whether it follows from what it cites. `rule` checks the rest.
 
 use inquest_log::{Entry, Read, Record};
-use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Event, Tuple};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Cause, Tuple};
 
-use super::scrutiny::{Scrutinised, Scrutiny};
-use super::{Follow, Frame, LogQuery, Received, Rigour, changes, first_that_holds, trail, trigger};
+use super::{Follow, Frame, LogQuery, Received, changes, first_that_holds, trail};
 use crate::view::message_in;
 use crate::{Claim, View};
-
-/// How far after a send, and through how many of its successors, the next one is looked for.
-const SEARCH_MS: u64 = 120_000;
-const MAX_LATER_SENDS: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Step {
     pub record: Record,
     /// Older than the lookback, and so a leaf.
     pub standing: bool,
+    /// So old that what it cites may have expired. Only the state that it leaves can be checked.
+    pub is_copy: bool,
     /// The tuple that a derivation or a retraction superseded.
     pub before: Option<Tuple>,
     pub rule: Option<Box<str>>,
-    /// The best candidate that lost, and what decided.
-    pub runner_up: Option<Box<(Tuple, String)>>,
-    /// For a send: it is known to have been the last of its key at all times before this.
-    pub stood_before: Time,
-    pub checked: Scrutinised,
+    /// A claim that holds against this record.
+    pub offence: Option<Box<Claim>>,
+    /// An upgrade that is not the first record under its rules.
+    pub is_misplaced: bool,
     /// The causes that the walk goes on to, if not all.
     followed: Option<Vec<Position>>,
 }
 
 impl Step {
-    pub(super) fn read(
-        view: &View,
-        frame: &Frame,
-        position: Position,
-        rigour: Rigour,
-    ) -> Read<Self> {
-        let mut step = Self {
-            record: view.cause(position)?,
-            standing: position < view.floor,
-            before: None,
-            rule: None,
-            runner_up: None,
-            stood_before: Time(0),
-            checked: Scrutinised::default(),
-            followed: None,
-        };
-        if !step.standing {
-            step.followed = trail::followed(view, frame, &step.record)?;
-        }
-        let is_send = step.record.entry.event().is_some_and(|event| event.tuple.is_outgoing());
-        if is_send && !step.standing && frame.follow != Follow::Effects {
-            step.stood_before = stood_before(view, &step.record, frame.scope.to)?;
-        }
+    pub(super) fn read(view: &View, frame: &Frame, position: Position) -> Read<Self> {
+        let record = view.cause(position)?;
+        let is_send = record.entry.event().is_some_and(|event| event.tuple.is_outgoing());
         // A send from just before the lookback may be the cause of a receive from within it.
         let grace_ms = if is_send { view.cluster.longest_transit_ms() } else { 0 };
-        if step.standing && step.record.time.plus_ms(grace_ms) < frame.scope.cutoff() {
+        let standing = position < view.floor;
+        let is_copy = standing && record.time.plus_ms(grace_ms) < frame.scope.cutoff();
+        let followed = if standing { None } else { trail::followed(view, frame, &record)? };
+        let (before, rule, offence, is_misplaced) = Default::default();
+        let mut step =
+            Self { record, standing, is_copy, before, rule, offence, is_misplaced, followed };
+        if is_copy {
             return Ok(step);
         }
         let lowered = view.lowered_to(position);
         let view = lowered.as_ref().unwrap_or(view);
         let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
-        step.checked.offence = first_that_holds(view, claims)?.map(Box::new);
+        step.offence = first_that_holds(view, claims)?.map(Box::new);
         if let Entry::Upgrade { roster_version } = step.record.entry {
-            step.checked.doubtful = !trigger::is_upgrade(view, position, roster_version)?;
+            step.is_misplaced = !is_upgrade(view, position, roster_version)?;
         }
-        let Some(event) = step.record.entry.event().cloned() else { return Ok(step) };
+        let Some(event) = step.record.entry.event() else { return Ok(step) };
         if let Cause::Rule { rule, .. } | Cause::Choice { rule, .. } = event.cause {
             step.rule = view.rules_at(position)?.0.rule_name(rule).map(Box::from);
         }
         let given_back =
             matches!(event.cause, Cause::Input | Cause::Choice { .. }) && !event.present;
         if given_back || matches!(event.cause, Cause::Rule { .. }) {
-            step.before = changes::superseded(view, position, &event)?;
-        }
-        if step.checked.offence.is_some() {
-            return Ok(step);
-        }
-        let scrutiny = || {
-            let mut scrutiny = Scrutiny::of_record(view, &step.record, rigour, frame.scope.to)?;
-            scrutiny.causes_are_vertices =
-                frame.follow != Follow::Effects && !step.standing && step.followed.is_none();
-            Ok(scrutiny)
-        };
-        match &event.cause {
-            Cause::Rule { support, .. } => step.check_rule(view, scrutiny()?, &event, support)?,
-            Cause::Choice { support, .. } => step.check_choice(scrutiny()?, &event, support)?,
-            _ => {}
+            step.before = changes::superseded(view, position, event)?;
         }
         Ok(step)
     }
@@ -95,7 +63,7 @@ impl Step {
     /// Whether it does not follow from what it cites. Liars can cite anything, and so lead a walk
     /// from one to the next through all of history.
     pub fn is_baseless(&self) -> bool {
-        matches!(self.checked.offence.as_deref(), Some(Claim::DoesNotFollow { .. }))
+        matches!(self.offence.as_deref(), Some(Claim::DoesNotFollow { .. }))
     }
 
     /// The records of the same log that this one cites and the walk goes on to, its trigger first.
@@ -108,6 +76,18 @@ impl Step {
         trigger_of(&self.record)
     }
 
+    /// The query that checks it by the rules, unless it is the node's own word, or a receive.
+    pub fn replay(&self) -> Option<LogQuery> {
+        let event =
+            self.record.entry.event().filter(|_| !self.is_copy && self.offence.is_none())?;
+        let is_by_rules = match event.cause {
+            Cause::Rule { .. } => true,
+            Cause::Choice { .. } => event.present,
+            _ => false,
+        };
+        is_by_rules.then_some(LogQuery::Replay { position: self.record.position })
+    }
+
     /// For a send, the question that finds its receive.
     pub fn arrival(&self, node: NodeId) -> Option<(NodeId, LogQuery)> {
         let message = Box::new(crate::view::message_out(node, &self.record)?);
@@ -116,72 +96,19 @@ impl Step {
     }
 
     pub(super) fn follow_ups(&self, node: NodeId, frame: &Frame) -> Vec<(NodeId, LogQuery)> {
-        let mut leads: Vec<_> = self.checked.follow_ups(node).collect();
+        let mut next = Vec::from_iter(self.replay().map(|replay| (node, replay)));
         if frame.follow == Follow::Effects {
-            leads.push((node, LogQuery::Effects { position: self.record.position }));
-            leads.extend(self.arrival(node));
-            return leads;
+            next.push((node, LogQuery::Effects { position: self.record.position }));
+            next.extend(self.arrival(node));
+            return next;
         }
         if !self.is_baseless() {
-            leads
-                .extend(self.local_causes().into_iter().map(|cause| (node, LogQuery::step(cause))));
+            next.extend(self.local_causes().into_iter().map(|cause| (node, LogQuery::step(cause))));
         }
         if let Some(message) = message_in(&self.record).filter(|_| !self.standing) {
-            leads.push(Received::source(node, message));
+            next.push(Received::source(node, message));
         }
-        leads
-    }
-
-    /// The record must be the best of all that the rules give, not just something that they allow.
-    fn check_rule(
-        &mut self,
-        view: &View,
-        mut scrutiny: Scrutiny,
-        event: &Event,
-        support: &[Position],
-    ) -> Read<()> {
-        let position = self.record.position;
-        let candidates = match scrutiny.program.pattern_of_key(event.tuple.key()) {
-            Some(pattern) => scrutiny.evaluate(&pattern, event.present)?,
-            None => Vec::new(),
-        };
-        let winner = candidates.first();
-        let logged = event.present.then_some((&event.tuple, support));
-        if winner.map(|winner| (&winner.tuple, &winner.support[..])) != logged {
-            scrutiny.accuse_key(event.tuple.key(), position)?;
-            scrutiny.accuse(support.iter().map(|&cause| Claim::Superseded { position, cause }))?;
-        } else if let Some(winner) = winner
-            && let Some(other) = candidates.iter().find(|other| other.tuple != winner.tuple)
-        {
-            let decided_by = scrutiny.program.decided_by(winner, other);
-            self.runner_up = Some(Box::new((other.tuple.clone(), decided_by)));
-        }
-        self.checked = scrutiny.finish(support)?;
-        if self.checked.offence.is_none() {
-            self.checked.offence = trigger::overdue(view, &self.record, &candidates)?.map(Box::new);
-        }
-        Ok(())
-    }
-
-    /// Each requirement must have stood when the choice was made, and nothing that forbids it.
-    fn check_choice(
-        &mut self,
-        mut scrutiny: Scrutiny,
-        event: &Event,
-        support: &[Position],
-    ) -> Read<()> {
-        let position = self.record.position;
-        for &cause in support {
-            if !scrutiny.stood(cause)? {
-                let hidden = Claim::Unindexed { position: cause, before: position };
-                scrutiny.accuse([Claim::Superseded { position, cause }, hidden])?;
-            }
-        }
-        if event.present && !scrutiny.allows(&event.tuple)? {
-            scrutiny.accuse([Claim::Disallowed { position }])?;
-        }
-        self.checked = scrutiny.finish(support)?;
-        Ok(())
+        next
     }
 }
 
@@ -205,17 +132,9 @@ pub(super) fn causes_of(record: &Record) -> Vec<Position> {
     itertools::Itertools::unique(earlier).collect()
 }
 
-/// When a send was next superseded, as far as a short search up to `end` shows.
-fn stood_before(view: &View, send: &Record, end: Time) -> Read<Time> {
-    let Some((key, true)) = send.entry.key() else { return Ok(Time(0)) };
-    let end = end.min(send.time.plus_ms(SEARCH_MS)).min(view.head.body.closed);
-    let until = view.block_by_time(end)?.end;
-    let later = view.log.changes(&key, send.position..until, MAX_LATER_SENDS)?;
-    Ok(match &later[..] {
-        [only] if only.position == send.position => end.plus_ms(1),
-        [first, next, ..] if first.position == send.position => {
-            view.log.record(next.position)?.time
-        }
-        _ => Time(0),
-    })
+/// Whether an upgrade stands where a correct node logs one: first in the first block of a version.
+fn is_upgrade(view: &View, position: Position, version: u32) -> Read<bool> {
+    let block = view.log.block_at(position)?;
+    Ok((block.positions.start, block.roster_version) == (position, version)
+        && (block.number == 0 || view.log.block(block.number - 1)?.roster_version != version))
 }

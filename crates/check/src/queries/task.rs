@@ -8,7 +8,7 @@ use inquest_roster::NodeId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, LogQuery, Rigour, Source};
+use super::{Finding, LogQuery, Source};
 use crate::{Claim, Evidence, Scope, View};
 
 /// Fewer tasks than this are not worth spreading over cores.
@@ -110,17 +110,8 @@ impl Task {
     pub(crate) fn needs_focus(&self) -> bool {
         !matches!(
             self,
-            Self::Query(LogQuery::Told { .. } | LogQuery::Reached { .. }) | Self::Expose(_)
-        )
-    }
-
-    fn is_second_look(&self) -> bool {
-        matches!(
-            self,
-            Self::Query(
-                LogQuery::Step { rigour: Rigour::Thorough, .. }
-                    | LogQuery::State(_, Rigour::Thorough)
-            )
+            Self::Query(LogQuery::Told(_) | LogQuery::ProvenTold(_) | LogQuery::Quiet(_))
+                | Self::Expose(_)
         )
     }
 
@@ -152,14 +143,18 @@ impl Finding {
         let node = view.node();
         let step = |position| (node, LogQuery::step(position));
         match self {
-            // The quick look had the same leads, and the verdict knows which peers it left open.
-            _ if task.is_second_look() => Vec::new(),
             Self::Step(found) => found.follow_ups(node, frame),
             Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
-            Self::State(state) => {
-                let upstream =
-                    state.upstream.iter().map(|(peer, sent)| (*peer, LogQuery::state(sent)));
-                state.checked.follow_ups(node).chain(upstream).collect()
+            Self::Replay(replay) => {
+                let mut next = replay.follow_ups(&frame.scope);
+                // A state at the end of the window is followed upstream.
+                if let Task::Query(LogQuery::Interval(window)) = task
+                    && (window.from, window.to) == (frame.scope.to, frame.scope.to)
+                {
+                    let state = |keys| LogQuery::interval(&keys, window.to, window.to);
+                    next.extend(replay.relied_sends().map(|(peer, keys)| (peer, state(keys))));
+                }
+                next
             }
             Self::Trail(found) => match task {
                 Task::Query(LogQuery::Trail(query)) => query.follow_ups(found, node),
@@ -169,12 +164,6 @@ impl Finding {
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
             Self::Removal(removal) => Vec::from_iter(removal.position.map(step)),
             Self::Position(Some(position)) => vec![step(*position)],
-            Self::Told(told) => match task {
-                Task::Query(LogQuery::Told { window, .. }) => {
-                    Vec::from_iter(told.lead(node, window))
-                }
-                _ => Vec::new(),
-            },
             Self::Source(Source { is_the_send: true, .. }) => match task {
                 Task::Query(LogQuery::Source(received)) => vec![step(received.message.sent_at)],
                 _ => Vec::new(),

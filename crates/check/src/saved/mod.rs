@@ -7,6 +7,7 @@
 mod compare;
 mod envelope;
 mod proof;
+mod release1;
 
 use inquest_roster::{RosterError, Rosters, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ use crate::{Answer, BadProgram, Cluster, Evidence, Unproven};
 
 /// Raise this when a proof that an earlier release saved would give other facts: when the walk reads
 /// more, or a verdict changes. A change of wording needs no new number.
-pub const CHECKER: u32 = 1;
+pub const CHECKER: u32 = 2;
 
 /// A file that has passed.
 #[derive(Debug)]

@@ -10,7 +10,7 @@ use inquest_roster::{Hash, NodeId, Rosters, Signed, decode, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::Rejected;
+use super::{Rejected, release1};
 use crate::seal::Uncertified;
 use crate::{
     Attestation, Certified, Cluster, Evidence, LogCheck, Question, Seal, Task, Verdict, Verifier,
@@ -156,7 +156,8 @@ impl Proof {
 
     fn supply(&self, Offline { check, pages }: &mut Offline) {
         let pages = pages.get_or_insert_with(|| {
-            let excerpt = self.logs.get(&check.node()).and_then(|bytes| decode(bytes).ok());
+            let read = |bytes: &Bytes| decode(bytes).ok().or_else(|| release1::excerpt(bytes));
+            let excerpt = self.logs.get(&check.node()).and_then(read);
             let Excerpt { pages, attestations, unheard, evidence } = excerpt.unwrap_or_default();
             attestations.iter().for_each(|attestation| _ = check.attest(attestation));
             check.evidence = evidence;

@@ -5,11 +5,10 @@ use inquest_log::Record;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Pattern, Value};
 
-use super::confront::covers;
 use super::graph::{Body, Graph, Id, Trust};
 use crate::answer::Outcome;
 use crate::queries::{Absence, Finding, Hindrance};
-use crate::view::{message_in, message_out};
+use crate::view::message_in;
 use crate::{LogQuery, Task};
 
 /// How many unreceived sends of one peer are shown.
@@ -23,11 +22,6 @@ impl<'w> Graph<'w> {
         let absence = self.absence(node, pattern, None)?;
         if let Some(held) = absence.held.first() {
             self.happened(node, held)?;
-            let root = self.root?;
-            if matches!(self.vertices[root].body, Body::Step(step) if step.standing) {
-                let trust = self.judge(node, &absence.checked, self.root);
-                self.vertices[root].trust.lower_to(trust);
-            }
             return Some(());
         }
         if let Some(Ok(Finding::Later(Some(change)))) = later {
@@ -51,11 +45,17 @@ impl<'w> Graph<'w> {
 
     pub fn expand_absent(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
         let Some(absence) = self.absence(node, pattern, Some(at)) else { return };
-        self.vertices[at].trust = self.judge(node, &absence.checked, Some(at));
+        self.vertices[at].trust = self.verify_span(
+            node,
+            pattern,
+            self.question.scope.from,
+            self.question.scope.to,
+            Some(at),
+        );
         self.unsearched = self.unsearched.max(absence.unsearched);
         let mut notes = Vec::new();
         notes.extend((!absence.held.is_empty()).then(|| "for part of the window".to_owned()));
-        if pattern.is_outgoing() && absence.checked.offence.is_some() {
+        if pattern.is_outgoing() && matches!(self.vertices[at].trust, Trust::Faulty(_)) {
             self.obstacles.push((Outcome::NeverSent, at));
         }
         for hindrance in &absence.hindrances {
@@ -68,7 +68,7 @@ impl<'w> Graph<'w> {
                     self.blocked(at, node, *by, Outcome::LostSelection);
                 }
                 Hindrance::Condition { text, .. } => notes.push(format!("`{text}` did not hold")),
-                Hindrance::Pending if absence.checked.offence.is_some() => {}
+                Hindrance::Pending if matches!(self.vertices[at].trust, Trust::Faulty(_)) => {}
                 Hindrance::Pending => {
                     notes.push("it waited for the end of a tick".to_owned());
                     let too_late = absence.held.is_empty();
@@ -122,12 +122,19 @@ impl<'w> Graph<'w> {
     }
 
     pub fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        let Some((trust, state)) = self.judge_state(node, pattern, Some(at)) else {
+        let trust = self.verify_span(
+            node,
+            pattern,
+            self.question.scope.to,
+            self.question.scope.to,
+            Some(at),
+        );
+        let Some(state) = self.state(node, pattern, Some(at)) else {
             self.vertices[at].trust = Trust::unverified("its state could not be checked");
             return;
         };
         self.vertices[at].trust = trust;
-        if pattern.is_outgoing() && state.checked.offence.is_some() {
+        if pattern.is_outgoing() && matches!(self.vertices[at].trust, Trust::Faulty(_)) {
             self.obstacles.push((Outcome::NeverSent, at));
         }
         for support in &state.supports {
@@ -218,27 +225,8 @@ impl<'w> Graph<'w> {
         let from_peer =
             belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
         let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
-        let mut missed =
-            sends.held.iter().filter(|send| !received.contains(&send.position)).peekable();
-        let mut heard = None;
-        if missed.peek().is_some() {
-            let state = self.thorough_state(node, &belief.pattern.with_peer(peer), Some(at));
-            let trust = state.map(|state| self.judge(node, &state.checked, Some(at)));
-            self.vertices[at]
-                .trust
-                .lower_to(trust.unwrap_or(Trust::unverified("its links could not be read")));
-            heard = state.and_then(|state| state.checked.heard.first());
-        }
-        let link = heard.and_then(|heard| heard.link.as_ref());
+        let missed = sends.held.iter().filter(|send| !received.contains(&send.position));
         for send in missed.take(MAX_IN_FLIGHT) {
-            let Some(message) = message_out(peer, send) else { continue };
-            if let Some(link) = link.filter(|link| covers(link.cursor, &message)) {
-                // The node's cursor has passed the send, so one of the two logs is false.
-                let cursor = inquest_log::Cursor { until: send.position + 1, ..link.cursor };
-                let before = heard.map_or(0, |heard| heard.before);
-                let trust = self.dispute(node, message.tuple.key(), (before, cursor), Some(at));
-                self.vertices[at].trust.lower_to(trust);
-            }
             let leaf = self.in_flight(at, peer, send);
             self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
         }

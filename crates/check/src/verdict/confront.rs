@@ -1,87 +1,148 @@
-//! The checks that take the logs at both ends of a link.
+//! Settles a moment at which the two ends of a link do not plainly agree.
 //!
-//! A disagreement is settled by the sender's signature. If the receiver holds one for what it
+//! The receiver shows the commitment that it held, and the sender's log says what had been sent by
+//! then. A disagreement is settled by the sender's signature. If the receiver holds one for what it
 //! logged, the sender's log is false; if not, the receiver's is.
 
 use foldhash::HashMap;
 use inquest_log::{Batch, Commitment, Cursor, Key, Message};
 use inquest_roster::{NodeId, Position, Signed, Time};
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::Tuple;
+use itertools::{EitherOrBoth, Itertools};
 
 use super::graph::{Graph, Trust};
-use crate::queries::{Finding, Heard, Receipt, Scrutinised, Sent, State};
-use crate::{Claim, Link, LogQuery, Rigour, Task};
+use crate::queries::{Finding, Receipt, Sent};
+use crate::rule::{Beliefs, Moment};
+use crate::{Claim, FaultKind, Link, LogQuery, Task};
 
-/// How many keys of one lookup are settled, each by its own evidence.
+/// How many keys of one account are settled, each by its own evidence.
 const MAX_DISPUTES: usize = 4;
 
+/// What a node believed of one peer at one moment.
+struct Heard<'a> {
+    node: NodeId,
+    peer: NodeId,
+    moment: Moment,
+    link: Option<&'a Link>,
+    /// In key order.
+    beliefs: Vec<&'a Message>,
+    /// Where the oldest of these that the claim rests on was logged.
+    relied_on: Option<Position>,
+}
+
 impl<'w> Graph<'w> {
-    /// The trust due to what `node` held at the end of the window, with the state as best known.
-    pub fn judge_state(
+    /// The trust due to an account at one moment. The node says elsewhere that the send at
+    /// `arrived` had reached it by then.
+    pub fn confront(
         &mut self,
-        node: NodeId,
-        pattern: &Pattern,
-        under: Option<usize>,
-    ) -> Option<(Trust, &'w State)> {
-        let quick = self.state(node, pattern, under)?;
-        if self.passes(node, &quick.checked)? {
-            return Some((Trust::Verified, quick));
-        }
-        let thorough = self.thorough_state(node, pattern, under)?;
-        Some((self.judge_again(node, &quick.checked, &thorough.checked, under), thorough))
-    }
-
-    pub fn thorough_state(
-        &mut self,
-        node: NodeId,
-        pattern: &Pattern,
-        under: Option<usize>,
-    ) -> Option<&'w State> {
-        match self.query(
-            node,
-            LogQuery::State(Box::new(pattern.clone()), Rigour::Thorough),
-            under,
-        )? {
-            Finding::State(state) => Some(state),
-            _ => None,
-        }
-    }
-
-    /// The trust that a thorough look leaves to a step of `node`, once its peers are confronted.
-    pub fn judge(&mut self, node: NodeId, checked: &'w Scrutinised, under: Option<usize>) -> Trust {
-        self.judge_by(node, checked, checked.heard.iter().collect(), under)
-    }
-
-    /// The same after a quick look that did not pass.
-    pub fn judge_again(
-        &mut self,
-        node: NodeId,
-        quick: &'w Scrutinised,
-        thorough: &'w Scrutinised,
+        account: &Beliefs,
+        moment: Moment,
+        arrived: Option<Position>,
         under: Option<usize>,
     ) -> Trust {
-        let open = self.unconfirmed(node, quick, thorough);
-        self.judge_by(node, thorough, open, under)
-    }
-
-    fn judge_by(
-        &mut self,
-        node: NodeId,
-        checked: &'w Scrutinised,
-        open: Vec<&'w Heard>,
-        under: Option<usize>,
-    ) -> Trust {
-        if let Some(claim) = &checked.offence {
+        let (node, peer) = (account.node, account.peer);
+        let Some(Finding::Session(session)) = self.query(node, account.session_at(moment), under)
+        else {
+            return Trust::unverified("its links could not be read");
+        };
+        if let Some(claim) = &session.offence {
             return self.convict(node, claim, under);
         }
-        let mut trust = Trust::Verified;
-        if checked.doubtful {
-            trust = Trust::unverified("it is not what the rules give for the node's state");
+        let (link, beliefs) = (session.link.as_ref(), account.at(moment.before));
+        match (link, beliefs.first()) {
+            // The cursor decides what the sender is asked, so it must be the sender's.
+            (Some(link), _) if !self.is_genuine(node, link) => {
+                return self.convict(node, &Claim::BadBatch { position: link.position }, under);
+            }
+            (None, Some(belief)) => {
+                let (key, before) = (Key::from_slice(belief.tuple.key()), session.step_end);
+                let kept = Claim::KeptAfterReset { key: key.clone(), before };
+                let proven = self.prove(node, [kept, Claim::Overheld { key, before }], under);
+                return proven.unwrap_or(Trust::unverified("it held a belief without a session"));
+            }
+            _ => {}
         }
-        for heard in open {
-            trust.lower_to(self.confront(node, heard, under));
+        let relied_on = account.relied_on.filter(|_| moment == account.span[1]);
+        let heard = Heard { node, peer, moment, link, beliefs, relied_on };
+        let question = LogQuery::Sent {
+            keys: Box::new(account.keys.mirrored(node)),
+            held: link.map(|link| (link.cursor, link.commitment.body.time)),
+            time: moment.time,
+        };
+        // With no session open the peer need not be heard, unless it holds an acknowledgement.
+        if link.is_none() && !matches!(self.find(peer, &Task::Query(question.clone())), Some(Ok(_)))
+        {
+            return Trust::Verified;
+        }
+        let Some(Finding::Sent(sent)) = self.query(peer, question, under) else {
+            return self.unheard(&heard, under);
+        };
+        let mut trust = self.compare(&heard, sent, under);
+        if sent.is_unsealed && !account.is_reset_after(moment.before) {
+            self.unsealed(peer, under);
+            trust.lower_to(self.unheard(&heard, under));
+        }
+        let is_behind = |cursor: Cursor, send| cursor.session <= send && cursor.until <= send;
+        if link.zip(arrived).is_some_and(|(link, send)| is_behind(link.cursor, send)) {
+            let peer = self.name(peer);
+            trust.lower_to(Trust::Unverified(format!("it has messages from {peer} out of order")));
         }
         trust
+    }
+
+    fn compare(&mut self, heard: &Heard, sent: &Sent, under: Option<usize>) -> Trust {
+        let mut trust =
+            if sent.behind { self.check_lag(heard, sent, under) } else { Trust::Verified };
+        let Some(link) = heard.link else { return trust };
+        let cursor = Cursor { until: sent.until, ..link.cursor };
+        if sent.until < link.cursor.until && !sent.is_unsealed {
+            if !self.is_void(&link.commitment, heard.moment.time, under) {
+                let commitment = link.commitment.clone();
+                self.prove(heard.peer, [Claim::Unreached { commitment }], under);
+            }
+            // What it lost may have had a withdrawal.
+            if heard.relied_on.is_some() && !self.has_lied(heard.peer) {
+                let peer = self.name(heard.peer);
+                trust.lower_to(Trust::Unverified(format!(
+                    "{peer} has lost the part of its log that would confirm its message"
+                )));
+            }
+        }
+        let by_key = |a: &&Message, b: &&Message| a.tuple.key().cmp(b.tuple.key());
+        let pairs = heard.beliefs.iter().copied().merge_join_by(&sent.standing, by_key);
+        let disputed = pairs.filter_map(|pair| match pair {
+            EitherOrBoth::Both(belief, send) if belief == send => None,
+            // The part that is not sealed yet may have a later send, or a withdrawal.
+            _ if sent.is_unsealed
+                && pair.clone().left().is_none_or(|it| it.sent_at >= sent.until) =>
+            {
+                None
+            }
+            differing => Some(differing.reduce(|belief, _| belief).tuple.key()),
+        });
+        for (index, key) in disputed.enumerate() {
+            if matches!(trust, Trust::Faulty(_)) {
+                break;
+            } else if index == MAX_DISPUTES {
+                if !self.has_lied(heard.peer) {
+                    trust.lower_to(self.too_many_disputes(heard.peer, under));
+                }
+                break;
+            }
+            trust.lower_to(self.dispute(heard.node, key, (heard.moment.before, cursor), under));
+        }
+        trust
+    }
+
+    /// If so, its peer is either right about their link or its accomplice, and nobody can tell.
+    pub fn has_lied(&self, node: NodeId) -> bool {
+        self.faults.iter().any(|(fault, ..)| fault.node == node && fault.kind == FaultKind::Lied)
+    }
+
+    pub fn too_many_disputes(&mut self, peer: NodeId, under: Option<usize>) -> Trust {
+        let reason = format!("{} and it disagree on more than can be settled", self.name(peer));
+        self.gap(peer, under, &reason, false);
+        Trust::Unverified(reason)
     }
 
     /// The sender's signed batch for the receive at `position`, or what its lack makes of the node.
@@ -175,56 +236,13 @@ impl<'w> Graph<'w> {
         self.cluster.roster().name(node)
     }
 
-    fn confront(&mut self, node: NodeId, heard: &'w Heard, under: Option<usize>) -> Trust {
-        // The cursor decides what the sender is asked, so it must be the sender's.
-        if let Some(link) = &heard.link
-            && !self.is_genuine(node, link)
-        {
-            return self.convict(node, &Claim::BadBatch { position: link.position }, under);
-        }
-        if heard.is_optional
-            && !matches!(self.find(heard.peer, &Task::Query(heard.question(node))), Some(Ok(_)))
-        {
-            return Trust::Verified;
-        }
-        let Some(Finding::Sent(sent)) = self.query(heard.peer, heard.question(node), under) else {
-            return self.unheard(node, heard, under);
-        };
-        let mut trust = Trust::Verified;
-        if sent.behind {
-            trust = self.check_lag(node, heard, sent, under);
-        }
-        let Some(link) = &heard.link else { return trust };
-        let mut cursor = link.cursor;
-        if let Some(until) = sent.fell_short_at {
-            cursor.until = until;
-            if !self.is_void(&link.commitment, heard.time, under) {
-                let commitment = link.commitment.clone();
-                self.prove(heard.peer, [Claim::Unreached { commitment }], under);
-            }
-        }
-        for (index, key) in heard.disagreements(&sent.standing).enumerate() {
-            if index == MAX_DISPUTES || matches!(trust, Trust::Faulty(_)) {
-                let peer = self.name(heard.peer);
-                let reason = format!("{peer} and it disagree on more than can be settled");
-                if trust == Trust::Verified {
-                    self.gap(heard.peer, under, &reason, false);
-                }
-                trust.lower_to(Trust::Unverified(reason));
-                break;
-            }
-            trust.lower_to(self.dispute(node, key, (heard.before, cursor), under));
-        }
-        trust
-    }
-
     /// Without the sender, a belief is known to have stood only if it came in the latest batch,
     /// and was that batch's last word on its key.
-    fn unheard(&mut self, node: NodeId, heard: &Heard, under: Option<usize>) -> Trust {
-        let Some(link) = &heard.link else { return Trust::Verified };
+    fn unheard(&mut self, heard: &Heard, under: Option<usize>) -> Trust {
+        let Some(link) = heard.link else { return Trust::Verified };
         let Some(position) = heard.relied_on else { return Trust::Verified };
         if position > link.position {
-            let batch = match self.receipt(node, LogQuery::Batch { position }, under) {
+            let batch = match self.receipt(heard.node, LogQuery::Batch { position }, under) {
                 Ok((batch, _)) => batch,
                 Err(trust) => return trust,
             };
@@ -247,14 +265,9 @@ impl<'w> Graph<'w> {
 
     /// The sender had said more than the node admits to having heard. That is innocent only if the
     /// commitment that the node holds is real, and it had acknowledged nothing later.
-    fn check_lag(
-        &mut self,
-        node: NodeId,
-        heard: &Heard,
-        sent: &Sent,
-        under: Option<usize>,
-    ) -> Trust {
-        let commitment = heard.link.as_ref().map(|link| &*link.commitment);
+    fn check_lag(&mut self, heard: &Heard, sent: &Sent, under: Option<usize>) -> Trust {
+        let node = heard.node;
+        let commitment = heard.link.map(|link| &*link.commitment);
         if commitment.is_some_and(|held| self.cluster.key_was_replaced(held, sent.roster_version)) {
             return self.old_key(heard.peer);
         }
@@ -262,20 +275,20 @@ impl<'w> Graph<'w> {
         let span = commitment.and_then(|commitment| commitment.body.sent);
         let held = span.map(|span| Cursor { session: span.session, until: span.until });
         let hold_ms = self.cluster.longest_hold_ms(u32::MAX);
-        let bygone = self.question.scope.cutoff().min(heard.time).minus_ms(hold_ms);
+        let bygone = self.question.scope.cutoff().min(heard.moment.time).minus_ms(hold_ms);
         for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
             let Some(acked) = ack.body.received else { continue };
             let further =
                 held.is_some_and(|held| (acked.session, acked.until) > (held.session, held.until));
-            let earlier = ack.body.position <= heard.before;
+            let earlier = ack.body.position <= heard.moment.before;
             let same_session = held.is_some_and(|held| held.session == acked.session);
             // The last word on a session that ended long ago stays in the sender's state for good.
             // It says nothing of this time, and the node's side of it may have expired.
             let is_bygone = !same_session && ack.body.time < bygone;
             if !(further || held.is_none())
                 || is_bygone
-                || !(earlier || ack.body.time < heard.time)
-                || self.is_void(ack, heard.time, under)
+                || !(earlier || ack.body.time < heard.moment.time)
+                || self.is_void(ack, heard.moment.time, under)
             {
                 continue;
             }
@@ -300,9 +313,4 @@ impl<'w> Graph<'w> {
         let genuine = || commitment.body.to == node && commitment.verify(rosters).is_ok();
         *self.genuine.entry((node, link.position)).or_insert_with(genuine)
     }
-}
-
-/// Whether `send`, in the receiver's form, is covered by a cursor.
-pub(super) fn covers(cursor: Cursor, send: &Message) -> bool {
-    (cursor.session..cursor.until).contains(&send.sent_at)
 }

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Message, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::{Derivation, Pattern, Tuple};
 use smallvec::SmallVec;
 
+use super::check::Compared;
 use super::trails::Trails;
 use crate::answer::Outcome;
 use crate::queries::{Changed, Changes, Finding, State, Step};
@@ -38,9 +39,11 @@ pub(super) enum Body<'w> {
     Absence,
 }
 
-/// Ordered from best to worst.
+/// Ordered so that each check can only lower what an earlier one left.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Trust {
+    /// How every vertex starts. An answer shows it as unverified.
+    Unchecked,
     Verified,
     Unverified(String),
     Faulty(String),
@@ -53,6 +56,9 @@ pub(super) struct Vertex<'w> {
     pub id: Id,
     pub body: Body<'w>,
     pub before: Option<&'w Tuple>,
+    pub runner_up: Option<&'w (Derivation, String)>,
+    /// The time of the record that led to it, or else the start of the window.
+    pub cited_at: Time,
     /// Edges away from the question: to causes or, in `effects`, to effects.
     pub next: Edges,
     pub trigger: Option<usize>,
@@ -81,8 +87,9 @@ pub(super) struct Graph<'w> {
     pub wanted: Vec<(NodeId, Task)>,
     pub read: HashSet<NodeId>,
     convictions: HashMap<NodeId, usize>,
-    /// The states that the question has been checked against.
-    pub questioned: HashSet<(NodeId, &'w Pattern)>,
+    /// The states that have been checked upstream of another.
+    pub upstream: HashMap<(NodeId, Pattern, Time), Trust>,
+    pub compared: Vec<Compared<'w>>,
     pub vertices: Vec<Vertex<'w>>,
     index: HashMap<Id, usize>,
     pub root: Option<usize>,
@@ -147,7 +154,8 @@ impl<'w> Graph<'w> {
             wanted: Vec::new(),
             read: HashSet::default(),
             convictions: HashMap::default(),
-            questioned: HashSet::default(),
+            upstream: HashMap::default(),
+            compared: Vec::new(),
             vertices: Vec::new(),
             index: HashMap::default(),
             root: None,
@@ -164,16 +172,6 @@ impl<'w> Graph<'w> {
             held: Vec::new(),
             trails: Trails::default(),
         }
-    }
-
-    /// A graph without vertices, on the same findings.
-    pub fn emptied(&self) -> Self {
-        Self::new(self.cluster, self.seal, self.question, self.logs)
-    }
-
-    /// Whether it has met no gap, and held nothing against any node.
-    pub fn is_uneventful(&self) -> bool {
-        self.gaps.is_empty() && self.faults.is_empty() && self.convictions.is_empty()
     }
 
     /// Growing step by step would copy a large graph many times.
@@ -229,16 +227,7 @@ impl<'w> Graph<'w> {
                 let reason = self.logs.get(&node).and_then(|log| log.unheard());
                 self.gap(node, under, reason.unwrap_or("its log could not be fetched"), true);
             }
-            Unread::Unsealed => {
-                let closed = self.seal.row(node).map(|row| row.head.body.closed);
-                let is_active = self.cluster.roster().is_active(node);
-                let reason = match closed {
-                    None => "it has sealed nothing".to_owned(),
-                    Some(end) if is_active => format!("it has sealed its log only up to {end}"),
-                    Some(end) => format!("the roster excludes it, and its log ends at {end}"),
-                };
-                self.gap(node, under, &reason, is_active);
-            }
+            Unread::Unsealed => self.unsealed(node, under),
             Unread::TooLarge => {
                 self.gap(
                     node,
@@ -254,6 +243,18 @@ impl<'w> Graph<'w> {
                 self.gap(node, under, &format!("its sealed log is malformed: {flaw}"), false);
             }
         }
+    }
+
+    /// Lists that a node has not sealed enough of its log.
+    pub fn unsealed(&mut self, node: NodeId, under: Option<usize>) {
+        let closed = self.seal.row(node).map(|row| row.head.body.closed);
+        let is_active = self.cluster.roster().is_active(node);
+        let reason = match closed {
+            None => "it has sealed nothing".to_owned(),
+            Some(end) if is_active => format!("it has sealed its log only up to {end}"),
+            Some(end) => format!("the roster excludes it, and its log ends at {end}"),
+        };
+        self.gap(node, under, &reason, is_active);
     }
 
     pub fn gap(&mut self, node: NodeId, under: Option<usize>, reason: &str, retry: bool) {
@@ -297,9 +298,25 @@ impl<'w> Graph<'w> {
 
     pub fn add(&mut self, id: Id, body: Body<'w>, under: Option<usize>) -> usize {
         let depth = under.map_or(0, |under| self.vertices[under].depth + 1);
-        let (before, trigger, note, live) = Default::default();
-        let (next, trust) = (Edges::new(), Trust::Verified);
-        self.insert(Vertex { id, body, before, next, trigger, depth, trust, note, live })
+        let cited_at = match under.map(|under| &self.vertices[under].body) {
+            Some(Body::Step(step)) => step.record.time,
+            _ => self.question.scope.from,
+        };
+        let (before, runner_up, trigger, note, live) = Default::default();
+        let (next, trust) = (Edges::new(), Trust::Unchecked);
+        self.insert(Vertex {
+            id,
+            body,
+            before,
+            runner_up,
+            cited_at,
+            next,
+            trigger,
+            depth,
+            trust,
+            note,
+            live,
+        })
     }
 
     /// Where the vertex is, or the earlier one with its id.

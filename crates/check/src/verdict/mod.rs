@@ -4,35 +4,36 @@
 //! does not depend on when pages arrived. If it needs a finding that is not there yet, it says so
 //! instead of answering.
 //!
-//! | condition   | where it is checked                                                             |
-//! |-------------|---------------------------------------------------------------------------------|
-//! | sealed      | a look can only reach a page by hash, from a certified head                     |
-//! | follows     | `queries::step`                                                                    |
-//! | matches     | `records`, for each receive                                                     |
-//! | still stood | `queries::scrutiny` in the node's log; `agreement`, then `confront`, in its peers' |
-//! | connected   | `trust`                                                                         |
+//! | condition | where it is checked                                                              |
+//! |-----------|----------------------------------------------------------------------------------|
+//! | sealed    | a query can only reach a page by hash, from a certified head                     |
+//! | the rule  | `rule` on each log; `check` across logs; `confront` where two of them disagree   |
+//! | matches   | `records`, for each receive                                                      |
+//! | connected | `trust`                                                                          |
 
 mod absences;
-mod agreement;
 mod bursts;
+mod check;
 mod confront;
 mod graph;
 mod leads;
-mod levels;
 mod records;
 mod render;
 mod trails;
 mod trust;
 mod waits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use inquest_roster::{NodeId, Standing};
 use inquest_rules::Pattern;
 
-use self::graph::{Body, Graph, Trust};
+use self::graph::{Graph, Id, Trust};
 use crate::queries::{Changes, Finding};
-use crate::{Certified, ChangeKind, Cluster, LogCheck, LogQuery, Question, Subject, Task, Verdict};
+use crate::{
+    Certified, ChangeKind, Cluster, Fault, FaultKind, LogCheck, LogQuery, Question, Subject, Task,
+    Verdict,
+};
 
 /// How many of a window's changes `why` lists, and how many `history` does.
 const CHANGES_BESIDE: u16 = 10;
@@ -50,6 +51,7 @@ pub(crate) fn reach(
     graph.expand_from(0);
     graph.follow_retracted();
     graph.follow_trails();
+    graph.agree_on_cursors();
     if !graph.wanted.is_empty() {
         return Err(graph.wanted);
     }
@@ -66,6 +68,21 @@ pub(crate) fn reach(
 }
 
 impl<'w> Graph<'w> {
+    /// Gives edges to the vertices from `first` on and to all that they lead to, and checks them.
+    pub fn expand_from(&mut self, first: usize) {
+        let mut at = first;
+        while let Some(vertex) = self.vertices.get(at) {
+            match vertex.id.clone() {
+                Id::Record(node, _) => self.expand_record(at, node),
+                Id::Absent(node, pattern) => self.expand_absent(at, node, &pattern),
+                Id::Still(node, pattern) => self.expand_still(at, node, &pattern),
+                Id::Unlogged(..) | Id::InFlight(..) => {}
+            }
+            at += 1;
+        }
+        self.check_records(first);
+    }
+
     /// Finds the vertices that the question starts from.
     fn start(&mut self) -> Option<()> {
         match &self.question.subject {
@@ -125,8 +142,9 @@ impl<'w> Graph<'w> {
         kind: Option<ChangeKind>,
     ) -> Option<()> {
         let pattern = self.resolved(node, pattern)?;
+        let to = self.question.scope.to;
         // Asked for together, so that both travel in the first request.
-        self.find(node, &Task::Query(LogQuery::state(pattern)));
+        self.find(node, &Task::Query(LogQuery::interval(pattern, to, to)));
         let changes = self.list_changes(node, pattern, kind, CHANGES_BESIDE)?;
         self.root = changes.lead.and_then(|position| self.record(node, position, None));
         if let Some(root) = self.root {
@@ -155,10 +173,19 @@ impl<'w> Graph<'w> {
         if changes.more && changes.latest.is_empty() {
             self.gap(node, None, "too many changes to search; narrow the window", false);
         }
+        self.verify_list(node, pattern, changes);
         self.unsearched = self.unsearched.max(changes.unsearched);
         self.changes = Some((node, changes));
         self.nearest.extend(changes.nearest.iter().map(|change| (node, change)));
         Some(changes)
+    }
+
+    /// Checks that the listed changes are all that there were, from the oldest of them on.
+    fn verify_list(&mut self, node: NodeId, pattern: &Pattern, changes: &Changes) {
+        let scope = &self.question.scope;
+        let from = changes.checked_from(scope);
+        let trust = self.verify_span(node, pattern, from, scope.to, None);
+        self.doubt_question(node, trust);
     }
 
     fn list_held(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
@@ -169,38 +196,19 @@ impl<'w> Graph<'w> {
         self.question_state(node, pattern)
     }
 
-    /// Checks the question as a step at the end of its window, here and upstream. Every record may
-    /// be true although a node has since ignored what it was told, or kept back a withdrawal.
-    fn question_state(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
-        let mut queue = VecDeque::from([(node, pattern)]);
-        while let Some((node, pattern)) = queue.pop_front() {
-            if !self.questioned.insert((node, pattern)) {
-                continue;
-            }
-            let judged = self.judge_state(node, pattern, self.root);
-            let trust = judged.as_ref().map(|(trust, _)| trust.clone());
-            // A standing root is a snapshot's copy, which nothing else vouches for.
-            if let Some(root) = self.root
-                && matches!(self.vertices[root].body, Body::Step(step) if step.standing)
-            {
-                let is_own = self.vertices[root].id.node() == node;
-                let doubt = Trust::unverified("what it rests on is not confirmed");
-                match trust.clone() {
-                    Some(Trust::Verified) => {}
-                    Some(trust) if is_own => self.vertices[root].trust.lower_to(trust),
-                    _ => self.vertices[root].trust.lower_to(doubt),
-                }
-            }
-            let Some((trust, state)) = judged else { continue };
-            self.doubt_question(node, trust);
-            queue.extend(state.upstream.iter().map(|(peer, sent)| (*peer, sent)));
-        }
+    /// Checks what the node held at the end of the window, here and upstream.
+    fn question_state(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
+        let trust = self.verify_upstream(node, pattern, self.question.scope.to, self.root);
+        self.doubt_question(node, trust);
         Some(())
     }
 
     /// The question has no vertex to mark, so a doubt that nothing else shows becomes a gap.
-    fn doubt_question(&mut self, node: NodeId, trust: Trust) {
+    pub fn doubt_question(&mut self, node: NodeId, trust: Trust) {
+        let is_loss = |(fault, ..): &(Fault, _, _)| fault.kind == FaultKind::LostData;
         if let Trust::Unverified(reason) = trust
+            && reason != check::FALSE_UPSTREAM
+            && !self.faults.iter().any(is_loss)
             && self.gaps.is_empty()
         {
             self.gap(node, self.root, &reason, false);

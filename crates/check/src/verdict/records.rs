@@ -6,7 +6,7 @@ use inquest_roster::{NodeId, Time};
 use super::graph::{Body, Graph, Id, Trust};
 use crate::queries::{Finding, Source, Step};
 use crate::view::{message_in, message_out};
-use crate::{Claim, LogQuery, Received, Rigour, Task};
+use crate::{Claim, LogQuery, Received, Task};
 
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
@@ -23,10 +23,6 @@ pub(super) enum Named<'w> {
 impl<'w> Graph<'w> {
     pub fn expand_record(&mut self, at: usize, node: NodeId) {
         let Body::Step(step) = self.vertices[at].body else { return };
-        if self.passes(node, &step.checked) == Some(false) {
-            let trust = self.judge_thoroughly(at, node, step);
-            self.vertices[at].trust.lower_to(trust);
-        }
         if self.forward {
             // Every other receive here was found from its send.
             if self.root == Some(at) && !step.standing && message_in(&step.record).is_some() {
@@ -64,6 +60,8 @@ impl<'w> Graph<'w> {
         let (message, receiver) = (message_out(sender, send)?, send.entry.event()?.tuple.peer());
         let body = Body::Message { message, receiver, time: send.time };
         let leaf = self.add(Id::InFlight(sender, send.position), body, Some(under));
+        // It is a sealed send, and any message may be delayed.
+        self.vertices[leaf].trust.lower_to(Trust::Verified);
         self.vertices[under].next.push(leaf);
         Some(leaf)
     }
@@ -87,18 +85,6 @@ impl<'w> Graph<'w> {
             Finding::Source(other) => Ok(Named::Other(other.time)),
             _ => Err(Unread::Unsealed),
         }))
-    }
-
-    fn judge_thoroughly(&mut self, at: usize, node: NodeId, quick: &'w Step) -> Trust {
-        if let Some(claim) = &quick.checked.offence {
-            return self.convict(node, claim, Some(at));
-        }
-        let look = LogQuery::Step { position: quick.record.position, rigour: Rigour::Thorough };
-        let Some(Finding::Step(step)) = self.query(node, look, Some(at)) else {
-            return Trust::unverified("its peers do not confirm it, and its log could not be read");
-        };
-        self.vertices[at].body = Body::Step(step);
-        self.judge_again(node, &quick.checked, &step.checked, Some(at))
     }
 
     /// "Matches": the vertex of the send that a receive logs.

@@ -93,6 +93,7 @@ impl Graph<'_> {
         map(&self.vertices, |at, vertex| {
             let causes = causes.get(at).map_or(&vertex.next[..], Vec::as_slice);
             let (status, reason) = match &vertex.trust {
+                Trust::Unchecked => (Status::Unverified, Some("it was not checked".to_owned())),
                 Trust::Verified => (Status::Verified, None),
                 Trust::Unverified(reason) => (Status::Unverified, Some(reason.clone())),
                 Trust::Faulty(reason) => (Status::Faulty, Some(reason.clone())),
@@ -115,7 +116,11 @@ impl Graph<'_> {
                 sentence_before: (vertex.before.filter(|_| self.root == Some(at)))
                     .and_then(|tuple| self.program().sentence(tuple, self.roster())),
                 note: vertex.note.clone(),
-                runner_up: None,
+                runner_up: vertex.runner_up.map(|(rival, decided_by)| RunnerUp {
+                    tuple: self.show(&rival.tuple),
+                    sentence: self.program().sentence(&rival.tuple, self.roster()),
+                    decided_by: decided_by.clone(),
+                }),
                 live: vertex.live,
                 folded: None,
                 behind: None,
@@ -146,11 +151,6 @@ impl Graph<'_> {
         let entry = &step.record.entry;
         out.self_reported = is_self_reported(entry);
         out.rule = step.rule.as_deref().map(str::to_owned);
-        out.runner_up = step.runner_up.as_deref().map(|(tuple, decided_by)| RunnerUp {
-            tuple: self.show(tuple),
-            sentence: self.program().sentence(tuple, self.roster()),
-            decided_by: decided_by.clone(),
-        });
         if let Entry::Event { event, note } = entry {
             out.kind = kind_of(event);
             out.withdrawal = !event.present && matches!(out.kind, Kind::Send | Kind::Receive);

@@ -94,7 +94,7 @@ fn a_word_that_leaves_out_a_belief_does_not_change_the_answer() {
     stage.wait(2);
     let still = Subject::WhyStill { node: id(1), pattern: stage.pattern("data(to r-2, j, a, b)") };
     let truth = stage.ask(still.clone());
-    stage.reword(1, |_| Remark::Beliefs(Vec::new()));
+    stage.reword(1, |_| Remark::Told(Default::default()));
     // It gets no further with the pages for its word than without them.
     let without_pages = stage.ask(still.clone());
     let (reword, pages) = (

@@ -86,7 +86,6 @@ fn a_peer_that_is_long_dead_leaves_no_gap() {
 fn a_belief_that_was_only_just_withdrawn_is_not_a_cause() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let advert = stage.held(1, "advert(r-0)");
-    let stale = stage.event(1, advert);
     stage.retract(0, &format!("originate({PREFIX})"));
     let withdrawal = stage.tell(0, 1);
     stage.accept(1, &withdrawal);
@@ -97,9 +96,6 @@ fn a_belief_that_was_only_just_withdrawn_is_not_a_cause() {
     stage.log(1, Entry::Flush);
     stage.close(1_000);
 
-    let inquest_rules::Cause::Receive { sent_at } = stale.cause else { unreachable!() };
-    let belief = (advert, Message { tuple: stale.tuple, present: true, sent_at });
-    stage.reword(1, move |_| Remark::Beliefs(vec![belief.clone()]));
     let answer = stage.why_event(1, route);
     assert_eq!(answer.root_status(), Status::Faulty);
     assert_eq!(answer.named(), ["r-1 inconsistent"]);

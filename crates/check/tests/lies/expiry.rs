@@ -26,6 +26,8 @@ fn a_send_from_just_before_the_lookback_is_checked_on_the_copies_of_its_own_time
     let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
     snapshot(&mut stage);
     let kept_from = stage.now;
+    // A sender reads back to its peer's last acknowledgement, for a hold time at most.
+    stage.wait(6);
     snapshot(&mut stage);
     stage.put(1, "link(r-0, 5)");
     stage.flush(1);

@@ -256,7 +256,7 @@ fn a_late_word_does_not_spoil_a_saved_answer() {
         }
         let remarks = asked.take();
         asked.borrow_mut().extend(request.tasks.iter().filter_map(|task| match task {
-            Task::Query(LogQuery::Told { window, .. }) => {
+            Task::Query(LogQuery::Told(window)) => {
                 Some((Topic::Told((**window).clone()), Remark::Told(Told::default())))
             }
             _ => None,

@@ -39,7 +39,9 @@ impl Story for Equivocate {
     fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
         reword(plot, reply, |_, _, remark| {
             let Remark::Told(told) = remark else { return };
-            for message in told.settled.iter_mut().chain(&mut told.in_flight) {
+            for message in
+                told.settled.iter_mut().chain(told.later.iter_mut().map(|it| &mut it.message))
+            {
                 if let Some(version) = self.versions.get(&message.sent_at) {
                     message.tuple = version.clone();
                 }

@@ -91,7 +91,6 @@ impl Story for Random {
             if plot.rng.random_ratio(1, WORD_ODDS) {
                 plot.told();
                 match remark {
-                    Remark::Beliefs(beliefs) if !beliefs.is_empty() => shuffle(plot, beliefs),
                     Remark::Told(told) if !told.settled.is_empty() => {
                         shuffle(plot, &mut told.settled)
                     }

@@ -15,9 +15,44 @@ use super::{Absence, Hindrance};
 use crate::View;
 use crate::queries::changes::{SNAPSHOTS_FOR_ALL, is_quiet, recent_versions};
 use crate::queries::effects::all_versions;
-use crate::queries::scrutiny::{Scrutinised, Scrutiny};
-use crate::queries::{Rigour, state};
 
+struct Scrutiny<'a> {
+    view: &'a View<'a>,
+    at: Position,
+    program: &'a inquest_rules::Program,
+    read: Vec<Pattern>,
+}
+impl<'a> Scrutiny<'a> {
+    fn between_steps(view: &'a View<'a>, at: Position, _: Time) -> Read<Self> {
+        Ok(Self {
+            view,
+            at,
+            program: if view.head.body.end > 0 {
+                view.rules_at(at.saturating_sub(1))?.0
+            } else {
+                view.cluster.latest_program()
+            },
+            read: vec![],
+        })
+    }
+    fn patterns_read(&self) -> impl Iterator<Item = &Pattern> {
+        self.read.iter()
+    }
+    fn live(&mut self, p: &Pattern) -> Read<Vec<Record>> {
+        self.read.push(p.keys_only());
+        Ok(self.view.live(&p.keys_only(), self.at)?.into_iter().map(|x| x.1).collect())
+    }
+    fn stood(&mut self, by: Position) -> Read<bool> {
+        let k = self.view.cause(by)?.entry.key().unwrap().0;
+        Ok(self.live(&self.program.pattern_of_key(&k).unwrap())?.iter().any(|r| r.position == by))
+    }
+}
+impl inquest_rules::Facts for Scrutiny<'_> {
+    type Error = Unread;
+    fn matching(&mut self, p: &Pattern) -> Read<Vec<(Position, inquest_rules::Tuple)>> {
+        Ok(crate::view::tuples_matching(p, &self.live(p)?))
+    }
+}
 /// The most instants that one window may need. Beyond that it must be narrowed.
 const MAX_INSTANTS: usize = 20_000;
 /// And the most lookups and records, over all of its instants.
@@ -31,7 +66,6 @@ pub(super) struct Sweep<'a> {
     kind: Kind,
     held: Vec<Record>,
     ever_absent: bool,
-    checked: Scrutinised,
     /// The patterns whose changes are in `changes`.
     watched: HashSet<Pattern>,
     changes: BTreeSet<Position>,
@@ -52,7 +86,6 @@ impl<'a> Sweep<'a> {
             kind: table.map_or(Kind::Input, |table| table.kind),
             held,
             ever_absent: false,
-            checked: Scrutinised::default(),
             watched: HashSet::default(),
             changes: BTreeSet::new(),
             hindrances: BTreeSet::new(),
@@ -77,18 +110,14 @@ impl<'a> Sweep<'a> {
     pub fn if_quiet(mut self, blocks: Range<Position>, time: Time) -> Read<Option<Absence>> {
         self.ever_absent = true;
         if self.has_rules() {
-            let mut scrutiny =
-                Scrutiny::between_steps(self.view, blocks.end, time, Rigour::Thorough)?;
+            let mut scrutiny = Scrutiny::between_steps(self.view, blocks.end, time)?;
             let relied = self.obstacles(&mut scrutiny, blocks.end)?;
             for pattern in scrutiny.patterns_read().filter(|&read| read != self.pattern) {
                 if !is_quiet(self.view, pattern, blocks.clone())? {
                     return Ok(None);
                 }
             }
-            if self.any_but_inputs(&relied)?
-                || self.hindrances.contains(&Hindrance::Pending)
-                || scrutiny.offences().doubtful
-            {
+            if self.any_but_inputs(&relied)? || self.hindrances.contains(&Hindrance::Pending) {
                 return Ok(None);
             }
         }
@@ -106,18 +135,17 @@ impl<'a> Sweep<'a> {
             senders: Vec::new(),
             hindrances: self.hindrances.into_iter().chain(conditions).collect(),
             unsearched: self.unsearched,
-            checked: self.checked,
         }
     }
 
     fn run(&mut self, window: Range<Position>, mut time: Time) -> Read<()> {
         let (mut at, mut cost) = (window.start, 0);
-        let mut has_confronted = false;
         for _ in 0..MAX_INSTANTS {
-            let mut scrutiny = Scrutiny::between_steps(self.view, at, time, Rigour::Thorough)?;
+            let mut scrutiny = Scrutiny::between_steps(self.view, at, time)?;
             let matches =
                 |r: &&Record| r.entry.event().is_some_and(|e| self.pattern.matches(&e.tuple));
-            let held = scrutiny.live(self.pattern)?.iter().filter(matches);
+            let live = scrutiny.live(self.pattern)?;
+            let held = live.iter().filter(matches);
             // What is missing is an absence of its own. What stands in the way is checked here.
             let relied = match held.map(|record| record.position).min() {
                 Some(held) => Vec::from_iter((held < self.view.floor).then_some(held)),
@@ -132,14 +160,8 @@ impl<'a> Sweep<'a> {
                     self.changes.extend(later.iter().map(|version| version.position));
                 }
             }
-            cost += scrutiny.cost();
+            cost += 1 + relied.len() + live.len();
             let next = self.changes.range(at..).next().copied();
-            let confronts = (!has_confronted || next.is_none()) && self.any_but_inputs(&relied)?;
-            has_confronted |= confronts;
-            let checked = if confronts { scrutiny.finish(&relied)? } else { scrutiny.offences() };
-            self.checked.heard.extend(checked.heard);
-            self.checked.offence = self.checked.offence.take().or(checked.offence);
-            self.checked.doubtful |= checked.doubtful;
             let Some(change) = next else { return Ok(()) };
             if cost > MAX_COST {
                 break;
@@ -189,14 +211,8 @@ impl<'a> Sweep<'a> {
                     self.hindrances.retain(|h| !matches!(h, Hindrance::Outranked { .. }));
                     Hindrance::Outranked { by: by.position, decided_by }
                 }
-                Obstacle::Owed(owed) if owed.tuple.is_outgoing() => {
-                    match state::unflushed(self.view, &owed.tuple, at)? {
-                        Some(claim) => scrutiny.accuse([claim]).map(|()| Hindrance::Pending)?,
-                        None => Hindrance::Pending,
-                    }
-                }
-                Obstacle::Owed(owed) => {
-                    scrutiny.accuse_key(owed.tuple.key(), at.saturating_sub(1))?;
+                Obstacle::Owed(owed) if owed.tuple.is_outgoing() => Hindrance::Pending,
+                Obstacle::Owed(_) => {
                     continue;
                 }
             };

@@ -1,0 +1,217 @@
+//! Clause 1, at the receiver: what it says that it believed, held against what it was told.
+//!
+//! The comparison can only pass an account, or name the moments at which it is in doubt. Those are
+//! then settled by signatures.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use inquest_log::{Message, Record};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Pattern, Tuple};
+
+use super::timeline::event;
+use super::{Later, Told, Window};
+use crate::view::message_in;
+use crate::{LogQuery, Scope};
+
+/// A message that has not arrived after this long is no offence, but its receiver must then show
+/// the commitment that it held.
+const IN_FLIGHT_MS: u64 = 500;
+/// A silent peer is asked about this much time at once, so that many steps share its answer.
+const QUIET_MS: u64 = 16_000;
+
+/// A point between two records of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Moment {
+    pub before: Position,
+    pub time: Time,
+}
+
+/// What a node says that it believed of one peer, on some keys, over a span.
+#[derive(Debug)]
+pub(crate) struct Beliefs {
+    pub node: NodeId,
+    pub peer: NodeId,
+    pub keys: Pattern,
+    pub span: [Moment; 2],
+    /// What stood at the start, in key order, and then each change.
+    pub records: Vec<Belief>,
+    /// Where the oldest belief that the claim rests on at the end was logged.
+    pub relied_on: Option<Position>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Belief {
+    pub at: Moment,
+    pub step: Position,
+    /// An error has the key that a reset took away.
+    pub message: Result<Message, Tuple>,
+}
+
+/// The peers that could have sent on some keys, and of which the node says that they did not.
+#[derive(Debug)]
+pub(crate) struct Strangers {
+    pub node: NodeId,
+    pub keys: Pattern,
+    pub span: [Moment; 2],
+    pub peers: Vec<NodeId>,
+}
+
+impl Moment {
+    /// Just before a record.
+    pub fn at(record: &Record) -> Self {
+        Self { before: record.position, time: record.time }
+    }
+}
+
+impl Beliefs {
+    pub(super) fn new(
+        node: NodeId,
+        peer: NodeId,
+        keys: &Pattern,
+        span: [Moment; 2],
+        records: &[&Record],
+        relied: &HashSet<Position>,
+    ) -> Self {
+        let belief = |record: &&Record| Belief {
+            at: Moment::at(record),
+            step: record.step,
+            message: message_in(record).ok_or_else(|| event(record).tuple.clone()),
+        };
+        let relied_on = records.iter().map(|it| it.position).filter(|it| relied.contains(it)).min();
+        let (keys, records) = (keys.with_peer(peer), records.iter().map(belief).collect());
+        Self { node, peer, keys, span, records, relied_on }
+    }
+
+    /// What to ask the peer.
+    pub fn question(&self) -> LogQuery {
+        let (keys, [start, end]) = (self.keys.mirrored(self.node), self.span);
+        LogQuery::Told(Box::new(Window { keys, from: start.time, to: end.time }))
+    }
+
+    /// What to ask the node about a moment that is in doubt.
+    pub fn session_at(&self, Moment { before, time }: Moment) -> LogQuery {
+        LogQuery::Session { peer: self.peer, before, time }
+    }
+
+    /// What stood before a position, in key order.
+    pub fn at(&self, before: Position) -> Vec<&Message> {
+        let mut held = BTreeMap::new();
+        for belief in self.records.iter().filter(|belief| belief.at.before < before) {
+            match &belief.message {
+                Ok(message) if message.present => held.insert(message.tuple.key(), message),
+                Ok(Message { tuple, .. }) | Err(tuple) => held.remove(tuple.key()),
+            };
+        }
+        held.into_values().collect()
+    }
+
+    pub fn changes(&self) -> &[Belief] {
+        &self.records[self.records.partition_point(|it| it.at.before < self.span[0].before)..]
+    }
+
+    /// Whether the node's next word on these keys after a position is that it reset the link.
+    pub fn is_reset_after(&self, before: Position) -> bool {
+        let next = self.changes().iter().find(|change| change.at.before >= before);
+        next.is_some_and(|next| next.message.is_err())
+    }
+
+    /// The moments at which this is not plainly what a correct receiver of `told` holds, and the
+    /// first send that had not arrived by the end.
+    pub fn doubts(&self, told: &Told) -> (Vec<Moment>, Option<Position>) {
+        let ([start, end], later) = (self.span, &told.later[..]);
+        let mut doubts = Vec::new();
+        let mut next = self.arrived_by_start(told).unwrap_or_else(|| {
+            doubts.push(start);
+            later.partition_point(|send| send.time < start.time)
+        });
+        let mut held = self.at(start.before).iter().map(|belief| belief.sent_at).min();
+        // A withdrawal leaves no belief to show that it came, so it could hide an ignored offer.
+        let is_unshown = next.checked_sub(1).is_some_and(|last| {
+            !later[last].message.present && start.time.ms_since(later[last].time) > IN_FLIGHT_MS
+        });
+        if is_unshown || told.has_restarted || (!told.is_alive[0] && held.is_some()) {
+            doubts.push(start);
+        }
+        for (index, change) in self.changes().iter().enumerate() {
+            let after = Moment { before: change.at.before + 1, ..change.at };
+            let Ok(message) = &change.message else {
+                // A reset takes all beliefs away in one step, which is judged at its end.
+                if self.changes().get(index + 1).is_none_or(|next| next.step != change.step) {
+                    doubts.extend([Moment { before: change.step, ..change.at }, after]);
+                }
+                held = None;
+                continue;
+            };
+            let is_next = later.get(next).is_some_and(|send| {
+                send.message == *message
+                    && send.time <= change.at.time
+                    && !send.is_acked_by(change.at)
+                    && held.is_none_or(|held| held >= send.session)
+            });
+            if !is_next {
+                doubts.extend([change.at, after]);
+                held = None;
+            }
+            next = later.partition_point(|send| send.message.sent_at <= message.sent_at);
+            held = held.or(Some(message.sent_at));
+        }
+        let waiting = later.get(next);
+        let is_overdue = waiting.is_some_and(|send| {
+            send.is_acked_by(end) || end.time.ms_since(send.time) > IN_FLIGHT_MS
+        });
+        let is_held_in_silence = !told.is_alive[1] && !self.at(end.before).is_empty();
+        if is_overdue || is_held_in_silence || told.has_restarted {
+            doubts.push(end);
+        }
+        doubts.dedup();
+        (doubts, waiting.map(|send| send.message.sent_at))
+    }
+
+    /// How many of the later sends must have arrived, for the beliefs at the start to be right.
+    fn arrived_by_start(&self, told: &Told) -> Option<usize> {
+        let (start, held) = (self.span[0], self.at(self.span[0].before));
+        let first_change = self.changes().first().and_then(|it| it.message.as_ref().ok());
+        let may_have_arrived = |send: &&Later| {
+            send.time <= start.time
+                && first_change.is_none_or(|first| send.message.sent_at < first.sent_at)
+        };
+        let mut state: BTreeMap<_, _> =
+            told.settled.iter().map(|it| (it.tuple.key(), it)).collect();
+        let fits =
+            |state: &BTreeMap<_, &Message>| state.len() == held.len() && state.values().eq(&held);
+        let mut arrived = fits(&state).then_some(0);
+        for (index, Later { message, .. }) in
+            told.later.iter().take_while(may_have_arrived).enumerate()
+        {
+            match message.present {
+                true => state.insert(message.tuple.key(), message),
+                false => state.remove(message.tuple.key()),
+            };
+            arrived = fits(&state).then_some(index + 1).or(arrived);
+        }
+        arrived
+    }
+}
+
+impl Later {
+    fn is_acked_by(&self, moment: Moment) -> bool {
+        self.acked.is_some_and(|(position, time)| position <= moment.before || time < moment.time)
+    }
+}
+
+impl Strangers {
+    /// Whether a peer sent anybody anything like it, at about that time. Mostly it did not.
+    pub fn question(&self, scope: &Scope) -> LogQuery {
+        let [start, end] = self.span.map(|moment| moment.time.0 / QUIET_MS * QUIET_MS);
+        let to = Time(end).plus_ms(QUIET_MS).min(scope.to).max(self.span[1].time);
+        let keys = self.keys.by_first_column().outgoing();
+        LogQuery::Quiet(Box::new(Window { keys, from: Time(start), to }))
+    }
+
+    /// The account to hold against a peer that did.
+    pub fn beliefs(&self, peer: NodeId) -> Beliefs {
+        Beliefs::new(self.node, peer, &self.keys, self.span, &[], &HashSet::default())
+    }
+}

@@ -1,0 +1,26 @@
+//! The one rule for "verified": a node's word counts only for its own inputs and choices.
+//!
+//! Whatever else its log says is a claim. A step, a state and an interval are all claims about some
+//! keys over a span of positions, and all are checked in the same way.
+//!
+//! | clause                                                                       | module                |
+//! |------------------------------------------------------------------------------|-----------------------|
+//! | 1. Its beliefs are each sender's sends, never behind what it acknowledged.   | [`told`], [`beliefs`] |
+//! | 2. The rules give the keys' values at the start, and after every change.     | [`replay`]            |
+//! | 3. A record is that difference, and its trigger is among those changes.      | [`difference`]        |
+//! | 4. All claims of one answer agree on how far each link had got.              | [`cursors`]           |
+//!
+//! Where the two ends of a link do not plainly agree, `verdict::confront` settles it by signatures.
+
+mod beliefs;
+mod cursors;
+mod difference;
+mod replay;
+mod timeline;
+mod told;
+
+pub(crate) use beliefs::{Beliefs, Moment, Strangers};
+pub(crate) use cursors::Cursors;
+pub(crate) use replay::Replay;
+pub use told::{Later, Told, Window};
+pub(crate) use told::{Progress, is_quiet};

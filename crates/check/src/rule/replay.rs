@@ -1,0 +1,419 @@
+//! Clause 2: the rules, run again on the keys that a claim is about.
+//!
+//! The node's index gives a timeline for each pattern that the rules read. Inputs and choices are
+//! its own word. Derived tuples are compared with the rules in turn, at the start of the span and
+//! after each step that bears on them. Beliefs are left for the verdict to hold against their senders.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::{Key, LinkKey, Read, Record, Unread};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Cause, Derivation, Facts, Kind, Pattern, Program, Support, TableId, Tuple};
+use itertools::{EitherOrBoth, Itertools};
+
+use super::timeline::{Timeline, event};
+use super::{Beliefs, Moment, Strangers, Window};
+use crate::queries::first_that_holds;
+use crate::view::{message_in, tuples_matching};
+use crate::{Claim, LogQuery, Scope, View};
+
+/// The most lookups and rows that one replay may take.
+const MAX_WORK: usize = 1 << 23;
+
+/// All that one log can tell of a claim.
+#[derive(Debug, Default)]
+pub(crate) struct Replay {
+    /// A claim that holds against this node.
+    pub offence: Option<Box<Claim>>,
+    /// The log contradicts the rules, whether or not an offence proves it.
+    pub is_false: bool,
+    /// For a step: the best candidate that lost, and what decided.
+    pub runner_up: Option<Box<(Derivation, String)>>,
+    pub beliefs: Vec<Beliefs>,
+    pub strangers: Vec<Strangers>,
+}
+
+pub(super) struct Replayer<'a> {
+    pub view: &'a View<'a>,
+    pub program: &'a Program,
+    start: Moment,
+    end: Moment,
+    /// The last step that has been applied, and the end of what is known of it.
+    step: Option<Position>,
+    pub now: Position,
+    timelines: Vec<Timeline>,
+    by_keys: HashMap<Pattern, usize>,
+    by_table: HashMap<TableId, Tables>,
+    /// The step of each timeline's next change.
+    due: BTreeSet<(Position, usize)>,
+    /// The keys to compare with the rules before the next step.
+    stale: BTreeSet<Pattern>,
+    work: usize,
+    pub result: Replay,
+}
+
+/// The timelines of one table.
+#[derive(Default)]
+struct Tables {
+    exact: Vec<usize>,
+    wide: Vec<usize>,
+}
+
+impl Replay {
+    /// The claim that the node's index of some keys is true throughout a window.
+    pub fn of_interval(view: &View, window: &Window) -> Read<Self> {
+        let Window { ref keys, from, to } = *window;
+        let end = Moment { before: view.position_after(to)?, time: to };
+        let Some(last) = end.before.checked_sub(1) else { return Ok(Self::default()) };
+        let mut start = Moment { before: view.position_after(from.minus_ms(1))?, time: from };
+        // What came before a total loss is a gap, which the question lists.
+        let origin = view.log.block_at(last)?.origin;
+        if origin > start.before {
+            start = Moment::at(&view.log.record(origin)?);
+        }
+        let keys = keys.keys_only();
+        let mut replayer = Replayer::new(view, start, end)?;
+        replayer.timeline(&keys)?;
+        replayer.run(|_| Ok(()))?;
+        let mut relied: Vec<_> = replayer.live(&keys)?.map(|record| record.position).collect();
+        if keys.is_outgoing() {
+            // A send lags the state until the tick ends.
+            relied = replayer.winners(&keys)?.into_iter().flat_map(|owed| owed.support).collect();
+            replayer.compare_stale()?;
+        }
+        replayer.finish(relied)
+    }
+
+    /// The sends that the claim rests on, as their senders have them.
+    pub fn relied_sends(&self) -> impl Iterator<Item = (NodeId, Pattern)> {
+        let relied = self.beliefs.iter().filter(|beliefs| beliefs.relied_on.is_some());
+        relied.map(|beliefs| (beliefs.peer, beliefs.keys.mirrored(beliefs.node)))
+    }
+
+    /// What the verdict will ask of other logs.
+    pub fn follow_ups(&self, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
+        let told = self.beliefs.iter().map(|beliefs| (beliefs.peer, beliefs.question()));
+        let quiet = self.strangers.iter().flat_map(|strangers| {
+            let question = strangers.question(scope);
+            strangers.peers.iter().map(move |&peer| (peer, question.clone()))
+        });
+        told.chain(quiet).collect()
+    }
+}
+
+impl<'a> Replayer<'a> {
+    pub fn new(view: &'a View<'a>, start: Moment, end: Moment) -> Read<Self> {
+        Ok(Self {
+            view,
+            program: view.rules_at(start.before.saturating_sub(1))?.0,
+            start,
+            end,
+            step: None,
+            now: start.before,
+            timelines: Vec::new(),
+            by_keys: HashMap::default(),
+            by_table: HashMap::default(),
+            due: BTreeSet::new(),
+            stale: BTreeSet::new(),
+            work: 0,
+            result: Replay::default(),
+        })
+    }
+
+    /// Goes through the span, calling `visit` at its start and after each step that matters.
+    pub fn run(&mut self, mut visit: impl FnMut(&mut Self) -> Read<()>) -> Read<()> {
+        loop {
+            visit(self)?;
+            self.compare_stale()?;
+            if self.result.is_false {
+                return Ok(());
+            }
+            match self.due.first().copied() {
+                Some((step, _)) => self.apply(step)?,
+                None if self.adopt_rules(self.end.before)? => self.now = self.end.before,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn apply(&mut self, step: Position) -> Read<()> {
+        self.step = Some(step);
+        let mut changes = Vec::new();
+        while let Some(&(_, index)) = self.due.first().filter(|(due, _)| *due <= step) {
+            self.due.pop_first();
+            let timeline = &mut self.timelines[index];
+            changes.extend_from_slice(timeline.advance(step));
+            self.due.extend(timeline.next_change().map(|next| (next.step, index)));
+        }
+        self.now = changes.iter().fold(self.now, |now, change| now.max(change.position + 1));
+        self.adopt_rules(self.now)?;
+        for change in changes.iter().map(event) {
+            let own = self.program.pattern_of_key(change.tuple.key());
+            for keys in self.program.affected(self.view.node(), change).into_iter().chain(own) {
+                self.mark_stale(keys)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves to the rules of the record before a position. True if they are new.
+    fn adopt_rules(&mut self, before: Position) -> Read<bool> {
+        let program = self.view.rules_at(before.saturating_sub(1))?.0;
+        let is_new = !std::ptr::eq(program, self.program);
+        if is_new {
+            self.program = program;
+            let keys: Vec<_> = self.timelines.iter().map(|it| it.keys.clone()).collect();
+            keys.into_iter().try_for_each(|keys| self.mark_stale(keys))?;
+        }
+        Ok(is_new)
+    }
+
+    /// Has the rules run again on those of `keys` that are being followed.
+    fn mark_stale(&mut self, keys: Pattern) -> Read<()> {
+        if !self.is_by_rule(&keys) {
+            return Ok(());
+        } else if keys.is_exact() {
+            self.stale.extend(self.find(&keys).map(|_| keys));
+            return Ok(());
+        }
+        let Some(Tables { exact, wide }) = self.by_table.get(&keys.table()) else { return Ok(()) };
+        let keys_of = |&index: &usize| &self.timelines[index].keys;
+        let exact_ones = exact.iter().map(keys_of).filter(|it| keys.matches_key(&it.prefix()));
+        let followed = exact_ones.chain(wide.iter().map(keys_of));
+        self.stale.extend(followed.filter(|it| it.is_outgoing() == keys.is_outgoing()).cloned());
+        self.spend(exact.len())
+    }
+
+    pub fn compare_stale(&mut self) -> Read<()> {
+        while let Some(keys) = self.stale.pop_first() {
+            let winners = self.winners(&keys)?;
+            let index = self.timeline(&keys)?;
+            let logged = self.timelines[index].live(&keys).map(event);
+            let pairs = logged.merge_join_by(&winners, |a, b| a.tuple.key().cmp(b.tuple.key()));
+            let wrong = pairs.filter_map(|pair| match pair {
+                EitherOrBoth::Both(logged, owed)
+                    if logged.tuple == owed.tuple
+                        && support_of(&logged.cause) == Some(&owed.support) =>
+                {
+                    None
+                }
+                EitherOrBoth::Both(logged, _) | EitherOrBoth::Left(logged) => Some(&logged.tuple),
+                EitherOrBoth::Right(owed) => Some(&owed.tuple),
+            });
+            for key in wrong.map(|tuple| Key::from_slice(tuple.key())).collect_vec() {
+                match keys.is_outgoing() {
+                    true => self.note_unsent(key)?,
+                    false => self.accuse_key(key)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A send lags the state until the tick ends, which is at the end of the block at the latest.
+    fn note_unsent(&mut self, key: Key) -> Read<()> {
+        let Some(last) = self.now.checked_sub(1) else { return Ok(()) };
+        let block_end = self.view.log.block_at(last)?.positions.end;
+        let is_settled = self.now == block_end
+            || self.view.log.record(self.view.log.record(last)?.step)?.entry
+                == inquest_log::Entry::Flush;
+        let goes_on = self.due.first().is_some_and(|&(step, _)| step < block_end);
+        if is_settled {
+            self.accuse_key(key)?;
+        } else if !goes_on && !self.result.is_false {
+            let claim = Claim::Inconsistent { key, before: block_end };
+            self.result.offence = first_that_holds(self.view, [claim])?.map(Box::new);
+            self.result.is_false = self.result.offence.is_some();
+        }
+        Ok(())
+    }
+
+    /// Notes that the record of `key` is not what the rules give now.
+    pub fn accuse_key(&mut self, key: Key) -> Read<()> {
+        if self.result.is_false {
+            return Ok(());
+        }
+        let before = self.view.step_end(self.now.saturating_sub(1))?;
+        let mut claims = vec![Claim::Inconsistent { key: key.clone(), before }];
+        let held = self.view.standing(&key, self.now)?;
+        if let Some(Record { position, entry, .. }) = held {
+            let support = entry.event().and_then(|event| support_of(&event.cause));
+            let superseded = |&cause| Claim::Superseded { position, cause };
+            claims.extend(support.into_iter().flatten().take(64).map(superseded));
+        }
+        // The index can also disagree with itself, from one position to the next.
+        let changes = self.timelines.iter().flat_map(Timeline::changes).map(|it| it.position);
+        let latest = changes.filter(|&position| position < self.now).k_largest(4);
+        claims.extend(latest.map(|position| Claim::Unindexed { position, before }));
+        claims.push(Claim::Misindexed { key, before });
+        self.accuse(claims)
+    }
+
+    /// Notes that the log is false, with the first claim that proves it.
+    pub fn accuse(&mut self, claims: impl IntoIterator<Item = Claim>) -> Read<()> {
+        if self.result.offence.is_none() {
+            self.result.offence = first_that_holds(self.view, claims)?.map(Box::new);
+        }
+        self.result.is_false = true;
+        Ok(())
+    }
+
+    /// Every derivation that the rules give for `keys` now, by key and then best first.
+    pub fn candidates(&mut self, keys: &Pattern) -> Read<Vec<Derivation>> {
+        self.program.evaluate(self.view.node(), keys, self)
+    }
+
+    fn winners(&mut self, keys: &Pattern) -> Read<Vec<Derivation>> {
+        let mut winners = self.candidates(keys)?;
+        winners.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
+        Ok(winners)
+    }
+
+    /// What the index has under `keys` now. From here on, that is checked too.
+    pub fn live<'s>(&'s mut self, keys: &'s Pattern) -> Read<impl Iterator<Item = &'s Record>> {
+        let index = self.timeline(keys)?;
+        Ok(self.timelines[index].live(keys))
+    }
+
+    /// Whether the index has a record among the changes in the span.
+    pub fn has_change(&mut self, record: &Record) -> Read<bool> {
+        let key = record.entry.event().map(|event| event.tuple.key());
+        let Some(keys) = key.and_then(|key| self.view.cluster.latest_program().pattern_of_key(key))
+        else {
+            return Ok(false);
+        };
+        let index = self.timeline(&keys)?;
+        let changes = self.timelines[index].changes();
+        Ok(changes.binary_search_by_key(&record.position, |change| change.position).is_ok())
+    }
+
+    /// The timeline that has `keys`, read now if there is none.
+    pub fn timeline(&mut self, keys: &Pattern) -> Read<usize> {
+        if let Some(index) = self.find(keys) {
+            return Ok(index);
+        }
+        let (index, span) = (self.timelines.len(), self.span());
+        let mut timeline = Timeline::read(self.view, keys.clone(), &span)?;
+        self.spend(1 + timeline.initial().len() + timeline.changes().len())?;
+        if let Some(claim) = timeline.misindexed.take() {
+            self.accuse([claim])?;
+        }
+        if let Some(step) = self.step {
+            timeline.advance(step);
+        }
+        self.due.extend(timeline.next_change().map(|next| (next.step, index)));
+        self.timelines.push(timeline);
+        self.by_keys.insert(keys.clone(), index);
+        let Tables { exact, wide } = self.by_table.entry(keys.table()).or_default();
+        if keys.is_exact() { exact } else { wide }.push(index);
+        if self.is_by_rule(keys) {
+            self.stale.insert(keys.clone());
+        }
+        Ok(index)
+    }
+
+    fn find(&self, keys: &Pattern) -> Option<usize> {
+        self.by_keys.get(keys).copied().or_else(|| {
+            let (wide, key) = (&self.by_table.get(&keys.table())?.wide, keys.exact_key()?);
+            // The first few are enough to save work, and a search of all would be quadratic.
+            wide.iter().copied().take(16).find(|&at| self.timelines[at].keys.matches_key(&key))
+        })
+    }
+
+    /// Lists the beliefs that were read. `relied` are the records that the claim rests on.
+    pub fn finish(mut self, relied: Vec<Position>) -> Read<Replay> {
+        let relied = self.all_under(relied);
+        let is_belief = |it: &Timeline| it.keys.is_message() && !it.keys.is_outgoing();
+        let (node, span) = (self.view.node(), [self.start, self.end]);
+        for timeline in std::mem::take(&mut self.timelines).into_iter().filter(is_belief) {
+            let records = timeline.initial().iter().chain(timeline.changes());
+            let is_odd = |it: &&Record| {
+                let Some(change) = it.entry.event() else { return true };
+                message_in(it).is_none() && (change.present || it.entry.opens_step())
+            };
+            if let Some(odd) = records.clone().find(is_odd) {
+                self.accuse([Claim::DoesNotFollow { position: odd.position }])?;
+            }
+            let mut by_peer = records.into_group_map_by(|it| event(it).tuple.peer());
+            match timeline.keys.peer() {
+                Some(peer) => _ = by_peer.entry(peer).or_default(),
+                None => {
+                    let mut peers = self.view.linked(self.span())?.to_vec();
+                    peers.retain(|peer| !by_peer.contains_key(peer));
+                    let keys = timeline.keys.clone();
+                    self.result.strangers.push(Strangers { node, keys, span, peers });
+                }
+            }
+            for (peer, records) in by_peer.into_iter().sorted_by_key(|(peer, _)| *peer) {
+                let beliefs = Beliefs::new(node, peer, &timeline.keys, span, &records, &relied);
+                self.check_session(&beliefs)?;
+                self.result.beliefs.push(beliefs);
+            }
+        }
+        Ok(self.result)
+    }
+
+    /// A belief outlives neither its session, nor a reset that the node has logged.
+    fn check_session(&mut self, beliefs: &Beliefs) -> Read<()> {
+        let (held, link) = (beliefs.at(self.end.before), LinkKey::Incoming.of(beliefs.peer));
+        if let Some(belief) = held.first()
+            && self.view.log.version(&link, self.end.before)?.is_none()
+        {
+            let before = self.view.step_end(self.end.before.saturating_sub(1))?;
+            self.accuse([Claim::KeptAfterReset { key: belief.tuple.key().into(), before }])?;
+        }
+        Ok(())
+    }
+
+    /// `records`, and all that lies under the derived tuples among them.
+    fn all_under(&self, mut records: Vec<Position>) -> HashSet<Position> {
+        let live = self.timelines.iter().flat_map(|timeline| timeline.live(&timeline.keys));
+        let supports: HashMap<_, _> =
+            live.filter_map(|it| Some((it.position, support_of(&event(it).cause)?))).collect();
+        let mut under = HashSet::default();
+        while let Some(position) = records.pop() {
+            if under.insert(position) {
+                records.extend(supports.get(&position).into_iter().copied().flatten());
+            }
+        }
+        under
+    }
+
+    fn span(&self) -> Range<Position> {
+        self.start.before..self.end.before
+    }
+
+    fn is_by_rule(&self, keys: &Pattern) -> bool {
+        let table = self.program.table(keys.table());
+        keys.is_outgoing() || table.is_some_and(|table| table.kind == Kind::Derived)
+    }
+
+    fn spend(&mut self, work: usize) -> Read<()> {
+        self.work += work;
+        if self.work > MAX_WORK { Err(Unread::TooLarge) } else { Ok(()) }
+    }
+}
+
+impl Facts for Replayer<'_> {
+    type Error = Unread;
+
+    fn matching(&mut self, pattern: &Pattern) -> Read<Vec<(Position, Tuple)>> {
+        let rows = tuples_matching(pattern, self.live(&pattern.keys_only())?);
+        self.spend(1 + rows.len())?;
+        Ok(rows)
+    }
+
+    fn too_costly(&self) -> Option<Unread> {
+        Some(Unread::TooLarge)
+    }
+}
+
+/// The support of a derived tuple. A choice's requirements need not go on standing.
+fn support_of(cause: &Cause) -> Option<&Support> {
+    match cause {
+        Cause::Rule { support, .. } => Some(support),
+        _ => None,
+    }
+}

@@ -1,0 +1,91 @@
+//! What a node's index says of some keys over a span of positions.
+
+use std::ops::Range;
+
+use inquest_log::{Read, Record, Version};
+use inquest_roster::Position;
+use inquest_rules::{Event, Pattern};
+
+use crate::queries::all_versions;
+use crate::{Claim, View};
+
+pub(super) struct Timeline {
+    pub keys: Pattern,
+    /// Those that stood at the start, in key order, and then the changes, in order of position.
+    records: Vec<Record>,
+    initial: usize,
+    /// The first change that has not been applied.
+    next: usize,
+    /// What stands now, in key order.
+    live: Vec<usize>,
+    /// The claim against an index entry that points at another key's record.
+    pub misindexed: Option<Claim>,
+}
+
+impl Timeline {
+    pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
+        let (mut records, mut misindexed) = (Vec::new(), None);
+        let mut keep = |records: &mut Vec<Record>, version: Version, record: Record, before| {
+            let fits = |it: &Event| it.present == version.live && *it.tuple.key() == *version.key;
+            match record.entry.event().is_some_and(fits) {
+                true => records.push(record),
+                false => misindexed = Some(Claim::Misindexed { key: version.key, before }),
+            }
+        };
+        for version in view.indexed(&keys, span.start)? {
+            let record = view.log.standing(version.position, span.start)?;
+            keep(&mut records, version, record, span.start);
+        }
+        let initial = records.len();
+        for version in all_versions(view, &keys, span.clone())? {
+            let (record, before) = (view.log.record(version.position)?, version.position + 1);
+            keep(&mut records, version, record, before);
+        }
+        let live = (0..initial).collect();
+        Ok(Self { keys, records, initial, next: initial, live, misindexed })
+    }
+
+    pub fn initial(&self) -> &[Record] {
+        &self.records[..self.initial]
+    }
+
+    pub fn changes(&self) -> &[Record] {
+        &self.records[self.initial..]
+    }
+
+    pub fn next_change(&self) -> Option<&Record> {
+        self.records.get(self.next)
+    }
+
+    /// Applies the changes up to the end of a step, and returns them.
+    pub fn advance(&mut self, step: Position) -> &[Record] {
+        let first = self.next;
+        while let Some(change) = self.records.get(self.next).filter(|it| it.step <= step) {
+            match (self.place_of(event(change).tuple.key()), event(change).present) {
+                (Ok(at), true) => self.live[at] = self.next,
+                (Ok(at), false) => _ = self.live.remove(at),
+                (Err(at), true) => self.live.insert(at, self.next),
+                (Err(_), false) => {}
+            }
+            self.next += 1;
+        }
+        &self.records[first..self.next]
+    }
+
+    /// What stands now under `keys`, which lie within this timeline's.
+    pub fn live<'a>(&'a self, keys: &'a Pattern) -> impl Iterator<Item = &'a Record> {
+        let prefix = if self.live.len() > 1 { keys.prefix() } else { Vec::new() };
+        let first = self.place_of(&prefix).unwrap_or_else(|at| at);
+        let records = self.live[first..].iter().map(|&at| &self.records[at]);
+        let near = records.take_while(move |it| event(it).tuple.key().starts_with(&prefix));
+        near.filter(|it| keys.matches_key(event(it).tuple.key()))
+    }
+
+    fn place_of(&self, key: &[u8]) -> Result<usize, usize> {
+        self.live.binary_search_by(|&at| event(&self.records[at]).tuple.key().cmp(key))
+    }
+}
+
+pub(super) fn event(record: &Record) -> &Event {
+    record.entry.event().expect("a timeline keeps only events")
+}

@@ -1,0 +1,172 @@
+//! Clause 1, at the sender: what it sent on some keys, and what the receiver acknowledged.
+
+use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read, Unread, Version};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Pattern;
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+use crate::queries::all_versions;
+use crate::view::message_out;
+
+/// How many of a link's records after a send are searched for its acknowledgement.
+const MAX_ACKS_TRIED: usize = 16;
+
+/// Some keys and a span of time. Both ends are included.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Window {
+    pub keys: Pattern,
+    pub from: Time,
+    pub to: Time,
+}
+
+/// All that a correct receiver can have believed in a window, in its form.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Told {
+    /// What stood by the receiver's last acknowledgement before the window, in key order.
+    pub settled: Vec<Message>,
+    /// The sends and withdrawals since, in order.
+    pub later: Vec<Later>,
+    /// At the start and at the end: whether the session was new or acknowledged within the hold time.
+    pub is_alive: [bool; 2],
+    /// The sender restarted, and so may have lost some of what it sent.
+    pub has_restarted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Later {
+    pub message: Message,
+    pub time: Time,
+    pub session: Position,
+    /// The receiver's position and time in the first acknowledgement that covers it.
+    pub acked: Option<(Position, Time)>,
+}
+
+/// What a sender's log shows of a session before some position.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    /// How far the receiver had acknowledged, or else the start.
+    cursor: Cursor,
+    /// When it did, or else when the session was opened, and where that is logged.
+    time: Time,
+    position: Position,
+}
+
+impl Told {
+    /// As much of the window as is sealed.
+    pub(crate) fn read(view: &View, Window { keys, from, to }: &Window) -> Read<Self> {
+        let (log, node) = (&view.log, view.node());
+        let peer = keys.peer().ok_or(Unread::TooLarge)?;
+        let (sealed_to, hold_ms) = (*to.min(&view.head.body.closed), hold_ms(view, *from)?);
+        let (start, end) = (view.block_by_time(*from)?.start, view.block_by_time(sealed_to)?.end);
+        let alive = |before, time: Time| {
+            let progress = view.progress(peer, before)?;
+            Read::Ok(progress.filter(|progress| time.ms_since(progress.time) <= hold_ms))
+        };
+
+        // Whole blocks are enough unless something was sent, and save looking for the exact times.
+        let mut first = alive(start, *from)?;
+        let acked = first.map_or(start, |first| first.cursor.until.min(start));
+        let (mut later, mut until) = (all_versions(view, keys, acked..end)?, end);
+        if !later.is_empty() || first.is_none() {
+            let now = view.position_after(from.minus_ms(1))?;
+            first = alive(now, *from)?;
+            let acked = first.map_or(now, |first| first.cursor.until.min(now));
+            until = view.position_after(sealed_to)?;
+            later = all_versions(view, keys, acked..until)?;
+        }
+        let settled_until = later.first().map_or(until, |send| send.position);
+
+        let mut told = Self::default();
+        let session = first.map_or(0, |first| first.cursor.session);
+        for (_, send) in view.live(keys, settled_until)? {
+            told.settled.extend(message_out(node, &send).filter(|_| send.position >= session));
+        }
+        for Version { position, .. } in later {
+            let send = log.record(position)?;
+            let Some(message) = message_out(node, &send) else { continue };
+            let open = log.version(&LinkKey::Outgoing.of(peer), position)?;
+            let session = open.map_or(position, |open| open.position);
+            let acked = first_ack(view, peer, session, position, end)?;
+            told.later.push(Later { message, time: send.time, session, acked });
+        }
+        let is_alive_at_end = first.is_some_and(|first| to.ms_since(first.time) <= hold_ms)
+            || alive(end, *to)?.is_some();
+        told.is_alive = [first.is_some(), is_alive_at_end];
+        let since = first.map_or(start, |first| first.position.min(start)).saturating_sub(1);
+        told.has_restarted = since < end
+            && log.block_at(since)?.incarnation != log.block_by_time(sealed_to)?.incarnation;
+        Ok(told)
+    }
+}
+
+/// Whether nothing stood under some keys at any time in a window.
+pub(crate) fn is_quiet(view: &View, Window { keys, from, to }: &Window) -> Read<bool> {
+    let span = view.block_by_time(*from)?.start..view.block_by_time(*to)?.end;
+    Ok(view.indexed(keys, span.start)?.is_empty() && all_versions(view, keys, span)?.is_empty())
+}
+
+impl Progress {
+    pub(crate) fn read(view: &View, peer: NodeId, before: Position) -> Read<Option<Self>> {
+        let Some(open) = view.log.version(&LinkKey::Outgoing.of(peer), before)? else {
+            return Ok(None);
+        };
+        let (session, mut best) = (open.position, None::<Self>);
+        for key in [LinkKey::Incoming, LinkKey::Acks] {
+            let Some(Version { position, .. }) = view.log.version(&key.of(peer), before)? else {
+                continue;
+            };
+            if position > session
+                && let Some((ack, cursor)) = ack_in(view.log.standing(position, before)?.entry)
+                && cursor.session == session
+                && best.is_none_or(|best| (best.cursor.until, best.time) < (cursor.until, ack.time))
+            {
+                best = Some(Self { cursor, time: ack.time, position });
+            }
+        }
+        if best.is_none() {
+            let time = view.log.standing(session, before)?.time;
+            best =
+                Some(Self { cursor: Cursor { session, until: session }, time, position: session });
+        }
+        Ok(best)
+    }
+}
+
+fn hold_ms(view: &View, time: Time) -> Read<u64> {
+    let version = view.log.block_by_time(time)?.roster_version;
+    Ok(view.cluster.rules(version).ok_or(Unread::Unsealed)?.1.hold_ms)
+}
+
+/// The first acknowledgement of the send at `position` that is logged before `end`.
+fn first_ack(
+    view: &View,
+    peer: NodeId,
+    session: Position,
+    position: Position,
+    end: Position,
+) -> Read<Option<(Position, Time)>> {
+    // One that takes longer than the next block is found by a later window.
+    let next_block = view.log.block_at(position)?.positions.end.min(end - 1);
+    let end = view.log.block_at(next_block)?.positions.end.min(end);
+    let mut acks = Vec::new();
+    for key in [LinkKey::Incoming, LinkKey::Acks] {
+        acks.extend(view.log.changes(&key.of(peer), position..end, 64 * MAX_ACKS_TRIED)?);
+    }
+    acks.sort_by_key(|ack| ack.position);
+    let last = acks.last().filter(|_| acks.len() > MAX_ACKS_TRIED);
+    for version in acks.iter().take(MAX_ACKS_TRIED).chain(last) {
+        if let Some((ack, cursor)) = ack_in(view.log.record(version.position)?.entry)
+            && cursor.session == session
+            && cursor.until > position
+        {
+            return Ok(Some((ack.position, ack.time)));
+        }
+    }
+    Ok(None)
+}
+
+fn ack_in(entry: Entry) -> Option<(Commitment, Cursor)> {
+    let (Entry::Batch(ack) | Entry::Ack(ack)) = entry else { return None };
+    Some((ack.body, ack.body.received?))
+}

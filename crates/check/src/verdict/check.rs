@@ -1,0 +1,210 @@
+//! Applies the rule to each vertex, and to each claim about an interval.
+
+use std::collections::VecDeque;
+
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Pattern;
+
+use super::graph::{Body, Graph, Trust};
+use crate::queries::{Finding, Step};
+use crate::rule::{Beliefs, Cursors, Replay};
+use crate::{LogQuery, Task, Window};
+
+/// How many moments of one account are settled by signatures.
+const MAX_DOUBTS: usize = 64;
+/// How many states are checked upstream of one tuple, or of all that one `find` lists.
+const MAX_UPSTREAM: usize = 20_000;
+
+/// The reason of a state that rests on a false one, which the answer names as a fault.
+pub(super) const FALSE_UPSTREAM: &str = "what it rests on is false";
+
+/// An account of beliefs that has been compared with its sender's.
+pub(super) struct Compared<'w> {
+    beliefs: &'w Beliefs,
+    /// The first send that had not arrived by its end.
+    waiting: Option<Position>,
+    under: Option<usize>,
+}
+
+impl<'w> Graph<'w> {
+    /// Checks the records among the vertices from `first` on.
+    pub fn check_records(&mut self, first: usize) {
+        for at in first..self.vertices.len() {
+            if let Body::Step(step) = self.vertices[at].body {
+                let trust = self.verify_record(at, step);
+                self.vertices[at].trust.lower_to(trust);
+            }
+        }
+    }
+
+    /// The trust due to the node's index of `pattern`, at every instant from `from` to `to`.
+    pub fn verify_span(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        from: Time,
+        to: Time,
+        under: Option<usize>,
+    ) -> Trust {
+        self.verify_replay(node, LogQuery::interval(pattern, from, to), under).0
+    }
+
+    /// The trust due to what a node held at one time, and to the sends that this rests on, all the
+    /// way up. Every record may be true although a node has since kept back a withdrawal.
+    pub fn verify_upstream(
+        &mut self,
+        node: NodeId,
+        pattern: &Pattern,
+        time: Time,
+        under: Option<usize>,
+    ) -> Trust {
+        let mut trust = Trust::Verified;
+        let mut queue = VecDeque::from([(node, pattern.keys_only())]);
+        while let Some((holder, keys)) = queue.pop_front() {
+            let state = (holder, keys, time);
+            let (found, replay) = match self.upstream.get(&state) {
+                Some(known) => (known.clone(), None),
+                None if self.upstream.len() >= MAX_UPSTREAM => {
+                    self.gap(holder, under, "too much lies upstream; narrow the question", false);
+                    return Trust::unverified("what it rests on is too much to follow");
+                }
+                None => self.verify_replay(holder, LogQuery::interval(&state.1, time, time), under),
+            };
+            self.upstream.insert(state, found.clone());
+            match found {
+                Trust::Faulty(_) if holder != node => {
+                    trust.lower_to(Trust::unverified(FALSE_UPSTREAM))
+                }
+                found => trust.lower_to(found),
+            }
+            queue.extend(replay.into_iter().flat_map(Replay::relied_sends));
+        }
+        trust
+    }
+
+    /// Clause 4, once every claim has been compared.
+    pub fn agree_on_cursors(&mut self) {
+        let compared = std::mem::take(&mut self.compared);
+        let cursors = Cursors::of(compared.iter().map(|compared| compared.beliefs));
+        for Compared { beliefs, waiting, under } in compared {
+            if let Some((moment, arrived)) = cursors.overtaken(beliefs, waiting) {
+                let trust = self.confront(beliefs, moment, Some(arrived), under);
+                match under {
+                    Some(at) => self.vertices[at].trust.lower_to(trust),
+                    None => self.doubt_question(beliefs.node, trust),
+                }
+            }
+        }
+    }
+
+    fn verify_record(&mut self, at: usize, step: &'w Step) -> Trust {
+        let (node, under) = (self.vertices[at].id.node(), Some(at));
+        if let Some(claim) = &step.offence {
+            return self.convict(node, claim, under);
+        } else if step.is_misplaced {
+            return Trust::unverified("the rules did not change there");
+        } else if let Some(query) = step.replay() {
+            let (trust, replay) = self.verify_replay(node, query, under);
+            self.vertices[at].runner_up = replay.and_then(|replay| replay.runner_up.as_deref());
+            return trust;
+        }
+        // What a record before the lookback cites may have expired, but what it rests on stands.
+        let key = step.record.entry.event().filter(|event| step.standing && event.present);
+        match key.and_then(|it| self.cluster.latest_program().pattern_of_key(it.tuple.key())) {
+            Some(keys) => self.verify_upstream(node, &keys, self.vertices[at].cited_at, under),
+            None => Trust::Verified,
+        }
+    }
+
+    fn verify_replay(
+        &mut self,
+        node: NodeId,
+        query: LogQuery,
+        under: Option<usize>,
+    ) -> (Trust, Option<&'w Replay>) {
+        let Some(Finding::Replay(replay)) = self.query(node, query, under) else {
+            return (Trust::unverified("the state that it rests on could not be read"), None);
+        };
+        if let Some(claim) = &replay.offence {
+            return (self.convict(node, claim, under), Some(replay));
+        }
+        let mut trust = match replay.is_false {
+            true => Trust::unverified("it is not what the rules give for the node's state"),
+            false => Trust::Verified,
+        };
+        for beliefs in &replay.beliefs {
+            let (found, waiting) = self.verify_beliefs(beliefs, under);
+            if found == Trust::Verified {
+                self.compared.push(Compared { beliefs, waiting, under });
+            }
+            trust.lower_to(found);
+        }
+        for strangers in &replay.strangers {
+            let question = Task::Query(strangers.question(&self.question.scope));
+            for &peer in &strangers.peers {
+                if !matches!(self.find(peer, &question), None | Some(Ok(Finding::Quiet(true)))) {
+                    trust.lower_to(self.verify_beliefs(&strangers.beliefs(peer), under).0);
+                }
+            }
+        }
+        (trust, Some(replay))
+    }
+
+    /// Clause 1. Also gives the first send that had not arrived by the end.
+    fn verify_beliefs(
+        &mut self,
+        beliefs: &Beliefs,
+        under: Option<usize>,
+    ) -> (Trust, Option<Position>) {
+        let (peer, [start, end]) = (beliefs.peer, beliefs.span);
+        let Some(found) = self.find(peer, &Task::Query(beliefs.question())) else {
+            return (Trust::Unchecked, None);
+        };
+        let is_sealed = self.seal.row(peer).is_some_and(|row| row.head.body.closed >= end.time);
+        let (mut doubts, mut waiting) = match found {
+            Ok(Finding::Told(told)) => beliefs.doubts(told),
+            _ => (vec![start, end], None),
+        };
+        // An attestation can pass an account, and no more. Doubts come from the sealed log alone.
+        if !doubts.is_empty()
+            && let (Ok(Finding::Told(_)), LogQuery::Told(window)) = (found, beliefs.question())
+        {
+            (doubts, waiting) = match self.proven_told(peer, window) {
+                None => {
+                    // Asked for now, so that both travel in one round.
+                    for &moment in doubts.iter().take(MAX_DOUBTS) {
+                        self.find(beliefs.node, &Task::Query(beliefs.session_at(moment)));
+                    }
+                    return (Trust::Unchecked, None);
+                }
+                Some(Some(told)) => beliefs.doubts(told),
+                Some(None) => (vec![start, end], None),
+            };
+        }
+        doubts.extend((!is_sealed).then_some(end));
+        doubts.dedup();
+        let mut trust = Trust::Verified;
+        for &moment in doubts.iter().take(MAX_DOUBTS) {
+            trust.lower_to(self.confront(beliefs, moment, None, under));
+            if matches!(trust, Trust::Faulty(_)) {
+                return (trust, None);
+            }
+        }
+        if doubts.len() > MAX_DOUBTS && !self.has_lied(peer) {
+            trust.lower_to(self.too_many_disputes(peer, under));
+        }
+        (trust, waiting)
+    }
+
+    /// None if it has yet to be read.
+    fn proven_told(
+        &mut self,
+        peer: NodeId,
+        window: Box<Window>,
+    ) -> Option<Option<&'w crate::Told>> {
+        Some(match self.find(peer, &Task::Query(LogQuery::ProvenTold(window)))? {
+            Ok(Finding::Told(told)) => Some(told),
+            _ => None,
+        })
+    }
+}
