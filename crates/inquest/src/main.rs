@@ -6,6 +6,7 @@ mod audit;
 mod demo;
 mod exit;
 mod lab;
+mod loss;
 mod rules;
 mod saved;
 mod serve;
@@ -49,6 +50,8 @@ enum Command {
     Put(write::Args),
     /// Take inputs back; returns once that is saved
     Drop(write::Args),
+    /// Let a starting node go on without the data that it is waiting for
+    AcceptLoss(loss::Args),
     /// Check a saved answer or evidence, offline
     Check(saved::Check),
     /// Read a saved answer, and unfold parts of it
@@ -92,6 +95,7 @@ fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
         Command::Ask(command) => block_on(ask::run(command, dir, json)),
         Command::Put(args) => block_on(write::run(args, true, dir, json)),
         Command::Drop(args) => block_on(write::run(args, false, dir, json)),
+        Command::AcceptLoss(args) => block_on(loss::run(args, dir, json)),
         Command::Check(args) => saved::check(args, dir, json),
         Command::Show(args) => saved::show(args, json),
         Command::Audit(args) => block_on(audit::run(args, dir, json)),

@@ -94,6 +94,7 @@ fn a_node_whose_log_is_lost_everywhere_starts_empty_and_is_not_called_a_liar() {
         fs::remove_dir_all(blocks_of_r0(&cluster, &node).parent().unwrap()).unwrap();
     }
     start(&cluster, 0..4);
+    cluster.run(&["accept-loss", "r-0", "--why", "every disk failed"]).ok();
     cluster.write("put", "r-0", "link(r-1, 1)");
     cluster.write("put", "r-0", "originate(10.1.0.0/16)");
     cluster.await_tuples("r-1", "route(_)", &["route(10.1.0.0/16, r-0, 1, [r-1, r-0])"]);

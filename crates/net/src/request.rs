@@ -34,6 +34,9 @@ pub enum Request {
     Custom(Bytes),
     /// Gives [`Response::LogTime`], while the node is recording.
     LogTime,
+    /// Lets a starting node go on without the data that it waits for, from writers only. Gives
+    /// [`Response::LossAccepted`].
+    AcceptLoss { why: String },
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -57,6 +60,10 @@ pub enum Response {
     Refused(Refusal),
     /// No write that the node has confirmed is dated later.
     LogTime(Time),
+    /// What the node was waiting for.
+    LossAccepted {
+        awaited: String,
+    },
 }
 
 /// An input or a choice, as the tuple's table says, given or taken back.

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::hub::Hub;
-use crate::{App, gossip, roster};
+use crate::{App, gossip, loss, roster};
 
 /// Requests that wait for a seal or a confirmation.
 const MAX_WAITING: usize = 4_096;
@@ -91,6 +91,10 @@ impl Desk {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
                 None => Response::LogTime(hub.status.borrow().time),
             },
+            Request::AcceptLoss { why } => {
+                let author = Author { who: operator.name.clone(), why: why.clone() };
+                return self.later(loss::accept(hub.clone(), author));
+            }
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
         })
     }

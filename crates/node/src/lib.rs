@@ -17,6 +17,7 @@ mod driver;
 mod faults;
 mod gossip;
 mod hub;
+mod loss;
 mod metrics;
 pub mod monitor;
 mod queue;

@@ -131,7 +131,9 @@ impl<'a> Crew<'a> {
             return refuse(call, Refusal::Invalid(reason.into()));
         };
         match (&request, self.patient) {
-            (Request::Write { .. } | Request::Custom(_), _) if !call.operator.may_write => {
+            (Request::Write { .. } | Request::Custom(_) | Request::AcceptLoss { .. }, _)
+                if !call.operator.may_write =>
+            {
                 return refuse(call, Refusal::ReadOnly);
             }
             (Request::Read(read), Some(patient)) if read.can_wait => {

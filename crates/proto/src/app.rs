@@ -61,6 +61,10 @@ pub struct Status {
     pub phase: Phase,
     /// What keeps the node from recording or from confirming, if anything does.
     pub waiting_for: Option<String>,
+    /// Whether the node has waited in vain for data, so that [`Input::AcceptLoss`] would be taken.
+    ///
+    /// [`Input::AcceptLoss`]: crate::Input::AcceptLoss
+    pub awaits_lost_data: bool,
     pub incarnation: Incarnation,
     pub roster_version: u32,
     /// The node's log time.

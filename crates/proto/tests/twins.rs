@@ -23,6 +23,7 @@ struct Site {
     now: Time,
     cluster: Arc<Cluster>,
     processes: BTreeMap<usize, (Node, Status)>,
+    disks: BTreeMap<usize, MemoryDisk>,
     flying: BTreeMap<(Time, u64), (usize, Input)>,
     sent: u64,
     random: ChaCha8Rng,
@@ -91,19 +92,39 @@ fn a_twin_that_starts_among_urgent_writes_loses_none_of_them() {
     }
 }
 
-/// The original is cut off with spares only, with one of its witnesses, or with two, or is paused.
+/// The original is cut off with spares only, with one of its witnesses, or is paused.
 #[test]
 fn a_replaced_node_whose_old_self_returns_loses_no_confirmed_write() {
-    for (seed, apart) in (0..).zip([&[0, 7, 8, 9][..], &[0, 1, 8, 9], &[0, 1, 2, 9], &[]]) {
+    for (seed, apart) in (0..).zip([&[0, 7, 8, 9][..], &[0, 1, 8, 9], &[]]) {
         let mut site = Site::running(seed);
         (site.apart, site.paused) = (apart.to_vec(), apart.is_empty().then_some(0));
         site.run(5_000);
         site.start(NODES, &MemoryDisk::new(seed));
         site.write_every_ms = 500;
-        site.run(if apart.contains(&2) { 36_000 } else { 6_000 });
+        site.run(6_000);
         assert!(site.recording().contains(&NODES), "seed {seed}");
         (site.apart, site.paused, site.write_every_ms) = (Vec::new(), None, 50);
         site.run(4_000);
+        site.assert_one_goes_on_with_all_that_was_confirmed();
+    }
+}
+
+/// The original is cut off with two of its witnesses, or with all three and so goes on confirming.
+#[test]
+fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
+    for (seed, apart) in (0..).zip([&[0, 1, 2, 9][..], &[0, 1, 2, 3]]) {
+        let mut site = Site::running(seed);
+        let copy = site.disks[&0].backup();
+        site.apart = apart.to_vec();
+        site.run(2_000);
+        site.start(NODES, &copy);
+        site.write_every_ms = 500;
+        site.run(36_000);
+        assert_eq!(site.recording(), [0], "seed {seed}");
+        let awaited = site.processes[&NODES].1.waiting_for.clone().unwrap();
+        assert!(awaited.starts_with("its witnesses r-1, r-2"), "{awaited}");
+        (site.apart, site.write_every_ms) = (Vec::new(), 50);
+        site.run(6_000);
         site.assert_one_goes_on_with_all_that_was_confirmed();
     }
 }
@@ -123,6 +144,7 @@ impl Site {
             now: Time(1_800_000_000_000),
             cluster: Arc::new(Cluster::new(Rosters::found(&key(99), roster).unwrap()).unwrap()),
             processes: BTreeMap::new(),
+            disks: BTreeMap::new(),
             flying: BTreeMap::new(),
             sent: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -159,6 +181,7 @@ impl Site {
             tuning: Tuning::default(),
         };
         let node = Node::start(config, &disk.folder(), Now { steady: self.now, wall: self.now });
+        self.disks.insert(index, disk.clone());
         self.processes.insert(index, (node.unwrap(), Status::default()));
     }
 

@@ -7,9 +7,11 @@
 //! | found on opening | taken as |
 //! |---|---|
 //! | the last frames fail their checksums | a torn tail: dropped, and sent again by whoever has it |
+//! | the same, but the [`length`] file says that they had been synced | damage: dropped, and [admitted](LogStore::has_lost_from) |
 //! | an earlier frame fails, when it is read | damage: reported, and a gap from then on |
 
 mod aside;
+mod length;
 mod read;
 mod write;
 
@@ -35,6 +37,7 @@ struct Shared {
     caches: Arc<Caches>,
     /// Held across a write and its sync, which `state` never is.
     writing: Mutex<()>,
+    length: length::Length,
     state: Mutex<State>,
 }
 
@@ -63,7 +66,8 @@ impl LogStore {
         let claimed = claim.map_or(0, u64::from_le_bytes);
         let state = State { segments, claimed, aside: aside::load(&folder)?, ..State::default() };
         let (writing, state) = (Mutex::new(()), Mutex::new(state));
-        let store = Self(Arc::new(Shared { owner, folder, caches, writing, state }));
+        let length = length::Length::open(&folder)?;
+        let store = Self(Arc::new(Shared { owner, folder, caches, writing, length, state }));
         store.find_tail()?;
         Ok(store)
     }
@@ -94,6 +98,12 @@ impl LogStore {
     /// The last block that is known to be damaged and is not yet repaired.
     pub fn last_damaged(&self) -> Option<u64> {
         self.0.state.lock().damaged.last().copied()
+    }
+
+    /// Whether the disk is known to have lost a block with this number or a later one.
+    pub fn has_lost_from(&self, number: u64) -> bool {
+        let kept = self.head().map_or(0, |head| head.body.blocks);
+        self.0.length.blocks() > kept.max(number) || self.last_damaged() >= Some(number)
     }
 
     /// The blocks that reads have found damaged since the last call.

@@ -112,6 +112,15 @@ impl MemoryDisk {
         true
     }
 
+    /// Damages the end of each file whose path contains `part`. Whether there was any.
+    pub fn flip_last_byte(&self, part: &str) -> bool {
+        let State { names, contents, .. } = &mut *self.0.lock();
+        let files = names.iter().filter(|(path, _)| path.to_string_lossy().contains(part));
+        let flipped =
+            files.filter_map(|(_, &it)| contents[it].bytes.last_mut().map(|byte| *byte ^= 1));
+        flipped.count() > 0
+    }
+
     /// An independent copy, as a backup of a running machine would be.
     pub fn backup(&self) -> Self {
         let copy = Self(Arc::new(Mutex::new(self.0.lock().clone())));

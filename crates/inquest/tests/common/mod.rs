@@ -45,10 +45,17 @@ pub fn shared_data(name: &str) -> Option<String> {
     })
 }
 
+/// `inquest` with `dir` as its folder. `INQUEST_UNDER_TEST` names another build to test.
+pub fn command(dir: &Path) -> Command {
+    let other = std::env::var_os("INQUEST_UNDER_TEST");
+    let mut command = Command::new(other.unwrap_or(env!("CARGO_BIN_EXE_inquest").into()));
+    command.env("INQUEST_DIR", dir).env("TZ", "UTC");
+    command
+}
+
 /// Runs `inquest ARGS` with `dir` as its folder.
 pub fn inquest(dir: &Path, args: &[&str]) -> Ran {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_inquest"));
-    let output = command.args(args).env("INQUEST_DIR", dir).env("TZ", "UTC").output().unwrap();
+    let output = command(dir).args(args).output().unwrap();
     Ran {
         args: args.iter().map(|&arg| arg.into()).collect(),
         code: output.status.code().unwrap_or(-1),

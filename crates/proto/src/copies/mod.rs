@@ -14,6 +14,6 @@ mod witness;
 
 pub use audits::{Audits, Grown, Replays};
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
-pub use recovery::{Recovery, Resume};
+pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub use witness::{Witness, WitnessOutput};

@@ -4,20 +4,24 @@
 //! extends the sealed head and that can still be had back to a snapshot. Then it claims that
 //! log. Older blocks are left to the node's [`Witness`](super::Witness), which fills gaps in
 //! the background.
+//!
+//! Timers here only decide when to ask again. The node goes on once the answers show that it has
+//! every confirmed write, or once an operator has [accepted the loss](Recovery::accept_loss).
 
 mod claim;
 mod descent;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use inquest_check::seal::Row;
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
+use inquest_roster::{COPIES, Hash, NodeId, Rosters, Signed, Time};
 use inquest_store::LogStore;
 
 use super::{CopyMessage, Outbox};
-use claim::Claim;
+use claim::{Answer, Claim};
 use descent::{Descent, Progress};
 
 const ASK_EVERY_MS: u64 = 250;
@@ -25,26 +29,24 @@ const ASK_EVERY_MS: u64 = 250;
 const FIRST_ASKED: usize = 12;
 /// How far down the line to look for a log that its named holders do not have.
 const MOST_ASKED: usize = 256;
-
-/// How long to wait for the last witness, once the others have answered.
+/// How long to wait for answers that are not needed, but may bring more of the log.
 const LAST_WITNESS_MS: u64 = 1_000;
-/// How long to wait for witnesses, if the node's own disk has all that is sealed. Only time in
-/// which the fleet seals counts: in an outage even an old disk has that, and witnesses are down.
-const CURRENT_DISK_MS: u64 = 3_000;
-/// How long to wait for them otherwise.
-const STALE_DISK_MS: u64 = 30_000;
-/// How long to search before logging a loss, if every holder answers.
-const CERTAIN_LOSS_MS: u64 = 5_000;
-/// The same, while a holder is silent and might yet return with the data.
-const PRESUMED_LOSS_MS: u64 = 300_000;
+/// The pause before a new round, after one that found no log.
+const NEXT_ROUND_MS: u64 = 1_000;
+/// After this long, a claim that is not certain is an operator's business.
+const STUCK_MS: u64 = 3_000;
+/// How often to try again for a tail that a witness shows and does not give.
+const RETRY_TAIL_MS: u64 = 5_000;
+/// A process that has died can move the row twice, by the reports that were on their way.
+const LIVE_RIVAL_MOVES: u32 = 3;
 
 /// Feed it until [`Recovery::finish`] gives something. It signs nothing.
 pub struct Recovery {
     rosters: Rosters,
     store: LogStore,
     sealed: Option<Sealed>,
-    /// When this node first saw one seal follow another.
-    sealing_since: Option<Time>,
+    /// How often the sealed head has moved.
+    moves: u32,
     /// Each answer so far: a head that this node once signed, or none.
     tails: BTreeMap<NodeId, Option<Signed<Head>>>,
     next_ask: Time,
@@ -52,24 +54,39 @@ pub struct Recovery {
     candidates: Vec<Head>,
     /// How many blocks each answer had when the candidates were listed.
     considered: BTreeMap<NodeId, u64>,
+    /// The roots of the candidates that turned out not to extend the sealed head.
+    abandoned: BTreeSet<Hash>,
     descent: Option<Descent>,
     claim: Option<Claim>,
     failed_rounds: u32,
-    next_round: Time,
+    /// When this round's questions were first asked, or will be.
+    round_began: Time,
     trouble: Option<String>,
+    /// What would be lost by going on now, and whose answer could prevent that.
+    at_stake: Option<(Loss, Vec<NodeId>)>,
+    accepted: Option<Loss>,
     resume: Option<Resume>,
 }
 
 /// Where the log goes on from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Resume {
-    /// The store's tail, unless `lost`. [`Head::EMPTY`] for a new log.
+    /// The store's tail, unless all is lost. [`Head::EMPTY`] for a new log.
     pub head: Head,
-    /// Nobody has the data: `head` is the sealed head, and the next record must be `Entry::Lost`.
+    /// An operator has accepted a loss, so the next record must be `Entry::Lost`.
     pub lost: bool,
     pub sealed: Head,
     /// The store has every block from this one to `head`.
     pub base: u64,
+}
+
+/// What a starting node cannot vouch for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Writes that may have been confirmed after this time, and were never sealed.
+    After(Time),
+    /// The sealed log, and so the node's whole state.
+    Everything,
 }
 
 struct Sealed {
@@ -77,9 +94,15 @@ struct Sealed {
     /// A head under an earlier roster may be signed with a key that has since been given up.
     roster_version: u32,
     holders: Vec<NodeId>,
-    since: Time,
-    /// Whether the disk had every sealed head of this recovery without fetching it.
-    on_disk: bool,
+    /// Of the latest seal that has this row.
+    time: Time,
+}
+
+impl Resume {
+    /// Whether nothing is left to rebuild the state from. Then `head` is the sealed head.
+    pub fn has_lost_everything(&self) -> bool {
+        self.lost && self.base == self.head.blocks
+    }
 }
 
 impl Recovery {
@@ -89,47 +112,49 @@ impl Recovery {
             rosters,
             store,
             sealed: None,
-            sealing_since: None,
+            moves: 0,
             tails: BTreeMap::new(),
             next_ask: Time(0),
             candidates: Vec::new(),
             considered: BTreeMap::new(),
+            abandoned: BTreeSet::new(),
             descent: None,
             claim: None,
             failed_rounds: 0,
-            next_round: Time(0),
+            round_began: Time(0),
             trouble: None,
+            at_stake: None,
+            accepted: None,
             resume: None,
         }
     }
 
-    /// The node's row in the latest seal, or that it has none. Nothing is decided before this.
-    pub fn sealed(&mut self, now: Time, row: Option<&Row>, out: &mut Outbox) {
+    /// The node's row in the seal of `time`, or that it has none. Nothing is decided before this.
+    pub fn sealed(&mut self, now: Time, time: Time, row: Option<&Row>, out: &mut Outbox) {
         let head = row.map_or(Head::EMPTY, |row| row.head.body);
-        if self.sealed.as_ref().is_some_and(|known| known.head == head) {
-            return;
-        }
-        let mut holders = row.map_or_else(|| self.line(COPIES), |row| row.holders.clone());
-        holders.retain(|&node| self.rosters.latest().is_active(node));
-        let since = self.sealed.as_ref().map_or(now, |known| known.since);
+        let holders = row.map_or_else(|| self.line(COPIES), |row| row.holders.clone());
         let roster_version = row.map_or(0, |row| row.head.roster_version);
-        let on_disk = self.sealed.as_ref().is_none_or(|known| known.on_disk)
-            && (head.blocks == 0 || self.store.has(&head));
-        self.sealed = Some(Sealed { head, roster_version, holders, since, on_disk });
-        (self.descent, self.claim, self.resume, self.next_ask) = (None, None, None, now);
+        let known = self.sealed.take();
+        if known.as_ref().is_none_or(|known| (known.head, &known.holders) != (head, &holders)) {
+            (self.descent, self.claim, self.resume, self.next_ask) = (None, None, None, now);
+            self.abandoned.clear();
+        }
+        match known {
+            Some(known) => self.moves += u32::from(known.head != head),
+            None => self.round_began = now,
+        }
+        self.sealed = Some(Sealed { head, roster_version, holders, time });
         self.tick(now, out);
     }
 
-    /// A seal has come that is newer than one which this run of the node had seen.
-    pub fn sealing_goes_on(&mut self, now: Time) {
-        self.sealing_since.get_or_insert(now);
+    /// Whether another process with this key is running, and getting its log sealed.
+    pub fn has_live_rival(&self) -> bool {
+        self.moves >= LIVE_RIVAL_MOVES
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, out: &mut Outbox) {
         match (message, &mut self.descent) {
-            (CopyMessage::Tail(tail), _) if self.claim.is_none() => {
-                self.tails.insert(from, self.genuine(tail));
-            }
+            (CopyMessage::Tail(tail), _) => self.shown(from, self.genuine(tail)),
             (CopyMessage::Claimed(blocks, tail), _) => self.claimed(from, blocks, tail),
             (CopyMessage::Fetched(fetch, blocks), Some(descent)) => {
                 descent.fetched(&self.rosters, from, fetch, blocks);
@@ -146,26 +171,9 @@ impl Recovery {
         if now >= self.next_ask {
             self.ask(now, out);
         }
-        let idle = self.descent.is_none() && self.claim.is_none();
-        if idle && now >= self.next_round && self.has_heard_enough(now) {
-            self.candidates = self.candidates();
-            self.considered = self.shown().map(|(node, tail)| (node, tail.blocks)).collect();
-            self.try_next(now, out);
-        }
-        while let Some(descent) = &mut self.descent {
-            match descent.advance(now, &self.store, out) {
-                Ok(Progress::Waiting) => break,
-                Ok(Progress::Failed) => self.try_next(now, out),
-                Ok(Progress::Stored(resume)) => self.begin_claim(now, resume, out),
-                Err(error) => {
-                    self.trouble = Some(error.to_string());
-                    (self.descent, self.next_round) = (None, now.plus_ms(1_000));
-                }
-            }
-        }
-        self.resume = self.claim.as_ref().filter(|it| self.is_safe(now, it)).map(|it| it.resume);
-        if self.resume.is_some_and(|resume| resume.lost) {
-            tracing::error!("no copy of this node's log can be found; its state starts empty");
+        if let Err(error) = self.search(now, out).and_then(|()| self.decide(now)) {
+            self.trouble = Some(error.to_string());
+            self.next_round(now);
         }
     }
 
@@ -174,141 +182,232 @@ impl Recovery {
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
-        self.rosters = rosters;
+        (self.rosters, self.claim) = (rosters, None);
     }
 
     pub fn finish(&self) -> Option<Resume> {
         self.resume
     }
 
+    /// What would be lost by going on now, once the node has waited in vain.
+    pub fn at_stake(&self) -> Option<Loss> {
+        self.at_stake.as_ref().map(|(loss, _)| *loss)
+    }
+
+    /// An operator's word to go on without what is [at stake](Recovery::at_stake). It does not cover
+    /// a greater loss, and is not used if the data turns up first.
+    pub fn accept_loss(&mut self) {
+        self.accepted = self.at_stake();
+    }
+
     /// What the node is waiting for, for an operator.
     pub fn waiting_for(&self) -> String {
-        let Some(sealed) = &self.sealed else { return "a seal".into() };
-        let silent = sealed.holders.iter().filter(|node| !self.tails.contains_key(node));
-        let silent: Vec<_> = silent.map(|&node| self.rosters.latest().name(node)).collect();
-        match (&self.trouble, &self.descent) {
-            (Some(trouble), _) => format!("the disk: {trouble}"),
-            (None, None) if !silent.is_empty() => format!("its witnesses {}", silent.join(", ")),
-            (None, _) => "a copy of its log".into(),
+        let names = |nodes: &[NodeId]| {
+            let names: Vec<_> = nodes.iter().map(|&it| self.rosters.latest().name(it)).collect();
+            names.join(", ")
+        };
+        let risk = |loss: &Loss| match loss {
+            Loss::After(time) => format!("writes that it confirmed after {time}"),
+            Loss::Everything => "its whole log".into(),
+        };
+        match (&self.trouble, &self.at_stake, &self.claim) {
+            (Some(trouble), ..) => format!("the disk: {trouble}"),
+            (_, Some((loss, silent)), _) if silent.is_empty() => {
+                format!("an operator: none of its witnesses can give {}", risk(loss))
+            }
+            (_, Some((loss, silent)), _) => {
+                format!("its witnesses {}, which may hold {}", names(silent), risk(loss))
+            }
+            (.., Some(claim)) if !claim.is_certain(false) => "its witnesses".into(),
+            (.., None) if self.sealed.is_some() => "a copy of its log".into(),
+            _ => "a seal".into(),
         }
     }
 
     fn ask(&mut self, now: Time, out: &mut Outbox) {
         self.next_ask = now.plus_ms(ASK_EVERY_MS);
-        if let Some(claim) = &self.claim {
-            return claim.ask(out);
-        }
-        let Some(sealed) = &self.sealed else { return };
-        let mut asked = self.line(if self.failed_rounds == 0 { FIRST_ASKED } else { MOST_ASKED });
-        asked.extend(&sealed.holders);
+        let Some(sealed) = self.sealed.as_ref().filter(|_| now >= self.round_began) else { return };
+        let is_missing = self.failed_rounds > 0 && self.claim.is_none();
+        let mut asked = self.line(if is_missing { MOST_ASKED } else { FIRST_ASKED });
+        asked.extend(sealed.holders.iter().filter(|&&node| self.rosters.latest().is_active(node)));
         asked.sort_unstable();
         asked.dedup();
         asked.retain(|node| !self.tails.contains_key(node));
         out.extend(asked.into_iter().map(|node| (node, CopyMessage::AskTail)));
+        self.claim.iter().for_each(|claim| claim.ask(out));
     }
 
     fn line(&self, count: usize) -> Vec<NodeId> {
         self.rosters.duties().witness_line(self.store.owner()).take(count).collect()
     }
 
-    /// A confirmed block is with all three witnesses, so of any two answers, one has it even if
-    /// the other is a lie.
-    fn has_heard_enough(&self, now: Time) -> bool {
-        let since = self.sealed.as_ref().map(|sealed| sealed.since);
-        since.is_some_and(|since| {
-            self.has_waited(now, since, |node| !self.tails.contains_key(&node))
-        })
-    }
-
-    /// Nobody has been promised anything of a log with no blocks.
-    fn is_safe(&self, now: Time, claim: &Claim) -> bool {
-        claim.resume.head.blocks == 0
-            || claim.is_answered()
-            || (claim.is_overdue(now)
-                && self.has_waited(now, claim.since, |node| claim.awaits(node)))
-    }
-
-    fn has_waited(&self, now: Time, since: Time, is_silent: impl Fn(NodeId) -> bool) -> bool {
-        let Some(sealed) = &self.sealed else { return false };
-        let holders = sealed.holders.iter().take(COPIES);
-        let has_waited = self.sealing_since.is_some_and(|at| now.ms_since(at) >= CURRENT_DISK_MS);
-        let patience_ms = match holders.filter(|&&node| is_silent(node)).count() {
-            0 => 0,
-            1 => LAST_WITNESS_MS,
-            _ if sealed.head.blocks == 0 => CURRENT_DISK_MS,
-            _ if has_waited && sealed.on_disk => 0,
-            _ => STALE_DISK_MS,
-        };
-        now.ms_since(since) >= patience_ms
+    /// The witnesses that hold every confirmed write. Taking one off the roster is an operator's
+    /// word that its copy is gone.
+    fn named(&self) -> Vec<NodeId> {
+        let named = self.sealed.iter().flat_map(|sealed| sealed.holders.iter().take(COPIES));
+        named.copied().filter(|&node| self.rosters.latest().is_active(node)).collect()
     }
 
     fn genuine(&self, tail: Option<Signed<Head>>) -> Option<Signed<Head>> {
-        let me = self.store.owner();
-        tail.filter(|head| head.signer == me && head.verify(&self.rosters).is_ok())
+        let (me, oldest) = (self.store.owner(), self.sealed.as_ref()?.roster_version);
+        let tail = tail.filter(|head| head.signer == me && head.roster_version >= oldest);
+        tail.filter(|head| head.verify(&self.rosters).is_ok())
     }
 
-    fn begin_claim(&mut self, now: Time, resume: Resume, out: &mut Outbox) {
-        let holders = self.sealed.as_ref().map_or(&[][..], |sealed| &sealed.holders);
-        let named = &holders[..holders.len().min(COPIES)];
+    /// A tail that goes past the claim sends the node back to choose again. That happens once for
+    /// each witness and claim, so a liar cannot deal out an abandoned tail block by block.
+    fn shown(&mut self, from: NodeId, tail: Option<Signed<Head>>) {
+        let blocks = tail.as_ref().map_or(0, |tail| tail.body.blocks);
+        let tried = self.considered.get(&from).copied().unwrap_or(0);
+        self.claim.take_if(|it| !it.is_final && (tried..blocks).contains(&it.resume.head.blocks));
+        self.tails.insert(from, tail);
+    }
+
+    fn claimed(&mut self, from: NodeId, blocks: u64, tail: Option<Signed<Head>>) {
+        let tail = self.genuine(tail);
+        let head = tail.as_ref().map(|tail| tail.body);
+        let Some(claim) =
+            self.claim.as_mut().filter(|it| !it.is_final && it.resume.head.blocks == blocks)
+        else {
+            return;
+        };
+        let abandoned = head.is_some_and(|head| self.abandoned.contains(&head.root));
+        claim.answered(from, Answer::of(head, &claim.resume, abandoned));
+        if head.is_some_and(|head| head.blocks > blocks) {
+            self.shown(from, tail);
+        }
+    }
+
+    /// Tries the candidates, longest first, until one is whole and can be claimed.
+    fn search(&mut self, now: Time, out: &mut Outbox) -> io::Result<()> {
+        let Some(sealed) = self.sealed.as_ref().map(|sealed| sealed.head) else { return Ok(()) };
+        let all_answered = self.named().iter().all(|node| self.tails.contains_key(node));
+        let may_choose = (all_answered && self.failed_rounds == 0 && now >= self.round_began)
+            || now >= self.round_began.plus_ms(LAST_WITNESS_MS);
+        if self.descent.is_none() && self.claim.is_none() && may_choose {
+            self.considered = self.offered().map(|(node, tail)| (node, tail.blocks)).collect();
+            self.candidates = vec![sealed];
+            let own = self.store.head().map(|head| head.body);
+            self.add_candidates(self.offered().map(|(_, tail)| tail).chain(own).collect());
+            self.try_next(now, sealed, out);
+        }
+        while let Some(mut descent) = self.descent.take() {
+            match descent.advance(now, &self.store, out) {
+                Progress::Waiting => {
+                    self.descent = Some(descent);
+                    break;
+                }
+                Progress::Abandoned => _ = self.abandoned.insert(descent.head().root),
+                Progress::Lacks(number) => {
+                    // The disk's blocks before a damaged one are still good.
+                    let before = self.store.last_before(number).and_then(|it| self.store.label(it));
+                    self.add_candidates(before.map(|label| label.head.body).into_iter().collect());
+                }
+                Progress::Whole => {
+                    let resume = descent.resume();
+                    let cuts =
+                        self.store.head().is_some_and(|it| it.body.blocks > resume.head.blocks);
+                    if !cuts {
+                        descent.store(&self.store)?;
+                    }
+                    self.begin_claim(now, resume, cuts.then_some(descent), out);
+                    break;
+                }
+            }
+            self.try_next(now, sealed, out);
+        }
+        Ok(())
+    }
+
+    fn add_candidates(&mut self, heads: Vec<Head>) {
+        let sealed = self.sealed.as_ref().map_or(0, |sealed| sealed.head.blocks);
+        self.candidates.extend(heads.into_iter().filter(|head| head.blocks > sealed));
+        let own = self.store.head().map(|head| head.body);
+        self.candidates
+            .sort_by_key(|&head| (head.blocks, Some(head) == own, head.closed, head.root));
+        self.candidates.dedup();
+    }
+
+    fn offered(&self) -> impl Iterator<Item = (NodeId, Head)> {
+        self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?.body)))
+    }
+
+    fn try_next(&mut self, now: Time, sealed: Head, out: &mut Outbox) {
+        let mut sources: Vec<_> = self.offered().collect();
+        sources.sort_by_key(|(_, tail)| Reverse(tail.blocks));
+        let sources = sources.into_iter().map(|(node, _)| node);
+        self.descent = self.candidates.pop().map(|head| Descent::new(head, sealed, sources));
+        if self.descent.is_some() {
+            return;
+        }
+        if self.accepted == Some(Loss::Everything) {
+            let resume = Resume { head: sealed, lost: true, sealed, base: sealed.blocks };
+            return self.begin_claim(now, resume, None, out);
+        }
+        // The first round asks only the likeliest keepers.
+        if self.failed_rounds > 0 {
+            let silent = self.named().into_iter().filter(|node| !self.tails.contains_key(node));
+            self.stall(Loss::Everything, silent.collect());
+        }
+        self.failed_rounds = self.failed_rounds.saturating_add(1);
+        self.next_round(now);
+    }
+
+    fn next_round(&mut self, now: Time) {
+        (self.descent, self.claim, self.round_began) = (None, None, now.plus_ms(NEXT_ROUND_MS));
+        self.tails.clear();
+    }
+
+    fn begin_claim(&mut self, now: Time, resume: Resume, rest: Option<Descent>, out: &mut Outbox) {
+        let named = self.named();
         let keeps = |(node, tail): &(&NodeId, &Option<_>)| tail.is_some() || named.contains(node);
         let awake = self.tails.iter().filter(keeps).map(|(&node, _)| node).collect();
-        (self.descent, self.claim) = (None, Some(Claim::new(resume, now, named, awake)));
+        let claim = self.claim.insert(Claim::new(resume, now, named, awake));
+        (claim.unstored, self.trouble) = (rest, None);
+        if !resume.lost {
+            self.at_stake.take_if(|(loss, _)| *loss == Loss::Everything);
+        }
         if resume.head.blocks > 0 {
             self.ask(now, out);
         }
     }
 
-    /// A tail that has grown past the claim sends the node back to choose again. That happens once
-    /// for each witness and claim, so a liar cannot deal out an abandoned tail block by block.
-    fn claimed(&mut self, from: NodeId, blocks: u64, tail: Option<Signed<Head>>) {
-        let tail = self.genuine(tail);
-        let is_it = |claim: &&mut Claim| claim.resume.head.blocks == blocks && claim.awaits(from);
-        let Some(claim) = self.claim.as_mut().filter(is_it) else { return };
-        let tried = self.considered.get(&from).is_some_and(|&shown| shown > blocks);
-        if tail.as_ref().is_some_and(|tail| tail.body.blocks > blocks) && !tried {
-            self.tails.insert(from, tail);
-            self.claim = None;
-        } else {
-            claim.answered(from);
+    /// Ends the recovery, if the claim's answers or an operator allow it.
+    fn decide(&mut self, now: Time) -> io::Result<()> {
+        let (Some(claim), Some(sealed)) = (&mut self.claim, &self.sealed) else { return Ok(()) };
+        let Resume { head, lost, .. } = claim.resume;
+        if head.blocks > 0 && !claim.is_settled(now) {
+            return Ok(());
         }
+        let damaged = self.store.has_lost_from(head.blocks);
+        let certain = !lost && claim.is_certain(damaged);
+        let accepted = self.accepted.is_some_and(|loss| match loss {
+            Loss::After(time) => time <= head.closed,
+            Loss::Everything => true,
+        });
+        // A seal that is older than the log may name witnesses that have been replaced since.
+        let is_recent = head == sealed.head || head.closed <= sealed.time;
+        if (certain || accepted) && is_recent {
+            claim.unstored.iter().try_for_each(|descent| descent.store(&self.store))?;
+            self.resume = Some(Resume { lost: !certain, ..claim.resume });
+        } else if certain {
+            (claim.is_final, self.at_stake) = (true, None);
+        } else if now.ms_since(claim.since) >= STUCK_MS {
+            let retries = claim.has_longer_answer() && now.ms_since(claim.since) >= RETRY_TAIL_MS;
+            let awaited = claim.awaited().collect();
+            self.stall(Loss::After(head.closed), awaited);
+            self.claim.take_if(|_| retries);
+        }
+        Ok(())
     }
 
-    fn candidates(&self) -> Vec<Head> {
-        let sealed = self.sealed.as_ref().map_or(Head::EMPTY, |sealed| sealed.head);
-        let own = self.store.head().map(|head| head.body);
-        let oldest = self.sealed.as_ref().map_or(0, |sealed| sealed.roster_version);
-        let tails = self.tails.values().flatten().filter(|tail| tail.roster_version >= oldest);
-        let mut heads: Vec<_> = tails.map(|tail| tail.body).chain(own).collect();
-        heads.retain(|head| head.blocks > sealed.blocks);
-        heads.push(sealed);
-        heads.sort_by_key(|&head| (head.blocks, Some(head) == own, head.closed, head.root));
-        heads.dedup();
-        heads
-    }
-
-    fn shown(&self) -> impl Iterator<Item = (NodeId, Head)> {
-        self.tails.iter().filter_map(|(&node, tail)| Some((node, tail.as_ref()?.body)))
-    }
-
-    fn try_next(&mut self, now: Time, out: &mut Outbox) {
-        let Some(sealed) = &self.sealed else { return };
-        let mut sources: Vec<_> = self.shown().collect();
-        sources.sort_by_key(|(_, tail)| Reverse(tail.blocks));
-        let sources = sources.into_iter().map(|(node, _)| node);
-        self.descent = self.candidates.pop().map(|head| Descent::new(head, sealed.head, sources));
-        if self.descent.is_some() {
-            return;
+    fn stall(&mut self, loss: Loss, awaited: Vec<NodeId>) {
+        let stake = Some((loss, awaited));
+        if std::mem::replace(&mut self.at_stake, stake) != self.at_stake {
+            tracing::error!(
+                "not recording; waiting for {}. `inquest accept-loss` goes on without that",
+                self.waiting_for()
+            );
         }
-
-        let all_answered = sealed.holders.iter().all(|node| self.tails.contains_key(node));
-        let patience_ms = if all_answered { CERTAIN_LOSS_MS } else { PRESUMED_LOSS_MS };
-        if self.failed_rounds >= 2 && now.ms_since(sealed.since) >= patience_ms {
-            let head = sealed.head;
-            let resume = Resume { head, lost: true, sealed: head, base: head.blocks };
-            return self.begin_claim(now, resume, out);
-        }
-        self.failed_rounds = self.failed_rounds.saturating_add(1);
-        self.next_round = now.plus_ms(1_000);
-        self.tails.clear();
     }
 }

@@ -146,16 +146,16 @@ impl Replicator {
         self.seats.iter().filter(|seat| seat.counts()).count()
     }
 
-    /// Takes the node's sealed head and holders. False if this log does not extend that head: the
+    /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the
     /// row has moved elsewhere, and the node must recover again under another incarnation.
     #[must_use]
-    pub fn sealed(&mut self, now: Time, head: &Head, holders: &[NodeId]) -> bool {
+    pub fn sealed(&mut self, now: Time, time: Time, head: &Head, holders: &[NodeId]) -> bool {
         self.brake.sealed(now);
         if head.blocks > self.sealed.blocks && !self.advance_seal(now, head) {
             return false;
         }
         if head.blocks == self.sealed.blocks {
-            self.promise.sealed(head, holders);
+            self.promise.sealed(time, head, holders);
             self.save();
         }
         true

@@ -191,7 +191,7 @@ impl Witness {
         self.reader(owner, now).spend(0);
         let store = self.shelf.log(owner).and_then(|store| store.claim(blocks).map(|()| store));
         let store = store.inspect_err(|error| tracing::debug!("cannot store a claim: {error}"));
-        Some(CopyMessage::Claimed(blocks, store.ok()?.head()))
+        Some(CopyMessage::Claimed(blocks, store.ok()?.reach_from(blocks)))
     }
 
     /// Takes on a log at the word of another keeper, but only if a seal shows that its owner is gone.

@@ -2,14 +2,14 @@
 
 use std::io;
 
-use inquest_check::Row;
+use inquest_check::{Claim, Cluster, Evidence, Row};
 use inquest_log::{Block, Encoded, Extension, Log, decode_records};
 use inquest_roster::{Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
 use crate::copies::{Copied, Outbox, Replicator, Resume};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::{NEVER, Output, Phase, Status};
+use crate::{Author, NEVER, Output, Phase, Status};
 
 /// One is in use. The other takes over when records outlast the block that was being packed.
 const JOURNAL_FILES: [&str; 2] = ["journal", "journal-2"];
@@ -37,11 +37,13 @@ pub(super) struct Keeper {
 
 impl Life {
     /// Closes the first block of a new incarnation, with the journal's records and the resets.
+    /// `operator` has accepted the loss, if there is one.
     pub fn begin(
         identity: Identity,
         data: &Folder,
         store: LogStore,
         resume: &Resume,
+        operator: Option<Author>,
         now: Moment,
     ) -> io::Result<Self> {
         let [one, other] = JOURNAL_FILES.map(|name| {
@@ -58,10 +60,11 @@ impl Life {
         let mut keeper = Keeper { replicator, signer, outbox, journal, spare, now: now.steady };
 
         let log = Log::new(&resume.head, &store);
-        let past = if resume.lost {
-            Past::Lost(resume.head)
-        } else {
-            Past::Kept { log: &log, journal: records }
+        assert!(!resume.lost || operator.is_some(), "only an operator can accept a loss");
+        let past = match operator.filter(|_| resume.lost) {
+            None => Past::Kept { log: &log, journal: records },
+            Some(_) if resume.has_lost_everything() => Past::Lost(resume.head),
+            Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };
         let mut recorder = Recorder::restore(identity, past, now).map_err(io::Error::other)?;
         recorder.close(now, &mut keeper)?;
@@ -87,10 +90,10 @@ impl Life {
         Ok(())
     }
 
-    /// Takes the node's sealed row. False if this log does not extend it.
-    pub fn sealed(&mut self, now: Time, row: &Row) -> bool {
+    /// Takes the node's row in the seal of `time`. False if this log does not extend it.
+    pub fn sealed(&mut self, now: Time, time: Time, row: &Row) -> bool {
         let head = &row.head.body;
-        let extends = self.keeper.replicator.sealed(now, head, &row.holders);
+        let extends = self.keeper.replicator.sealed(now, time, head, &row.holders);
         if extends && head.blocks >= self.unannounced {
             self.unannounced = 0;
         }
@@ -104,8 +107,8 @@ impl Life {
         sealed: u64,
         out: &mut Vec<Output>,
     ) -> io::Result<Option<(Copied, Extension)>> {
-        if let Some(until) = self.keeper.replicator.in_doubt_until() {
-            self.recorder.give_up_writes(until, out);
+        if let Some(number) = self.keeper.replicator.broken_at() {
+            return Err(io::Error::other(format!("it damaged block {number}, which has no copy")));
         }
         if let Some(saved) = self.keeper.replicator.saved() {
             self.recorder.confirm(saved, out);
@@ -121,6 +124,15 @@ impl Life {
         let pages = self.store.in_passing();
         let extension = Log::new(head, &pages).extension(sealed).map_err(io::Error::other)?;
         Ok(Some((copied.clone(), extension)))
+    }
+
+    /// Proof of the last loss that the log admits, unless its block has expired.
+    pub fn admitted_loss(&self, cluster: &Cluster) -> Option<Evidence> {
+        let (head, pages) = (self.recorder.head(), self.store.in_passing());
+        let log = Log::new(&head, &pages);
+        let position = Some(log.block(head.blocks - 1).ok()?.origin).filter(|&it| it > 0)?;
+        let signed = self.store.label(log.block_at(position).ok()?.number)?.head;
+        Evidence::prove(cluster, &signed, &pages, Claim::Lost { position }).ok()?
     }
 
     pub fn describe(&self, status: &mut Status) {

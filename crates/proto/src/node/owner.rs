@@ -20,11 +20,13 @@ use crate::clock::Clock;
 use crate::copies::{Copied, CopyMessage, Outbox, Recovery};
 use crate::recorder::{Identity, Moment, Recorder};
 use crate::{
-    Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status, Tuning,
+    Author, Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status,
+    Tuning,
 };
 
 /// A node whose log was taken over starts again once its row has stood still for this long.
 const STAND_BY_MS: u64 = 10_000;
+const RIVAL: &str = "another process with this key to stop";
 
 pub(super) struct Owner {
     credentials: Credentials,
@@ -41,6 +43,8 @@ pub(super) struct Owner {
     watches: Vec<(u64, Vec<TableId>)>,
     /// Why the last incarnation ended, until the next one records.
     trouble: Option<String>,
+    /// Who has accepted the loss that the present recovery waits on.
+    acceptance: Option<Author>,
     next_status: Time,
     /// What the last status said of blocks and phase.
     last_status: (Phase, u64),
@@ -113,6 +117,7 @@ impl Owner {
             seal: None,
             watches: Vec::new(),
             trouble: None,
+            acceptance: None,
             next_status: Time(0),
             last_status: (Phase::CatchingUp, 0),
             reporter_outputs: Vec::new(),
@@ -141,6 +146,7 @@ impl Owner {
                     out.push(Output::Written { id, outcome: Outcome::Refused(refusal) });
                 }
             }
+            Input::AcceptLoss(operator) => self.accept_loss(operator),
             Input::Watch { id, tables } => self.watches.push((id, tables)),
             Input::Cluster(cluster) => {
                 self.reporter.set_rosters(cluster.rosters().clone());
@@ -169,15 +175,31 @@ impl Owner {
             Stage::Resting { .. } => {
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
-                if let Some((_, row)) = &self.seal {
-                    recovery.sealed(now.steady, row.as_ref(), &mut self.outbox);
+                if let Some((header, row)) = &self.seal {
+                    recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
                 }
                 self.stage = Stage::CatchingUp(Box::new(recovery));
             }
             Stage::CatchingUp(recovery) => recovery.tick(now.steady, &mut self.outbox),
-            Stage::Writing(life) => life.tick(now, out)?,
+            Stage::Writing(life) => {
+                life.tick(now, out)?;
+                if life.keeper.replicator.wants_whole_seal() {
+                    self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs);
+                }
+            }
         }
         Ok(())
+    }
+
+    fn accept_loss(&mut self, operator: Author) {
+        if let Stage::CatchingUp(recovery) = &mut self.stage
+            && recovery.at_stake().is_some()
+        {
+            let (Author { who, why }, awaited) = (&operator, recovery.waiting_for());
+            tracing::warn!(who, why, awaited, "an operator has accepted a loss");
+            recovery.accept_loss();
+            self.acceptance = Some(operator);
+        }
     }
 
     fn copy_message(&mut self, now: Now, from: NodeId, message: CopyMessage) {
@@ -202,9 +224,13 @@ impl Owner {
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
             let (conduct, tuning) = (self.conduct.clone(), self.tuning);
             let identity = Identity { cluster, signer, conduct, tuning };
+            let (store, operator) = (self.store.clone(), self.acceptance.take());
             let life =
-                Life::begin(identity, &self.data, self.store.clone(), &resume, self.moment(now))?;
+                Life::begin(identity, &self.data, store, &resume, operator, self.moment(now))?;
             self.stage = Stage::Writing(Box::new(life));
+            if let Some((header, row)) = self.seal.clone() {
+                self.sealed(now, header.time, row.as_ref(), out);
+            }
         }
         let sealed = self.sealed_head().blocks;
         if let Stage::Writing(life) = &mut self.stage
@@ -227,6 +253,9 @@ impl Owner {
                     out.push(Output::Send { to, message: Message::Seal(message) })
                 }
                 ReporterOutput::Seal(seal) => {
+                    if let Stage::Writing(life) = &mut self.stage {
+                        life.keeper.replicator.take_whole_seal(now.steady, &seal);
+                    }
                     out.extend([Output::Local(Input::Seal(seal.clone())), Output::Seal(seal)])
                 }
                 ReporterOutput::Sealed { header, row } => {
@@ -254,15 +283,20 @@ impl Owner {
                 }
             }
             Stage::CatchingUp(recovery) => {
-                if self.seal.as_ref().is_some_and(|(last, _)| last.time < time) {
-                    recovery.sealing_goes_on(now.steady);
+                recovery.sealed(now.steady, time, row, &mut self.outbox);
+                if recovery.has_live_rival() {
+                    self.end_incarnation(now, RIVAL.into(), out);
+                    self.stage = standing_by;
                 }
-                recovery.sealed(now.steady, row, &mut self.outbox);
             }
             Stage::Writing(life) => {
-                if row.is_some_and(|row| !life.sealed(now.steady, row)) {
-                    self.end_incarnation(now, "another process with this key to stop".into(), out);
+                let phase = life.phase();
+                if row.is_some_and(|row| !life.sealed(now.steady, time, row)) {
+                    self.end_incarnation(now, RIVAL.into(), out);
                     self.stage = standing_by;
+                } else if life.phase() != phase {
+                    let loss = life.admitted_loss(&self.credentials.cluster);
+                    out.extend(loss.map(|evidence| Output::Evidence(Box::new(evidence))));
                 }
             }
         }
@@ -316,6 +350,8 @@ impl Owner {
         match &self.stage {
             Stage::Resting { .. } | Stage::StandingBy { .. } => {}
             Stage::CatchingUp(recovery) => {
+                status.awaits_lost_data = recovery.at_stake().is_some();
+                status.waiting_for.take_if(|_| status.awaits_lost_data);
                 status.waiting_for.get_or_insert_with(|| recovery.waiting_for());
             }
             Stage::Writing(life) => life.describe(&mut status),

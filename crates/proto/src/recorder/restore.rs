@@ -6,18 +6,22 @@ use std::sync::mpsc::{Receiver, channel};
 
 use inquest_log::{Entry, Head, Log, Packer, Read, Record, ResetReason, Unread};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Engine, PREFETCHED_KEYS};
+use inquest_rules::{Engine, Kind, PREFETCHED_KEYS, Tuple};
 
 use super::packing::Aside;
 use super::scribe::Scribe;
+use super::writes::{note_of, standing};
 use super::{Identity, LIMITS, Link, Moment, Pace, Recorder, Writes};
-use crate::Counters;
 use crate::link::Sender;
+use crate::{Author, Counters};
 
 /// What a starting node has of its log.
 pub(crate) enum Past<'a> {
     /// Its blocks, perhaps none, and the journal's records after them.
     Kept { log: &'a Log<'a>, journal: Vec<Record> },
+    /// The same, but confirmed writes may have followed, and an operator has accepted their loss.
+    /// The log admits it, and the inputs that are known are given again in the operator's name.
+    Cut { log: &'a Log<'a>, journal: Vec<Record>, operator: Author },
     /// The sealed head, of which no copy is left.
     Lost(Head),
 }
@@ -42,18 +46,15 @@ impl Recorder {
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<Self> {
         let latest = identity.cluster.roster().version;
         let version = match &past {
+            Past::Cut { log, .. } => version_after(log, &[])?,
             Past::Kept { log, journal } if log.head().blocks > 0 => version_after(log, journal)?,
             _ => latest,
         };
-        let program = identity.cluster.program(version);
-        let program =
-            program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
-        let engine = Engine::new(program.clone(), identity.signer.node);
-        let mut state = State { engine, links: BTreeMap::new() };
+        let mut state = State::empty(&identity, version)?;
         let packer = match &past {
             Past::Lost(head) => Packer::after_loss(head),
             Past::Kept { log, .. } if log.head().blocks == 0 => Packer::new(),
-            Past::Kept { log, .. } => {
+            Past::Kept { log, .. } | Past::Cut { log, .. } => {
                 let mut relay = Relay::new(state, identity.tuning.aside);
                 let packer = Packer::resume_with(log, |record| relay.push(record))?;
                 state = relay.finish().ok_or(Unread::Malformed("the log cannot be replayed"))?;
@@ -63,6 +64,13 @@ impl Recorder {
         if let Past::Kept { journal, .. } = &past {
             state.recall_all(journal);
             state.engine.restore_flush();
+        }
+        let mut given = Vec::new();
+        if let Past::Cut { journal, .. } = &past {
+            let is_same_program = |it: &Record| !matches!(it.entry, Entry::Upgrade { .. });
+            state.recall_all(if journal.iter().all(is_same_program) { journal } else { &[] });
+            given = state.given();
+            state = State::empty(&identity, version)?;
         }
         let mut recorder = Self {
             scribe: Scribe::new(identity, state.engine, packer, version),
@@ -82,10 +90,8 @@ impl Recorder {
         };
         match past {
             Past::Kept { journal, .. } => recorder.repack(&journal)?,
-            Past::Lost(_) => {
-                recorder.scribe.date(now.clock);
-                recorder.scribe.append(Entry::Lost);
-            }
+            Past::Cut { operator, .. } => recorder.admit_loss(now, &given, Some(operator)),
+            Past::Lost(_) => recorder.admit_loss(now, &[], None),
         }
         recorder.advance(now.clock);
         // Nothing goes on until this block is closed, so packing it aside would only add work.
@@ -95,6 +101,14 @@ impl Recorder {
         }
         recorder.scribe.inline_records = inline_records;
         Ok(recorder)
+    }
+
+    fn admit_loss(&mut self, now: Moment, given: &[Tuple], operator: Option<Author>) {
+        self.scribe.date(now.clock);
+        self.scribe.append(Entry::Lost);
+        let note = operator.map(note_of);
+        // A choice is refused if it rested on a belief, as it would be taken back by the reset.
+        given.iter().for_each(|tuple| drop(self.give(tuple, true, note.clone())));
     }
 
     fn repack(&mut self, journal: &[Record]) -> Read<()> {
@@ -110,6 +124,27 @@ impl Recorder {
 }
 
 impl State {
+    fn empty(identity: &Identity, version: u32) -> Read<Self> {
+        let program = identity.cluster.program(version);
+        let program =
+            program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
+        let engine = Engine::new(program.clone(), identity.signer.node);
+        Ok(Self { engine, links: BTreeMap::new() })
+    }
+
+    /// The inputs and choices that stand, in the order in which they were given.
+    fn given(&mut self) -> Vec<Tuple> {
+        let program = self.engine.program().clone();
+        let tables = program
+            .tables()
+            .iter()
+            .filter(|table| matches!(table.kind, Kind::Input | Kind::Choice));
+        let mut given: Vec<_> =
+            tables.flat_map(|table| standing(&mut self.engine, table.id)).collect();
+        given.sort_unstable_by_key(|(position, _)| *position);
+        given.into_iter().map(|(_, tuple)| tuple).collect()
+    }
+
     fn recall_all(&mut self, records: &[Record]) {
         for few in records.chunks(PREFETCHED_KEYS) {
             self.engine.expect(few.iter().filter_map(|it| Some(&it.entry.event()?.tuple)));

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use inquest_log::{Head, Note};
-use inquest_roster::Time;
-use inquest_rules::{Facts, Kind, Refused, TableId, Tuple};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Engine, Facts, Kind, Refused, TableId, Tuple};
 
 use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
 use crate::link::Strain;
@@ -46,8 +46,7 @@ impl Recorder {
             return Err(Refusal::Busy);
         }
         self.advance(now.clock);
-        let note =
-            author.map(|Author { who, why }| Box::new(Note { who: clip(who), why: clip(why) }));
+        let note = author.map(note_of);
         let mut refused = Vec::new();
         for (index, (tuple, present)) in tuples.iter().enumerate() {
             if let Err(reason) = self.give(tuple, *present, note.clone()) {
@@ -78,13 +77,6 @@ impl Recorder {
             self.writes.unconfirmed.pop_front_if(|(_, time)| *time <= head.closed)
         {
             out.push(Output::Written { id, outcome: Outcome::Confirmed { time } });
-        }
-    }
-
-    /// The disk may have lost the writes up to `until` that are not confirmed yet.
-    pub fn give_up_writes(&mut self, until: Time, out: &mut Vec<Output>) {
-        while let Some((id, _)) = self.writes.unconfirmed.pop_front_if(|(_, time)| *time <= until) {
-            out.push(Output::Written { id, outcome: Outcome::Unknown });
         }
     }
 
@@ -134,16 +126,23 @@ impl Recorder {
 
     fn start_watching(&mut self, table: TableId) -> Vec<Change> {
         self.scribe.watch(table);
-        let program = self.scribe.engine.program();
-        let columns = program.table(table).map_or(0, |table| table.columns.len());
-        let Ok(everything) = program.pattern(table, &vec![None; columns]) else {
-            return Vec::new();
-        };
-        let Ok(live) = self.scribe.engine.matching(&everything);
-        live.into_iter()
-            .map(|(position, tuple)| Change { position, tuple, present: true })
-            .collect()
+        let live = standing(&mut self.scribe.engine, table).into_iter();
+        live.map(|(position, tuple)| Change { position, tuple, present: true }).collect()
     }
+}
+
+/// The live tuples of a table.
+pub(super) fn standing(engine: &mut Engine, table: TableId) -> Vec<(Position, Tuple)> {
+    let columns = engine.program().table(table).map_or(0, |table| table.columns.len());
+    let Ok(everything) = engine.program().pattern(table, &vec![None; columns]) else {
+        return Vec::new();
+    };
+    let Ok(live) = engine.matching(&everything);
+    live
+}
+
+pub(super) fn note_of(Author { who, why }: Author) -> Box<Note> {
+    Box::new(Note { who: clip(who), why: clip(why) })
 }
 
 fn clip(mut text: String) -> String {

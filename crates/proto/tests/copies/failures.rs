@@ -2,7 +2,7 @@
 
 use inquest_check::Row;
 use inquest_log::Log;
-use inquest_proto::copies::CopyMessage;
+use inquest_proto::copies::{CopyMessage, Loss};
 use inquest_roster::{NodeId, Timing};
 use inquest_store::{DiskFault, MemoryDisk, SEGMENT_BLOCKS};
 use rand::Rng;
@@ -47,11 +47,22 @@ fn confirmed_blocks_survive_an_empty_disk_and_an_old_one() {
 }
 
 #[test]
-fn one_surviving_witness_is_enough() {
+fn one_surviving_witness_is_enough_once_an_operator_gives_up_the_others() {
     let mut fleet = running(8, 2);
     [1, 3].into_iter().for_each(|node| fleet.kill(node));
     fleet.restart_on(0, MemoryDisk::new(2));
-    assert_comes_back(&mut fleet, 36_000);
+    assert_goes_on_by_an_operators_word(&mut fleet);
+}
+
+/// Node 0 cannot know that it has every confirmed write, but it has.
+#[track_caller]
+fn assert_goes_on_by_an_operators_word(fleet: &mut Fleet) {
+    let promised = fleet.nodes[0].promised;
+    fleet.run(40_000);
+    assert!(matches!(fleet.at_stake(0), Some(Loss::After(time)) if time >= promised.closed));
+    fleet.accept_loss(0);
+    fleet.run_until(30_000, |fleet| fleet.is_current(0) && fleet.whole_copies(0).contains(&0));
+    assert!(fleet.nodes[0].resumed.unwrap().lost && fleet.store(0, 0).unwrap().has(&promised));
 }
 
 #[test]
@@ -98,7 +109,7 @@ fn a_dead_owner_keeps_three_copies_as_its_witnesses_die_one_by_one() {
     }
     fleet.restart_on(0, MemoryDisk::new(6));
     fleet.nodes[0].promised = fleet.sealed(0);
-    assert_comes_back(&mut fleet, 36_000);
+    assert_goes_on_by_an_operators_word(&mut fleet);
 }
 
 #[test]
@@ -151,17 +162,17 @@ fn a_block_that_is_damaged_before_it_is_copied_is_mended_from_memory() {
     (1..5).for_each(|node| fleet.start(node));
     fleet.run_until(30_000, |fleet| fleet.is_current(0));
     assert!((0..4).all(|keeper| fleet.store(keeper, 0).unwrap().block(damaged).is_some()));
-    assert_eq!(fleet.replicator(0, |replicator| replicator.in_doubt_until()), None);
 }
 
 #[test]
-fn a_block_that_nobody_has_is_passed_over_and_its_writes_are_in_doubt() {
-    let (mut fleet, _) = damaged_while_alone();
-    let written = fleet.store(0, 0).unwrap().head().unwrap().body.closed;
+fn nothing_is_confirmed_on_top_of_a_block_that_nobody_has() {
+    let (mut fleet, damaged) = damaged_while_alone();
     fleet.replicator(0, |replicator| replicator.drop_reserve());
     (1..5).for_each(|node| fleet.start(node));
     fleet.run_until(30_000, |fleet| fleet.is_current(0));
-    assert!(fleet.replicator(0, |replicator| replicator.in_doubt_until()) >= Some(written));
+    assert_eq!(fleet.nodes[0].resumed.unwrap().head.blocks, damaged);
+    fleet.restart_on(0, MemoryDisk::new(0));
+    assert_comes_back(&mut fleet, 5_000);
 }
 
 #[test]
@@ -176,10 +187,14 @@ fn a_full_disk_stops_one_node_until_there_is_room() {
 }
 
 #[test]
-fn a_log_that_nobody_has_goes_on_from_a_loss() {
+fn a_log_that_nobody_has_goes_on_from_a_loss_that_an_operator_accepts() {
     let mut fleet = running(8, 8);
     let sealed = fleet.sealed(0);
     (0..4).for_each(|node| fleet.restart_on(node, MemoryDisk::new(8)));
+    fleet.accept_loss(0);
+    fleet.run(60_000);
+    assert_eq!((fleet.at_stake(0), fleet.sealed(0)), (Some(Loss::Everything), sealed));
+    fleet.accept_loss(0);
     fleet.run_until(10_000, |fleet| fleet.sealed(0) != sealed);
     let resume = fleet.nodes[0].resumed.unwrap();
     assert_eq!((resume.lost, resume.head), (true, sealed));
@@ -194,7 +209,7 @@ fn a_loss_is_not_logged_while_a_holder_may_return() {
     let mut fleet = running(8, 9);
     fleet.kill(3);
     (0..3).for_each(|node| fleet.restart_on(node, MemoryDisk::new(9)));
-    fleet.run(60_000);
+    fleet.run(400_000);
     assert_eq!(fleet.nodes[0].resumed, None);
     fleet.start(3);
     assert_comes_back(&mut fleet, 5_000);
@@ -227,11 +242,8 @@ fn a_tail_stays_while_a_late_report_could_still_seal_it() {
     fleet.run(3_000);
     let reported = fleet.replicator(0, |own| own.copied().unwrap().clone());
 
-    // The owner loses its disk, and comes back from a former witness without hearing these three.
     let old = disk_with_sealed_blocks(&fleet);
-    fleet.meddler = Box::new(|from, to, message| {
-        (from.0 > 3 || !matches!(message, CopyMessage::Tail(_))).then_some((from, to, message))
-    });
+    hide_unsealed_blocks(&mut fleet);
     fleet.restart_on(0, old);
     fleet.run_until(6_000, |fleet| fleet.nodes[0].resumed.is_some());
     assert_eq!(fleet.nodes[0].resumed.unwrap().head, fleet.sealed(0));
@@ -251,11 +263,8 @@ fn a_tail_that_gave_way_to_an_insisting_owner_is_there_when_a_late_report_seals_
     fleet.run(3_000);
     let reported = fleet.replicator(0, |own| own.copied().unwrap().clone());
 
-    // The owner comes back on a disk that has only what is sealed, and hears of no tail.
     let old = disk_with_sealed_blocks(&fleet);
-    fleet.meddler = Box::new(|from, to, message| {
-        (to.0 != 0 || !matches!(message, CopyMessage::Tail(_))).then_some((from, to, message))
-    });
+    hide_unsealed_blocks(&mut fleet);
     fleet.restart_on(0, old);
     fleet.run_until(6_000, |fleet| fleet.nodes[0].resumed.is_some());
     fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
@@ -311,7 +320,7 @@ fn what_a_dead_owner_had_confirmed_outlives_its_witnesses_though_it_was_never_se
     }
     fleet.unheard.clear();
     fleet.restart_on(0, MemoryDisk::new(13));
-    assert_comes_back(&mut fleet, 36_000);
+    assert_goes_on_by_an_operators_word(&mut fleet);
 }
 
 #[test]
@@ -398,7 +407,11 @@ fn storm(seed: u64) {
     (fleet.loss, fleet.sealing) = (0.0, true);
     fleet.run_until(40_000, |fleet| (0..nodes).all(|node| fleet.is_current(node)));
     fleet.run_until(60_000, |fleet| {
-        fleet.now.0 % 5_000 < 100 && (0..nodes).all(|node| fleet.whole_copies(node).len() >= 4)
+        fleet.now.0 % 5_000 < 100
+            && (0..nodes).all(|node| {
+                let whole = fleet.whole_copies(node);
+                whole.len() >= 4 && whole.contains(&node)
+            })
     });
     for (head, node) in promises {
         assert!(fleet.store(node, node).unwrap().has(&head), "node {node} lost {head:?}");
@@ -421,6 +434,18 @@ fn measure_takeover() {
         let ms = fleet.run_until(600_000, |fleet| fleet.nodes[0].promised.closed > since);
         println!("{blocks} blocks: writes are confirmed again after {ms} ms");
     }
+}
+
+/// From now on, node 0 is told that its witnesses have what is sealed, and no more.
+fn hide_unsealed_blocks(fleet: &mut Fleet) {
+    let sealed = Some(fleet.rows[&NodeId(0)].head.clone());
+    fleet.meddler = Box::new(move |from, to, message| match message {
+        CopyMessage::Tail(_) if to.0 == 0 => None,
+        CopyMessage::Claimed(blocks, _) => {
+            Some((from, to, CopyMessage::Claimed(blocks, sealed.clone())))
+        }
+        message => Some((from, to, message)),
+    });
 }
 
 /// A disk for node 0 that has what is sealed of its log, and no more.

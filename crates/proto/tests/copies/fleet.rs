@@ -8,7 +8,7 @@ use std::sync::Arc;
 use inquest_check::{Certified, Cluster, Evidence, Row, Seal};
 use inquest_log::{Entry, Head, Log, Packer, Record};
 use inquest_proto::copies::{
-    Audits, CopyMessage, Grown, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
+    Audits, CopyMessage, Grown, Loss, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
 };
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
@@ -166,6 +166,21 @@ impl Fleet {
         match &mut self.nodes[usize::from(node)].process {
             Some(Process { owner: Owner::Recording(own), .. }) => act(&mut own.replicator),
             _ => panic!("node {node} is not recording"),
+        }
+    }
+
+    /// What a starting node would lose by going on, once it has waited in vain.
+    pub fn at_stake(&self, node: u16) -> Option<Loss> {
+        match &self.nodes[usize::from(node)].process.as_ref()?.owner {
+            Owner::Recovering(recovery) => recovery.at_stake(),
+            Owner::Recording(_) => None,
+        }
+    }
+
+    pub fn accept_loss(&mut self, node: u16) {
+        match &mut self.nodes[usize::from(node)].process {
+            Some(Process { owner: Owner::Recovering(recovery), .. }) => recovery.accept_loss(),
+            _ => panic!("node {node} is not starting"),
         }
     }
 
@@ -357,8 +372,7 @@ impl Fleet {
         match owner {
             Owner::Recovering(recovery) => {
                 if sealed {
-                    recovery.sealing_goes_on(now);
-                    recovery.sealed(now, row, &mut sends);
+                    recovery.sealed(now, now, row, &mut sends);
                 }
                 if recovery.next_deadline() <= now {
                     recovery.tick(now, &mut sends);
@@ -378,7 +392,9 @@ impl Fleet {
             Owner::Recording(own) => {
                 own.work(now, slot.block_ms, &mut sends);
                 slot.promised = own.replicator.saved().copied().unwrap_or(slot.promised);
-                if row.is_some_and(|row| sealed && !own.take_row(now, row)) {
+                if own.replicator.broken_at().is_some()
+                    || row.is_some_and(|row| sealed && !own.take_row(now, row))
+                {
                     *owner = recover();
                 }
             }
@@ -433,7 +449,7 @@ impl Recording {
         resume: &Resume,
         now: Time,
     ) -> Option<Self> {
-        let packer = match resume.lost || resume.head.blocks == 0 {
+        let packer = match resume.has_lost_everything() || resume.head.blocks == 0 {
             true => Packer::after_loss(&resume.head),
             false => Packer::resume(&Log::new(&resume.head, store)).ok()?,
         };
@@ -465,7 +481,7 @@ impl Recording {
 
     fn take_row(&mut self, now: Time, row: &Row) -> bool {
         self.sealed |= row.head.incarnation == self.signer.incarnation;
-        self.replicator.sealed(now, &row.head.body, &row.holders)
+        self.replicator.sealed(now, now, &row.head.body, &row.holders)
     }
 }
 

@@ -256,7 +256,7 @@ fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() 
 
     let (now, mut sends) = (fleet.now, Vec::new());
     let mut recovery = Recovery::new(fleet.cluster.rosters().clone(), fleet.store(0, 0).unwrap());
-    recovery.sealed(now, Some(&row), &mut sends);
+    recovery.sealed(now, now, Some(&row), &mut sends);
     for witness in (1..=3).map(NodeId) {
         let tail = CopyMessage::Tail(Some(forged[8].label.head.clone()));
         recovery.receive(now, witness, tail, &mut sends);
@@ -266,6 +266,7 @@ fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() 
         let claimed = CopyMessage::Claimed(own.blocks, Some(forged[8].label.head.clone()));
         recovery.receive(now, witness, claimed, &mut sends);
     }
+    recovery.tick(now.plus_ms(1_000), &mut sends);
     assert_eq!(recovery.finish().unwrap().head, own);
 }
 

@@ -5,6 +5,7 @@ mod fleet;
 mod liars;
 mod overload;
 mod spares;
+mod unsealed;
 
 use fleet::Fleet;
 

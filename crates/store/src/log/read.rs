@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
+use inquest_roster::Signed;
 use parking_lot::Mutex;
 
 use super::LogStore;
@@ -12,6 +13,8 @@ use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
 
 /// Further damage is noticed again once some of this has been repaired.
 const MAX_DAMAGED_BLOCKS: usize = 4096;
+/// How many gaps and files [`LogStore::reach_from`] passes, since a peer chooses where it starts.
+const MAX_RUNS_PASSED: usize = 64;
 
 /// A page is checked against its hash before it is given out. [`Unread::Wrong`] means that this
 /// disk has damaged it; a page that the store never had, or has replaced, is [`Unread::Missing`].
@@ -98,6 +101,23 @@ impl LogStore {
         let stored = number.checked_sub(1).map_or(Vec::new(), |last| self.stored_up_to(last));
         let run = stored.iter().rev().zip((0..number).rev()).take_while(|(a, b)| *a == b);
         number - run.count() as u64
+    }
+
+    /// How far this copy can take a log that has `blocks` already: its last head before any gap from
+    /// there on. None if that is no further, and the disk has lost a block that may have been.
+    pub fn reach_from(&self, blocks: u64) -> Option<Signed<Head>> {
+        let tail = self.head()?;
+        let (mut end, mut start) = (tail.body.blocks, self.whole_from());
+        for _ in 0..MAX_RUNS_PASSED {
+            if start <= blocks {
+                break;
+            }
+            let last = self.last_before(start)?;
+            end = if last + 1 == start { end } else { last + 1 };
+            start = self.run_start(last + 1);
+        }
+        let head = if end == tail.body.blocks { tail } else { self.label(end - 1)?.head };
+        (end > blocks || !self.has_lost_from(blocks)).then_some(head)
     }
 
     /// The first stored block.

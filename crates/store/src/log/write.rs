@@ -18,6 +18,7 @@ impl LogStore {
         }
         let number = block.number();
         self.write(number, |segment| segment.write_last(block))?;
+        self.0.length.set(&self.0.folder, self.0.length.blocks().max(number + 1));
         let mut state = self.0.state.lock();
         if state.tail.as_ref().is_none_or(|tail| tail.number() + 1 != number) {
             state.whole_from = number;
@@ -87,6 +88,9 @@ impl LogStore {
             state.damaged.retain(|&damaged| damaged >= first_kept);
             (state.segments.clone(), first_kept)
         };
+        if first_kept == u64::MAX {
+            self.0.length.remove(&self.0.folder)?;
+        }
         old.range(..first_kept / SEGMENT_BLOCKS).try_for_each(|&index| self.remove_segment(index))
     }
 
@@ -111,6 +115,7 @@ impl LogStore {
 
     /// Drops the blocks from `first` on.
     fn truncate(&self, first: u64) -> io::Result<()> {
+        self.0.length.set(&self.0.folder, first);
         let (index, segments) = (first / SEGMENT_BLOCKS, self.0.state.lock().segments.clone());
         let dropped = segments.range(index + 1..).rev().try_for_each(|&later| {
             let (start, end) = (later * SEGMENT_BLOCKS, (later + 1) * SEGMENT_BLOCKS);

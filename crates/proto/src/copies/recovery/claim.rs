@@ -3,48 +3,111 @@
 //! Another process with this key may still be running. A witness stores the claim before it answers,
 //! and repeats it in each acknowledgement. So whatever that process has promised its clients is in
 //! the answers, and it promises nothing more until a seal has decided between the two.
+//!
+//! A write that is confirmed before its seal is with all three witnesses that the seal names. So one
+//! true answer from a sound copy shows it, and of two such answers at most one is a lie.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
 
+use super::descent::Descent;
 use super::{LAST_WITNESS_MS, Resume};
 use crate::copies::{CopyMessage, Outbox};
 
 pub(super) struct Claim {
     pub resume: Resume,
     pub since: Time,
-    /// Those that have shown a tail, or are named by the seal, and have not yet answered.
-    unanswered: BTreeSet<NodeId>,
+    /// A log that is shorter than the one on the node's disk is stored only once it is certain.
+    pub unstored: Option<Descent>,
+    /// It is certain, and waits only for a seal. What a witness has stored since was not confirmed.
+    pub is_final: bool,
+    /// The witnesses that the seal names, but for those that have left the roster.
+    named: Vec<NodeId>,
     /// Those that had answered before the claim was made.
     awake: BTreeSet<NodeId>,
+    answers: BTreeMap<NodeId, Answer>,
+}
+
+/// What a witness's copy says of the claimed log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Answer {
+    /// It has all that is sealed, and nothing beyond the claim.
+    Sound,
+    /// It lacks something that it once held, so it cannot tell what was confirmed.
+    Deficient,
+    /// It goes on beyond the claim, with blocks that could not be had.
+    Longer,
+}
+
+impl Answer {
+    /// `tail` does not count as longer if it is `abandoned`.
+    pub fn of(tail: Option<Head>, resume: &Resume, abandoned: bool) -> Self {
+        match tail {
+            Some(_) if abandoned => Self::Deficient,
+            Some(tail) if tail.blocks > resume.head.blocks => Self::Longer,
+            Some(tail) if tail.blocks > resume.sealed.blocks || tail == resume.sealed => {
+                Self::Sound
+            }
+            _ => Self::Deficient,
+        }
+    }
 }
 
 impl Claim {
-    pub fn new(resume: Resume, now: Time, named: &[NodeId], awake: BTreeSet<NodeId>) -> Self {
-        let unanswered = named.iter().chain(&awake).copied().collect();
-        Self { resume, since: now, unanswered, awake }
+    pub fn new(resume: Resume, now: Time, named: Vec<NodeId>, awake: BTreeSet<NodeId>) -> Self {
+        Self {
+            resume,
+            since: now,
+            unstored: None,
+            is_final: false,
+            named,
+            awake,
+            answers: BTreeMap::new(),
+        }
     }
 
+    /// A deficient witness is asked again, since it may get its copy back.
     pub fn ask(&self, out: &mut Outbox) {
+        let named = self.named.iter().filter(|node| self.answers.get(node) != Some(&Answer::Sound));
+        let others = self.awake.iter().filter(|node| !self.answers.contains_key(node));
+        let asked: BTreeSet<_> = named.chain(others).collect();
         let claim = CopyMessage::Claim(self.resume.head.blocks);
-        out.extend(self.unanswered.iter().map(|&node| (node, claim.clone())));
+        out.extend(asked.into_iter().map(|&node| (node, claim.clone())));
     }
 
-    pub fn answered(&mut self, from: NodeId) {
-        self.unanswered.remove(&from);
+    pub fn answered(&mut self, from: NodeId, answer: Answer) {
+        self.answers.insert(from, answer);
     }
 
-    pub fn awaits(&self, node: NodeId) -> bool {
-        self.unanswered.contains(&node)
+    /// Whether there is no point in waiting for more answers than are needed.
+    pub fn is_settled(&self, now: Time) -> bool {
+        let all_awake_answered = self.awake.iter().all(|node| self.answers.contains_key(node));
+        (all_awake_answered && self.count(Answer::Sound) >= self.named.len().min(2))
+            || now.ms_since(self.since) >= LAST_WITNESS_MS
     }
 
-    /// Whether all who were awake have answered, so that there is nobody new to wait for.
-    pub fn is_answered(&self) -> bool {
-        self.awake.is_disjoint(&self.unanswered)
+    /// Whether the claimed log has every confirmed write. If all have answered and no copy is sound,
+    /// the node's own disk has the last word, unless it is known to be `damaged`.
+    pub fn is_certain(&self, damaged: bool) -> bool {
+        let sound = self.count(Answer::Sound);
+        let all_answered = sound + self.count(Answer::Deficient) == self.named.len();
+        // Nothing is confirmed before a log's first seal.
+        self.resume.sealed.blocks == 0 || sound >= 2 || (all_answered && (sound == 1 || !damaged))
     }
 
-    pub fn is_overdue(&self, now: Time) -> bool {
-        now.ms_since(self.since) >= LAST_WITNESS_MS
+    /// The named witnesses that have not answered, or not given what they have.
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        let is_awaited = |node: &_| self.answers.get(node).is_none_or(|&it| it == Answer::Longer);
+        self.named.iter().copied().filter(is_awaited)
+    }
+
+    pub fn has_longer_answer(&self) -> bool {
+        self.count(Answer::Longer) > 0
+    }
+
+    fn count(&self, answer: Answer) -> usize {
+        self.named.iter().filter(|node| self.answers.get(node) == Some(&answer)).count()
     }
 }

@@ -34,9 +34,12 @@ pub(super) struct Descent {
 
 pub(super) enum Progress {
     Waiting,
-    /// The log does not extend the sealed head, or nobody will give a part of it.
-    Failed,
-    Stored(Resume),
+    /// The log does not extend the sealed head.
+    Abandoned,
+    /// Nobody will give the block with this number.
+    Lacks(u64),
+    /// It is all in hand, for [`Descent::store`].
+    Whole,
 }
 
 struct Source {
@@ -64,15 +67,19 @@ impl Descent {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        now: Time,
-        store: &LogStore,
-        out: &mut Outbox,
-    ) -> io::Result<Progress> {
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    /// Where the log would go on from, once it is whole.
+    pub fn resume(&self) -> Resume {
+        Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks }
+    }
+
+    pub fn advance(&mut self, now: Time, store: &LogStore, out: &mut Outbox) -> Progress {
         if let Some((_, deadline)) = self.asked {
             if now < deadline {
-                return Ok(Progress::Waiting);
+                return Progress::Waiting;
             }
             self.asked = None;
             if let Some(source) = self.sources.pop_front().filter(|s| s.timeouts + 1 < MAX_TIMEOUTS)
@@ -82,8 +89,9 @@ impl Descent {
         }
         while self.verdict.is_none() && self.take_stored(store) {}
         match (self.verdict, self.sources.front()) {
-            (Some(Verdict::Whole), _) => self.store(store).map(Progress::Stored),
-            (Some(Verdict::Abandoned), _) | (None, None) => Ok(Progress::Failed),
+            (Some(Verdict::Whole), _) => Progress::Whole,
+            (Some(Verdict::Abandoned), _) => Progress::Abandoned,
+            (None, None) => Progress::Lacks(self.wanted.blocks - 1),
             (None, Some(source)) => {
                 let (owner, head) = (store.owner(), self.wanted);
                 let stored =
@@ -92,7 +100,7 @@ impl Descent {
                 let fetch = Fetch { owner, head, down_to, recovering: true };
                 out.push((source.node, CopyMessage::Fetch(fetch)));
                 self.asked = Some((fetch, now.plus_ms(FETCH_TIMEOUT_MS << source.timeouts)));
-                Ok(Progress::Waiting)
+                Progress::Waiting
             }
         }
     }
@@ -150,7 +158,8 @@ impl Descent {
         }
     }
 
-    fn store(&self, store: &LogStore) -> io::Result<Resume> {
+    /// Makes the log the store's own, and drops whatever the store has after it.
+    pub fn store(&self, store: &LogStore) -> io::Result<()> {
         let mut rest = &self.fetched[..];
         if self.head.blocks > 0 && store.head().is_none_or(|tail| tail.body.root != self.head.root)
         {
@@ -176,6 +185,6 @@ impl Descent {
                 self.fetched.len()
             );
         }
-        Ok(Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks })
+        Ok(())
     }
 }

@@ -4,10 +4,13 @@
 //! looks only where the seal points. So a block is saved once it is sealed, or else once every
 //! witness that a seal may name holds it, and none of them has seen a [`Claim`] that is still live.
 //!
+//! That process may have an old seal, but then goes on from no block later than that seal's time. So
+//! a replaced witness is needed until the sealed head has passed the time of its replacement.
+//!
 //! [`Claim`]: crate::copies::CopyMessage::Claim
 
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId};
+use inquest_roster::{COPIES, NodeId, Time};
 
 use super::{Replicator, Seat};
 
@@ -17,13 +20,21 @@ pub(super) struct Promise {
     sealed: Vec<NodeId>,
     /// Each holder of a head that is reported and not yet sealed, with the last such head's blocks.
     reported: Vec<(NodeId, u64)>,
+    /// Each holder that an earlier seal may name, with a time at which it no longer was.
+    former: Vec<(NodeId, Time)>,
     saved: Option<Head>,
 }
 
 impl Promise {
-    pub fn sealed(&mut self, head: &Head, holders: &[NodeId]) {
-        self.sealed = holders.iter().copied().take(COPIES).collect();
-        self.reported.retain(|&(_, blocks)| blocks > head.blocks);
+    /// Takes the row of the seal of `time`.
+    pub fn sealed(&mut self, time: Time, head: &Head, holders: &[NodeId]) {
+        let named: Vec<_> = holders.iter().copied().take(COPIES).collect();
+        let settled = self.reported.extract_if(.., |&mut (_, blocks)| blocks <= head.blocks);
+        let dropped = self.sealed.iter().copied().chain(settled.map(|(node, _)| node));
+        let dropped = dropped.filter(|node| !named.contains(node));
+        self.former.extend(dropped.map(|node| (node, time.max(head.closed))));
+        self.former.retain(|&(_, until)| head.closed <= until);
+        self.sealed = named;
     }
 
     pub fn reported(&mut self, head: &Head, holders: &[NodeId]) {
@@ -31,9 +42,14 @@ impl Promise {
         self.reported.extend(holders.iter().map(|&node| (node, head.blocks)));
     }
 
-    /// Whether a seal names `node` as a witness, or the next one may.
+    /// Whether a process that is starting now may take `node` for one of the witnesses.
     pub fn names(&self, node: NodeId) -> bool {
-        self.sealed.contains(&node) || self.reported.iter().any(|&(named, _)| named == node)
+        self.named().any(|named| named == node)
+    }
+
+    fn named(&self) -> impl Iterator<Item = NodeId> {
+        let reported = self.reported.iter().map(|&(node, _)| node);
+        self.sealed.iter().copied().chain(reported).chain(self.former.iter().map(|&(node, _)| node))
     }
 
     pub fn keep(&mut self, head: Head) {
@@ -59,12 +75,14 @@ impl Replicator {
         let Some(copied) = self.copied.as_ref().filter(|_| self.promise.saved.is_some()) else {
             return;
         };
-        let Some(sealed) = self.promise.sealed.get(..copied.holders.len()) else { return };
-        let held_by = |node: &NodeId| {
-            let seat = self.seats.iter().find(|seat| seat.node == *node);
+        if self.promise.sealed.len() < copied.holders.len() {
+            return;
+        }
+        let held_by = |node: NodeId| {
+            let seat = self.seats.iter().find(|seat| seat.node == node);
             seat.filter(|seat| !seat.is_claimed(&self.sealed)).map_or(0, Seat::held)
         };
-        let named = sealed.iter().chain(self.promise.reported.iter().map(|(node, _)| node));
+        let named = self.promise.named().filter(|&node| self.rosters.latest().is_active(node));
         let blocks = named.map(held_by).fold(copied.head.body.blocks, u64::min);
         if blocks == copied.head.body.blocks {
             self.promise.keep(copied.head.body);

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use inquest_roster::Time;
 use inquest_store::SignedBlock;
 
 use super::Replicator;
@@ -14,8 +13,6 @@ const MAX_RESERVE_BYTES: usize = 16 << 20;
 pub(super) struct Reserve {
     blocks: VecDeque<SignedBlock>,
     bytes: usize,
-    /// The last block that was given up, and when the log's last block had closed at that moment.
-    given_up: Option<(u64, Time)>,
 }
 
 impl Reserve {
@@ -24,6 +21,10 @@ impl Reserve {
             self.bytes += block.packed_bytes();
             self.blocks.push_back(block.clone());
         }
+    }
+
+    fn has(&self, number: u64) -> bool {
+        self.blocks.iter().any(|block| block.number() == number)
     }
 
     /// Witnesses hold the first `blocks`.
@@ -40,13 +41,17 @@ impl Replicator {
         self.reserve.release(u64::MAX);
     }
 
-    /// Writes up to this time must not be confirmed: one may be in a block that nobody has.
-    pub fn in_doubt_until(&self) -> Option<Time> {
-        self.reserve.given_up.map(|(_, closed)| closed)
+    /// A block that the disk has damaged before it was copied, once witnesses are in reach again.
+    /// Nothing after it can be rebuilt, so the node must start over from what can.
+    pub fn broken_at(&self) -> Option<u64> {
+        let copied = self.copied.as_ref().map_or(0, |copied| copied.head.body.blocks);
+        let is_uncopied = |&number: &u64| number >= copied.max(self.sealed.blocks);
+        let is_heard =
+            self.seats.iter().any(|seat| (copied + 1..u64::MAX).contains(&seat.claimed_from()));
+        self.store.last_damaged().filter(|it| is_uncopied(it) && is_heard && !self.reserve.has(*it))
     }
 
-    /// The first block that a witness must hold. A damaged one that cannot be mended from memory may
-    /// be nowhere else, and must not stall the log for good.
+    /// The first block that a witness must hold for its copy to count. Mends what it can from memory.
     pub(super) fn needed_from(&mut self) -> u64 {
         for block in self.reserve.blocks.iter().rev() {
             if self.store.last_damaged() == Some(block.number())
@@ -55,12 +60,6 @@ impl Replicator {
                 tracing::error!("{error}");
             }
         }
-        let Some(damaged) = self.store.last_damaged() else { return self.base };
-        let is_copied = self.copied.as_ref().is_some_and(|it| damaged < it.head.body.blocks);
-        let is_news = self.reserve.given_up.is_none_or(|(known, _)| known < damaged);
-        if damaged + 1 >= self.first && !is_copied && is_news {
-            self.reserve.given_up = Some((damaged, self.head.closed));
-        }
-        self.base.max(damaged + 1)
+        self.base
     }
 }

@@ -67,6 +67,8 @@ struct Post {
     owed: Option<(u64, Time)>,
     last_offer: Time,
     stalled: bool,
+    /// Whether its last word was about another history of this log, which it may not give up yet.
+    diverged: bool,
     /// When it last said, while stalled, that it holds more than before.
     advanced: Option<Time>,
     /// The longest head that it has claimed.
@@ -137,7 +139,8 @@ impl Seat {
 
     /// It has sent a message of any kind.
     pub fn heard(&mut self) {
-        (self.unanswered_since, self.silent_ms, self.silent) = (None, 0, false);
+        (self.unanswered_since, self.silent_ms) = (None, 0);
+        self.silent &= self.post.as_ref().is_some_and(|post| post.diverged);
     }
 
     /// Whether it has fallen behind, but is still getting on.
@@ -213,6 +216,7 @@ impl Seat {
             owed: Some((blocks, now)),
             last_offer: Time(0),
             stalled: false,
+            diverged: false,
             advanced: None,
             most: 0,
             challenge: None,
@@ -278,7 +282,7 @@ impl Seat {
             post.advanced = Some(now);
         }
         post.most = post.most.max(holding.map_or(0, |new| new.head.blocks));
-        self.holding = holding;
+        (self.holding, post.diverged) = (holding, holding.is_none());
         self.held = holding.filter(|holding| holding.from <= base).map_or(0, |h| h.head.blocks);
         if let Some((_, since)) = post.owed.filter(|&(owed, _)| self.held >= owed) {
             post.owed = (self.held < blocks).then_some((blocks, post.last_offer));
@@ -300,8 +304,12 @@ impl Seat {
         };
         self.silent_ms = self.unanswered_since.as_mut().map_or(0, waited_ms);
         self.silent = self.silent_ms >= patience_ms;
-        let Some(Post { owed: Some((_, since)), stalled, .. }) = &mut self.post else { return };
+        let Some(Post { owed: Some((_, since)), stalled, diverged, .. }) = &mut self.post else {
+            return;
+        };
         *stalled |= waited_ms(since) >= patience_ms;
+        // That is no sign of load, so a spare is sought as if it had not answered.
+        self.silent |= *stalled && *diverged;
         if self.is_long_silent() {
             self.dismiss(now);
         }

@@ -1,0 +1,37 @@
+//! `accept-loss`.
+
+use std::process::ExitCode;
+
+use inquest_net::{CallError, Dir, Request, Response};
+use inquest_query::{AskError, Asker, resolve};
+use inquest_rules::find_node;
+
+use crate::exit;
+
+#[derive(clap::Args)]
+pub struct Args {
+    node: String,
+    /// The reason, which is logged with your name
+    #[arg(long)]
+    why: String,
+}
+
+pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let asker = Asker::open(dir)?;
+    let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
+    asker.locate(node).await;
+    let name = asker.cluster().roster().name(node);
+    let awaited = match asker.client().call(node, &Request::AcceptLoss { why: args.why }).await {
+        Ok(Response::LossAccepted { awaited }) => awaited,
+        other => Err(AskError::Call {
+            node: name.clone(),
+            error: other.err().unwrap_or(CallError::Garbled),
+        })?,
+    };
+    if json {
+        exit::print_json(&serde_json::json!({ "node": name, "awaited": awaited }))?;
+    } else {
+        exit::print(&format!("{name} goes on, and logs a loss. It was waiting for {awaited}\n"));
+    }
+    Ok(ExitCode::SUCCESS)
+}
