@@ -19,6 +19,15 @@ pub struct Simulate {
     /// The lie to tell in every run [default: drawn from the seed]
     #[arg(long, value_name = "KIND")]
     lie: Option<Kind>,
+    /// In place of seeds, try every way of making up to this many edits to a few short logs
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["runs", "seed", "lie"], value_parser = clap::value_parser!(u8).range(0..=3))]
+    edits: Option<u8>,
+    /// Make each further edit within this many chances of the last [default: anywhere]
+    #[arg(long, value_name = "CHANCES", requires = "edits")]
+    reach: Option<usize>,
+    /// Repeat one case that --edits printed, such as cut:12,40
+    #[arg(long, conflicts_with_all = ["runs", "seed", "lie", "edits"])]
+    case: Option<sim::Case>,
     /// Print each action, and each answer that breaks a promise; best with --runs 1
     #[arg(long)]
     trace: bool,
@@ -26,10 +35,22 @@ pub struct Simulate {
 
 impl Simulate {
     pub fn run(self, json: bool) -> Result<()> {
-        let Self { runs, seed, lie, trace } = self;
+        let Self { runs, seed, lie, edits, reach, case, trace } = self;
         if trace {
             let subscriber = tracing_subscriber::fmt().without_time().with_writer(std::io::stderr);
             subscriber.with_max_level(tracing_subscriber::filter::LevelFilter::DEBUG).init();
+        }
+        let search = |most: u8| sim::search(most.into(), reach.unwrap_or(usize::MAX));
+        if let Some(findings) = case.map(|case| case.run()).or_else(|| edits.map(search)) {
+            println!(
+                "{}",
+                if json { serde_json::to_string(&findings)? } else { findings.to_string() }
+            );
+            ensure!(
+                findings.broken == 0,
+                "a promise broke; repeat a case with `inquest lab simulate --trace --case CASE`"
+            );
+            return Ok(());
         }
         let (seed, started) =
             (seed.unwrap_or_else(|| rand::random::<u32>().into()), Instant::now());

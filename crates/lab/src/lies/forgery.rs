@@ -15,7 +15,7 @@ pub(super) const MAX_AT_ONCE: usize = 16;
 const DOCUMENTATION_PREFIX: &str = "203.0.113.0/24";
 
 /// The tuple with its first number made `by` worse. None if it has no number outside its key.
-pub(super) fn altered(program: &Program, tuple: &Tuple, by: u64) -> Option<Tuple> {
+pub(crate) fn altered(program: &Program, tuple: &Tuple, by: u64) -> Option<Tuple> {
     renumbered(program, tuple, |number| number.saturating_add(by))
 }
 

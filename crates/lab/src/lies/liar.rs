@@ -220,7 +220,7 @@ impl Serving for Liar {
 }
 
 /// The event that a receive or an input is logged as.
-fn opener(step: &Step) -> Option<Event> {
+pub(crate) fn opener(step: &Step) -> Option<Event> {
     let (tuple, present, cause) = match *step {
         Step::Input { tuple, present } => (tuple, present, Cause::Input),
         Step::Receive(Message { tuple, present, sent_at }) => {

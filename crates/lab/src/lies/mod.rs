@@ -43,8 +43,10 @@ mod suppress_send;
 mod withhold_acks;
 mod withhold_log;
 
+pub(crate) use forgery::altered;
 pub use kind::Kind;
 pub use liar::Liar;
+pub(crate) use liar::opener;
 pub use placement::Placement;
 
 use inquest_log::Key;

@@ -1,6 +1,8 @@
 //! Questions, asked through the production walk.
 
-use inquest_check::{Certified, Question, Scope, Subject, Verdict};
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster, Question, Scope, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Signer, Time, decode};
@@ -120,13 +122,24 @@ pub(super) fn ask(
     unreachable: &[NodeId],
     calm: bool,
 ) -> Option<Asked> {
-    let mut walk = Walk::new(world.cluster.clone(), seal.clone(), question.clone()).ok()?;
-    let verdict = walk.run(|source, request| {
+    ask_through(&world.cluster, seal, number, question, calm, |source, request| {
         reply(world, source, request).filter(|_| !unreachable.contains(&source))
-    });
+    })
+}
+
+pub(super) fn ask_through(
+    cluster: &Arc<Cluster>,
+    seal: &Certified,
+    number: usize,
+    question: &Question,
+    calm: bool,
+    reply: impl Fn(NodeId, &Request) -> Option<Reply>,
+) -> Option<Asked> {
+    let mut walk = Walk::new(cluster.clone(), seal.clone(), question.clone()).ok()?;
+    let verdict = walk.run(reply);
     let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
     let checks_offline = is_worth_checking.then(|| {
-        walk.proof().check(&world.cluster).is_ok_and(|mut offline| {
+        walk.proof().check(cluster).is_ok_and(|mut offline| {
             offline.answer.stats = verdict.answer.stats;
             offline.answer == verdict.answer
         })

@@ -8,7 +8,7 @@ use super::world::World;
 use crate::lies::Kind;
 
 /// A table without `prefer`, in which every peer's offer is a candidate.
-const RIVALS: &str = "derived offerer(prefix: prefix -> peer: node).
+pub(super) const RIVALS: &str = "derived offerer(prefix: prefix -> peer: node).
     rule offer: offerer(Prefix, Peer) :- advert(Peer, Prefix, _, _), link(Peer, _).\n";
 
 /// Steps in once, in the liars' favour.

@@ -15,6 +15,7 @@ mod past;
 mod plan;
 mod promises;
 mod run;
+mod search;
 mod setup;
 mod specimen;
 mod summary;
@@ -29,6 +30,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use inquest_roster::Hash;
 use parking_lot::Mutex;
 pub use past::Past;
+pub use search::{Case, Findings, search};
 use serde::Serialize;
 pub use specimen::{Specimen, Target};
 pub use summary::{Summary, Tally};
@@ -83,21 +85,28 @@ pub fn simulate(
     only: Option<Kind>,
     progress: impl Fn(&Report) + Sync,
 ) -> Summary {
-    let (started, summary) = (AtomicU64::new(0), Mutex::new(Summary::default()));
+    let summary = Mutex::new(Summary::default());
+    on_every_core(runs, |index| {
+        let report = run(first.wrapping_add(index), only);
+        progress(&report);
+        summary.lock().add(report);
+    });
+    summary.into_inner()
+}
+
+/// Not on rayon: the walk uses its pool, and would start whole runs inside its own calls.
+fn on_every_core(count: u64, each: impl Fn(u64) + Sync) {
+    let started = AtomicU64::new(0);
     let work = || {
         while let index = started.fetch_add(1, Ordering::Relaxed)
-            && index < runs
+            && index < count
         {
-            let report = run(first.wrapping_add(index), only);
-            progress(&report);
-            summary.lock().add(report);
+            each(index);
         }
     };
-    // Not on rayon: the walk uses its pool, and would start whole runs inside its own calls.
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(work);
         }
     });
-    summary.into_inner()
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_roster::{COPIES, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
+use inquest_roster::{
+    COPIES, Member, NodeId, PublicKey, Roster, Rosters, SecretKey, Standing, Time, Timing,
+};
 use inquest_rules::STANDARD;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -18,7 +20,7 @@ use crate::lies::{Kind, Placement};
 use crate::seeded;
 
 /// 2027-01-01, at midnight UTC.
-const START: Time = Time(1_798_761_600_000);
+pub(super) const START: Time = Time(1_798_761_600_000);
 /// The share of runs in which nobody lies.
 const HONEST_SHARE: f64 = 0.15;
 const SNAPSHOT_FLOOR: u64 = 16;
@@ -27,26 +29,34 @@ pub(super) fn root_key() -> SecretKey {
     SecretKey::from_seed([0; 32])
 }
 
+/// These nodes, with the standard rules and some more.
+pub(super) fn cluster(
+    nodes: impl Iterator<Item = (String, PublicKey)>,
+    rules: &str,
+) -> Arc<Cluster> {
+    let member = |(name, key)| Member {
+        address: format!("{name}:1"),
+        name,
+        key,
+        standing: Standing::Active,
+    };
+    let roster = Roster {
+        version: 0,
+        nodes: nodes.map(member).collect(),
+        operators: Vec::new(),
+        program: format!("{STANDARD}{rules}"),
+        timing: Timing::default(),
+    };
+    let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
+    Arc::new(Cluster::new(rosters).expect("the program parses"))
+}
+
 pub(super) fn world(seed: u64, plan: &Plan) -> World {
     let mut rng = seeded(seed, "world", 0);
     let keys: Vec<_> =
         plan.topology.names.iter().map(|_| SecretKey::from_seed(rng.random())).collect();
-    let member = |(name, key): (&String, &SecretKey)| Member {
-        name: name.clone(),
-        key: key.public(),
-        address: format!("{name}:1"),
-        standing: Standing::Active,
-    };
-    let nodes = plan.topology.names.iter().zip(&keys).map(member).collect();
-    let roster = Roster {
-        version: 0,
-        nodes,
-        operators: Vec::new(),
-        program: STANDARD.into(),
-        timing: Timing::default(),
-    };
-    let rosters = Rosters::found(&root_key(), roster).expect("the roster is valid");
-    let cluster = Arc::new(Cluster::new(rosters).expect("the standard program parses"));
+    let cluster =
+        cluster(plan.topology.names.iter().cloned().zip(keys.iter().map(SecretKey::public)), "");
     // At the default, a run would end long before its first snapshot.
     let snapshot_floor = (!seed.is_multiple_of(3)).then_some(SNAPSHOT_FLOOR);
     let host = |(index, key)| {

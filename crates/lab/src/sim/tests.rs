@@ -1,4 +1,4 @@
-use super::{Report, Violation, run, simulate};
+use super::{Report, Violation, run, search, simulate};
 use crate::lies::{Kind, Placement};
 
 /// The checker does not yet hold liars to one rule, so what answers show of them is left out.
@@ -82,4 +82,11 @@ fn every_promise_holds_where_one_once_broke() {
     for (seed, kind, case) in cases {
         assert!(broken(&run(seed, Some(kind))).is_empty(), "{case}");
     }
+}
+
+#[test]
+#[ignore = "the checker does not yet hold liars to one rule"]
+fn every_promise_holds_under_each_single_edit() {
+    let findings = search(1, 0);
+    assert!(findings.broken == 0 && findings.touched > 300, "{findings}");
 }

@@ -40,6 +40,14 @@ impl<'a> Answers<'a> {
         found
     }
 
+    /// Where nobody has lied and nothing has failed, every answer is complete and all verified.
+    pub fn unclean(&self) -> Vec<Violation> {
+        self.each("no silent gaps", |_, judged| {
+            let finding = Finding::new("it", "is not clean, although nobody lied");
+            Vec::from_iter((!judged.answer.is_clean()).then_some(finding))
+        })
+    }
+
     /// The liars of which an answer showed something false.
     pub fn touched(&self) -> BTreeSet<NodeId> {
         let shown = self.all.iter().flat_map(|it| &it.falsehoods);

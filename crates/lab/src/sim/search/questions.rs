@@ -1,0 +1,57 @@
+//! What is asked in each case.
+
+use inquest_check::{Question, Scope, Subject};
+use inquest_find::serve;
+use inquest_roster::{NodeId, Time};
+
+use super::scripts::Script;
+use super::stage::{LIAR, Stage};
+use crate::sim::asking::{Asked, ask_through};
+
+/// Makes standing leaves of all that is a block old.
+const SHORT_LOOKBACK_MS: u64 = 1;
+
+pub fn ask_all(stage: &mut Stage, script: &Script) -> Vec<Asked> {
+    let is_silent = stage.edits.makes(|| "leaves questions to its witnesses".into());
+    let (stage, seal) = (&*stage, stage.seal());
+    let ask = |(number, question): (usize, Question)| {
+        ask_through(&stage.cluster, &seal, number, &question, true, |source, request| {
+            let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
+            let answers = source != LIAR || !is_silent;
+            answers
+                .then(|| serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request))
+        })
+    };
+    questions(stage, script).into_iter().enumerate().filter_map(ask).collect()
+}
+
+/// Each record of the liar, and each watched tuple at each instant and over the whole script.
+fn questions(stage: &Stage, script: &Script) -> Vec<Question> {
+    let (program, roster) = (stage.cluster.latest_program(), stage.cluster.roster());
+    let (began, ended) = (stage.instants[0], stage.now.minus_ms(1));
+    let during = |from: Time, to| Scope { from, to, lookback_ms: roster.timing.lookback_ms };
+    let mut questions = Vec::new();
+    let mut ask = |subject, scope| questions.push(Question { subject, scope });
+    let records = stage.nodes[LIAR.index()].records.iter().skip_while(|it| it.time < began);
+    for record in records.filter(|record| record.entry.event().is_some()) {
+        ask(Subject::Event { node: LIAR, position: record.position }, during(ended, ended));
+    }
+    for &(node, text) in script.watched {
+        let node = NodeId(node);
+        let pattern = || program.parse_pattern(text, roster).expect("the script's patterns parse");
+        for &[previous, at] in stage.instants.array_windows() {
+            ask(Subject::Why { node, pattern: pattern(), change: None }, during(at, at));
+            ask(Subject::WhyNot { node, pattern: pattern() }, during(at, at));
+            if node == LIAR {
+                ask(Subject::Get { node, pattern: pattern() }, during(at, at));
+                ask(Subject::WhyNot { node, pattern: pattern() }, during(previous, ended));
+            }
+        }
+        let briefly = Scope { lookback_ms: SHORT_LOOKBACK_MS, ..during(ended, ended) };
+        ask(Subject::Why { node, pattern: pattern(), change: None }, briefly);
+        ask(Subject::History { node, pattern: pattern() }, during(began, ended));
+        ask(Subject::WhyStill { node, pattern: pattern() }, during(began, ended));
+        ask(Subject::Effects { node, pattern: Some(pattern()) }, during(began, ended));
+    }
+    questions
+}
