@@ -46,8 +46,8 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
 }
 
 pub(crate) async fn unknown() -> Problem {
-    let fix = "GET /api/ and one of why, why-not, effects, history, get, find, status, faults or \
-               roster, or POST /api/proof";
+    let fix = "GET /api/ and one of why, why-not, why-late, effects, history, get, find, status, \
+               faults or roster, or POST /api/proof";
     Problem::new(Cause::NotFound, "the gateway has no such route", fix)
 }
 

@@ -22,12 +22,15 @@ const QUIET: Duration = Duration::from_millis(300);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Explain the last change of a tuple: its appearance, flip or disappearance
+    /// Explain a tuple's last burst of changes: why the old value ended, and why the new one holds
     Why {
         #[arg(required_unless_present = "event")]
         node: Option<String>,
         #[arg(required_unless_present = "event")]
         tuple: Option<String>,
+        /// Give the whole trail of the last change, with nothing folded
+        #[arg(long)]
+        last: bool,
         /// Explain the last change of this kind
         #[arg(long, value_parser = change_kind())]
         change: Option<ChangeKind>,
@@ -45,6 +48,8 @@ pub enum Command {
         #[arg(long)]
         gone: bool,
     },
+    /// Show where the time went between a change and its cause, longest wait first
+    WhyLate(About),
     /// Show what a change went on to cause or, with no tuple, all that a node caused
     Effects {
         node: String,
@@ -208,8 +213,8 @@ impl Command {
         let mut query = Query::default();
         let of = |verb, about: About| (verb, Some(about.node), Some(about.tuple), about.options);
         let (verb, node, tuple, options) = match self {
-            Self::Why { node, tuple, change, event, options } => {
-                (query.change, query.event) = (change, event);
+            Self::Why { node, tuple, last, change, event, options } => {
+                (query.last, query.change, query.event) = (last, change, event);
                 (Verb::Why, node, tuple, options)
             }
             Self::WhyNot { about, gone } => {
@@ -217,6 +222,7 @@ impl Command {
                 of(Verb::WhyNot, about)
             }
             Self::Effects { node, tuple, options } => (Verb::Effects, Some(node), tuple, options),
+            Self::WhyLate(about) => of(Verb::WhyLate, about),
             Self::History(about) => of(Verb::History, about),
             Self::Get(about) => of(Verb::Get, about),
             Self::Find { tuple, options } => (Verb::Find, None, Some(tuple), options),

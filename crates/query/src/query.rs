@@ -17,6 +17,7 @@ const HISTORY_MS: u64 = 24 * 3_600_000;
 pub enum Verb {
     Why,
     WhyNot,
+    WhyLate,
     Effects,
     History,
     Get,
@@ -30,6 +31,7 @@ pub struct Query {
     pub tuple: Option<String>,
     pub event: Option<String>,
     pub change: Option<ChangeKind>,
+    pub last: bool,
     pub gone: bool,
     pub at: Option<String>,
     pub around: Option<String>,
@@ -70,6 +72,10 @@ impl Query {
         let node = || self.node(cluster);
         let subject = match (verb, &self.event) {
             (Verb::Why, Some(event)) => self.event_subject(event, cluster)?,
+            (Verb::Why, None) if !self.last && self.change.is_none() => {
+                Subject::Burst { node: node()?, pattern: pattern()? }
+            }
+            (Verb::WhyLate, _) => Subject::WhyLate { node: node()?, pattern: pattern()? },
             (Verb::Why, None) => {
                 Subject::Why { node: node()?, pattern: pattern()?, change: self.change }
             }

@@ -70,6 +70,8 @@ impl<S: Source> Search<'_, S> {
         match question.subject {
             _ if !answer.complete => {}
             Subject::Why { node, change: None, .. }
+            | Subject::Burst { node, .. }
+            | Subject::WhyLate { node, .. }
             | Subject::History { node, .. }
             | Subject::Effects { node, .. } => notes.push(never(node)),
             Subject::Get { node, .. } => {

@@ -13,6 +13,8 @@ pub struct Burst {
     pub after: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sentence_before: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sentence_after: Option<String>,
     pub changes: u64,
     pub first: String,
     pub last: String,

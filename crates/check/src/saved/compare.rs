@@ -84,7 +84,9 @@ fn facts(mut answer: Answer) -> Answer {
         }
     }
     answer.missing.iter_mut().for_each(|gap| gap.reason.clear());
-    answer.bursts.iter_mut().flatten().for_each(|burst| burst.sentence_before = None);
+    for burst in answer.bursts.iter_mut().flatten() {
+        (burst.sentence_before, burst.sentence_after) = (None, None);
+    }
     answer.stats.nodes = 0;
     Answer { faults: answer.faults.into_iter().map(charge).collect(), ..answer }
 }

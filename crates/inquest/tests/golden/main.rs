@@ -62,7 +62,9 @@ fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
             let asked = &saved.question;
             let subject = asked.node.iter().chain(&asked.tuple).map(String::as_str);
             let window = ["--from", &asked.from, "--to", &asked.to];
-            let args: Vec<_> = [&*asked.verb].into_iter().chain(subject).chain(window).collect();
+            let last = (asked.verb == "why" && !asked.burst).then_some("--last");
+            let args = [&*asked.verb].into_iter().chain(subject).chain(last).chain(window);
+            let args: Vec<_> = args.collect();
             let again = eventually(|| match cluster.ask(&args) {
                 ran if ran.code == 0 => Ok(ran.answer()),
                 ran => Err(ran.to_string()),

@@ -1,6 +1,8 @@
 //! An answer as text. The first screen is the verdict, whatever the answer's size.
 
+mod bursts;
 mod trail;
+mod waits;
 mod words;
 
 use std::cmp::Reverse;
@@ -12,6 +14,7 @@ use inquest_check::{ChangeKind, FaultKind};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 
+use self::trail::Row;
 pub use words::{deed, outcome, repeat_command};
 
 /// How many root causes, gaps, faults and other changes the verdict lists.
@@ -38,6 +41,7 @@ impl<'a> Screen<'a> {
             "get" | "find" => self.holdings(),
             "history" => self.history(),
             "why-not" => self.why_not(),
+            "why-late" => self.why_late(),
             "effects" => self.effects(),
             _ => self.why(),
         }
@@ -53,6 +57,9 @@ impl<'a> Screen<'a> {
 
     fn why(&mut self) {
         let Some(root) = self.root() else { return self.no_change() };
+        if let Some([last, earlier @ ..]) = self.answer.bursts.as_deref() {
+            return self.why_burst(root, last, earlier);
+        }
         self.headline(root);
         self.causes();
         self.trail(root);
@@ -72,6 +79,7 @@ impl<'a> Screen<'a> {
             _ if root.withdrawal => "GONE",
             Kind::Disappear | Kind::Retract => "GONE",
             Kind::Standing => "STANDING",
+            _ if root.before.as_ref() == Some(&root.tuple) => "RENEWED",
             _ if root.before.is_some() => "FLIPPED",
             _ => "APPEARED",
         };
@@ -144,7 +152,7 @@ impl<'a> Screen<'a> {
             changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
         // What still stands is what an operator has to deal with.
         let shown = if live.is_empty() { &undone } else { &live };
-        self.rows(shown.iter().map(|&vertex| (vertex, 0)).collect());
+        self.rows(shown.iter().map(|&vertex| Row { vertex, hops: 0, waited_ms: 0 }).collect());
         let tables = live.into_iter().into_group_map_by(|vertex| vertex.tuple.split('(').next());
         let tables =
             tables.into_iter().sorted_by_key(|(table, live)| (Reverse(live.len()), *table));
@@ -170,7 +178,7 @@ impl<'a> Screen<'a> {
         };
         self.line("CHANGES", format!("{count} {}{cut}", self.window()));
         for change in &self.answer.changes {
-            let (time, did) = (self.time(&change.time, "%F %H:%M:%S%.3f"), changed(change.change));
+            let (time, did) = (self.time(&change.time, "%F %H:%M:%S%.3f"), changed(change));
             let row = format!("  {time}  {:<14} {did:<11} {}", change.id, change.tuple);
             let _ = writeln!(self.text, "{}", printable(&row));
         }
@@ -209,11 +217,16 @@ impl<'a> Screen<'a> {
         }
         if causes.is_empty() && !self.answer.is_clean() {
             let liar = self.answer.faults.iter().find(|fault| fault.on_trigger_path);
-            let end = liar.map_or("the gap or fault below".to_owned(), |fault| {
-                format!("a fault of {}", fault.node)
-            });
-            self.line("CAUSE", format!("not established: the trail ends at {end}"));
+            let end = match liar {
+                Some(fault) if fault.kind == FaultKind::Lied => {
+                    format!("passes a false step of {}", fault.node)
+                }
+                Some(fault) => format!("ends at a fault of {}", fault.node),
+                None => "ends at the gap or fault below".to_owned(),
+            };
+            self.line("CAUSE", format!("not established: the trail {end}"));
         }
+        self.leads();
     }
 
     fn trust(&mut self) {
@@ -261,7 +274,7 @@ impl<'a> Screen<'a> {
     }
 
     fn point_to(&mut self, label: &str, change: &Change) {
-        let (did, time) = (changed(change.change), self.clock(&change.time, "%T%.3f"));
+        let (did, time) = (changed(change), self.clock(&change.time, "%T%.3f"));
         self.line(label, format!("{did} at {time}: inquest why --event {}", change.id));
     }
 
@@ -281,7 +294,11 @@ impl<'a> Screen<'a> {
     }
 
     fn root(&self) -> Option<&'a Vertex> {
-        self.by_id.get(self.answer.root.as_deref()?).copied()
+        self.vertex(self.answer.root.as_deref()?)
+    }
+
+    fn vertex(&self, id: &str) -> Option<&'a Vertex> {
+        self.by_id.get(id).copied()
     }
 
     /// A time of day, with its date if that is not the question's.
@@ -327,8 +344,10 @@ fn place(on_trigger_path: bool) -> &'static str {
     if on_trigger_path { "on the trigger path" } else { "in the background" }
 }
 
-fn changed(kind: ChangeKind) -> &'static str {
-    match kind {
+fn changed(change: &Change) -> &'static str {
+    match change.change {
+        // Only its causes changed.
+        ChangeKind::Flip if change.before.as_ref() == Some(&change.tuple) => "renewed",
         ChangeKind::Appear => "appeared",
         ChangeKind::Flip => "flipped",
         ChangeKind::Disappear => "disappeared",

@@ -3,7 +3,8 @@
 use std::fmt::Write;
 
 use foldhash::{HashMap, HashSet};
-use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_check::answer::{Folded, Kind, Status, Vertex};
+use itertools::Itertools;
 
 use super::{Screen, deed, printable, words};
 
@@ -11,6 +12,17 @@ use super::{Screen, deed, printable, words};
 const ROWS_AT_EACH_END: usize = 4;
 /// The most causes of one vertex that a tree shows. The trigger comes first.
 const MAX_BRANCHES: usize = 6;
+/// A wait is shown if it is this long, and one in so many parts of its whole trail.
+const LONG_WAIT_MS: u64 = 500;
+const WAIT_SHARE: u64 = 5;
+
+/// A vertex, with what lies between it and the row before.
+pub(super) struct Row<'a> {
+    pub vertex: &'a Vertex,
+    pub hops: usize,
+    /// Zero unless the wait is one to show.
+    pub waited_ms: u64,
+}
 
 struct Branch<'a> {
     vertex: &'a Vertex,
@@ -59,53 +71,80 @@ impl<'a> Screen<'a> {
         Some(tree)
     }
 
+    /// A vertex, its trigger, and so on. What a false step cites is no cause, so it ends there.
+    pub(super) fn chain(&self, start: &'a Vertex) -> Vec<&'a Vertex> {
+        let mut seen = HashSet::default();
+        let trigger = |vertex: &&Vertex| {
+            self.vertex(vertex.trigger.as_ref().filter(|_| vertex.status != Status::Faulty)?)
+        };
+        std::iter::successors(Some(start), trigger).take_while(|v| seen.insert(&v.id)).collect()
+    }
+
     /// The trail in order of time. Sends and receives in good standing are left out.
     pub(super) fn trail(&mut self, root: &'a Vertex) {
         let mut path =
             if root.kind == Kind::Absent { self.path_to_cause(root) } else { vec![root] };
-        let mut seen: HashSet<_> = path.iter().map(|vertex| vertex.id.as_str()).collect();
-        while let Some(trigger) = path.last().and_then(|last| last.trigger.as_deref())
-            && let Some(&vertex) = self.by_id.get(trigger)
-            && seen.insert(trigger)
-        {
-            path.push(vertex);
-        }
-        // What a false step cites is no cause.
-        let first_false = path.iter().position(|vertex| vertex.status == Status::Faulty);
-        path.truncate(
-            first_false.filter(|_| root.kind != Kind::Absent).map_or(path.len(), |at| at + 1),
-        );
+        let last = path.pop().unwrap_or(root);
+        path.extend(self.chain(last));
         let is_end = |index| index == 0 || index + 1 == path.len();
         let is_message = |vertex: &Vertex| matches!(vertex.kind, Kind::Send | Kind::Receive);
-        let mut rows: Vec<(&Vertex, usize)> = Vec::new();
+        let mut rows: Vec<Row> = Vec::new();
         let mut hops = 0;
         for (index, &vertex) in path.iter().enumerate().rev() {
             if path.get(index + 1).is_some_and(|cause| cause.node != vertex.node) {
                 hops += 1;
             }
             if is_end(index) || !is_message(vertex) || vertex.status != Status::Verified {
-                rows.push((vertex, std::mem::take(&mut hops)));
+                let is_timed = vertex.kind != Kind::Absent && vertex.folded.is_none();
+                let cause = rows.last().map(|row| row.vertex);
+                let cause =
+                    cause.filter(|v| is_timed && !matches!(v.kind, Kind::Absent | Kind::Standing));
+                let waited_ms =
+                    cause.map_or(0, |cause| words::ms_between(&cause.time, &vertex.time));
+                rows.push(Row { vertex, hops: std::mem::take(&mut hops), waited_ms });
             }
         }
+        let total: u64 = rows.iter().map(|row| row.waited_ms).sum();
+        let is_minor = |row: &&mut Row| row.waited_ms < LONG_WAIT_MS.max(total / WAIT_SHARE);
+        rows.iter_mut().filter(is_minor).for_each(|row| row.waited_ms = 0);
         self.rows(rows);
     }
 
-    /// Each row comes with the hops that lead to it from the one before.
-    pub(super) fn rows(&mut self, rows: Vec<(&Vertex, usize)>) {
-        let folded = ROWS_AT_EACH_END..rows.len().saturating_sub(ROWS_AT_EACH_END);
-        for (index, (vertex, _)) in rows.iter().enumerate() {
-            if folded.len() < 2 || !folded.contains(&index) {
+    /// The rows at each end and on each side of a wait. Those between are counted.
+    pub(super) fn rows(&mut self, rows: Vec<Row>) {
+        let middle = ROWS_AT_EACH_END..rows.len().saturating_sub(ROWS_AT_EACH_END);
+        let is_folded = |&(index, row): &(usize, &Row)| {
+            middle.contains(&index) && row.waited_ms == 0 && rows[index + 1].waited_ms == 0
+        };
+        for (is_folded, run) in &rows.iter().enumerate().chunk_by(is_folded) {
+            let run: Vec<_> = run.map(|(_, row)| row).collect();
+            if is_folded && run.len() > 1 {
+                let hops: usize = run.iter().map(|row| row.hops).sum();
+                let hops = if hops > 0 { format!(" over {hops} hops") } else { String::new() };
+                self.aside(format!("{} steps{hops} folded", run.len()));
+                continue;
+            }
+            for &Row { vertex, waited_ms, .. } in run {
+                if waited_ms > 0 {
+                    let span = words::span(waited_ms);
+                    self.aside(format!("a wait of {span}; `inquest why-late` says where"));
+                }
+                if let Some(Folded { changes, .. }) = &vertex.folded {
+                    let (node, id) = (&vertex.node, &vertex.id);
+                    let unfold = format!("inquest why --event {id}");
+                    self.aside(format!("{node} fell back in {changes} changes, folded: {unfold}"));
+                }
                 // The line with the cause has said who gave it, and why.
                 let is_cause = self.answer.root_causes.first() == Some(&vertex.id);
                 let deed = if is_cause { words::bare_deed(vertex) } else { deed(vertex) };
                 let row = self.row(vertex, deed);
                 let _ = writeln!(self.text, "  {row}");
-            } else if index == folded.start {
-                let hops: usize = rows[folded.clone()].iter().map(|(_, hops)| hops).sum();
-                let hops = if hops > 0 { format!(" over {hops} hops") } else { String::new() };
-                let _ = writeln!(self.text, "  ...           {} steps{hops} folded", folded.len());
             }
         }
+    }
+
+    fn aside(&mut self, text: String) {
+        let _ = writeln!(self.text, "  ...           {}", printable(&text));
     }
 
     fn row(&self, vertex: &Vertex, deed: String) -> String {

@@ -42,6 +42,22 @@ pub(super) fn bare_deed(vertex: &Vertex) -> String {
     }
 }
 
+/// What a vertex is about, as a noun.
+pub(super) fn message(vertex: &Vertex) -> String {
+    let of = if vertex.withdrawal { "the withdrawal of " } else { "" };
+    format!("{of}{}", vertex.tuple)
+}
+
+pub(super) fn span(ms: u64) -> String {
+    if ms < 1_000 { format!("{ms} ms") } else { format!("{:.1} s", ms as f64 / 1e3) }
+}
+
+/// Zero unless both are times, in that order.
+pub(super) fn ms_between(from: &str, to: &str) -> u64 {
+    let ms = |time: &str| time.parse().map(jiff::Timestamp::as_millisecond).ok();
+    ms(from).zip(ms(to)).and_then(|(from, to)| u64::try_from(to - from).ok()).unwrap_or(0)
+}
+
 /// The end of `other`, from one word before it first differs from `known`: "via r-9 at cost 23".
 pub(super) fn contrast<'a>(known: &str, other: &'a str) -> &'a str {
     let words = || other.split_inclusive(' ');
@@ -92,6 +108,8 @@ pub fn repeat_command(question: &Asked) -> String {
     words.extend(question.node.as_deref().filter(|_| question.event.is_none()));
     words.extend(question.tuple.as_deref());
     words.extend(question.gone.then_some("--gone"));
+    let is_last = question.verb == "why" && question.event.is_none() && question.change.is_none();
+    words.extend((is_last && !question.burst).then_some("--last"));
     if let Some(change) = question.change {
         words.push("--change");
         words.push(match change {

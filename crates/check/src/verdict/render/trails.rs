@@ -74,6 +74,7 @@ impl Graph<'_> {
             before: burst.before.as_ref().map(|tuple| self.show(tuple)),
             after: burst.after.as_ref().map(|tuple| self.show(tuple)),
             sentence_before: burst.before.as_ref().and_then(sentence),
+            sentence_after: burst.after.as_ref().and_then(sentence),
             changes: burst.changes,
             first: id(burst.first).unwrap_or_default(),
             last: id(burst.last).unwrap_or_default(),

@@ -1,0 +1,103 @@
+//! The screen of `why` about a burst, and the leads of any explanation.
+
+use inquest_check::answer::{Burst, Status, Vertex};
+use itertools::Itertools;
+
+use super::{LISTED, Screen, deed, words};
+
+impl<'a> Screen<'a> {
+    pub(super) fn why_burst(&mut self, root: &'a Vertex, last: &Burst, earlier: &[Burst]) {
+        match last.changes {
+            1 if last.before == root.before || last.after.is_none() => self.headline(root),
+            _ => self.burst_headline(root, last),
+        }
+        self.causes();
+        // Most often both trails come from one cause, and the root's shows how.
+        let end = |vertex| self.chain(vertex).last().map(|end| &end.id);
+        let first = self.vertex(&last.first).filter(|&first| end(first) != end(root));
+        if let Some(first) = first {
+            self.line("FIRST", format!("how the burst began, {}", first.id));
+            self.trail(first);
+            self.line("LAST", format!("how it ended, {}", root.id));
+        }
+        self.trail(root);
+        for news in self.answer.in_flight.iter().take(LISTED) {
+            let (from, to, since) = (&news.from, &news.to, self.clock(&news.since, "%T%.3f"));
+            let what = self.vertex(&news.vertex).map(words::message).unwrap_or_default();
+            self.line("PENDING", format!("{what} is in flight from {from} to {to} since {since}"));
+        }
+        self.earlier_bursts(earlier);
+    }
+
+    fn burst_headline(&mut self, root: &Vertex, burst: &Burst) {
+        let old = burst.sentence_before.as_ref().or(burst.before.as_ref());
+        let new = burst.sentence_after.as_ref().or(burst.after.as_ref());
+        let (label, what) = match (old, new) {
+            (Some(old), None) => ("GONE", format!("was: {old}")),
+            (None, None) => ("GONE", format!("{} came and went", root.tuple)),
+            (None, Some(new)) => ("APPEARED", new.clone()),
+            (_, Some(new)) if burst.before == burst.after => {
+                ("FLAPPED", format!("as before: {new}"))
+            }
+            (Some(old), Some(new)) if old != new => {
+                ("FLIPPED", format!("{old}  ->  {}", words::contrast(old, new)))
+            }
+            _ => ("FLIPPED", burst.before.iter().chain(&burst.after).join("  ->  ")),
+        };
+        let (from, node) = (self.time(&burst.from, "%F %T%.3f"), &root.node);
+        let text = match burst.changes {
+            1 => format!("{}  {node}  {what}", self.time(&burst.to, "%F %T%.3f %Z")),
+            changes => {
+                let to = self.time(&burst.to, "%T%.3f %Z");
+                let cut = if burst.cut { ", and it was not quiet before" } else { "" };
+                format!("{from} to {to}  {node}  {what}; {changes} changes{cut}")
+            }
+        };
+        self.line(label, text);
+    }
+
+    /// One that is explained comes first, with its cause.
+    fn earlier_bursts(&mut self, earlier: &[Burst]) {
+        if earlier.is_empty() {
+            return;
+        }
+        let more = if self.answer.more_bursts { "at least " } else { "" };
+        let count = earlier.len() + 1;
+        self.line("ALSO", format!("{more}{count} bursts of changes; this explains the last"));
+        for burst in earlier.iter().sorted_by_key(|burst| burst.causes.is_empty()).take(LISTED) {
+            let did = match (&burst.before, &burst.after) {
+                (_, None) => "went",
+                (None, _) => "appeared",
+                (before, after) if before == after => "flapped",
+                _ => "flipped",
+            };
+            let (from, to) = (self.clock(&burst.from, "%T%.3f"), &burst.to);
+            self.line("", format!("{did} at {from}: ask again with --at {to}"));
+            if let Some(cause) = burst.causes.first().and_then(|id| self.vertex(id)) {
+                self.line("", format!("  the longest absence, as {} {}", cause.node, deed(cause)));
+            }
+        }
+    }
+
+    pub(super) fn leads(&mut self) {
+        let leads = self.answer.leads.iter().flatten().filter_map(|id| self.vertex(id));
+        let leads = leads.unique_by(|lead| (lead.kind, &lead.node, &lead.tuple));
+        let line = |lead: &'a Vertex| {
+            let time = self.clock(&lead.time, "%T%.3f");
+            let mut starts = self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
+            let start = starts.find(|&start| self.chain(start).iter().any(|v| v.id == lead.id));
+            let ends = start.and_then(|start| Some((start, self.vertex(start.behind.as_ref()?)?)));
+            let told = ends.filter(|(start, _)| start.rule.is_some()).map(|(start, under)| {
+                match under.status {
+                    Status::Faulty => format!(", and {} told {} so", start.node, under.node),
+                    _ => format!(", and {} {}", start.node, words::bare_deed(start)),
+                }
+            });
+            let text =
+                format!("{} {} at {time}{}", lead.node, deed(lead), told.unwrap_or_default());
+            ("LEAD", text)
+        };
+        let lines = leads.map(line).collect();
+        self.some_of(lines, "leads");
+    }
+}

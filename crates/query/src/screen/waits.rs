@@ -1,0 +1,57 @@
+//! The screen of `why-late`.
+
+use std::fmt::Write;
+
+use inquest_check::answer::{Kind, Wait, WaitKind};
+
+use super::{Screen, printable, words};
+
+/// How many waits the screen lists.
+const LISTED_WAITS: usize = 5;
+
+impl Screen<'_> {
+    pub(super) fn why_late(&mut self) {
+        let Some(root) = self.root() else { return self.no_change() };
+        self.headline(root);
+        let waits = self.answer.waits.as_deref().unwrap_or_default();
+        let (Some(first), Some(longest)) = (waits.iter().map(|w| &w.from).min(), waits.first())
+        else {
+            self.line("TOOK", "no time: nothing waited on the trail below");
+            self.causes();
+            return self.trail(root);
+        };
+        let (total, since) = (words::ms_between(first, &root.time), self.clock(first, "%T%.3f"));
+        let (took, share) = (words::span(total), 100 * longest.ms / total.max(1));
+        self.line("TOOK", format!("{took} since {since}, {share}% of it in one wait"));
+        for wait in waits.iter().take(LISTED_WAITS) {
+            let (span, from) = (words::span(wait.ms), self.clock(&wait.from, "%T%.3f"));
+            let reported = if wait.self_reported { "  (self-reported)" } else { "" };
+            let row = format!("{span:>8}  {from}  {:<7} {}{reported}", wait.node, self.wait(wait));
+            let _ = writeln!(self.text, "  {}", printable(&row));
+        }
+        if let Some(next) = waits.get(LISTED_WAITS) {
+            self.line(
+                "",
+                format!("the others took {} or less; --json lists more", words::span(next.ms)),
+            );
+        }
+        self.causes();
+    }
+
+    fn wait(&self, wait: &Wait) -> String {
+        let (peer, vertex) = (wait.peer.as_deref().unwrap_or_default(), self.vertex(&wait.vertex));
+        let what = vertex.map(words::message).unwrap_or_default();
+        match (wait.kind, &wait.work) {
+            (WaitKind::InFlight, _) => format!("{what} was in flight from {peer}"),
+            (WaitKind::Unsent, _) => format!("had yet to send {peer} {what}"),
+            (WaitKind::Choice, _) => format!("could choose {what}, and its application had yet to"),
+            (WaitKind::Reset, _) => format!("{what} waited for the link to {peer} to come back"),
+            (WaitKind::Queued, None) => format!("{what} was queued"),
+            (WaitKind::Queued, Some(work)) => {
+                let of = if work.kind == Kind::Retract { "dropping " } else { "" };
+                let (records, tuple, id) = (work.records, &work.tuple, &work.id);
+                format!("{what} was queued behind {records} records, mostly for {of}{tuple} ({id})")
+            }
+        }
+    }
+}
