@@ -6,7 +6,7 @@ use inquest_roster::{Hash, NodeId, Position, Roster};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub use self::trails::{Burst, Folded, InFlight, Wait, WaitKind, Work};
+pub use self::trails::{Burst, Folded, InFlight, Replaced, Retry, Wait, WaitKind, Work};
 use crate::{ChangeKind, Fault, FaultKind};
 
 pub const ANSWER_VERSION: u32 = 1;
@@ -34,6 +34,9 @@ pub struct Answer {
     /// `why`: news on its way that will end something that the new value rests on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub in_flight: Vec<InFlight>,
+    /// `why`: choices near the root that took the place of earlier ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retries: Vec<Retry>,
     /// `why-late`: longest first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits: Option<Vec<Wait>>,

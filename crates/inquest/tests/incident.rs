@@ -35,7 +35,8 @@ fn a_flip_and_its_return_are_found_by_every_question() {
     let unfolded = cluster.ask(&["show", &saved, "--unfold", "root", "--depth", "0"]).ok().json();
     assert_eq!(unfolded["vertices"][0]["tuple"], FAR);
 
-    let back = cluster.run(&["why", "r-3", "route(10.4.9.9)", "--around", &while_far]).ok();
+    let back =
+        cluster.run(&["why", "r-3", "route(10.4.9.9)", "--around", &while_far, "--last"]).ok();
     says(&back, "won on cost, runner-up via r-2 at cost 10\n");
     says(&back, &format!("changes matched; this explains the last, {}\n", changes[1].id));
     let repeated = shlex::split(back.stdout.rsplit("ASKED   inquest ").next().unwrap()).unwrap();
@@ -72,7 +73,7 @@ fn after_a_flap_why_not_names_the_last_retraction() {
         found => Err(format!("{:?} remain", found.tuples)),
     });
     let flaps = cluster.run(&["why", "r-0", ROUTE, "--from", &from, "--to", &end]).ok();
-    says(&flaps, "changes matched; this explains the last");
+    says(&flaps, "came and went; 22 changes\nCAUSE   r-0 dropped originate(10.4.0.0/16)");
     for node in ["r-1", "r-4", "r-7"] {
         let absent = cluster.ask(&["why-not", node, ROUTE, "--at", &end]).ok().answer();
         assert_eq!(root_causes(&absent)[0], ("r-0", Kind::Retract, ORIGIN), "at {node}");

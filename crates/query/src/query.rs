@@ -172,7 +172,8 @@ impl Query {
     fn event_subject(&self, event: &str, cluster: &Cluster) -> Result<Subject, BadQuery> {
         let event = unpasted(event);
         let parts = event.rsplit_once('@').and_then(|(name, at)| Some((name, at.parse().ok()?)));
-        let (name, position) = parts.ok_or(BadQuery::Usage("an event id looks like r-3@1207"))?;
+        let (name, position) = parts
+            .ok_or(BadQuery::Usage("an event id looks like r-3@1207; `history` lists them"))?;
         let node = find_node(cluster.roster(), name)?;
         if self.node.is_some() && self.node(cluster)? != node {
             let asked = cluster.roster().name(self.node(cluster)?);

@@ -40,6 +40,22 @@ pub struct InFlight {
     pub vertex: String,
 }
 
+/// A choice, such as where a task runs, that was made again. This is its node's own word.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retry {
+    pub vertex: String,
+    /// The latest few, oldest first.
+    pub earlier: Vec<Replaced>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replaced {
+    pub id: String,
+    pub tuple: String,
+    /// The last instant at which it stood.
+    pub until: String,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     /// Where the time was spent.

@@ -23,7 +23,7 @@ impl Effects {
     pub(super) fn of(view: &View, scope: &Scope, position: Position) -> Read<Self> {
         let record = view.cause(position)?;
         let Some(event) = record.entry.event() else { return Ok(Self::default()) };
-        let end = view.position_after(scope.to)?;
+        let end = sealed_after(view, scope.to)?;
         let start = (position + 1).max(view.floor);
         let (program, _) = view.rules_at(start - 1)?;
         let Some(own) = program.pattern_of_key(event.tuple.key()) else {
@@ -50,8 +50,8 @@ impl Effects {
     }
 
     pub(super) fn sends(view: &View, scope: &Scope) -> Read<Self> {
-        let start = view.position_after(scope.from)?;
-        let end = view.position_after(scope.to)?;
+        let start = sealed_after(view, scope.from)?;
+        let end = sealed_after(view, scope.to)?;
         let program = view.cluster.latest_program();
         let mut records = Vec::new();
         for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
@@ -101,6 +101,11 @@ pub(crate) fn all_versions(
         (versions, false) => Ok(versions),
         (_, true) => Err(Unread::TooLarge),
     }
+}
+
+/// The first position dated after `time`, or the end of a log that is not sealed so far.
+fn sealed_after(view: &View, time: Time) -> Read<Position> {
+    view.position_after(time.min(view.head.body.closed))
 }
 
 fn cites(cause: &Cause, position: Position) -> bool {

@@ -1,11 +1,20 @@
-//! `why`: the window's bursts, and the changes from which their trails start.
+//! `why`: the window's bursts, the changes from which their trails start, and what else bears
+//! on the last one.
 
+use foldhash::HashSet;
 use inquest_roster::NodeId;
-use inquest_rules::Pattern;
+use inquest_rules::{Cause, Pattern};
+use itertools::Itertools;
 
 use super::graph::Graph;
 use crate::TrailQuery;
 use crate::queries::TrailFinding;
+use crate::view::message_in;
+
+/// How many records are searched for news that is on its way.
+const MAX_STANDING: usize = 1024;
+/// How many of the choices nearest to the root are searched for earlier attempts.
+const MAX_CHOICES: usize = 8;
 
 impl<'w> Graph<'w> {
     pub fn start_at_burst(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
@@ -20,6 +29,57 @@ impl<'w> Graph<'w> {
             let ends: Vec<_> = ends.into_iter().flatten().collect();
             self.starts.extend(&ends);
             self.trails.burst_ends.push(ends);
+        }
+        Some(())
+    }
+
+    /// Goes down what the last burst's value rests on, to each send that had been superseded.
+    pub fn find_in_flight(&mut self) -> Option<()> {
+        self.trails.bursts?;
+        let (mut queue, mut seen) = (vec![self.root?], HashSet::default());
+        while let Some(at) = queue.pop() {
+            let Some(step) = self.step_at(at) else { continue };
+            if seen.len() == MAX_STANDING || !seen.insert(at) {
+                continue;
+            }
+            let node = self.vertices[at].id.node();
+            match self.trail_query(node, TrailQuery::Standing(step.record.position), Some(at)) {
+                Some(TrailFinding::Stands(causes)) => {
+                    let is_asked = |&&next: &&usize| {
+                        let position = self.step_at(next).map(|cause| cause.record.position);
+                        let query = position.map(|at| (node, TrailQuery::Standing(at).into()));
+                        message_in(&step.record).is_some()
+                            || query.is_some_and(|q| causes.contains(&q))
+                    };
+                    queue.extend(self.vertices[at].next.iter().filter(is_asked));
+                }
+                Some(TrailFinding::Record(Some(next))) if self.root != Some(at) => {
+                    let leaf = self.in_flight(at, node, next);
+                    self.trails.in_flight.extend(leaf);
+                }
+                _ => {}
+            }
+        }
+        Some(())
+    }
+
+    /// An attempt that failed is no cause of the one that worked, but the asker wants to know.
+    pub fn find_retries(&mut self) -> Option<()> {
+        let root = self.trails.bursts.and(self.root)?;
+        let is_choice = |&at: &usize| {
+            let event = self.step_at(at).and_then(|step| step.record.entry.event());
+            event.is_some_and(|event| event.present && matches!(event.cause, Cause::Choice { .. }))
+        };
+        let near = self.vertices[root].next.iter().copied().chain(self.trails_of(root));
+        let choices: Vec<_> = near.filter(is_choice).unique().take(MAX_CHOICES).collect();
+        for at in choices {
+            let query = TrailQuery::Earlier(self.step_at(at)?.record.position);
+            if let Some(TrailFinding::Earlier(earlier)) =
+                self.optional(self.vertices[at].id.node(), query)
+                && !earlier.is_empty()
+            {
+                self.trails.retries.push((at, earlier));
+            }
         }
         Some(())
     }

@@ -6,16 +6,15 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
+use inquest_log::{Record, Unread};
 use inquest_roster::{NodeId, Position};
+use itertools::Itertools;
 
 use super::graph::{Body, Graph, Trust};
 use super::waits::Wait;
 use crate::queries::{Bursts, Finding, Fold, Follow, Step, TrailFinding, Trigger};
 use crate::view::message_in;
-use crate::{Task, TrailQuery};
-
-/// How many records are searched for news that is on its way.
-const MAX_STANDING: usize = 1024;
+use crate::{LogQuery, Task, TrailQuery};
 
 /// Vertices, from a change back towards its cause.
 pub(super) type Trail = Vec<usize>;
@@ -36,6 +35,8 @@ pub(super) struct Trails<'w> {
     /// The first vertex of each of their trails, and the vertex that it lies behind.
     pub behind: BTreeMap<usize, usize>,
     pub leads: Vec<usize>,
+    /// Choices, each with the earlier records of its key.
+    pub retries: Vec<(usize, &'w [Record])>,
     /// For `why-late`, longest first.
     pub waits: Vec<Wait<'w>>,
 }
@@ -54,9 +55,11 @@ impl<'w> Graph<'w> {
                 }
             }
             Follow::Triggers => _ = self.follow_waits(),
-            Follow::Causes | Follow::Effects => return,
+            Follow::Effects => return self.list_unsealed(),
+            Follow::Causes => return,
         }
         self.find_in_flight();
+        self.find_retries();
         self.trails.digested = Some(self.vertices.len());
         // What follows depends on which vertices are verified.
         if self.wanted.is_empty() {
@@ -126,6 +129,19 @@ impl<'w> Graph<'w> {
         trail.iter().position(|&at| self.vertices[at].trust != Trust::Verified)
     }
 
+    /// Effects are followed through the sealed part of each log. The rest of the window is a gap.
+    fn list_unsealed(&mut self) {
+        let asked = self.question.subject.about().0.map(|node| (node, None));
+        let met = self.vertices.iter().enumerate().map(|(at, vertex)| (vertex.id.node(), Some(at)));
+        let nodes: Vec<_> = asked.into_iter().chain(met).unique_by(|(node, _)| *node).collect();
+        for (node, under) in nodes {
+            if self.seal.row(node).is_some_and(|row| row.head.body.closed < self.question.scope.to)
+            {
+                self.unread(node, Task::Query(LogQuery::Sends), Unread::Unsealed, under);
+            }
+        }
+    }
+
     fn trigger_of(&mut self, at: usize) -> Option<&'w Trigger> {
         let step = self.step_at(at).filter(|step| !step.standing)?;
         step.record.entry.event().filter(|_| message_in(&step.record).is_none())?;
@@ -163,36 +179,6 @@ impl<'w> Graph<'w> {
         self.starts.push(send);
         self.trails.behind.insert(send, reset);
         self.trails.from.insert(send, trail);
-        Some(())
-    }
-
-    /// Goes down what the last burst's value rests on, to each send that had been superseded.
-    fn find_in_flight(&mut self) -> Option<()> {
-        self.trails.bursts?;
-        let (mut queue, mut seen) = (vec![self.root?], HashSet::default());
-        while let Some(at) = queue.pop() {
-            let Some(step) = self.step_at(at) else { continue };
-            if seen.len() == MAX_STANDING || !seen.insert(at) {
-                continue;
-            }
-            let node = self.vertices[at].id.node();
-            match self.trail_query(node, TrailQuery::Standing(step.record.position), Some(at)) {
-                Some(TrailFinding::Stands(causes)) => {
-                    let is_asked = |&&next: &&usize| {
-                        let position = self.step_at(next).map(|cause| cause.record.position);
-                        let query = position.map(|at| (node, TrailQuery::Standing(at).into()));
-                        message_in(&step.record).is_some()
-                            || query.is_some_and(|q| causes.contains(&q))
-                    };
-                    queue.extend(self.vertices[at].next.iter().filter(is_asked));
-                }
-                Some(TrailFinding::Record(Some(next))) if self.root != Some(at) => {
-                    let leaf = self.in_flight(at, node, next);
-                    self.trails.in_flight.extend(leaf);
-                }
-                _ => {}
-            }
-        }
         Some(())
     }
 }

@@ -1,6 +1,6 @@
 //! The screen of `why` about a burst, and the leads of any explanation.
 
-use inquest_check::answer::{Burst, Status, Vertex};
+use inquest_check::answer::{Asked, Burst, Retry, Status, Vertex};
 use itertools::Itertools;
 
 use super::{LISTED, Screen, deed, words};
@@ -26,6 +26,7 @@ impl<'a> Screen<'a> {
             let what = self.vertex(&news.vertex).map(words::message).unwrap_or_default();
             self.line("PENDING", format!("{what} is in flight from {from} to {to} since {since}"));
         }
+        self.answer.retries.iter().take(LISTED).for_each(|retry| self.retry(retry));
         self.earlier_bursts(earlier);
     }
 
@@ -54,6 +55,20 @@ impl<'a> Screen<'a> {
             }
         };
         self.line(label, text);
+    }
+
+    /// A choice that took the place of others, with the question that says why each had to go.
+    fn retry(&mut self, retry: &Retry) {
+        let (Some(choice), asked) = (self.vertex(&retry.vertex), &self.answer.question) else {
+            return;
+        };
+        let (node, count) = (&choice.node, retry.earlier.len());
+        self.line("RETRIED", format!("{node} chose {} after {count} others", choice.tuple));
+        for earlier in retry.earlier.iter().rev().take(LISTED) {
+            let (verb, until) = ("why-not".to_owned(), earlier.until.clone());
+            let why_not = Asked { verb, from: until.clone(), to: until, ..asked.clone() };
+            self.line("", format!("{}: {}", earlier.tuple, words::repeat_command(&why_not)));
+        }
     }
 
     /// One that is explained comes first, with its cause.

@@ -1,11 +1,11 @@
 //! An answer as text. The first screen is the verdict, whatever the answer's size.
 
 mod bursts;
+mod effects;
 mod trail;
 mod waits;
 mod words;
 
-use std::cmp::Reverse;
 use std::fmt::Write;
 
 use foldhash::HashMap;
@@ -14,7 +14,6 @@ use inquest_check::{ChangeKind, FaultKind};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 
-use self::trail::Row;
 pub use words::{deed, outcome, repeat_command};
 
 /// How many root causes, gaps, faults and other changes the verdict lists.
@@ -131,39 +130,6 @@ impl<'a> Screen<'a> {
         self.causes();
         self.root().into_iter().for_each(|root| self.trail(root));
         self.answer.nearest.iter().for_each(|change| self.point_to("LATER", change));
-    }
-
-    fn effects(&mut self) {
-        match self.root() {
-            Some(root) => self.headline(root),
-            None if self.answer.question.tuple.is_some() => return self.no_change(),
-            None => {}
-        }
-        let is_message = |v: &&Vertex| matches!(v.kind, Kind::Send | Kind::Receive);
-        let effects =
-            self.answer.vertices.iter().filter(|v| Some(&v.id) != self.answer.root.as_ref());
-        let (messages, changes): (Vec<_>, Vec<_>) = effects.partition(is_message);
-        let nodes = changes.iter().map(|vertex| &vertex.node).unique().count();
-        let live = changes.iter().filter(|vertex| vertex.live == Some(true)).count();
-        let (changed, messages) = (changes.len(), messages.len());
-        let summary = format!("{changed} changes on {nodes} nodes, {live} still live");
-        self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
-        let (live, undone): (Vec<_>, Vec<_>) =
-            changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
-        // What still stands is what an operator has to deal with.
-        let shown = if live.is_empty() { &undone } else { &live };
-        self.rows(shown.iter().map(|&vertex| Row { vertex, hops: 0, waited_ms: 0 }).collect());
-        let tables = live.into_iter().into_group_map_by(|vertex| vertex.tuple.split('(').next());
-        let tables =
-            tables.into_iter().sorted_by_key(|(table, live)| (Reverse(live.len()), *table));
-        let lines = tables.map(|(table, live)| {
-            let nodes: Vec<_> = live.iter().map(|vertex| &vertex.node).unique().collect();
-            let more = nodes.len().checked_sub(NAMED).filter(|&more| more > 0);
-            let more = more.map(|more| format!(" and {more} more")).unwrap_or_default();
-            let (table, nodes) = (table.unwrap_or_default(), nodes.iter().take(NAMED).join(", "));
-            ("LIVE", format!("{} of {table}, on {nodes}{more}", live.len()))
-        });
-        self.some_of(lines.collect(), "tables");
     }
 
     fn history(&mut self) {

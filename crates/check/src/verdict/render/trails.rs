@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::super::graph::{Body, Graph, Trust};
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
-use crate::answer::{self, Folded, InFlight, event_id};
+use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
 use crate::queries::{Burst, Follow, Work};
 use crate::{Answer, Subject};
 
@@ -48,6 +48,9 @@ impl Graph<'_> {
                 answer.more_bursts = self.trails.bursts.is_some_and(|bursts| bursts.more);
                 let in_flight = self.trails.in_flight.iter();
                 answer.in_flight = in_flight.filter_map(|&at| self.news(at, ids)).collect();
+                let retries = self.trails.retries.iter();
+                answer.retries =
+                    retries.map(|&(at, earlier)| self.retry(at, earlier, ids)).collect();
             }
             Subject::WhyLate { .. } => {
                 let waits = self.trails.waits.iter();
@@ -91,6 +94,19 @@ impl Graph<'_> {
             since: time.to_string(),
             vertex: ids[at].clone(),
         })
+    }
+
+    fn retry(&self, at: usize, earlier: &[Record], ids: &[String]) -> Retry {
+        let replaced = |(record, next): (&Record, &Record)| {
+            Some(Replaced {
+                id: event_id(self.roster(), self.vertices[at].id.node(), record.position),
+                tuple: self.show(&record.entry.event().filter(|event| event.present)?.tuple),
+                until: next.time.minus_ms(1).to_string(),
+            })
+        };
+        let records = earlier.iter().chain(self.step_at(at).map(|step| &step.record));
+        let earlier = records.tuple_windows().filter_map(replaced).collect();
+        Retry { vertex: ids[at].clone(), earlier }
     }
 
     fn wait(&self, wait: &Wait, ids: &[String]) -> answer::Wait {

@@ -1,0 +1,90 @@
+//! The screen of `effects`.
+
+use std::cmp::Reverse;
+
+use inquest_check::answer::{Kind, Status, Vertex};
+use itertools::Itertools;
+
+use super::trail::Row;
+use super::{NAMED, Screen, deed};
+
+impl<'a> Screen<'a> {
+    pub(super) fn effects(&mut self) {
+        let answer = self.answer;
+        match self.root() {
+            Some(root) => self.headline(root),
+            None if answer.question.tuple.is_some() => return self.no_change(),
+            None if answer.vertices.is_empty() && !answer.complete => {
+                return self.line("UNKNOWN", "what it sent could not be read");
+            }
+            None => {}
+        }
+        let effects = answer.vertices.iter().filter(|v| Some(&v.id) != answer.root.as_ref());
+        let (messages, changes): (Vec<_>, Vec<_>) = effects.partition(|v| is_message(v));
+        let nodes = changes.iter().map(|vertex| &vertex.node).unique().count();
+        let (changed, messages) = (changes.len(), messages.len());
+        let (live, undone): (Vec<_>, Vec<_>) =
+            changes.into_iter().sorted_by_key(|v| &v.time).partition(|v| v.live == Some(true));
+        let summary = format!("{changed} changes on {nodes} nodes, {} still live", live.len());
+        if let Some(tainted) = answer.tainted.as_ref().filter(|_| answer.names_a_liar()) {
+            self.tainted(tainted);
+            return self.line("EFFECTS", format!("{summary}, those of its true messages included"));
+        }
+        self.line("EFFECTS", format!("{summary}; {messages} sends and receives folded"));
+        // What still stands is what an operator has to deal with.
+        self.list(if live.is_empty() { &undone } else { &live });
+        self.tables(live);
+    }
+
+    /// What a liar said that was false, what still rests on that, and what to do about it.
+    fn tainted(&mut self, ids: &[String]) {
+        let node = self.answer.question.node.as_deref().unwrap_or_default();
+        let tainted = ids.iter().filter_map(|id| self.vertex(id)).filter(|v| !is_message(v));
+        let tainted: Vec<_> = tainted.sorted_by_key(|vertex| &vertex.time).collect();
+        let nodes = tainted.iter().map(|vertex| &vertex.node).unique().count();
+        let summary = match tainted.len() {
+            0 => "nothing that still stands is shown to rest on a false step".to_owned(),
+            count => {
+                format!("{count} tuples on {nodes} nodes rest on a false step, and still stand")
+            }
+        };
+        self.line("TAINTED", summary);
+        self.list(&tainted);
+        self.tables(tainted);
+        let lies = self.answer.vertices.iter().filter(|vertex| vertex.status == Status::Faulty);
+        let lies = lies.sorted_by_key(|lie| (lie.live != Some(true), &lie.time)).map(|lie| {
+            let said = lie.sentence.as_ref().filter(|_| lie.kind == Kind::Send && !lie.withdrawal);
+            let did = said.map_or_else(|| deed(lie), |said| format!("logged that {said}"));
+            ("FALSE", format!("{} {} {did}", self.clock(&lie.time, "%T%.3f"), lie.node))
+        });
+        self.some_of(lies.collect(), "false steps");
+        if self.answer.faults.iter().any(|fault| fault.node == node)
+            && !self.answer.missing.iter().any(|gap| gap.node == node && !gap.retry)
+        {
+            let then = format!("`inquest roster quarantine {node}` takes back all that it said");
+            self.line("NEXT", format!("`inquest faults --save FOLDER` keeps the evidence; {then}"));
+        }
+    }
+
+    fn list(&mut self, vertices: &[&Vertex]) {
+        self.rows(vertices.iter().map(|&vertex| Row { vertex, hops: 0, waited_ms: 0 }).collect());
+    }
+
+    fn tables(&mut self, live: Vec<&'a Vertex>) {
+        let tables = live.into_iter().into_group_map_by(|vertex| vertex.tuple.split('(').next());
+        let tables =
+            tables.into_iter().sorted_by_key(|(table, live)| (Reverse(live.len()), *table));
+        let lines = tables.map(|(table, live)| {
+            let nodes: Vec<_> = live.iter().map(|vertex| &vertex.node).unique().collect();
+            let more = nodes.len().checked_sub(NAMED).filter(|&more| more > 0);
+            let more = more.map(|more| format!(" and {more} more")).unwrap_or_default();
+            let (table, nodes) = (table.unwrap_or_default(), nodes.iter().take(NAMED).join(", "));
+            ("LIVE", format!("{} of {table}, on {nodes}{more}", live.len()))
+        });
+        self.some_of(lines.collect(), "tables");
+    }
+}
+
+fn is_message(vertex: &Vertex) -> bool {
+    matches!(vertex.kind, Kind::Send | Kind::Receive)
+}
