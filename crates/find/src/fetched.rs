@@ -10,6 +10,8 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+use crate::Cache;
+
 /// The most memory that the pages of one log may take once unpacked.
 const MAX_WEIGHT: usize = 1 << 30;
 /// What one reply may add to that.
@@ -18,17 +20,11 @@ const MAX_REPLY_WEIGHT: usize = 256 << 20;
 const MAX_IDLE_WEIGHT: usize = 16 << 20;
 const PARALLEL_PAGES: usize = 2048;
 
-/// Unpacked pages that outlive one walk. Whatever it returns is checked against a hash.
-pub trait PageCache: Send + Sync {
-    fn get(&self, log: NodeId, id: PageId) -> Option<Arc<Page>>;
-    fn insert(&self, log: NodeId, page: Arc<Page>);
-}
-
 /// Several pages may share an id, so junk from one source never hides a good page from another.
 pub(crate) struct Fetched {
     log: NodeId,
     pages: HashMap<PageId, SmallVec<[Held; 1]>>,
-    cache: Option<Arc<dyn PageCache>>,
+    cache: Option<Arc<dyn Cache>>,
     /// The pages that came from the cache.
     borrowed: RwLock<HashMap<PageId, Arc<Page>>>,
     weight: AtomicUsize,
@@ -44,7 +40,7 @@ struct Held {
 }
 
 impl Fetched {
-    pub fn new(log: NodeId, cache: Option<Arc<dyn PageCache>>) -> Self {
+    pub fn new(log: NodeId, cache: Option<Arc<dyn Cache>>) -> Self {
         let (pages, borrowed, weight, used_bytes) = Default::default();
         Self { log, pages, cache, borrowed, weight, max_weight: MAX_WEIGHT, used_bytes }
     }
@@ -70,6 +66,10 @@ impl Fetched {
             }
         }
         listed
+    }
+
+    pub fn cache(&self) -> Option<&Arc<dyn Cache>> {
+        self.cache.as_ref()
     }
 
     /// Keeps what it has borrowed, and borrows no more.
@@ -144,7 +144,7 @@ impl Fetched {
     }
 
     fn cached(&self, id: PageId) -> Option<Arc<Page>> {
-        self.cache.as_ref()?.get(self.log, id)
+        self.cache.as_ref()?.page(self.log, id)
     }
 
     fn borrow(&self, reference: &PageRef) -> Option<Arc<Page>> {
@@ -172,7 +172,7 @@ impl Pages for Fetched {
         };
         if !held.is_used() && !held.used.swap(true, Ordering::Relaxed) {
             self.used_bytes.fetch_add(held.page.packed().bytes.len(), Ordering::Relaxed);
-            self.cache.iter().for_each(|cache| cache.insert(self.log, held.page.clone()));
+            self.cache.iter().for_each(|cache| cache.keep_page(self.log, held.page.clone()));
         }
         Ok(held.page.clone())
     }

@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use inquest_check::{Evidence, Excerpt, LogCheck, LogQuery, Served, Task, Verdict, Verifier, View};
+use inquest_check::{
+    Attestation, Evidence, Excerpt, LogCheck, LogQuery, Served, Task, Verdict, Verifier, View,
+};
 use inquest_log::{PageId, Unread};
-use inquest_roster::{Hash, NodeId};
+use inquest_roster::{Hash, NodeId, Signed};
 
 use crate::family::Members;
 use crate::fetched::Fetched;
 use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
-use crate::{Family, PageCache, Reply, Request, Walk};
+use crate::{Cache, Family, Reply, Request, Walk};
 
 /// How often [`Walk::run`] asks a source that keeps giving a little.
 const MAX_PARTIAL_REPLIES: usize = 16;
+/// A longer attestation would weigh down the proofs of other questions, so it is not shared.
+const MAX_SHARED_REMARKS: usize = 64;
 
 /// How far a reply went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +57,7 @@ impl Job {
     pub(crate) fn new(
         verifier: &Verifier,
         node: NodeId,
-        cache: Option<Arc<dyn PageCache>>,
+        cache: Option<Arc<dyn Cache>>,
     ) -> Option<Self> {
         Some(Self {
             check: verifier.open(node)?,
@@ -86,12 +90,32 @@ impl Job {
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
+        self.recall_attestations();
         let has_any = self.pages.may_have_any() || !self.check.attestations().is_empty();
         if has_any || self.check.unheard().is_some() {
             self.run(self.takes_word);
         } else {
             self.check.accept_added();
         }
+    }
+
+    fn recall_attestations(&mut self) {
+        let Some(cache) = self.pages.cache().filter(|_| self.takes_word) else { return };
+        self.check.accept_added();
+        let (root, tasks) = (self.check.head().body.root, self.check.pending().iter());
+        let known = tasks.take(MAX_SHARED_REMARKS).filter_map(|task| cache.attestation(root, task));
+        for attestation in known.collect::<Vec<_>>() {
+            self.check.attest(&attestation);
+        }
+    }
+
+    fn take_attestation(&mut self, attestation: &Signed<Attestation>) -> bool {
+        let is_taken = self.takes_word && self.check.attest(attestation);
+        let size = attestation.body.remarks.len().max(self.check.pending().len());
+        if let Some(cache) = self.pages.cache().filter(|_| is_taken && size <= MAX_SHARED_REMARKS) {
+            cache.keep_attestation(self.check.pending().to_vec(), attestation);
+        }
+        is_taken
     }
 
     pub(crate) fn prefetch(&mut self, family: Family) {
@@ -164,8 +188,7 @@ impl Job {
         self.bytes += bytes as u64;
         let (used, finished) = (self.pages.used_bytes(), self.check.finished());
         let listed = self.pages.add(source, &reply.pages);
-        let heard =
-            reply.word.as_ref().is_some_and(|word| self.takes_word && self.check.attest(word));
+        let heard = reply.word.as_ref().is_some_and(|word| self.take_attestation(word));
         self.run(false);
         if source == self.node() && self.check.evidence.is_none() {
             self.check.evidence = self.evidence_in(reply, &listed);

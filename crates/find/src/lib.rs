@@ -5,6 +5,7 @@
 //! A [`Walk`] hands out one [`Job`] for each log that a question needs. The caller sends the job's
 //! [`Request`] to a node, which picks the pages with [`serve`].
 
+mod cache;
 mod family;
 mod fetched;
 mod job;
@@ -12,8 +13,8 @@ mod order;
 mod serve;
 mod walk;
 
+pub use cache::Cache;
 pub use family::Family;
-pub use fetched::PageCache;
 pub use job::{Job, Progress};
-pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve};
+pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};
 pub use walk::Walk;

@@ -1,10 +1,13 @@
 //! The other side of a question: which pages to send. An asker runs none of this.
 
-use foldhash::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use foldhash::{HashMap, HashSet};
 use inquest_check::{
     Attestation, Attester, Cluster, Damaged, Frame, LogQuery, Remark, Served, Task, Topic, View,
 };
-use inquest_log::{Head, Packed, PageId, Pages, Read, Touched};
+use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Signed, Signer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -52,8 +55,21 @@ pub struct Reply {
 
 /// The pages that the request's tasks read, and those of all that they lead to in the same log.
 pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Request) -> Reply {
+    serve_until(cluster, signer, pages, request, &|_| false)
+}
+
+/// Like [`serve`], but stops reading once `is_enough` says so, given the bytes that it has to send.
+pub fn serve_until(
+    cluster: &Cluster,
+    signer: &Signer,
+    pages: &dyn Pages,
+    request: &Request,
+    is_enough: &(dyn Fn(usize) -> bool + Sync),
+) -> Reply {
     let Request { head, frame, tasks, families, have, takes_word, .. } = request;
-    let touched = Touched::new(pages);
+    let bytes = AtomicUsize::new(0);
+    let pages = &Limited { pages, bytes: &bytes, is_enough };
+    let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
     let mut view = View::new(cluster, head, &touched);
     let is_owner = signer.node == head.signer;
     let speaker = Speaker::new(View::new(cluster, head, pages));
@@ -66,20 +82,53 @@ pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Re
     tasks.truncate(MAX_REQUEST_TASKS);
     frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
 
-    let (mut reply, mut listed, mut bytes) = (Reply::default(), Vec::new(), 0);
-    for page in touched.pages().iter().filter(|page| have.binary_search(&page.id()).is_err()) {
-        if bytes > MAX_REPLY_BYTES {
-            break;
-        }
-        bytes += page.packed().bytes.len();
-        listed.push((page.id(), page.hash()));
-        reply.pages.push(page.packed().clone());
-    }
+    let (mut pages, _) = touched.listed.into_inner();
+    pages.sort_unstable_by_key(|page| page.reference());
+    let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
+    let pages = pages.iter().map(|page| page.packed().clone()).collect();
+    let mut reply = Reply { pages, ..Reply::default() };
     reply.word = speaker.word(signer, MAX_REMARKS);
     if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
     reply
+}
+
+/// Fails every read once the reply is full, or its caller has had enough.
+struct Limited<'a> {
+    pages: &'a dyn Pages,
+    bytes: &'a AtomicUsize,
+    is_enough: &'a (dyn Fn(usize) -> bool + Sync),
+}
+
+impl Pages for Limited<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let bytes = self.bytes.load(Relaxed);
+        match bytes > MAX_REPLY_BYTES || (self.is_enough)(bytes) {
+            true => Err(Unread::Missing(*reference)),
+            false => self.pages.page(reference),
+        }
+    }
+}
+
+/// Lists the pages that are read and that the asker lacks, each once.
+struct ToSend<'a> {
+    pages: &'a dyn Pages,
+    have: &'a [PageId],
+    bytes: &'a AtomicUsize,
+    listed: Mutex<(Vec<Arc<Page>>, HashSet<PageRef>)>,
+}
+
+impl Pages for ToSend<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        let page = self.pages.page(reference)?;
+        let (pages, seen) = &mut *self.listed.lock();
+        if seen.insert(page.reference()) && self.have.binary_search(&page.id()).is_err() {
+            self.bytes.fetch_add(page.packed().bytes.len(), Relaxed);
+            pages.push(page.clone());
+        }
+        Ok(page)
+    }
 }
 
 /// An owner reads its remarks from a view whose pages are not sent.

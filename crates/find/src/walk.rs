@@ -7,7 +7,7 @@ use inquest_check::{Certified, Cluster, Proof, Question, Refused, Task, Verdict,
 use inquest_roster::NodeId;
 
 use crate::order::Order;
-use crate::{Family, Job, PageCache};
+use crate::{Cache, Family, Job};
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -22,7 +22,7 @@ pub struct Walk {
     round_trips: u32,
     findings: usize,
     bytes: u64,
-    cache: Option<Arc<dyn PageCache>>,
+    cache: Option<Arc<dyn Cache>>,
 }
 
 /// Work that waits for its log's job.
@@ -56,7 +56,7 @@ impl Walk {
     }
 
     /// Shares pages with other walks. They are found by hash, so this cannot change what is true.
-    pub fn with_cache(self, cache: Arc<dyn PageCache>) -> Self {
+    pub fn with_cache(self, cache: Arc<dyn Cache>) -> Self {
         Self { cache: Some(cache), ..self }
     }
 

@@ -10,10 +10,12 @@ use crate::{Cause, Problem};
 
 /// How long a question may wait for its turn.
 const MAX_QUEUED: Duration = Duration::from_secs(10);
+/// How many large questions may walk or wait. The asker decides how many of them walk.
+const MAX_LARGE: usize = 1_024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Questions that walk at once.
+    /// Small questions that walk at once.
     pub running: u16,
     /// Further questions, which wait for their seal or their turn.
     pub waiting: u16,
@@ -23,6 +25,7 @@ pub(crate) struct Admission {
     limits: Limits,
     places: Arc<Semaphore>,
     turns: Arc<Semaphore>,
+    large: Arc<Semaphore>,
 }
 
 /// A question that is let in. Dropping it frees all that it holds.
@@ -41,12 +44,26 @@ impl Admission {
     pub fn new(limits: Limits) -> Self {
         let (places, turns) =
             (Semaphore::new(limits.places()), Semaphore::new(limits.running.into()));
-        Self { limits, places: places.into(), turns: turns.into() }
+        Self {
+            limits,
+            places: places.into(),
+            turns: turns.into(),
+            large: Semaphore::new(MAX_LARGE).into(),
+        }
     }
 
     pub fn enter(&self) -> Result<Place, Problem> {
         let place = self.places.clone().try_acquire_owned().map_err(|_| busy("is full"))?;
         Ok(Place { _place: place, _turn: None })
+    }
+
+    pub fn enter_large(&self) -> Result<Place, Problem> {
+        let place = self.large.clone().try_acquire_owned();
+        Ok(Place { _place: place.map_err(|_| busy("of large questions is full"))?, _turn: None })
+    }
+
+    pub fn large(&self) -> usize {
+        MAX_LARGE - self.large.available_permits()
     }
 
     /// First come, first served.

@@ -66,13 +66,13 @@ async fn ask(
         let notes = review.review_at_once(&inquiry.answer, &gateway.asker.cluster())?;
         Ok::<_, Problem>(match notes {
             Some(notes) => Ok(draft.finish(&notes)),
-            None => Err(Box::new(draft.into_owned())),
+            None => Err(Box::new(draft)),
         })
     });
     match written.await?? {
         Ok(response) => Ok(response),
         Err(draft) => {
-            let notes = typed.review(&Queued(&gateway), &draft.answer).await?;
+            let notes = typed.review(&Queued(&gateway), draft.answer()).await?;
             Ok(draft.finish(&notes))
         }
     }

@@ -1,6 +1,6 @@
 //! The forms in which an answer leaves the gateway.
 
-use std::borrow::Cow;
+use std::sync::Arc;
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
@@ -13,10 +13,13 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use crate::gateway::Gateway;
+use crate::stream;
 
 pub(crate) const JSON: &str = "application/json";
 /// How many of an answer's faults come to the page with their evidence.
 const MAX_EVIDENCE_FILES: usize = 32;
+/// The JSON of an answer with more vertices and tuples than this is streamed.
+const BUFFERED_ITEMS: usize = 500;
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -38,9 +41,11 @@ pub(crate) struct Proven {
     pub stats: Stats,
 }
 
-/// An answer with all that its format needs from the walk, so that the walk can be let go.
-pub(crate) struct Draft<'a> {
-    pub answer: Cow<'a, Answer>,
+/// An answer with all that its format needs, but for its notes.
+pub(crate) struct Draft {
+    inquiry: Arc<Inquiry>,
+    /// What the saved answer says, if that may be more.
+    fuller: Option<Answer>,
     format: Format,
     saved: String,
     evidence: Vec<EvidenceFile>,
@@ -69,31 +74,44 @@ struct ForPage<'a> {
     evidence: &'a [EvidenceFile],
 }
 
-impl<'a> Draft<'a> {
-    pub fn new(format: Format, gateway: &Gateway, inquiry: &'a Inquiry) -> Self {
-        let (mut answer, mut saved, mut evidence) =
-            (Cow::Borrowed(&inquiry.answer), String::new(), Vec::new());
+impl Draft {
+    pub fn new(format: Format, gateway: &Gateway, inquiry: &Arc<Inquiry>) -> Self {
+        let (answer, mut fuller, mut saved, mut evidence) =
+            (&inquiry.answer, None, String::new(), Vec::new());
         if matches!(format, Format::Saved | Format::Page) {
-            saved = gateway.asker.save(&answer, &inquiry.proof());
+            saved = gateway.asker.save(answer, &inquiry.proof());
         }
         if matches!(format, Format::Page) {
             evidence = evidence_files(gateway, inquiry);
             // Pages that came late may have filled a gap in the saved answer.
             if !answer.complete {
-                answer = Cow::Owned(serde_json::from_str(&saved).expect("it was just written"));
+                fuller = Some(serde_json::from_str(&saved).expect("it was just written"));
             }
         }
-        Self { answer, format, saved, evidence, checked_by: gateway.operator.clone() }
+        Self {
+            inquiry: inquiry.clone(),
+            fuller,
+            format,
+            saved,
+            evidence,
+            checked_by: gateway.operator.clone(),
+        }
     }
 
-    pub fn into_owned(self) -> Draft<'static> {
-        let Self { answer, format, saved, evidence, checked_by } = self;
-        Draft { answer: Cow::Owned(answer.into_owned()), format, saved, evidence, checked_by }
+    pub fn answer(&self) -> &Answer {
+        self.fuller.as_ref().unwrap_or(&self.inquiry.answer)
     }
 
     pub fn finish(self, notes: &[String]) -> Response {
-        let answer = &*self.answer;
+        let answer = self.fuller.as_ref().unwrap_or(&self.inquiry.answer);
         match self.format {
+            Format::Json if answer.vertices.len() + answer.tuples.len() > BUFFERED_ITEMS => {
+                let notes = notes.to_vec();
+                let body = stream::body(move |sink| {
+                    sink.json(&Noted { answer: self.answer(), notes: &notes })
+                });
+                ([(header::CONTENT_TYPE, JSON)], body).into_response()
+            }
             Format::Json => json(&Noted { answer, notes }),
             Format::Text => Noted { answer, notes }.text(TimeZone::UTC).into_response(),
             Format::Saved => file(answer, JSON, "json", self.saved),

@@ -1,15 +1,18 @@
 //! What all requests share: warm connections, a fresh seal, the queue and the counts.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inquest_check::{Question, Subject};
 use inquest_node::monitor::{Histogram, Monitored, Page};
-use inquest_query::{Asker, Inquiry};
-use inquest_roster::{NodeId, Time};
+use inquest_query::{Asker, Inquiry, Stage};
+use inquest_roster::{NodeId, Time, encode};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use crate::admission::{Admission, Place};
+use crate::sharing::Sharing;
 use crate::{Limits, Problem};
 
 /// Well within the time for which an asker reuses a seal, so that no question has to fetch one.
@@ -25,6 +28,7 @@ pub(crate) struct Gateway {
     /// The name of the operator whose key this gateway holds.
     pub operator: String,
     admission: Admission,
+    walks: Sharing<Result<Arc<Inquiry>, Problem>>,
     counts: Mutex<Counts>,
 }
 
@@ -43,7 +47,8 @@ struct Unfinished<'a>(&'a Mutex<Counts>);
 
 impl Gateway {
     pub fn new(asker: Asker, operator: String, limits: Limits) -> Self {
-        Self { asker, operator, admission: Admission::new(limits), counts: Mutex::default() }
+        let (walks, counts) = Default::default();
+        Self { asker, operator, admission: Admission::new(limits), walks, counts }
     }
 
     pub async fn keep_seal_fresh(self: Arc<Self>) {
@@ -62,14 +67,15 @@ impl Gateway {
         }
     }
 
-    /// Asks, and has `write` turn the result into a reply. Dropping the future stops the walk.
+    /// Asks, and has `write` turn the result into a reply. Dropping the future stops the walk,
+    /// unless others are waiting for the same answer.
     pub async fn answer<T: Send + 'static>(
         self: &Arc<Self>,
         question: Question,
-        write: impl FnOnce(&Self, &Inquiry) -> T + Send + 'static,
+        write: impl FnOnce(&Self, &Arc<Inquiry>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let unfinished = Unfinished(&self.counts);
-        let reply = self.answer_in_turn(question, write).await;
+        let reply = self.answer_shared(question, write).await;
         std::mem::forget(unfinished);
         reply
     }
@@ -86,29 +92,45 @@ impl Gateway {
         Ok(work.await)
     }
 
-    async fn answer_in_turn<T: Send + 'static>(
+    async fn answer_shared<T: Send + 'static>(
         self: &Arc<Self>,
         question: Question,
-        write: impl FnOnce(&Self, &Inquiry) -> T + Send + 'static,
+        write: impl FnOnce(&Self, &Arc<Inquiry>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let place = self.admit(self.await_seal(&question)).await?;
-        let started = Instant::now();
-        let inquiry = self.asker.ask(question).await?;
-        self.count(&inquiry, started.elapsed());
-        if !inquiry.evidence.is_empty() {
-            let (asker, evidence) = (self.asker.clone(), inquiry.evidence.clone());
-            tokio::spawn(async move { asker.publish(&evidence).await });
-        }
+        let inquiry = self.walks.join(encode(&question), self.clone().walk(question)).await?;
         let answer = &inquiry.answer;
         if answer.vertices.len() + answer.tuples.len() + answer.stats.nodes <= INLINE_ITEMS {
             return Ok(write(self, &inquiry));
         }
         let gateway = self.clone();
-        let written = tokio::task::spawn_blocking(move || {
-            let _until_written = place;
-            write(&gateway, &inquiry)
-        });
+        let written = tokio::task::spawn_blocking(move || write(&gateway, &inquiry));
         Ok(written.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
+    }
+
+    /// A question that turns out large leaves the queue of small ones, for one of its own kind.
+    async fn walk(self: Arc<Self>, question: Question) -> Result<Arc<Inquiry>, Problem> {
+        let place = self.admit(self.await_seal(&question)).await?;
+        let (started, grown) = (Instant::now(), SetOnce::new());
+        let watch = |stage: Stage| _ = stage.is_large.then(|| grown.set(()));
+        let moving = async {
+            grown.wait().await;
+            drop(place);
+            let _place = self.admission.enter_large()?;
+            std::future::pending::<Result<Infallible, _>>().await
+        };
+        let inquiry = tokio::select! {
+            inquiry = self.asker.ask_watched(question, watch) => inquiry?,
+            Err(busy) = moving => {
+                self.counts.lock().turned_away += 1;
+                return Err(busy);
+            }
+        };
+        self.count(&inquiry, started.elapsed());
+        if !inquiry.evidence.is_empty() {
+            let (asker, evidence) = (self.asker.clone(), inquiry.evidence.clone());
+            tokio::spawn(async move { asker.publish(&evidence).await });
+        }
+        Ok(Arc::new(inquiry))
     }
 
     /// `first` runs in the queue, so that waiting for a seal keeps no other question from walking.
@@ -158,6 +180,7 @@ impl Monitored for Gateway {
         }
         page.add("gateway_running", "Questions that are walking", admission.running());
         page.add("gateway_waiting", "Questions that await a seal or a turn", admission.waiting());
+        page.add("gateway_large", "Large questions that walk or wait", admission.large());
         page.add_histogram("gateway_walk_seconds", "From its turn to an answer", &counts.walks);
         page.add("gateway_partial_answers_total", "Answers with a gap", counts.partial);
         page.add("gateway_liar_answers_total", "Answers that name a liar", counts.naming_liars);

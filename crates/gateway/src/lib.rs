@@ -12,8 +12,10 @@ mod page;
 mod problem;
 mod remote;
 mod server;
+mod sharing;
 mod source;
 mod status;
+mod stream;
 
 pub use admission::Limits;
 pub use guard::{ShortToken, Token};

@@ -16,6 +16,8 @@ use inquest_node::monitor;
 use inquest_query::{AskError, Asker};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio_io_timeout::TimeoutStream;
+use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::gateway::Gateway;
 use crate::{Limits, Token, api, guard, page};
@@ -24,6 +26,8 @@ use crate::{Limits, Token, api, guard, page};
 const MAX_CONNECTIONS: usize = 8192;
 /// How long a connection may be idle, or take over its request's headers.
 const MAX_IDLE: Duration = Duration::from_secs(60);
+/// How long a client may pause in the middle of its request's body, or stop reading its reply.
+const MAX_STALL: Duration = Duration::from_secs(10);
 
 /// A gateway that has its socket, and answers once it is run.
 pub struct Server {
@@ -82,6 +86,9 @@ impl Server {
         while let Ok(place) = room.clone().acquire_owned().await {
             let (stream, _) = Listener::accept(&mut self.listener).await;
             let _ = stream.set_nodelay(true);
+            let mut stream = TimeoutStream::new(stream);
+            stream.set_write_timeout(Some(MAX_STALL));
+            let stream = Box::pin(stream);
             // When the client hangs up, hyper drops the handler, and with it the walk.
             let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -100,6 +107,7 @@ impl Server {
             .route_layer(from_fn_with_state(self.token.clone(), guard::guard))
             .merge(page::routes())
             .fallback(api::unknown)
+            .layer(RequestBodyTimeoutLayer::new(MAX_STALL))
             .layer(map_response(page::harden))
     }
 }

@@ -144,9 +144,9 @@ async fn ask_nodes(
 
     let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
     let bar = ProgressBar::new_spinner().with_style(style);
-    let progress = |checks| {
+    let progress = |stage: inquest_query::Stage| {
         if bar.elapsed() > QUIET {
-            bar.set_position(checks as u64);
+            bar.set_position(stage.checks as u64);
         }
     };
     let inquiry = asker.ask_watched(typed.question.clone(), progress).await;

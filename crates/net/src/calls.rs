@@ -1,9 +1,16 @@
-//! A node's end of an operator's calls. Each request and reply starts with the call's number.
+//! A node's end of an operator's calls.
+//!
+//! Each request and reply starts with the call's number. A number alone cancels that call, or if it
+//! is [`PING`], asks for a sign of life. A node that knows neither refuses them, which does as well.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes};
+use foldhash::HashMap;
 use inquest_roster::Operator;
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::outbox::Outbox;
@@ -12,6 +19,8 @@ use crate::{Refusal, Response};
 
 /// Longer messages go in the bulk lane, where they hold up no short ones.
 const QUICK_BYTES: usize = 32 << 10;
+/// No call has this number.
+pub(crate) const PING: u32 = 0;
 
 /// A request from a key that the roster lists as an operator.
 pub struct Call {
@@ -25,43 +34,95 @@ pub struct Call {
 
 /// Dropping it leaves the call unanswered.
 pub struct Responder {
-    pub(crate) number: u32,
-    pub(crate) outbox: Arc<Outbox>,
+    number: u32,
+    caller: Arc<Caller>,
+    is_cancelled: Arc<AtomicBool>,
+    can_wait: bool,
+}
+
+/// One operator's connection.
+#[derive(Default)]
+pub(crate) struct Caller {
+    pub outbox: Outbox,
+    /// The calls that have a responder.
+    open: Mutex<HashMap<u32, Arc<AtomicBool>>>,
+}
+
+impl Caller {
+    /// The request in a message, unless that only cancels or pings.
+    pub fn take(self: &Arc<Self>, message: Bytes) -> io::Result<Option<(Bytes, Responder)>> {
+        let (number, request) = split_number(message)?;
+        if request.is_empty() {
+            if number == PING {
+                self.outbox.push(Lane::Quick, bare(PING));
+            }
+            self.open.lock().get(&number).inspect(|is_cancelled| is_cancelled.store(true, Relaxed));
+            return Ok(None);
+        }
+        let is_cancelled = self.open.lock().entry(number).or_default().clone();
+        Ok(Some((
+            request,
+            Responder { number, caller: self.clone(), is_cancelled, can_wait: false },
+        )))
+    }
 }
 
 impl Responder {
-    /// Whether the caller has gone, so that an answer is not worth making.
+    /// Whether the caller has gone or has cancelled, so that an answer is not worth making.
     pub fn is_abandoned(&self) -> bool {
-        self.outbox.is_closed()
+        self.is_cancelled.load(Relaxed) || self.caller.outbox.is_closed()
+    }
+
+    /// Sends the reply in a lane where it holds up no other but those that can wait too.
+    pub fn give_way(&mut self) {
+        self.can_wait = true;
     }
 
     pub fn send(self, response: &Response) {
-        let (lane, message) = numbered(self.number, response);
+        if self.is_abandoned() {
+            return;
+        }
+        let (lane, message) = numbered(self.number, response, self.can_wait);
         let refusal = if message.len() > MAX_MESSAGE_BYTES {
             Refusal::Invalid("the reply would be over the length limit".into())
-        } else if self.outbox.push(lane, message) {
+        } else if self.caller.outbox.push(lane, message) {
             return;
         } else {
             Refusal::Busy
         };
-        let (lane, message) = numbered(self.number, &Response::Refused(refusal));
-        self.outbox.push(lane, message);
+        let (lane, message) = numbered(self.number, &Response::Refused(refusal), false);
+        self.caller.outbox.push(lane, message);
     }
 
     /// Sends `bytes` where an encoded response belongs.
     pub fn send_raw(self, bytes: &[u8]) {
         let message = [&self.number.to_le_bytes(), bytes].concat();
-        self.outbox.push(Lane::Bulk, message.into());
+        self.caller.outbox.push(Lane::Bulk, message.into());
     }
 }
 
-pub(crate) fn numbered(number: u32, body: &impl Serialize) -> (Lane, Bytes) {
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.caller.open.lock().remove(&self.number);
+    }
+}
+
+pub(crate) fn numbered(number: u32, body: &impl Serialize, can_wait: bool) -> (Lane, Bytes) {
     let mut message = Vec::with_capacity(256);
     message.extend(number.to_le_bytes());
     let message = postcard::to_io(body, message).expect("our types always serialize");
-    (if message.len() <= QUICK_BYTES { Lane::Quick } else { Lane::Bulk }, message.into())
+    let lane = match message.len() {
+        _ if can_wait => Lane::Gossip,
+        ..=QUICK_BYTES => Lane::Quick,
+        _ => Lane::Bulk,
+    };
+    (lane, message.into())
 }
 
-pub(crate) fn split_number(mut message: Bytes) -> std::io::Result<(u32, Bytes)> {
+pub(crate) fn bare(number: u32) -> Bytes {
+    Bytes::copy_from_slice(&number.to_le_bytes())
+}
+
+pub(crate) fn split_number(mut message: Bytes) -> io::Result<(u32, Bytes)> {
     Ok((message.try_get_u32_le()?, message))
 }

@@ -12,10 +12,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
-use crate::calls::{numbered, split_number};
+use crate::calls::{PING, bare, numbered, split_number};
 use crate::outbox::Outbox;
 use crate::tls::{Dialer, explain};
-use crate::wire::{MAX_MESSAGE_BYTES, Wire};
+use crate::wire::{Lane, MAX_MESSAGE_BYTES, Wire};
 use crate::{Refusal, Request, Response};
 
 /// For this long after a failure, calls fail without another attempt to connect.
@@ -74,14 +74,16 @@ struct Line {
 struct LineState {
     last_number: u32,
     waiting: HashMap<u32, oneshot::Sender<Bytes>>,
-    /// Calls sent and not answered, cancelled ones included.
+    /// Messages sent and not answered.
     owed: u64,
+    /// When it was pinged, if nothing has come from the node since, on this line or an earlier one.
+    pinged: Option<Instant>,
     /// Whether the line before this one failed, and this one is not yet up.
     doubtful: bool,
     failed: Option<(Instant, CallError)>,
 }
 
-/// Forgets a call when its caller does.
+/// Cancels a call when its caller does.
 struct Waiting<'a>(&'a Line, u32);
 
 impl Client {
@@ -116,6 +118,27 @@ impl Client {
     /// Starts connecting, so that a later call does not wait for the handshake.
     pub fn warm(&self, node: NodeId) {
         self.line(node, RETRY_AFTER);
+    }
+
+    /// Asks for a sign of life, unless one is owed already.
+    pub fn ping(&self, node: NodeId) {
+        let line = self.line(node, RETRY_AFTER);
+        let mut state = line.state.lock();
+        if state.pinged.is_none() {
+            state.pinged = Some(Instant::now());
+            line.send_bare(&mut state, PING);
+        }
+    }
+
+    /// How long a ping has gone without anything coming from `node`.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let pinged = self.0.lines.read().get(&node).and_then(|line| line.state.lock().pinged);
+        pinged.map(|at| at.elapsed()).unwrap_or_default()
+    }
+
+    /// The nodes that it has ever tried to reach.
+    pub fn called(&self) -> Vec<NodeId> {
+        self.0.lines.read().keys().copied().collect()
     }
 
     /// Whether the last connection to `node`, or attempt at one, failed. If so it tries again in
@@ -182,7 +205,13 @@ impl Client {
             return line.clone();
         }
         let line = Arc::new(Line::default());
-        line.state.lock().doubtful = lines.insert(node, line.clone()).is_some();
+        if let Some(failed) = lines.insert(node, line.clone()) {
+            let mut state = line.state.lock();
+            (state.doubtful, state.pinged) = (true, failed.state.lock().pinged);
+            if state.pinged.is_some() {
+                line.send_bare(&mut state, PING);
+            }
+        }
         drop(lines);
         let (rosters, transport) = (self.0.rosters.subscribe(), self.0.transport.clone());
         tokio::spawn(Running(line.clone()).run(node, rosters, transport));
@@ -253,13 +282,14 @@ impl Line {
             if let Some((_, error)) = &state.failed {
                 return Err(error.clone());
             }
-            let number = state.last_number.wrapping_add(1);
+            let number = state.last_number.wrapping_add(1).max(PING + 1);
             state.last_number = number;
             state.owed += 1;
             state.waiting.insert(number, sender);
             Waiting(self, number)
         };
-        let (lane, message) = numbered(waiting.1, request);
+        let can_wait = matches!(request, Request::Read(read) if read.can_wait);
+        let (lane, message) = numbered(waiting.1, request, can_wait);
         let sent = message.len();
         if sent > MAX_MESSAGE_BYTES {
             let reason = "the request is over the length limit; send less at a time";
@@ -301,12 +331,18 @@ impl Line {
         let mut state = self.state.lock();
         let unasked = || io::Error::other("sent replies that nobody asked for");
         state.owed = state.owed.checked_sub(1).ok_or_else(unasked)?;
+        state.pinged = None;
         let caller = state.waiting.remove(&number);
         drop(state);
         if let Some(caller) = caller {
             let _ = caller.send(reply);
         }
         Ok(true)
+    }
+
+    fn send_bare(&self, state: &mut LineState, number: u32) {
+        state.owed += 1;
+        self.outbox.push(Lane::Quick, bare(number));
     }
 
     fn fail(&self, reason: String) {
@@ -318,6 +354,9 @@ impl Line {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().waiting.remove(&self.1);
+        let mut state = self.0.state.lock();
+        if state.waiting.remove(&self.1).is_some() {
+            self.0.send_bare(&mut state, self.1);
+        }
     }
 }

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::calls::{Call, Responder, split_number};
+use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Party};
 use crate::outbox::Outbox;
 use crate::tls::{Acceptor, Dialer, Stream, explain};
@@ -276,25 +276,30 @@ impl Mesh {
         let Shared { wire, handler, operators, last_operator, .. } = &*self.0;
         let Ok(_permit) = operators.try_acquire() else { return };
         let connection = last_operator.fetch_add(1, Relaxed);
-        let outbox = Arc::new(Outbox::default());
+        let caller = Arc::new(Caller::default());
         let (reader, writer) = tokio::io::split(stream);
         let read = wire.read(
             reader,
             |_| MAX_MESSAGE_BYTES,
             |_, message| {
-                let (number, request) = split_number(message)?;
-                let responder = Responder { number, outbox: outbox.clone() };
-                handler.call(Call { operator: operator.clone(), connection, request, responder });
+                if let Some((request, responder)) = caller.take(message)? {
+                    handler.call(Call {
+                        operator: operator.clone(),
+                        connection,
+                        request,
+                        responder,
+                    });
+                }
                 Ok(true)
             },
         );
         tokio::select! {
             biased;
             () = self.revoked(operator.key, Party::Operator(operator.clone())) => {}
-            _ = wire.write(writer, &outbox) => {}
+            _ = wire.write(writer, &caller.outbox) => {}
             _ = read => {}
         }
-        outbox.close();
+        caller.outbox.close();
     }
 
     /// Returns once the roster no longer gives `key` to `party`.

@@ -43,6 +43,7 @@ pub enum Lane {
     Seal,
     /// Copies of blocks; long replies.
     Bulk,
+    /// Evidence; the calls of large questions, and their replies.
     Gossip,
 }
 

@@ -2,11 +2,11 @@
 
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inquest_check::{Certified, Cluster, Damaged};
 use inquest_log::{Page, PageRef, Pages, Read, Unread};
-use inquest_net::{Change, Refusal, Request, Response, Written};
+use inquest_net::{Change, Refusal, Request, Responder, Response, Written};
 use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, Signer};
 use inquest_store::LogStore;
@@ -20,6 +20,9 @@ use crate::{App, gossip, loss, roster};
 const MAX_WAITING: usize = 4_096;
 /// A reply with blocks or evidence ends at the first item beyond this.
 const REPLY_BYTES: usize = 4 << 20;
+/// A long read is sent in parts of at least this size, so that the asker sees it get on.
+const PART_EVERY: Duration = Duration::from_secs(3);
+const PART_BYTES: usize = 16 << 10;
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each stage of a write: starting up, logging, confirming.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,11 +64,16 @@ impl Desk {
     }
 
     /// The caller has checked that `operator` may make this request.
-    pub(crate) fn answer(&self, operator: &Operator, request: &Request) -> Answer {
+    pub(crate) fn answer(
+        &self,
+        operator: &Operator,
+        request: &Request,
+        responder: &Responder,
+    ) -> Answer {
         let hub = &self.hub;
         let done = |outcome: Result<(), String>| outcome.map_or_else(invalid, |()| Response::Done);
         Answer::Ready(match request {
-            Request::Read(read) => self.read(read),
+            Request::Read(read) => self.read(read, responder),
             Request::Seal { after } => return self.seal(*after),
             Request::Status => Response::Status(Box::new(hub.report())),
             Request::Write { changes, why } => {
@@ -99,13 +107,17 @@ impl Desk {
         })
     }
 
-    fn read(&self, request: &inquest_find::Request) -> Response {
+    fn read(&self, request: &inquest_find::Request, responder: &Responder) -> Response {
         let owner = request.head.signer;
         let Some(log) = self.hub.shelf.pages(owner) else {
             return invalid("this node has no copy of that log".into());
         };
         let (pages, signer) = (NotingDamage { log, first: OnceLock::new() }, self.signer());
-        let mut reply = inquest_find::serve(&self.cluster(), &signer, &pages, request);
+        let due = Instant::now() + PART_EVERY;
+        let is_enough =
+            |bytes| responder.is_abandoned() || (bytes > PART_BYTES && Instant::now() > due);
+        let mut reply =
+            inquest_find::serve_until(&self.cluster(), &signer, &pages, request, &is_enough);
         let damaged = pages.first.into_inner().filter(|_| owner == self.hub.me);
         reply.damaged = damaged.map(|page| signer.sign(Damaged { owner, page }));
         Response::Read(Box::new(reply))

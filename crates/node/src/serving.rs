@@ -14,13 +14,13 @@ use crate::desk::Answer;
 use crate::hub::Inboxes;
 use crate::queue::FairQueue;
 
-/// The most threads for calls that are in a hurry, and as many again for those that can wait.
+/// The most threads for calls that are in a hurry, and for those that can wait.
 const MAX_THREADS: usize = 5;
+const MAX_PATIENT_THREADS: usize = 2;
 /// How long a helper stays without work.
 const LINGER: Duration = Duration::from_secs(30);
-/// Threads after the first two give way to the recorder when cores are short.
-const HELPER_NICENESS: i32 = 5;
-const PATIENT_NICENESS: i32 = 12;
+/// All but two threads give way to the recorder when cores are short, though not so far as to starve.
+const NICENESS: i32 = 5;
 
 pub trait Serving: Send + Sync {
     /// Decides what becomes of the response that a correct node gives. Must not block for long.
@@ -79,14 +79,12 @@ impl<'a> Crew<'a> {
 
     /// A thread without `linger` stays until the node stops.
     fn hire<'s>(&'s self, scope: &'s Scope<'s, '_>, linger: Option<Duration>) {
-        let one_more = |threads| (threads < MAX_THREADS).then_some(threads + 1);
+        let most = if self.patient.is_some() { MAX_THREADS } else { MAX_PATIENT_THREADS };
+        let one_more = |threads| (threads < most).then_some(threads + 1);
         let Ok(others) = self.threads.fetch_update(Relaxed, Relaxed, one_more) else { return };
         self.idle.fetch_add(1, Relaxed);
         let dismiss = || (self.idle.fetch_sub(1, Relaxed), self.threads.fetch_sub(1, Relaxed));
-        let niceness = match self.patient {
-            None => Some(PATIENT_NICENESS),
-            Some(_) => (others >= 2).then_some(HELPER_NICENESS),
-        };
+        let niceness = (self.patient.is_none() || others >= 2).then_some(NICENESS);
         let hired = thread::Builder::new().name("serving".into()).spawn_scoped(scope, move || {
             // On Linux a priority belongs to one thread.
             if let Some(niceness) = niceness.filter(|_| cfg!(target_os = "linux")) {
@@ -123,7 +121,7 @@ impl<'a> Crew<'a> {
         }
     }
 
-    fn take(&self, call: Call) {
+    fn take(&self, mut call: Call) {
         let Self { desk, seam, .. } = *self;
         let refuse = |call: Call, refusal| call.responder.send(&Response::Refused(refusal));
         let Ok(request) = inquest_roster::decode(&call.request) else {
@@ -137,13 +135,14 @@ impl<'a> Crew<'a> {
                 return refuse(call, Refusal::ReadOnly);
             }
             (Request::Read(read), Some(patient)) if read.can_wait => {
+                call.responder.give_way();
                 let queued = patient.calls.push(call.connection, call.request.len(), call);
                 return queued.unwrap_or_else(|call| refuse(call, Refusal::Busy));
             }
             _ => {}
         }
         let Call { operator, responder, .. } = call;
-        match desk.answer(&operator, &request) {
+        match desk.answer(&operator, &request, &responder) {
             Answer::Ready(response) => send(desk, responder, seam.reply(desk, &request, response)),
             Answer::Later(response) => {
                 let (runtime, desk, seam) = (&desk.hub.runtime, desk.clone(), seam.clone());

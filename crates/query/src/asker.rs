@@ -1,24 +1,18 @@
-use std::iter;
-use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inquest_check::answer::Stats;
 use inquest_check::{
-    Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
+    Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject,
     save_answer,
 };
-use inquest_find::{Job, Walk};
 use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
 use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
-use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 
-use crate::cache;
-use crate::fetch::Fetcher;
-use crate::lane::Lane;
+use crate::pinned::Pinned;
 use crate::seals::Seals;
+use crate::walking::{Inquiry, Stage, Walker};
 
 /// How long a question about the recent past waits for its seal.
 pub(crate) const SEAL_WAIT: Duration = Duration::from_secs(12);
@@ -26,12 +20,6 @@ const WRITE_WAIT: Duration = Duration::from_secs(30);
 /// How long a write waits for a node that is starting or busy.
 const START_WAIT: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(100);
-/// Unpacked pages take about ten times the bytes moved. So only so many questions at a time go on
-/// past a modest size, and none past a limit.
-const ROOMS: usize = 8;
-const ROOMY_FINDINGS: usize = 10_000;
-const ROOMY_BYTES: u64 = 16 << 20;
-const MAX_BYTES: u64 = 1 << 30;
 const PUBLISH_WAIT: Duration = Duration::from_millis(500);
 const PUBLISH_TO: usize = 4;
 
@@ -43,21 +31,9 @@ struct Inner {
     client: Client,
     key: SecretKey,
     seals: Seals,
-    fetcher: Fetcher,
-    pages: Arc<cache::Pages>,
-    rooms: Semaphore,
+    pinned: Pinned,
+    walker: Walker,
 }
-
-/// A finished question, which can still give its proof.
-pub struct Inquiry {
-    pub answer: Answer,
-    /// The evidence for each of the answer's faults.
-    pub evidence: Vec<Evidence>,
-    walk: Spent,
-}
-
-/// Freeing a large walk takes long enough to be done in the background.
-struct Spent(Option<Walk>);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AskError {
@@ -89,14 +65,8 @@ impl Asker {
 
     fn new(client: Client, key: SecretKey, dir: Option<Dir>) -> Result<Self, AskError> {
         let seals = Seals::new(Cluster::new(client.rosters())?, dir);
-        Ok(Self(Arc::new(Inner {
-            client,
-            key,
-            seals,
-            fetcher: Fetcher::default(),
-            pages: Arc::default(),
-            rooms: Semaphore::new(ROOMS),
-        })))
+        let (pinned, walker) = (Pinned::default(), Walker::new(client.clone()));
+        Ok(Self(Arc::new(Inner { client, key, seals, pinned, walker })))
     }
 
     pub fn client(&self) -> &Client {
@@ -125,56 +95,33 @@ impl Asker {
         self.ask_watched(question, |_| {}).await
     }
 
-    /// Like [`Asker::ask`], telling `progress` now and then how many checks are done.
+    /// Like [`Asker::ask`], telling `watch` now and then how far it has got.
     pub async fn ask_watched(
         &self,
         question: Question,
-        mut progress: impl FnMut(usize),
+        mut watch: impl FnMut(Stage),
     ) -> Result<Inquiry, AskError> {
-        let seal = match question.subject {
-            Subject::Event { .. } => self.seal().await?,
-            _ => self.seal_for(question.scope.to).await?,
+        let Inner { pinned, walker, .. } = &*self.0;
+        let is_dated = !matches!(question.subject, Subject::Event { .. });
+        let newest =
+            if is_dated { self.seal_for(question.scope.to).await? } else { self.seal().await? };
+        let cluster = self.cluster();
+        let seal = if is_dated {
+            pinned.choose(&newest, &cluster, question.scope.to)
+        } else {
+            newest.clone()
         };
-        let stalled = Time::now().ms_since(seal.time()) > 10_000;
-        let mut walk = Walk::new(self.cluster(), seal, question)
-            .map_err(|refused| AskError::Refused { refused, stalled })?
-            .with_cache(self.0.pages.clone());
-        let (mut out, mut back, mut room) = (JoinSet::new(), Vec::new(), None);
-        loop {
-            let jobs;
-            let found = back.iter().map(Job::news).sum::<usize>();
-            let lane = Lane::for_findings(walk.progress() + found);
-            (walk, jobs) = lane
-                .run(walk, move |walk| {
-                    back.into_iter().for_each(|job| walk.finish(job));
-                    walk.jobs()
-                })
-                .await;
-            if let Some(refused) = walk.refused() {
-                return Err(AskError::Refused { refused, stalled: false });
-            }
-            progress(walk.progress());
-            if room.is_none() && (walk.bytes() > ROOMY_BYTES || walk.progress() > ROOMY_FINDINGS) {
-                room = Some(self.0.rooms.acquire().await);
-            }
-            for mut job in jobs {
-                if walk.bytes() > MAX_BYTES {
-                    job.give_up("the question has moved 1 GiB; narrow it".to_owned());
-                }
-                let inner = self.0.clone();
-                out.spawn(async move { inner.fetcher.complete(&inner.client, job, lane).await });
-            }
-            let ended =
-                out.join_next().await.into_iter().chain(iter::from_fn(|| out.try_join_next()));
-            back = ended.map(|job| job.unwrap_or_else(|e| resume_unwind(e.into_panic()))).collect();
-            if back.is_empty() {
-                let verdict;
-                (walk, verdict) = lane.run(walk, Walk::conclude).await;
-                if let Some(Verdict { answer, evidence }) = verdict {
-                    return Ok(Inquiry { answer, evidence, walk: Spent(Some(walk)) });
-                }
-            }
+        let mut inquiry = walker.walk(cluster.clone(), &seal, &question, &mut watch).await;
+        if inquiry.as_ref().is_ok_and(|it| pinned.release_for(&it.answer, &seal, &newest, &cluster))
+        {
+            drop(inquiry);
+            inquiry = walker.walk(cluster, &newest, &question, &mut watch).await;
         }
+        inquiry.map_err(|refused| {
+            let is_too_new = matches!(refused, Refused::TooNew { .. });
+            let stalled = is_too_new && Time::now().ms_since(newest.time()) > 10_000;
+            AskError::Refused { refused, stalled }
+        })
     }
 
     /// Learns the present key and address of a node. [`Asker::write`] cannot do that after a failure,
@@ -237,19 +184,5 @@ impl Asker {
             fuller.answer
         });
         save_answer(fuller.as_ref().unwrap_or(answer), proof, self.cluster().rosters(), &self.0.key)
-    }
-}
-
-impl Inquiry {
-    pub fn proof(&self) -> Proof {
-        self.walk.0.as_ref().expect("only dropping takes the walk").proof()
-    }
-}
-
-impl Drop for Spent {
-    fn drop(&mut self) {
-        if let Some(walk) = self.0.take() {
-            Lane::for_findings(walk.progress()).discard(walk);
-        }
     }
 }

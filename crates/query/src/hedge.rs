@@ -35,11 +35,6 @@ impl<F: Future> Race<F> {
         self.deadline = self.deadline.max(now + patience);
     }
 
-    /// Puts off the next call.
-    pub fn wait(&mut self, span: Duration) {
-        self.next_start = Instant::now() + span;
-    }
-
     /// A reply that does not end the race is a failure, so the next call is due at once.
     pub async fn turn(&mut self, more_sources: bool) -> Turn<F::Output> {
         if self.calls.is_empty() {

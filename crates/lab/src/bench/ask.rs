@@ -116,7 +116,8 @@ impl Way {
         let answer = async {
             match &self {
                 Self::Warm(asker) => {
-                    let done = asker.ask_watched(question.clone(), |done| checks = done).await?;
+                    let done =
+                        asker.ask_watched(question.clone(), |stage| checks = stage.checks).await?;
                     Ok(std::mem::take(&mut inquiry.insert(done).answer))
                 }
                 Self::Through(gateway) => {

@@ -1,0 +1,65 @@
+//! Tells a node that is away from one that is working on a request.
+//!
+//! A node answers a ping from its network thread, however busy it is otherwise. One that does not,
+//! while most of the fleet does, is away until it is heard from again. Machines fail together, so
+//! the first doubt about one node pings them all, and no question waits for each in turn.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use inquest_net::Client;
+use inquest_roster::NodeId;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep};
+
+/// How long a ping may go unanswered before all nodes are pinged, and before its node is away.
+const DOUBT: Duration = Duration::from_millis(100);
+const AWAY: Duration = Duration::from_secs(1);
+/// How soon most of the fleet must answer, for one node's silence to mean anything.
+const PROMPT: Duration = Duration::from_millis(250);
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
+/// An asker with few connections opens this many more to compare with.
+const SAMPLE: usize = 16;
+
+#[derive(Clone, Default)]
+pub(crate) struct Liveness(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    away: HashSet<NodeId>,
+    swept: Option<Instant>,
+    /// When a sweep last found most of the fleet prompt.
+    was_prompt: Option<Instant>,
+}
+
+impl Liveness {
+    pub fn is_away(&self, client: &Client, node: NodeId) -> bool {
+        let (silence, state) = (client.silence(node), &mut *self.0.lock());
+        if silence < AWAY {
+            state.away.remove(&node);
+        } else if state.was_prompt.is_some_and(|at| at.elapsed() < 2 * SWEEP_EVERY) {
+            state.away.insert(node);
+        }
+        if silence > DOUBT
+            && !state.away.contains(&node)
+            && state.swept.is_none_or(|at| at.elapsed() > SWEEP_EVERY)
+        {
+            state.swept = Some(Instant::now());
+            tokio::spawn(self.clone().sweep(client.clone()));
+        }
+        state.away.contains(&node)
+    }
+
+    async fn sweep(self, client: Client) {
+        let sample = client.rosters().latest().active().choose_multiple(&mut rand::rng(), SAMPLE);
+        let nodes: HashSet<_> = client.called().into_iter().chain(sample).collect();
+        nodes.iter().for_each(|&node| client.ping(node));
+        sleep(PROMPT).await;
+        let silent = nodes.iter().filter(|&&node| client.silence(node) >= PROMPT).count();
+        if 2 * silent < nodes.len() {
+            self.0.lock().was_prompt = Some(Instant::now());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The seal that an asker keeps using for questions about the past.
+//!
+//! Any seal that covers a window gives the same explanation. But each new one has new heads, and
+//! statements and the top pages of a log are tied to a head. Under one seal, questions share those.
+
+use inquest_check::{Answer, Certified, Cluster};
+use inquest_roster::Time;
+use parking_lot::Mutex;
+
+/// The longest that a seal stays in use once there is a newer one.
+const MAX_AGE_MS: u64 = 60_000;
+/// A window that ended less than this before the horizon gets the newest seal, and pins none.
+const MIN_MARGIN_MS: u64 = 5_000;
+
+/// With the version of the roster that the asker had then.
+#[derive(Default)]
+pub(crate) struct Pinned(Mutex<Option<(Certified, u32)>>);
+
+impl Pinned {
+    /// The seal for a window that ends at `to`. An answer also tells of changes after its window,
+    /// so the seal covers at least half of the time since.
+    pub fn choose(&self, newest: &Certified, cluster: &Cluster, to: Time) -> Certified {
+        let (pinned, version) = (&mut *self.0.lock(), cluster.roster().version);
+        let serves = |(seal, then): &&(Certified, u32)| {
+            let (age_ms, margin_ms) =
+                (newest.time().ms_since(seal.time()), seal.horizon().ms_since(to));
+            *then == version && margin_ms >= MIN_MARGIN_MS && age_ms <= margin_ms.min(MAX_AGE_MS)
+        };
+        if let Some((seal, _)) = pinned.as_ref().filter(serves) {
+            return seal.clone();
+        }
+        if newest.horizon().ms_since(to) >= MIN_MARGIN_MS {
+            *pinned = Some((newest.clone(), version));
+        }
+        newest.clone()
+    }
+
+    /// Lets go of `used` if `newest` may fill a gap of its answer, and says whether it did.
+    pub fn release_for(
+        &self,
+        answer: &Answer,
+        used: &Certified,
+        newest: &Certified,
+        cluster: &Cluster,
+    ) -> bool {
+        let mut gaps =
+            answer.missing.iter().filter_map(|gap| cluster.roster().find(&gap.node).ok());
+        let has_news = gaps.any(|node| {
+            let (then, now) = (used.row(node), newest.row(node));
+            let moved = then.zip(now).is_none_or(|(then, now)| {
+                then.holders != now.holders || then.head.incarnation != now.head.incarnation
+            });
+            then != now && (moved || used.is_overdue(node))
+        });
+        if has_news {
+            self.0.lock().take_if(|(seal, _)| seal.height() == used.height());
+        }
+        has_news
+    }
+}
