@@ -8,7 +8,9 @@ use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 
 /// Work in progress, by key. It goes on for as long as anybody awaits it.
-pub(crate) struct Sharing<T>(Arc<Mutex<HashMap<Vec<u8>, WeakShared<Work<T>>>>>);
+pub(crate) struct Sharing<T>(Arc<Mutex<ByKey<T>>>);
+
+type ByKey<T> = HashMap<Vec<u8>, WeakShared<Work<T>>>;
 
 type Work<T> = BoxFuture<'static, T>;
 

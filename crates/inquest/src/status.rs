@@ -105,6 +105,7 @@ fn summary(fleet: &Fleet) -> String {
         format!("EVENTS  {events} sealed"),
         format!("OVERDUE {}", names(&fleet.overdue)),
         format!("LATE    {}", names(&fleet.late)),
+        format!("SILENT  {}", names(&fleet.not_serving)),
         format!("SKEWED  {}", names(&skewed.collect::<Vec<_>>())),
         format!("LIARS   {}", at_fault(FaultKind::Lied)),
         format!("LOST    {}", at_fault(FaultKind::LostData)),

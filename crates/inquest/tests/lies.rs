@@ -71,6 +71,17 @@ fn an_audit_names_a_rewritten_log_and_replays_the_copies() {
     assert!(audit["records"].as_u64() > Some(0), "{audit}");
 }
 
+#[test]
+fn status_lists_a_node_that_seals_its_log_and_does_not_serve_it() {
+    let cluster = Cluster::line(5);
+    cluster.run(&["lab", "lie", "r-2", "stonewall"]).ok();
+    eventually(|| {
+        let status = cluster.ask(&["status"]).ok().json();
+        let listed = (status["not_serving"].to_string(), status["overdue"].to_string());
+        if listed == (r#"["r-2"]"#.into(), "[]".into()) { Ok(()) } else { Err(status.to_string()) }
+    });
+}
+
 /// A liar never reports another, whatever its own lie.
 fn collude(cluster: &Cluster, liar: &str, kind: &str) {
     for witness in cluster.witnesses(liar) {

@@ -20,7 +20,8 @@ fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }
 
-/// Echoes calls, except empty ones, and passes messages on.
+/// Echoes calls and passes messages on. It holds an empty call until that is abandoned, and then
+/// passes on an empty message.
 struct Echo(mpsc::UnboundedSender<(NodeId, Bytes)>);
 
 impl Handler for Echo {
@@ -32,7 +33,15 @@ impl Handler for Echo {
 
     fn call(&self, call: Call) {
         match decode(&call.request) {
-            Ok(Request::Custom(bytes)) if bytes.is_empty() => {}
+            Ok(Request::Custom(bytes)) if bytes.is_empty() => {
+                let inbox = self.0.clone();
+                tokio::spawn(async move {
+                    while !call.responder.is_abandoned() {
+                        tokio::time::sleep(Duration::from_millis(1)).await;
+                    }
+                    inbox.send((NodeId(0), bytes))
+                });
+            }
             Ok(Request::Custom(bytes)) => call.responder.send(&Response::Custom(bytes)),
             _ => call.responder.send_raw(b"\xff\xff"),
         }
@@ -92,6 +101,26 @@ async fn two_nodes_share_one_connection() {
     second.mesh.send(NodeId(0), Lane::Bulk, "pong".into());
     assert_eq!(first.inbox.recv().await, Some((NodeId(1), "pong".into())));
     assert_eq!(first.mesh.traffic().connections.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_node_answers_pings_during_a_call_and_learns_that_its_caller_has_left() {
+    let (rosters, mut node, _) = pair().await;
+    let client = Client::new(rosters, key(OPERATOR));
+    let pinged = async {
+        client.ping(NodeId(0));
+        while !client.silence(NodeId(0)).is_zero() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = echo(&client, "") => panic!("{reply:?}"),
+        message = node.inbox.recv() => panic!("{message:?}"),
+        () = pinged => {}
+    }
+    assert_eq!(node.inbox.recv().await, Some((NodeId(0), Bytes::new())));
+    assert_eq!(echo(&client, "still here").await.unwrap(), "still here");
 }
 
 #[tokio::test]

@@ -41,6 +41,8 @@ pub struct Fleet {
     pub late: Vec<String>,
     /// The nodes whose clocks are a second or more from the asker's.
     pub skewed: Vec<String>,
+    /// The active nodes that did not serve their own sealed log just now.
+    pub not_serving: Vec<String>,
     /// Whether enough notaries replied for one to be correct. If not, more faults may be proven.
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
@@ -79,9 +81,13 @@ pub struct NodeStatus {
 
 impl Asker {
     pub async fn status(&self) -> Result<Fleet, AskError> {
-        let (seal, (offered, faults_complete), skews) =
-            tokio::join!(self.seal(), self.offered_evidence(), self.clock_skews());
-        let (seal, cluster) = (seal?, self.cluster());
+        let sealed = async {
+            let seal = self.seal().await?;
+            Ok::<_, AskError>((self.unserved(&seal).await, seal))
+        };
+        let (sealed, (offered, faults_complete), skews) =
+            tokio::join!(sealed, self.offered_evidence(), self.clock_skews());
+        let ((unserved, seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
         for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode)
@@ -120,6 +126,7 @@ impl Asker {
                 .map(|n| roster.name(n))
                 .collect(),
             late: late.map(|row| roster.name(row.head.signer)).collect(),
+            not_serving: unserved.into_iter().map(|node| roster.name(node)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults_complete,
             faults,

@@ -23,6 +23,7 @@ mod skew;
 mod source;
 mod spelling;
 mod typed;
+mod unserved;
 mod walking;
 mod when;
 

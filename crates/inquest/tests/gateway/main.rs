@@ -120,12 +120,17 @@ fn a_full_gateway_says_busy_until_its_client_hangs_up() {
     let path = format!("/api/why?node=r-3&tuple={ROUTE}&at={at}");
     let stuck = gateway.send(&format!("GET {path}"), "Host: localhost", b"");
     gateway.await_text("/metrics", "inquest_gateway_running 1\n");
-    let turned_away = gateway.get(&path);
+    let sharing = gateway.send(&format!("GET {path}"), "Host: localhost", b"");
+    let turned_away = gateway.get(&path.replace("r-3", "r-2"));
     assert_eq!(turned_away.refusal(), (503, "busy".into()));
     assert!(turned_away.headers.contains("retry-after: 1"), "{turned_away:?}");
 
     drop(stuck);
     gateway.await_text("/metrics", "inquest_gateway_abandoned_total 1\n");
+    gateway.await_text("/metrics", "inquest_gateway_running 1\n");
+    drop(sharing);
+    gateway.await_text("/metrics", "inquest_gateway_abandoned_total 2\n");
+    gateway.await_text("/metrics", "inquest_gateway_turned_away_total 1\n");
     gateway.await_text("/metrics", "inquest_gateway_walk_seconds_count 0\n");
     nodes.iter().for_each(|node| cluster.signal(node, Signal::CONT));
     gateway.await_text(&path, "\"complete\":true");
