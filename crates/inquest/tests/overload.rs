@@ -8,7 +8,7 @@ use std::time::Duration;
 use common::{Cluster, eventually};
 use rustix::process::Signal;
 
-/// Each node runs for a quarter of every 2 s, at another moment than its neighbours, as on a machine
+/// Each node runs for a quarter of every 4 s, at another moment than its neighbours, as on a machine
 /// with far too few cores. That does not depend on how fast this machine is.
 #[test]
 fn a_starved_fleet_makes_few_copies_and_catches_up() {
@@ -16,10 +16,10 @@ fn a_starved_fleet_makes_few_copies_and_catches_up() {
     let cluster = Cluster::up(&["--nodes", "16", "--seed", "1", "--rate", "200"]);
     let names: Vec<_> = (0..NODES).map(|node| format!("r-{node}")).collect();
     names.iter().for_each(|name| cluster.signal(name, Signal::STOP));
-    for turn in 0..NODES * 12 {
+    for turn in 0..NODES * 6 {
         cluster.signal(&names[(turn + NODES - 4) * 7 % NODES], Signal::STOP);
         cluster.signal(&names[turn * 7 % NODES], Signal::CONT);
-        sleep(Duration::from_millis(125));
+        sleep(Duration::from_millis(250));
     }
     names.iter().for_each(|name| cluster.signal(name, Signal::CONT));
 

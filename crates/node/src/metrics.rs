@@ -117,6 +117,13 @@ fn machine(hub: &Hub, page: &mut Page) {
     page.add("replay_bytes", "The same for the logs that it witnesses", burden.replay_bytes);
     page.add("cached_bytes", "The memory of decoded pages", burden.cached_bytes);
     page.add("unreplayed_blocks", "Copied blocks that wait for replay", burden.unreplayed_blocks);
+    let replays = *hub.replays.lock();
+    page.add(
+        "replayed_spans_total",
+        "Spans of others' logs, drawn and replayed",
+        replays.replayed_spans,
+    );
+    page.add("missed_spans_total", "Those that were not replayed whole", replays.missed_spans);
     if let Ok(disk) = rustix::fs::statvfs(hub.folder.path()) {
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
         page.add("disk_free_bytes", "Free space on the data folder's disk", free);

@@ -18,6 +18,7 @@ impl Message {
         match self {
             Self::Link(_) => &[Role::Owner],
             Self::Copy(message) if message.is_for_owner() => &[Role::Owner],
+            Self::Copy(CopyMessage::Audit(_)) => &[Role::Auditor],
             Self::Copy(_) => &[Role::Witness],
             Self::Seal(message) if message.is_for_reporter() => &[Role::Owner],
             Self::Seal(_) => &[Role::Notary],

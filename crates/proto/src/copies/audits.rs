@@ -1,42 +1,71 @@
-//! Feeds the blocks of each copy to its [`Auditor`], in order.
+//! All that a node replays: the copies that it keeps, as they grow, and the spans of other logs that
+//! it is [drawn](draw) for. It also serves its logs to the nodes that are drawn for them.
 //!
 //! This is a machine of its own because replaying a large block can take seconds. A witness that
 //! spent them without acknowledging would be replaced, and its successor would have to do the same.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+mod draw;
+mod live;
+mod span;
 
-use inquest_check::{Cluster, Evidence, View};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use inquest_check::{Certified, Cluster, Evidence, Seal, View};
 use inquest_log::{Head, Log, PageSet, Pages};
 use inquest_roster::{NodeId, Signed, Time};
-use inquest_store::{LogStore, Shelf};
+use inquest_store::{Folder, LogStore, Shelf, SignedBlock};
+use serde::{Deserialize, Serialize};
 
+use super::Fetch;
 use crate::auditor::{self, Auditor};
+pub use draw::DRAW_EVERY;
+use draw::Draws;
+pub use live::Grown;
+use live::LiveReplay;
+use span::{FETCH_BYTES_PER_MS, Span, SpanReplay};
 
-/// How far the owner may get past a gap in the copy before the audit jumps over it.
-const MAX_WAIT_BLOCKS: u64 = 256;
-/// The state of a replay is dropped once its copy has not grown for this long.
-const IDLE_MS: u64 = 30_000;
-/// How long a log goes without replay once its state has been too large.
-const REST_MS: u64 = 600_000;
+/// How many of a log's witnesses replay it as it grows.
+pub const LIVE_REPLAYS: usize = 3;
+/// Spans that wait while the node is busy. Past this, the oldest is missed.
+const MAX_WAITING_SPANS: usize = 8;
+const SCRATCH_FOLDER: &str = "replay";
 
-/// The replays of all the logs that a node witnesses.
 pub struct Audits {
     cluster: Arc<Cluster>,
     shelf: Shelf,
-    audits: BTreeMap<NodeId, Audit>,
+    data: Folder,
     max_bytes: usize,
+    live: BTreeMap<NodeId, LiveReplay>,
+    draws: Draws,
+    /// With the time at which each may start.
+    waiting: VecDeque<(Span, Time)>,
+    drawn: Option<SpanReplay>,
+    /// When each node that has asked for something may be served again.
+    served_until: BTreeMap<NodeId, Time>,
+    replayed_spans: u64,
+    missed_spans: u64,
 }
 
-/// A witness's word that a copy has grown.
-#[derive(Clone, Debug)]
-pub struct Grown {
-    pub(super) owner: NodeId,
-    /// See [`Offer::base`](super::Offer::base).
-    pub(super) base: u64,
-    /// The last block's pages, which the witness has unpacked already. It holds them only until
-    /// the next block, so an audit that lags reads from the disk, and no memory piles up.
-    pub(super) unpacked: Weak<PageSet>,
+/// What auditors say to each other. Any of these may be lost, repeated or overtaken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AuditMessage {
+    /// Answered only if there has been a draw since this height.
+    AskDraw {
+        after: u64,
+    },
+    /// A notary also sends each such seal to itself.
+    Draw(Arc<Seal>),
+    /// Answered only for a node that is drawn for the log.
+    Fetch(Fetch),
+    Fetched(Fetch, Vec<SignedBlock>),
+}
+
+#[derive(Debug)]
+pub enum AuditOutput {
+    Send(NodeId, AuditMessage),
+    Evidence(Box<Evidence>),
 }
 
 /// How a node's replays are doing, all together.
@@ -46,131 +75,217 @@ pub struct Replays {
     pub bytes: usize,
     /// Blocks that are stored and wait for their replay.
     pub waiting_blocks: u64,
-}
-
-struct Audit {
-    auditor: Auditor,
-    store: LogStore,
-    grown: Grown,
-    heard: Time,
-    next: u64,
-    /// The head that ends with the block last audited.
-    last: Option<Head>,
-    rests_until: Option<Time>,
+    /// Of the spans that the node was drawn for: those that it replayed whole, and the others.
+    pub replayed_spans: u64,
+    pub missed_spans: u64,
 }
 
 impl Audits {
-    /// Between blocks, the replays together keep at most `max_bytes`.
-    pub fn new(cluster: Arc<Cluster>, shelf: Shelf, max_bytes: usize) -> Self {
-        Self { cluster, shelf, audits: BTreeMap::new(), max_bytes }
+    /// Between blocks, the replays together keep at most `max_bytes`, beside one that is making up
+    /// and one that was drawn.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        me: NodeId,
+        shelf: Shelf,
+        data: Folder,
+        max_bytes: usize,
+    ) -> Self {
+        Self {
+            cluster,
+            shelf,
+            data,
+            max_bytes,
+            live: BTreeMap::new(),
+            draws: Draws::new(me),
+            waiting: VecDeque::new(),
+            drawn: None,
+            served_until: BTreeMap::new(),
+            replayed_spans: 0,
+            missed_spans: 0,
+        }
     }
 
     pub fn grown(&mut self, now: Time, grown: Grown) {
         let Some(store) = self.shelf.pages(grown.owner) else { return };
-        let start = grown.start();
-        let audit = self.audits.entry(grown.owner).or_insert_with(|| {
-            let (auditor, grown) =
-                (Auditor::new(grown.owner).with_limit(self.max_bytes), grown.clone());
-            Audit { auditor, store, grown, heard: now, next: start, last: None, rests_until: None }
-        });
-        let rolled_back = audit.last.take_if(|last| !audit.store.has(last)).is_some();
-        let stuck = audit.next < audit.store.whole_from()
-            && audit.next.saturating_add(MAX_WAIT_BLOCKS) < start;
-        let rested = audit.rests_until.take_if(|until| *until <= now).is_some();
-        if rolled_back || stuck || rested {
-            audit.next = start;
-        }
-        (audit.grown, audit.heard) = (grown, now);
+        let start = || LiveReplay::new(store, grown.clone(), self.max_bytes, now);
+        self.live.entry(grown.owner).or_insert_with(start).grown(now, grown);
     }
 
-    /// Audits one block of each log that has one waiting.
-    pub fn tick(&mut self, now: Time, found: &mut Vec<Evidence>) {
-        self.audits.retain(|_, audit| audit.has_work() || now.ms_since(audit.heard) < IDLE_MS);
-        for owner in self.audits.keys().copied().collect::<Vec<_>>() {
-            if let Some(audit) = self.audits.get_mut(&owner).filter(|audit| audit.has_work()) {
-                audit.step(&self.cluster, found);
-                if audit.auditor.is_outgrown() {
-                    audit.rest(now, &self.cluster);
+    fn take_draw(&mut self, now: Time, seal: Certified) {
+        // A witness that replays the log anyway need not do so again.
+        let is_live = |span: &Span| {
+            let store =
+                self.shelf.pages(span.owner).filter(|_| self.live.contains_key(&span.owner));
+            store.is_some_and(|store| store.has(&span.head))
+        };
+        let drawn = self.draws.take(now, seal, self.cluster.rosters());
+        let drawn = drawn.filter(|(span, _)| !is_live(span));
+        self.waiting.extend(drawn);
+        if self.waiting.len() > MAX_WAITING_SPANS
+            && let Some((span, _)) = self.waiting.pop_front()
+        {
+            self.count_span(span.owner, false);
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: AuditMessage,
+        out: &mut Vec<AuditOutput>,
+    ) {
+        let may_ask = self.served_until.get(&from).is_none_or(|&until| now >= until);
+        match message {
+            AuditMessage::AskDraw { after } if may_ask => {
+                if let Some(seal) = self.draws.after(after) {
+                    self.served_until.insert(from, now.plus_ms(1_000));
+                    out.push(AuditOutput::Send(from, AuditMessage::Draw(seal.seal().clone())));
                 }
-                self.shed(now);
             }
+            AuditMessage::Draw(seal)
+                if self.draws.is_new(&seal) && self.draws.take_question(from) =>
+            {
+                if let Ok(seal) = Arc::unwrap_or_clone(seal).certify(self.cluster.rosters()) {
+                    self.take_draw(now, seal);
+                }
+            }
+            AuditMessage::Fetch(fetch) if may_ask && self.draws.names(from, fetch.owner) => {
+                let blocks =
+                    self.shelf.pages(fetch.owner).map_or(Vec::new(), |it| fetch.answer(&it));
+                let bytes: usize = blocks.iter().map(SignedBlock::packed_bytes).sum();
+                self.served_until.insert(from, now.plus_ms(bytes as u64 / FETCH_BYTES_PER_MS / 2));
+                out.push(AuditOutput::Send(from, AuditMessage::Fetched(fetch, blocks)));
+            }
+            AuditMessage::Fetched(fetch, blocks) => {
+                let mut found = Vec::new();
+                if let Some(drawn) = &mut self.drawn {
+                    drawn.fetched(now, &self.cluster, (from, fetch), blocks, &mut found);
+                }
+                out.extend(found.into_iter().map(|it| AuditOutput::Evidence(Box::new(it))));
+            }
+            _ => {}
+        }
+    }
+
+    /// Replays one block of each copy that has one waiting. Drawn spans get the time that is left.
+    pub fn tick(&mut self, now: Time, out: &mut Vec<AuditOutput>) {
+        self.live.retain(|_, replay| !replay.is_over(now));
+        let mut found = Vec::new();
+        for owner in self.live.keys().copied().collect::<Vec<_>>() {
+            let may_make_up = !self.live.values().any(LiveReplay::is_making_up);
+            if let Some(replay) = self.live.get_mut(&owner) {
+                replay.wake(now, may_make_up);
+                replay.step(now, &self.cluster, &mut found);
+            }
+            self.shed(now);
+        }
+        out.extend(found.into_iter().map(|evidence| AuditOutput::Evidence(Box::new(evidence))));
+        self.draws.tick(now, self.cluster.rosters(), out);
+        if !self.live.values().any(LiveReplay::has_work) {
+            self.work_on_span(now, out);
         }
     }
 
     pub fn describe(&self) -> Replays {
-        let waiting = |audit: &Audit| audit.stored_blocks().saturating_sub(audit.next);
-        let waiting_blocks = self.audits.values().map(waiting).fold(0, u64::saturating_add);
-        Replays { bytes: self.weight(), waiting_blocks }
-    }
-
-    fn weight(&self) -> usize {
-        self.audits.values().map(|audit| audit.auditor.weight()).sum()
-    }
-
-    /// The heaviest gives way, so that a liar which inflates its state stops no other replay.
-    fn shed(&mut self, now: Time) {
-        while self.weight() > self.max_bytes
-            && let Some(heaviest) = self.audits.values_mut().max_by_key(|it| it.auditor.weight())
-        {
-            heaviest.rest(now, &self.cluster);
+        let live = || self.live.values();
+        Replays {
+            bytes: live()
+                .map(LiveReplay::weight)
+                .chain(self.drawn.iter().map(SpanReplay::weight))
+                .sum(),
+            waiting_blocks: live().map(LiveReplay::waiting_blocks).fold(0, u64::saturating_add),
+            replayed_spans: self.replayed_spans,
+            missed_spans: self.missed_spans,
         }
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
-        let due =
-            |audit: &Audit| if audit.has_work() { Time(0) } else { audit.heard.plus_ms(IDLE_MS) };
-        self.audits.values().map(due).min()
+    pub fn next_deadline(&self) -> Time {
+        let waiting = || self.waiting.front().map(|&(_, start)| start);
+        let drawn = self.drawn.as_ref().map(SpanReplay::next_deadline).or_else(waiting);
+        let live = self.live.values().map(LiveReplay::next_deadline);
+        live.chain(drawn).fold(self.draws.next_deadline(), Time::min)
     }
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.cluster = cluster;
     }
-}
 
-impl Grown {
-    /// The snapshot in the base gives an auditor its state for the block after it.
-    fn start(&self) -> u64 {
-        if self.base == 0 { 0 } else { self.base.saturating_add(1) }
-    }
-}
-
-impl Audit {
-    fn stored_blocks(&self) -> u64 {
-        self.store.head().map_or(0, |head| head.body.blocks)
-    }
-
-    fn has_work(&self) -> bool {
-        let (from, blocks) = (self.store.whole_from(), self.stored_blocks());
-        self.rests_until.is_none()
-            && (self.last.is_some() || from <= self.grown.base)
-            && (from..blocks).contains(&self.next)
-    }
-
-    fn step(&mut self, cluster: &Cluster, found: &mut Vec<Evidence>) {
-        let number = self.next;
-        self.next += 1;
-        let Some(head) = self.store.label(number).map(|label| label.head) else { return };
-        self.last = Some(head.body);
-        let has_block = |pages: &Arc<PageSet>| {
-            head.body.root_page().is_some_and(|root| pages.page(&root).is_ok())
-        };
-        let stored = || Some(Arc::new(self.store.block(number)?.pages.into_iter().collect()));
-        let Some(pages) = self.grown.unpacked.upgrade().filter(has_block).or_else(stored) else {
-            return;
-        };
-        let block = Log::new(&head.body, &*pages).open(number);
-        match block.and_then(|block| self.auditor.block(cluster, &head, &self.store, &block)) {
-            Ok(evidence) => found.extend(evidence),
-            Err(error) => tracing::debug!(owner = head.signer.0, number, "cannot audit: {error}"),
+    /// The heaviest gives way, so that a liar which inflates its state stops no other replay.
+    fn shed(&mut self, now: Time) {
+        loop {
+            let mut steady: Vec<_> =
+                self.live.values_mut().filter(|it| !it.is_making_up()).collect();
+            if steady.iter().map(|replay| replay.weight()).sum::<usize>() <= self.max_bytes {
+                return;
+            }
+            let heaviest = steady.iter_mut().max_by_key(|replay| replay.weight());
+            heaviest.expect("something has weight").rest(now, &self.cluster);
         }
     }
 
-    fn rest(&mut self, now: Time, cluster: &Cluster) {
-        let owner = cluster.roster().name(self.store.owner());
-        tracing::warn!("the state of {owner} is too large to replay; its log is still kept");
-        self.auditor.forget();
-        (self.last, self.rests_until) = (None, Some(now.plus_ms(REST_MS)));
+    fn work_on_span(&mut self, now: Time, out: &mut Vec<AuditOutput>) {
+        if self.drawn.is_none()
+            && let Some((span, _)) = self.waiting.pop_front_if(|(_, start)| *start <= now)
+        {
+            match self.empty_scratch() {
+                Ok(store) => self.drawn = Some(SpanReplay::new(span, store, self.max_bytes, now)),
+                Err(_) => self.count_span(span.owner, false),
+            }
+        }
+        let Some(drawn) = &mut self.drawn else { return };
+        // The disk's last room is for the node's own log.
+        let outcome =
+            if self.shelf.has_room() { drawn.step(now, &self.cluster, out) } else { Some(false) };
+        if let Some(is_whole) = outcome {
+            let owner = drawn.owner();
+            self.drawn = None;
+            self.count_span(owner, is_whole);
+            let _ = self.empty_scratch();
+        }
     }
+
+    /// Its page cache goes with it.
+    fn empty_scratch(&self) -> io::Result<LogStore> {
+        let store = Shelf::open(&self.data.subfolder(SCRATCH_FOLDER)?)?.log(NodeId(0))?;
+        store.expire(u64::MAX).map(|()| store)
+    }
+
+    fn count_span(&mut self, owner: NodeId, is_whole: bool) {
+        self.replayed_spans += u64::from(is_whole);
+        self.missed_spans += u64::from(!is_whole);
+        if !is_whole {
+            let owner = self.cluster.roster().name(owner);
+            tracing::warn!("could not fetch and replay all of a recent span of {owner}'s log");
+        }
+    }
+}
+
+impl AuditMessage {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Draw(_) | Self::Fetched(..))
+    }
+}
+
+/// Replays the block that ends in `head`, from `unpacked` if those are its pages.
+fn replay_block(
+    auditor: &mut Auditor,
+    cluster: &Cluster,
+    store: &LogStore,
+    head: &Signed<Head>,
+    unpacked: Option<Arc<PageSet>>,
+) -> Vec<Evidence> {
+    let number = head.body.blocks.saturating_sub(1);
+    let has_block =
+        |pages: &Arc<PageSet>| head.body.root_page().is_some_and(|root| pages.page(&root).is_ok());
+    let stored = || Some(Arc::new(store.block(number)?.pages.into_iter().collect()));
+    let Some(pages) = unpacked.filter(has_block).or_else(stored) else { return Vec::new() };
+    let block = Log::new(&head.body, &*pages).open(number);
+    let found = block.and_then(|block| auditor.block(cluster, head, store, &block));
+    found.unwrap_or_else(|error| {
+        tracing::debug!(owner = head.signer.0, number, "cannot audit: {error}");
+        Vec::new()
+    })
 }
 
 /// Evidence that the block which ends in `head` is malformed, if `pages` show that.

@@ -5,6 +5,8 @@ use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
+use super::AuditMessage;
+
 /// The largest block that can be copied. With the small ones before it in a reply, it has to fit
 /// the transport's 256 MiB.
 pub const MAX_COPIED_BYTES: usize = 250 << 20;
@@ -45,6 +47,8 @@ pub enum CopyMessage {
     /// "Do you keep all this? Then I can delete my copy." Answered only if so.
     AskSpan(Span),
     Vouched(Span),
+    /// For the node's [`Audits`](super::Audits).
+    Audit(AuditMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,7 +97,8 @@ pub struct Fetch {
 }
 
 impl CopyMessage {
-    /// Whether it is for the node's `Recovery` or `Replicator`. All others are for its `Witness`.
+    /// Whether it is for the node's `Recovery` or `Replicator`. All others but `Audit` are
+    /// for its `Witness`.
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
@@ -105,6 +110,9 @@ impl CopyMessage {
 
     /// Whether it can be large. Reminders and releases count, so that they stay behind offers.
     pub fn is_bulk(&self) -> bool {
+        if let Self::Audit(message) = self {
+            return message.is_bulk();
+        }
         matches!(
             self,
             Self::Offer(_) | Self::Release | Self::Fetched(..) | Self::Sample(_) | Self::Bequest(_)

@@ -3,7 +3,7 @@
 //! An owner's [`Replicator`] offers each block to its witnesses. A [`Witness`] stores it and then
 //! acknowledges. Everything else is pulled, newest block first, each checked against the one after
 //! it: a new witness's backfill, a repair, a copy for a dead owner, and an owner's [`Recovery`].
-//! [`Audits`] replays what the witness has stored.
+//! [`Audits`] replays what the witness has stored, and the spans of other logs that it is drawn for.
 
 mod audits;
 mod fetch;
@@ -12,7 +12,7 @@ mod recovery;
 mod replicator;
 mod witness;
 
-pub use audits::{Audits, Grown, Replays};
+pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPLAYS, Replays};
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};

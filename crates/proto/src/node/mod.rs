@@ -63,7 +63,8 @@ impl Node {
         let owner =
             Owner::new(credentials(), conduct.clone(), data.clone(), shelf.log(me)?, tuning);
         let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
-        let audits = Audits::new(cluster.clone(), shelf.clone(), tuning.replay_bytes);
+        let audits =
+            Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
         let notary = NotaryMachine::new(credentials(), data.subfolder("notary")?, tuning.aside);
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),

@@ -9,6 +9,7 @@ use inquest_seal::{Notary, NotaryOutput, Save, Saved};
 use inquest_store::{Folder, Journal};
 
 use super::{Credentials, RETRY_MS};
+use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
 use crate::{Aside, Input, Machine, Message, Now, Output};
 
 const BASE_FILE: &str = "base";
@@ -89,6 +90,10 @@ impl NotaryMachine {
         out.extend(said.double_votes.into_iter().map(accuse));
         if let Some(seal) = running.notary.latest().filter(|it| it.header.height > self.announced) {
             (self.announced, self.failing) = (seal.header.height, false);
+            if seal.header.height.is_multiple_of(DRAW_EVERY) {
+                let message = Message::Copy(CopyMessage::Audit(AuditMessage::Draw(seal.clone())));
+                out.push(Output::Send { to: self.credentials.me, message });
+            }
             out.extend(
                 Seal::clone(seal).certify(self.credentials.cluster.rosters()).map(Output::Seal),
             );

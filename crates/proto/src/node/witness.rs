@@ -2,8 +2,8 @@
 
 use inquest_roster::Time;
 
-use crate::copies::{Audits, Witness, WitnessOutput};
-use crate::{Input, Machine, Message, NEVER, Now, Output};
+use crate::copies::{AuditOutput, Audits, CopyMessage, Witness, WitnessOutput};
+use crate::{Input, Machine, Message, Now, Output};
 
 impl Machine for Witness {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
@@ -34,20 +34,28 @@ impl Machine for Witness {
 
 impl Machine for Audits {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
-        let mut found = Vec::new();
+        let mut outputs = Vec::new();
         match input {
             Input::Timer => {
-                self.tick(now.steady, &mut found);
+                self.tick(now.steady, &mut outputs);
                 out.push(Output::Replays(self.describe()));
             }
             Input::Grown(grown) => self.grown(now.steady, grown),
+            Input::Message { from, message: Message::Copy(CopyMessage::Audit(message)) } => {
+                self.receive(now.steady, from, message, &mut outputs);
+            }
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}
         }
-        out.extend(found.into_iter().map(|evidence| Output::Evidence(Box::new(evidence))));
+        out.extend(outputs.into_iter().map(|output| match output {
+            AuditOutput::Send(to, message) => {
+                Output::Send { to, message: Message::Copy(CopyMessage::Audit(message)) }
+            }
+            AuditOutput::Evidence(evidence) => Output::Evidence(evidence),
+        }));
     }
 
     fn next_deadline(&self) -> Time {
-        Audits::next_deadline(self).unwrap_or(NEVER)
+        Audits::next_deadline(self)
     }
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use inquest_check::{Certified, Cluster, Evidence, Row, Seal};
 use inquest_log::{Entry, Head, Log, Packer, Record};
 use inquest_proto::copies::{
-    Audits, CopyMessage, Grown, Loss, Outbox, Recovery, Replicator, Resume, Witness, WitnessOutput,
+    AuditMessage, AuditOutput, Audits, CopyMessage, DRAW_EVERY, Loss, Outbox, Recovery, Replays,
+    Replicator, Resume, Witness, WitnessOutput,
 };
 use inquest_roster::{
     Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
@@ -43,6 +44,12 @@ pub struct Fleet {
     pub heavy_copies: u64,
     /// Owners whose reports do not reach the notaries.
     pub unheard: Vec<u16>,
+    /// Whether witnesses replay what they keep.
+    pub replays_copies: bool,
+    /// Nodes that keep what they find to themselves.
+    pub looks_away: Vec<u16>,
+    /// Nodes that serve nothing to those that are drawn for a log.
+    pub withholding: Vec<u16>,
     busy_until: BTreeMap<NodeId, Time>,
     flying: BTreeMap<(Time, u64), (NodeId, NodeId, CopyMessage)>,
     sent: u64,
@@ -56,6 +63,8 @@ pub struct Node {
     pub promised: Head,
     pub resumed: Option<Resume>,
     pub block_ms: u64,
+    /// More records for its next block.
+    pub extra: Vec<Entry>,
     process: Option<Process>,
 }
 
@@ -98,7 +107,14 @@ impl Fleet {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut node = |_| {
             let disk = MemoryDisk::new(random.random());
-            Node { disk, promised: Head::EMPTY, resumed: None, block_ms: 500, process: None }
+            Node {
+                disk,
+                promised: Head::EMPTY,
+                resumed: None,
+                block_ms: 500,
+                extra: Vec::new(),
+                process: None,
+            }
         };
         let mut fleet = Self {
             now: START,
@@ -114,6 +130,9 @@ impl Fleet {
             load: (START..START, 0),
             heavy_copies: 0,
             unheard: Vec::new(),
+            replays_copies: true,
+            looks_away: Vec::new(),
+            withholding: Vec::new(),
             busy_until: BTreeMap::new(),
             flying: BTreeMap::new(),
             sent: 0,
@@ -128,10 +147,12 @@ impl Fleet {
     pub fn start(&mut self, node: u16) {
         let (me, slot) = (NodeId(node), &mut self.nodes[usize::from(node)]);
         let start = || {
-            let shelf = Shelf::open(&slot.disk.folder()).ok()?;
+            let data = slot.disk.folder();
+            let shelf = Shelf::open(&data).ok()?;
             let witness = Witness::new(self.cluster.clone(), me, shelf.clone(), self.now).ok()?;
             let recovery = Recovery::new(self.cluster.rosters().clone(), shelf.pages(me)?);
-            let audits = Audits::new(self.cluster.clone(), shelf.clone(), self.replay_bytes);
+            let audits =
+                Audits::new(self.cluster.clone(), me, shelf.clone(), data, self.replay_bytes);
             Some(Process { shelf, witness, audits, owner: Owner::Recovering(Box::new(recovery)) })
         };
         (slot.process, slot.resumed) = (start(), None);
@@ -152,8 +173,9 @@ impl Fleet {
         self.nodes[usize::from(keeper)].process.as_ref()?.shelf.pages(NodeId(owner))
     }
 
-    pub fn replay_weight(&self, node: u16) -> usize {
-        self.nodes[usize::from(node)].process.as_ref().map_or(0, |it| it.audits.describe().bytes)
+    pub fn replays(&self, node: u16) -> Replays {
+        let process = self.nodes[usize::from(node)].process.as_ref();
+        process.map(|it| it.audits.describe()).unwrap_or_default()
     }
 
     fn is_recording(&self, node: u16) -> bool {
@@ -314,8 +336,15 @@ impl Fleet {
         if sealed {
             self.make_seal();
         }
+        if sealed && self.height().is_multiple_of(DRAW_EVERY) {
+            let draw = AuditMessage::Draw(self.certified().seal().clone());
+            for notary in self.cluster.rosters().duties().notaries().to_vec() {
+                self.tell_auditor(notary, notary, draw.clone());
+            }
+        }
         for node in 0..self.nodes.len() as u16 {
             self.drive_owner(node, sealed);
+            self.audit(NodeId(node), |_, _, _| {});
             self.visit(NodeId(node), |process, now, _, outputs| {
                 for _ in 0..50 {
                     if process.witness.next_deadline() <= now {
@@ -348,6 +377,10 @@ impl Fleet {
         (self.seal, self.sealed_at) = (None, self.now);
     }
 
+    fn height(&self) -> u64 {
+        self.sealed_at.ms_since(START) / 1_000
+    }
+
     fn certified(&mut self) -> Certified {
         if self.seal.is_none() {
             self.seal = Some(self.seal_at(self.sealed_at.minus_ms(2_000)));
@@ -357,7 +390,7 @@ impl Fleet {
 
     fn seal_at(&mut self, time: Time) -> Certified {
         let signers: Vec<_> = (0..self.nodes.len() as u16).map(|node| self.signer(node)).collect();
-        let (rosters, height) = (self.cluster.rosters(), self.sealed_at.0 / 1_000);
+        let (rosters, height) = (self.cluster.rosters(), self.height());
         let seal = Seal::signed_by(&signers, rosters, height, time, self.rows.values().cloned());
         seal.certify(rosters).unwrap()
     }
@@ -390,7 +423,7 @@ impl Fleet {
                 }
             }
             Owner::Recording(own) => {
-                own.work(now, slot.block_ms, &mut sends);
+                own.work(now, slot.block_ms, &mut slot.extra, &mut sends);
                 slot.promised = own.replicator.saved().copied().unwrap_or(slot.promised);
                 if own.replicator.broken_at().is_some()
                     || row.is_some_and(|row| sealed && !own.take_row(now, row))
@@ -406,12 +439,27 @@ impl Fleet {
         }
     }
 
-    fn audit(&mut self, node: NodeId, grown: Grown) {
+    /// Auditors' messages take no time.
+    fn audit(&mut self, node: NodeId, act: impl FnOnce(&mut Audits, Time, &mut Vec<AuditOutput>)) {
         let Some(Process { audits, .. }) = &mut self.nodes[node.index()].process else { return };
-        audits.grown(self.now, grown);
-        while audits.next_deadline().is_some_and(|due| due <= self.now) {
-            audits.tick(self.now, &mut self.evidence);
+        let mut outputs = Vec::new();
+        act(audits, self.now, &mut outputs);
+        while audits.next_deadline() <= self.now {
+            audits.tick(self.now, &mut outputs);
         }
+        for output in outputs {
+            match output {
+                AuditOutput::Send(_, AuditMessage::Fetched(..))
+                    if self.withholding.contains(&node.0) => {}
+                AuditOutput::Send(to, message) => self.tell_auditor(node, to, message),
+                AuditOutput::Evidence(_) if self.looks_away.contains(&node.0) => {}
+                AuditOutput::Evidence(evidence) => self.evidence.push(*evidence),
+            }
+        }
+    }
+
+    fn tell_auditor(&mut self, from: NodeId, to: NodeId, message: AuditMessage) {
+        self.audit(to, |audits, now, out| audits.receive(now, from, message, out));
     }
 
     fn give_seal(&mut self, node: NodeId, seal: Certified) {
@@ -430,7 +478,8 @@ impl Fleet {
             match output {
                 WitnessOutput::Send(to, message) => sends.push((to, message)),
                 WitnessOutput::Evidence(evidence) => self.evidence.push(*evidence),
-                WitnessOutput::Grown(grown) => self.audit(node, grown),
+                WitnessOutput::Grown(_) if !self.replays_copies => {}
+                WitnessOutput::Grown(grown) => self.audit(node, |it, now, _| it.grown(now, grown)),
                 WitnessOutput::FetchSeal => {
                     let seal = self.certified();
                     self.give_seal(node, seal);
@@ -464,11 +513,15 @@ impl Recording {
         })
     }
 
-    fn work(&mut self, now: Time, block_ms: u64, sends: &mut Outbox) {
+    fn work(&mut self, now: Time, block_ms: u64, extra: &mut Vec<Entry>, sends: &mut Outbox) {
         if now >= self.next_block && (self.sealed || !self.announced) {
             let (mut packer, entry) =
                 (self.packer.clone(), if self.lost { Entry::Lost } else { Entry::Flush });
             packer.push(&Record { position: 0, time: now, step: 0, entry });
+            for entry in extra.drain(..) {
+                let position = packer.next_position();
+                packer.push(&Record { position, time: now, step: position, entry });
+            }
             let block = packer.close(now, self.signer.incarnation, 0);
             if self.replicator.append(now, self.signer.sign(block.head), block.pages, sends).is_ok()
             {

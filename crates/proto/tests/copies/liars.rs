@@ -204,7 +204,7 @@ fn an_inflated_state_stops_only_its_own_replay_and_a_long_block_stops_none() {
         let now = fleet.now;
         let peers = (0..3_000).map(|peer| NodeId(3_000 * round + peer));
         extend(&mut fleet, 0, peers.map(|peer| (now, Entry::Open { peer })).collect());
-        fleet.replay_weight(1)
+        fleet.replays(1).bytes
     });
     let weights: Vec<_> = weights.collect();
     assert!((100_000..=200_000).contains(weights.iter().max().unwrap()), "{weights:?}");

@@ -1,5 +1,6 @@
 //! Copying and recovery, with the real machines on disks that fail.
 
+mod draws;
 mod failures;
 mod fleet;
 mod liars;

@@ -12,7 +12,7 @@ use super::budget::{Budget, USUAL_COMPRESSION};
 use super::intake::{self, Refusal};
 use super::mender::{Mender, Scrubber};
 use super::{Scene, WitnessOutput};
-use crate::copies::{CopyMessage, Fetch, Grown, Holding, Offer};
+use crate::copies::{CopyMessage, Fetch, Grown, Holding, LIVE_REPLAYS, Offer};
 use duty::Duty;
 
 /// What an owner may store here before a seal shows that this node is really its witness.
@@ -217,11 +217,19 @@ impl Ward {
         let (owner, base, unpacked) =
             (self.store.owner(), self.base, Arc::downgrade(&self.unpacked));
         scene.send(owner, CopyMessage::Holding(holding));
-        if self.appointed {
+        if self.appointed && self.is_to_replay(scene) {
             // A base beyond the tail would put off the audit for good.
             let base = base.min(tail.body.blocks.saturating_sub(1));
             scene.out.push(WitnessOutput::Grown(Grown { owner, base, unpacked }));
         }
+    }
+
+    /// The first in line replay a log, and a later keeper does while too few ahead of it keep it.
+    fn is_to_replay(&self, scene: &Scene) -> bool {
+        let keepers = self.store.keepers();
+        let line = scene.cluster.rosters().duties().witness_line(self.store.owner());
+        let ahead = line.take_while(|&node| node != scene.me).filter(|node| keepers.contains(node));
+        ahead.take(LIVE_REPLAYS).count() < LIVE_REPLAYS
     }
 
     /// Since it was asked for, another reply may have brought the block, or an offer a later one.

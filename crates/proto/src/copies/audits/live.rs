@@ -1,0 +1,152 @@
+//! The replay of one copy, as it grows.
+//!
+//! When the states of all replays outgrow their memory, one is dropped and rests. It then starts
+//! again from a snapshot, and makes up the blocks that it has missed.
+
+use std::sync::Weak;
+
+use inquest_check::{Cluster, Evidence};
+use inquest_log::{Head, Log, PageSet};
+use inquest_roster::{NodeId, Time};
+use inquest_store::LogStore;
+
+use super::replay_block;
+use crate::auditor::Auditor;
+
+/// How far the owner may get past a gap in the copy before the replay jumps over it.
+const MAX_WAIT_BLOCKS: u64 = 256;
+/// The state of a replay is dropped once its copy has not grown for this long.
+const IDLE_MS: u64 = 30_000;
+/// How long a replay waits after its state has been dropped for want of memory.
+const REST_MS: u64 = 60_000;
+
+/// A witness's word that a copy has grown.
+#[derive(Clone, Debug)]
+pub struct Grown {
+    pub(in crate::copies) owner: NodeId,
+    /// See [`Offer::base`](crate::copies::Offer::base).
+    pub(in crate::copies) base: u64,
+    /// The last block's pages, which the witness has unpacked already. It holds them only until
+    /// the next block, so a replay that lags reads from the disk, and no memory piles up.
+    pub(in crate::copies) unpacked: Weak<PageSet>,
+}
+
+pub(super) struct LiveReplay {
+    auditor: Auditor,
+    store: LogStore,
+    grown: Grown,
+    heard: Time,
+    next: u64,
+    /// The head that ends with the block last replayed.
+    last: Option<Head>,
+    rests_until: Option<Time>,
+    /// Whether it is working off what it missed during a rest.
+    is_making_up: bool,
+    /// Whether its state alone was too large, so that only a later snapshot is worth a try.
+    seeks_snapshot: bool,
+}
+
+impl Grown {
+    /// The snapshot in the base gives an auditor its state for the block after it.
+    fn start(&self) -> u64 {
+        if self.base == 0 { 0 } else { self.base.saturating_add(1) }
+    }
+}
+
+impl LiveReplay {
+    pub fn new(store: LogStore, grown: Grown, max_bytes: usize, now: Time) -> Self {
+        Self {
+            auditor: Auditor::new(grown.owner).with_limit(max_bytes),
+            store,
+            next: grown.start(),
+            grown,
+            heard: now,
+            last: None,
+            rests_until: None,
+            is_making_up: false,
+            seeks_snapshot: false,
+        }
+    }
+
+    pub fn grown(&mut self, now: Time, grown: Grown) {
+        let rolled_back = self.last.take_if(|last| !self.store.has(last)).is_some();
+        let stuck = self.next < self.store.whole_from()
+            && self.next.saturating_add(MAX_WAIT_BLOCKS) < grown.start();
+        if rolled_back || stuck {
+            self.next = grown.start();
+        }
+        (self.grown, self.heard) = (grown, now);
+    }
+
+    pub fn weight(&self) -> usize {
+        self.auditor.weight()
+    }
+
+    pub fn waiting_blocks(&self) -> u64 {
+        self.stored_blocks().saturating_sub(self.next)
+    }
+
+    pub fn is_making_up(&self) -> bool {
+        self.is_making_up
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        !self.has_work() && self.rests_until.is_none() && now.ms_since(self.heard) >= IDLE_MS
+    }
+
+    pub fn has_work(&self) -> bool {
+        let (from, blocks) = (self.store.whole_from(), self.stored_blocks());
+        self.rests_until.is_none()
+            && (self.last.is_some() || from <= self.grown.base)
+            && (from..blocks).contains(&self.next)
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        let idle = if self.has_work() { Time(0) } else { self.heard.plus_ms(IDLE_MS) };
+        self.rests_until.unwrap_or(idle)
+    }
+
+    /// Ends a rest that is over. One replay at a time makes up, so it may have to wait.
+    pub fn wake(&mut self, now: Time, may_make_up: bool) {
+        if self.rests_until.is_some_and(|until| until <= now) {
+            self.rests_until = (!may_make_up).then(|| now.plus_ms(REST_MS / 10));
+            self.is_making_up = may_make_up;
+        }
+    }
+
+    /// Replays the next block, if there is one.
+    pub fn step(&mut self, now: Time, cluster: &Cluster, found: &mut Vec<Evidence>) {
+        if self.has_work() {
+            self.next += 1;
+            self.replay(self.next - 1, now, cluster, found);
+        }
+        self.is_making_up &= self.has_work();
+    }
+
+    pub fn rest(&mut self, now: Time, cluster: &Cluster) {
+        let owner = cluster.roster().name(self.store.owner());
+        tracing::warn!("there is no memory to replay {owner} now; its log is still kept");
+        self.auditor.forget();
+        (self.rests_until, self.is_making_up) = (Some(now.plus_ms(REST_MS)), false);
+    }
+
+    fn replay(&mut self, number: u64, now: Time, cluster: &Cluster, found: &mut Vec<Evidence>) {
+        let Some(head) = self.store.label(number).map(|label| label.head) else { return };
+        self.last = Some(head.body);
+        if self.seeks_snapshot {
+            let info = Log::new(&head.body, &self.store.in_passing()).block(number);
+            self.seeks_snapshot = !info.is_ok_and(|info| info.is_self_contained());
+            return;
+        }
+        let unpacked = self.grown.unpacked.upgrade();
+        found.extend(replay_block(&mut self.auditor, cluster, &self.store, &head, unpacked));
+        if self.auditor.is_outgrown() {
+            self.rest(now, cluster);
+            self.seeks_snapshot = true;
+        }
+    }
+
+    fn stored_blocks(&self) -> u64 {
+        self.store.head().map_or(0, |head| head.body.blocks)
+    }
+}

@@ -1,0 +1,97 @@
+//! Replays that do not rest on a log's witnesses, and those that make up for lack of memory.
+
+use inquest_log::Entry;
+use inquest_proto::copies::DRAW_EVERY;
+use inquest_roster::NodeId;
+use inquest_rules::{Cause, Event, Value};
+
+use crate::{Fleet, running};
+
+/// A draw, the time over which its replays are spread, and a little more.
+const DRAWN_WITHIN_MS: u64 = 2 * DRAW_EVERY * 1_000 + 30_000;
+
+fn with_few_blocks(nodes: u8, seed: u64) -> Fleet {
+    let mut fleet = running(nodes, seed);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet
+}
+
+/// Has `owner` log an input without the route that follows from it. Only a replay can tell.
+fn lie(fleet: &mut Fleet, owner: usize) {
+    let (program, prefix) = (fleet.cluster.latest_program(), "10.0.0.0/8".parse().unwrap());
+    let tuple =
+        program.tuple(program.table_named("originate").unwrap().id, &[Value::Prefix(prefix)]);
+    let event = Event { tuple: tuple.unwrap(), present: true, cause: Cause::Input };
+    fleet.nodes[owner].extra.push(Entry::Event { event, note: None });
+}
+
+fn accused(fleet: &Fleet) -> Vec<u16> {
+    let faults = fleet.evidence.iter().map(|evidence| evidence.verify(&fleet.cluster).unwrap());
+    let mut nodes: Vec<_> = faults.map(|fault| fault.node.0).collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes
+}
+
+#[test]
+fn liars_whose_witnesses_all_look_away_are_proven_by_drawn_nodes() {
+    for seed in 0..2 {
+        let mut fleet = with_few_blocks(8, seed);
+        fleet.replays_copies = false;
+        fleet.run(35_000);
+        [0, 1, 5].into_iter().for_each(|owner| lie(&mut fleet, owner));
+        fleet.run(30_000);
+        assert!(accused(&fleet).is_empty());
+        fleet.withholding = vec![2, 6];
+        fleet.run_until(DRAWN_WITHIN_MS, |fleet| accused(fleet).len() == 3);
+        assert_eq!(accused(&fleet), [0, 1, 5]);
+    }
+}
+
+#[test]
+fn a_drawn_replay_of_correct_logs_finds_nothing_and_leaves_no_copy() {
+    let mut fleet = with_few_blocks(8, 0);
+    fleet.replays_copies = false;
+    fleet.run(DRAWN_WITHIN_MS);
+    let spans =
+        (0..8).map(|node| fleet.replays(node)).map(|it| (it.replayed_spans, it.missed_spans));
+    assert_eq!(spans.collect::<Vec<_>>(), [(1, 0); 8]);
+    assert!(fleet.evidence.is_empty());
+    for node in &fleet.nodes {
+        let scratch =
+            inquest_store::Shelf::open(&node.disk.backup().folder().subfolder("replay").unwrap());
+        assert_eq!(scratch.unwrap().log(NodeId(0)).unwrap().first(), None);
+    }
+    assert_eq!(fleet.whole_copies(0), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_later_witness_replays_while_the_first_are_away() {
+    let mut fleet = running(8, 0);
+    [1, 2].into_iter().for_each(|node| fleet.kill(node));
+    fleet.run(15_000);
+    lie(&mut fleet, 0);
+    fleet.run_until(2_000, |fleet| accused(fleet) == [0]);
+}
+
+#[test]
+fn a_replay_that_was_dropped_for_memory_is_made_up() {
+    let mut fleet = with_few_blocks(4, 0);
+    // There is room for either of these two states, and not for both.
+    fleet.replay_bytes = 130_000;
+    (2..4).for_each(|node| fleet.kill(node));
+    fleet.start(2);
+    fleet.looks_away = vec![0, 1];
+    fleet.run(15_000);
+    for (owner, peers) in [(0, 7_000), (1, 4_000)] {
+        let opens = (0..peers).map(|peer| Entry::Open { peer: NodeId(peer) });
+        fleet.nodes[owner].extra.extend(opens);
+    }
+    fleet.run(10_000);
+    lie(&mut fleet, 0);
+    fleet.run(30_000);
+    assert!(fleet.replays(2).waiting_blocks > 10, "{:?}", fleet.replays(2));
+    assert!(accused(&fleet).is_empty());
+    fleet.run_until(40_000, |fleet| accused(fleet) == [0]);
+    assert!(fleet.replays(2).bytes <= 130_000);
+}
