@@ -49,6 +49,9 @@ pub struct Answer {
     /// time, short of the lookback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub searched_from: Option<String>,
+    /// Set if the list of changes was held against the node's peers only from this time on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked_from: Option<String>,
     /// `get` and `find`: what was held.
     pub tuples: Vec<String>,
     /// `find`: who held each of `tuples`.
@@ -65,6 +68,9 @@ pub struct Answer {
     pub vertices: Vec<Vertex>,
     pub missing: Vec<Gap>,
     pub faults: Vec<Accusation>,
+    /// Proven liars whose records it shows, although none of those is disproved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_liars: Option<Vec<Accusation>>,
     /// Nodes that sealed a part of the explanation more than 10 s after the fact.
     pub late: Vec<String>,
     pub seal: SealUsed,

@@ -22,7 +22,7 @@ mod view;
 pub use answer::Answer;
 pub use attestation::{Attestation, Attester, Remark, Topic};
 pub use cluster::{BadProgram, Cluster};
-pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, Served, Unproven};
+pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, KnownLie, Served, Unproven};
 pub use log_check::{LogCheck, MAX_TASKS_PER_LOG};
 pub use lookup::{Lookup, Reader};
 pub use queries::{Follow, Frame, LogQuery, Received, Task, TrailQuery};

@@ -6,8 +6,8 @@ use inquest_roster::{NodeId, Time};
 
 use crate::queries::Finding;
 use crate::{
-    Answer, Certified, Cluster, Evidence, Frame, LogCheck, LogQuery, Question, Subject, Task,
-    verdict,
+    Answer, Certified, Cluster, Evidence, Fault, Frame, KnownLie, LogCheck, LogQuery, Question,
+    Subject, Task, verdict,
 };
 
 /// Call [`Verifier::conclude`]. It either gives the verdict or says which tasks it needs: then
@@ -16,6 +16,8 @@ pub struct Verifier {
     cluster: Arc<Cluster>,
     seal: Certified,
     question: Question,
+    /// In an order that does not depend on when each was learned.
+    known: Vec<Arc<KnownLie>>,
 }
 
 /// A checked answer.
@@ -48,7 +50,7 @@ impl Verifier {
                 return Err(Refused::TooOld { oldest });
             }
         }
-        Ok(Self { cluster, seal, question })
+        Ok(Self { cluster, seal, question, known: Vec::new() })
     }
 
     pub fn cluster(&self) -> &Arc<Cluster> {
@@ -61,6 +63,19 @@ impl Verifier {
 
     pub fn question(&self) -> &Question {
         &self.question
+    }
+
+    pub fn known(&self) -> &[Arc<KnownLie>] {
+        &self.known
+    }
+
+    /// Has the verdict use a lie that was proven elsewhere. True if it is new.
+    pub fn know(&mut self, lie: Arc<KnownLie>) -> bool {
+        let rank = |fault: &Fault| (fault.node, fault.disproves.start, fault.offence);
+        let place = self.known.binary_search_by_key(&rank(lie.fault()), |it| rank(it.fault()));
+        // Whoever has a replaced key can make evidence against that key at will.
+        let place = place.err().filter(|_| !lie.evidence().is_under_former_key(&self.cluster));
+        place.map(|at| self.known.insert(at, lie)).is_some()
     }
 
     /// None if the node has sealed nothing.
@@ -98,7 +113,7 @@ impl Verifier {
             self.seal.row(log.node()).is_some_and(|row| row.head.body == log.head().body)
         };
         let logs = logs.into_iter().filter(is_ours).map(|log| (log.node(), log)).collect();
-        verdict::reach(&self.cluster, &self.seal, &self.question, &logs)
+        verdict::reach(self, &logs)
     }
 
     fn frame(&self) -> Frame {

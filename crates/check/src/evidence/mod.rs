@@ -6,6 +6,7 @@
 mod claim;
 mod fault;
 mod index;
+mod known;
 mod narrow;
 mod pairs;
 mod received;
@@ -18,6 +19,7 @@ mod words;
 
 pub use claim::Claim;
 pub use fault::{Fault, FaultKind};
+pub use known::KnownLie;
 pub use statements::{Damaged, Served};
 
 use std::collections::HashSet;

@@ -33,6 +33,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// Whether the send at this position of the peer's log is one that the node had logged.
+    pub fn covers(&self, send: Position) -> bool {
+        self.offence.is_some() || self.link.as_ref().is_some_and(|link| send < link.cursor.until)
+    }
+
     pub(super) fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
         let Some(last) = before.checked_sub(1) else {
             return Ok(Self { link: None, step_end: 0, offence: None });

@@ -6,6 +6,7 @@ use inquest_rules::Pattern;
 
 use super::changes::versions;
 use crate::View;
+use crate::rule::first_ack;
 use crate::view::message_out;
 
 /// How many index entries are searched for a later send when the pattern is not one key.
@@ -21,7 +22,7 @@ pub(crate) struct Sent {
     pub is_unsealed: bool,
     /// Whether there was a send on these keys that the cursor does not cover.
     pub behind: bool,
-    /// If so, the receiver's latest commitments, which say how far it had really got.
+    /// If so, the receiver's commitments from about then, which say how far it had really got.
     pub acks: Vec<Signed<Commitment>>,
     /// And the roster version that the sender was under a hold time earlier. A key that it had
     /// replaced by then cannot have signed a commitment that still holds.
@@ -56,6 +57,10 @@ impl Sent {
             let hold_ms = view.cluster.longest_hold_ms(view.head.roster_version);
             sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
             sent.acks = latest_acks(view, peer, now).collect::<Read<_>>()?;
+            if let Some((cursor, _)) = held {
+                let end = view.block_by_time(time.min(closed))?.end;
+                sent.acks.extend(first_ack(view, peer, cursor, end)?);
+            }
         }
         Ok(sent)
     }

@@ -76,16 +76,16 @@ impl Step {
         trigger_of(&self.record)
     }
 
-    /// The query that checks it by the rules, unless it is the node's own word, or a receive.
+    /// The query that checks it, unless it is the node's own word.
     pub fn replay(&self) -> Option<LogQuery> {
         let event =
             self.record.entry.event().filter(|_| !self.is_copy && self.offence.is_none())?;
-        let is_by_rules = match event.cause {
-            Cause::Rule { .. } => true,
+        let is_claim = match event.cause {
+            Cause::Rule { .. } | Cause::Receive { .. } => true,
             Cause::Choice { .. } => event.present,
             _ => false,
         };
-        is_by_rules.then_some(LogQuery::Replay { position: self.record.position })
+        is_claim.then_some(LogQuery::Replay { position: self.record.position })
     }
 
     /// For a send, the question that finds its receive.

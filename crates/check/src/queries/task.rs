@@ -146,7 +146,7 @@ impl Finding {
             Self::Step(found) => found.follow_ups(node, frame),
             Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
             Self::Replay(replay) => {
-                let mut next = replay.follow_ups(&frame.scope);
+                let mut next = replay.follow_ups(node, &frame.scope);
                 // A state at the end of the window is followed upstream.
                 if let Task::Query(LogQuery::Interval(window)) = task
                     && (window.from, window.to) == (frame.scope.to, frame.scope.to)

@@ -166,7 +166,7 @@ impl Beliefs {
             doubts.push(end);
         }
         doubts.dedup();
-        (doubts, waiting.map(|send| send.message.sent_at))
+        (doubts, waiting.filter(|send| send.time <= end.time).map(|send| send.message.sent_at))
     }
 
     /// How many of the later sends must have arrived, for the beliefs at the start to be right.

@@ -24,6 +24,7 @@ impl Replay {
             Some(event @ Event { cause: Cause::Choice { support, .. }, present: true, .. }) => {
                 choice(view, &record, event, support)
             }
+            Some(Event { cause: Cause::Receive { .. }, .. }) => receive(view, &record),
             _ => Ok(Self::default()),
         }
     }
@@ -106,6 +107,17 @@ fn last_settled(view: &View, send: &Record, key: &[u8]) -> Read<Moment> {
         Entry::Flush => Moment { before: last.position + 1, time: last.time },
         _ => Moment::at(&view.log.record(block_start)?),
     })
+}
+
+/// A receive must be the next message on its key, and come before the node acknowledged it.
+fn receive(view: &View, record: &Record) -> Read<Replay> {
+    let (position, before) = (record.position, record.position + 1);
+    let mut replayer =
+        Replayer::new(view, Moment::at(record), Moment { before, time: record.time })?;
+    if !replayer.has_change(record)? {
+        replayer.accuse([Claim::Unindexed { position, before }])?;
+    }
+    replayer.finish(Vec::new())
 }
 
 /// Each requirement must have stood when the choice was made, and nothing that forbids it.

@@ -23,4 +23,4 @@ pub(crate) use beliefs::{Beliefs, Moment, Strangers};
 pub(crate) use cursors::Cursors;
 pub(crate) use replay::Replay;
 pub use told::{Later, Told, Window};
-pub(crate) use told::{Progress, is_quiet};
+pub(crate) use told::{Progress, first_ack, is_quiet};

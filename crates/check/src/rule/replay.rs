@@ -33,6 +33,8 @@ pub(crate) struct Replay {
     pub runner_up: Option<Box<(Derivation, String)>>,
     pub beliefs: Vec<Beliefs>,
     pub strangers: Vec<Strangers>,
+    /// Follow-ups in the same log, for the links on which a message was probably in flight.
+    sessions: Vec<LogQuery>,
 }
 
 pub(super) struct Replayer<'a> {
@@ -92,14 +94,15 @@ impl Replay {
         relied.map(|beliefs| (beliefs.peer, beliefs.keys.mirrored(beliefs.node)))
     }
 
-    /// What the verdict will ask of other logs.
-    pub fn follow_ups(&self, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
+    /// What the verdict will ask next.
+    pub fn follow_ups(&self, node: NodeId, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
         let told = self.beliefs.iter().map(|beliefs| (beliefs.peer, beliefs.question()));
         let quiet = self.strangers.iter().flat_map(|strangers| {
             let question = strangers.question(scope);
             strangers.peers.iter().map(move |&peer| (peer, question.clone()))
         });
-        told.chain(quiet).collect()
+        let sessions = self.sessions.iter().map(|session| (node, session.clone()));
+        told.chain(quiet).chain(sessions).collect()
     }
 }
 
@@ -336,6 +339,8 @@ impl<'a> Replayer<'a> {
             if let Some(odd) = records.clone().find(is_odd) {
                 self.accuse([Claim::DoesNotFollow { position: odd.position }])?;
             }
+            let speaking: HashSet<_> =
+                timeline.soon.iter().map(|key| Tuple::new(key, &[]).peer()).collect();
             let mut by_peer = records.into_group_map_by(|it| event(it).tuple.peer());
             match timeline.keys.peer() {
                 Some(peer) => _ = by_peer.entry(peer).or_default(),
@@ -349,6 +354,9 @@ impl<'a> Replayer<'a> {
             for (peer, records) in by_peer.into_iter().sorted_by_key(|(peer, _)| *peer) {
                 let beliefs = Beliefs::new(node, peer, &timeline.keys, span, &records, &relied);
                 self.check_session(&beliefs)?;
+                if speaking.contains(&peer) {
+                    self.result.sessions.push(beliefs.session_at(self.end));
+                }
                 self.result.beliefs.push(beliefs);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use inquest_log::{Read, Record, Version};
+use inquest_log::{Key, Read, Record, Version};
 use inquest_roster::Position;
 use inquest_rules::{Event, Pattern};
 
@@ -18,6 +18,8 @@ pub(super) struct Timeline {
     next: usize,
     /// What stands now, in key order.
     live: Vec<usize>,
+    /// The keys that change in the rest of the block.
+    pub soon: Vec<Key>,
     /// The claim against an index entry that points at another key's record.
     pub misindexed: Option<Claim>,
 }
@@ -37,12 +39,16 @@ impl Timeline {
             keep(&mut records, version, record, span.start);
         }
         let initial = records.len();
-        for version in all_versions(view, &keys, span.clone())? {
+        let block_end = view.log.block_at(span.end.saturating_sub(1))?.positions.end;
+        let mut versions = all_versions(view, &keys, span.start..block_end)?;
+        let soon = versions.split_off(versions.partition_point(|it| it.position < span.end));
+        let soon = soon.into_iter().map(|version| version.key).collect();
+        for version in versions {
             let (record, before) = (view.log.record(version.position)?, version.position + 1);
             keep(&mut records, version, record, before);
         }
         let live = (0..initial).collect();
-        Ok(Self { keys, records, initial, next: initial, live, misindexed })
+        Ok(Self { keys, records, initial, next: initial, live, soon, misindexed })
     }
 
     pub fn initial(&self) -> &[Record] {

@@ -1,7 +1,7 @@
 //! Clause 1, at the sender: what it sent on some keys, and what the receiver acknowledged.
 
 use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read, Unread, Version};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,8 @@ impl Told {
             let Some(message) = message_out(node, &send) else { continue };
             let open = log.version(&LinkKey::Outgoing.of(peer), position)?;
             let session = open.map_or(position, |open| open.position);
-            let acked = first_ack(view, peer, session, position, end)?;
+            let ack = first_ack(view, peer, Cursor { session, until: position }, end)?;
+            let acked = ack.map(|ack| (ack.body.position, ack.body.time));
             told.later.push(Later { message, time: send.time, session, acked });
         }
         let is_alive_at_end = first.is_some_and(|first| to.ms_since(first.time) <= hold_ms)
@@ -119,9 +120,11 @@ impl Progress {
             if position > session
                 && let Some((ack, cursor)) = ack_in(view.log.standing(position, before)?.entry)
                 && cursor.session == session
-                && best.is_none_or(|best| (best.cursor.until, best.time) < (cursor.until, ack.time))
+                && best.is_none_or(|best| {
+                    (best.cursor.until, best.time) < (cursor.until, ack.body.time)
+                })
             {
-                best = Some(Self { cursor, time: ack.time, position });
+                best = Some(Self { cursor, time: ack.body.time, position });
             }
         }
         if best.is_none() {
@@ -138,14 +141,16 @@ fn hold_ms(view: &View, time: Time) -> Read<u64> {
     Ok(view.cluster.rules(version).ok_or(Unread::Unsealed)?.1.hold_ms)
 }
 
-/// The first acknowledgement of the send at `position` that is logged before `end`.
-fn first_ack(
+/// The first acknowledgement that goes past a cursor, and is logged before `end`.
+pub(crate) fn first_ack(
     view: &View,
     peer: NodeId,
-    session: Position,
-    position: Position,
+    Cursor { session, until: position }: Cursor,
     end: Position,
-) -> Read<Option<(Position, Time)>> {
+) -> Read<Option<Signed<Commitment>>> {
+    if position >= end {
+        return Ok(None);
+    }
     // One that takes longer than the next block is found by a later window.
     let next_block = view.log.block_at(position)?.positions.end.min(end - 1);
     let end = view.log.block_at(next_block)?.positions.end.min(end);
@@ -160,13 +165,14 @@ fn first_ack(
             && cursor.session == session
             && cursor.until > position
         {
-            return Ok(Some((ack.position, ack.time)));
+            return Ok(Some(ack));
         }
     }
     Ok(None)
 }
 
-fn ack_in(entry: Entry) -> Option<(Commitment, Cursor)> {
+fn ack_in(entry: Entry) -> Option<(Signed<Commitment>, Cursor)> {
     let (Entry::Batch(ack) | Entry::Ack(ack)) = entry else { return None };
-    Some((ack.body, ack.body.received?))
+    let cursor = ack.body.received?;
+    Some((*ack, cursor))
 }

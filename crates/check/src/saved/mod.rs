@@ -42,6 +42,9 @@ pub enum Content {
         saved_by: String,
         /// See [`Proof::has_former_notaries`].
         has_former_notaries: bool,
+        /// Checker 1 saved it. Its proof gives the same records, edges and faults, and contradicts
+        /// nothing, but may be too small for today's rule to verify them.
+        is_less_checked: bool,
     },
     Evidence {
         fault: Accusation,
@@ -176,10 +179,18 @@ fn check_answer(file: &Envelope, trusted: &Cluster) -> Result<Checked, Rejected>
     let (proven, (saved, saver)) =
         rayon::join(prove, || rayon::join(|| parse::<Answer>(file.json), saver));
     let (saved, (mut proven, has_former_notaries)) = (saved?, proven?);
+    let is_upheld = file.checker == 1 && saver.is_some() && release1::upholds(&saved, &proven);
     // What the walk cost is the asker's own word.
     (proven.stats.bytes, proven.stats.round_trips) = (saved.stats.bytes, saved.stats.round_trips);
     let matches = compare::answers(saved, &mut proven, saver.is_some(), file.checker < CHECKER)?;
+    let is_less_checked = is_upheld && matches!(matches, Match::Revised(_));
+    let matches = if is_less_checked { Match::Reworded } else { matches };
     let saved_by = saver.ok_or(Rejected::Signature)?;
-    let content = Content::Answer { answer: Box::new(proven), saved_by, has_former_notaries };
+    let content = Content::Answer {
+        answer: Box::new(proven),
+        saved_by,
+        has_former_notaries,
+        is_less_checked,
+    };
     Ok(Checked { content, rosters, matches })
 }

@@ -13,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::{Rejected, release1};
 use crate::seal::Uncertified;
 use crate::{
-    Attestation, Certified, Cluster, Evidence, LogCheck, Question, Seal, Task, Verdict, Verifier,
+    Attestation, Certified, Cluster, Evidence, KnownLie, LogCheck, Question, Seal, Task, Verdict,
+    Verifier,
 };
 
 /// The most memory that the pages of one log may take once unpacked.
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
+/// The most lies that are read for one node.
+const MAX_KNOWN: usize = 64;
 /// A smaller proof is checked on the caller's thread, but for its rounds with this many logs.
 const PARALLEL_LOGS: usize = 8;
 const PARALLEL_BYTES: usize = 1 << 19;
@@ -30,7 +33,8 @@ pub struct Proof {
     question: Question,
     /// A sender may empty it but for its header, if the receiver has it already.
     pub seal: Arc<Seal>,
-    /// Each is an [`Excerpt`], encoded apart so that cores can share the work of compression.
+    /// Each is an [`Excerpt`] and the lies known of its node, encoded apart so that cores can share
+    /// the work of compression.
     logs: BTreeMap<NodeId, Bytes>,
 }
 
@@ -49,6 +53,7 @@ pub struct Excerpt {
 struct Offline {
     check: LogCheck,
     pages: Option<Unpacked>,
+    known: Vec<KnownLie>,
 }
 
 /// By hash, since a liar's log can have several pages under one id.
@@ -57,7 +62,10 @@ struct Unpacked(HashMap<Hash, Arc<Page>>);
 impl Proof {
     pub fn new(verifier: &Verifier, excerpts: Vec<(NodeId, Excerpt)>) -> Self {
         let pages = excerpts.iter().flat_map(|(_, excerpt)| &excerpt.pages);
-        let encoded = |(node, excerpt): &(NodeId, Excerpt)| (*node, encode(excerpt).into());
+        let encoded = |(node, excerpt): &(NodeId, Excerpt)| {
+            let known = verifier.known().iter().filter(|lie| lie.fault().node == *node);
+            (*node, encode(&(excerpt, Vec::from_iter(known.map(|lie| lie.evidence())))).into())
+        };
         let logs = match pages.map(|page| page.bytes.len()).sum() {
             ..PARALLEL_BYTES => excerpts.iter().map(encoded).collect(),
             _ => excerpts.par_iter().map(encoded).collect(),
@@ -135,7 +143,9 @@ impl Proof {
             let mut due = Vec::new();
             for (node, tasks) in by_log {
                 let known = logs.remove(&node);
-                let opened = || Some(Offline { check: verifier.open(node)?, pages: None });
+                let opened = || {
+                    Some(Offline { check: verifier.open(node)?, pages: None, known: Vec::new() })
+                };
                 let Some(mut log) = known.or_else(opened) else { continue };
                 verifier.assign(&mut log.check, tasks);
                 due.push(log);
@@ -146,6 +156,7 @@ impl Proof {
             }
             for mut log in due {
                 verifier.date_event(&log.check)?;
+                log.known.drain(..).for_each(|lie| _ = verifier.know(Arc::new(lie)));
                 let next = log.check.take_follow_ups().into_iter();
                 tasks.extend(next.map(|(node, query)| (node, Task::Query(query))));
                 logs.insert(log.check.node(), log);
@@ -154,11 +165,19 @@ impl Proof {
         Ok(())
     }
 
-    fn supply(&self, Offline { check, pages }: &mut Offline) {
+    fn supply(&self, Offline { check, pages, known }: &mut Offline) {
         let pages = pages.get_or_insert_with(|| {
-            let read = |bytes: &Bytes| decode(bytes).ok().or_else(|| release1::excerpt(bytes));
+            let read = |bytes: &Bytes| {
+                decode(bytes).ok().or_else(|| Some((release1::excerpt(bytes)?, Vec::new())))
+            };
             let excerpt = self.logs.get(&check.node()).and_then(read);
-            let Excerpt { pages, attestations, unheard, evidence } = excerpt.unwrap_or_default();
+            let (Excerpt { pages, attestations, unheard, evidence }, lies): (_, Vec<_>) =
+                excerpt.unwrap_or_default();
+            known.extend(
+                lies.into_iter()
+                    .take(MAX_KNOWN)
+                    .filter_map(|lie| KnownLie::check(lie, check.cluster())),
+            );
             attestations.iter().for_each(|attestation| _ = check.attest(attestation));
             check.evidence = evidence;
             check.give_up(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));

@@ -1,5 +1,7 @@
-//! The excerpts that checker 1 saved. Their pages still count. Their attestations were about single
+//! The answers that checker 1 saved. Their pages still count. Their attestations were about single
 //! instants, so they answer nothing that is asked now, and are read only to get past them.
+
+use std::collections::BTreeSet;
 
 use inquest_log::{Message, Packed};
 use inquest_roster::{Hash, Position, Signed, Time, decode};
@@ -7,7 +9,9 @@ use inquest_rules::Pattern;
 use serde::Deserialize;
 
 use super::Excerpt;
-use crate::Evidence;
+use crate::answer::{Status, Vertex};
+use crate::verdict::{NO_EVIDENCE, NOT_BY_THE_RULES};
+use crate::{Answer, Evidence};
 
 #[derive(Deserialize)]
 struct OldExcerpt {
@@ -37,4 +41,21 @@ type Attestation = (Hash, Vec<(Topic, Remark)>);
 pub(super) fn excerpt(bytes: &[u8]) -> Option<Excerpt> {
     let OldExcerpt { pages, unheard, evidence, .. } = decode(bytes).ok()?;
     Some(Excerpt { pages, unheard, evidence, ..Excerpt::default() })
+}
+
+/// Whether the proof gives the file's records, edges and faults, and nothing against them.
+pub(super) fn upholds(saved: &Answer, proven: &Answer) -> bool {
+    let accused = |answer: &Answer| -> BTreeSet<_> {
+        answer.faults.iter().map(|fault| (fault.node.clone(), fault.kind)).collect()
+    };
+    let is_contradiction = |reason: &str| [NOT_BY_THE_RULES, NO_EVIDENCE].contains(&reason);
+    let stands = |(old, new): (&Vertex, &Vertex)| {
+        old.status != Status::Verified
+            || (new.status != Status::Faulty
+                && !new.reason.as_deref().is_some_and(is_contradiction))
+    };
+    saved.digest == proven.digest
+        && saved.digest == saved.digest(saved.vertices.len()).to_string()
+        && accused(saved) == accused(proven)
+        && saved.vertices.iter().zip(&proven.vertices).all(stands)
 }

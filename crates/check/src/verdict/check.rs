@@ -18,6 +18,10 @@ const MAX_UPSTREAM: usize = 20_000;
 /// The reason of a state that rests on a false one, which the answer names as a fault.
 pub(super) const FALSE_UPSTREAM: &str = "what it rests on is false";
 
+/// The reasons of a step that contradicts its own log, where no evidence proves it.
+pub(crate) const NOT_BY_THE_RULES: &str = "it is not what the rules give for the node's state";
+pub(crate) const NO_EVIDENCE: &str = "it contradicts its log, but the evidence is out of reach";
+
 /// An account of beliefs that has been compared with its sender's.
 pub(super) struct Compared<'w> {
     beliefs: &'w Beliefs,
@@ -128,10 +132,10 @@ impl<'w> Graph<'w> {
         if let Some(claim) = &replay.offence {
             return (self.convict(node, claim, under), Some(replay));
         }
-        let mut trust = match replay.is_false {
-            true => Trust::unverified("it is not what the rules give for the node's state"),
-            false => Trust::Verified,
-        };
+        let mut trust = Trust::Verified;
+        if replay.is_false {
+            trust = Trust::unverified(NOT_BY_THE_RULES);
+        }
         for beliefs in &replay.beliefs {
             let (found, waiting) = self.verify_beliefs(beliefs, under);
             if found == Trust::Verified {
@@ -180,6 +184,14 @@ impl<'w> Graph<'w> {
                 Some(Some(told)) => beliefs.doubts(told),
                 Some(None) => (vec![start, end], None),
             };
+        }
+        // Only the commitment that the node held shows that a message was still on its way.
+        if let Some(send) = waiting.filter(|_| doubts.last() != Some(&end)) {
+            match self.find(beliefs.node, &Task::Query(beliefs.session_at(end))) {
+                None => return (Trust::Unchecked, None),
+                Some(Ok(Finding::Session(session))) if !session.covers(send) => {}
+                Some(_) => doubts.push(end),
+            }
         }
         doubts.extend((!is_sealed).then_some(end));
         doubts.dedup();

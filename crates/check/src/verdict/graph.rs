@@ -3,6 +3,7 @@
 mod faults;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Message, Unread};
@@ -14,7 +15,10 @@ use super::check::Compared;
 use super::trails::Trails;
 use crate::answer::Outcome;
 use crate::queries::{Changed, Changes, Finding, State, Step};
-use crate::{Certified, Cluster, Evidence, Fault, LogCheck, LogQuery, Question, Subject, Task};
+use crate::{
+    Certified, Cluster, Evidence, Fault, KnownLie, LogCheck, LogQuery, Question, Subject, Task,
+    Verifier,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Id {
@@ -82,6 +86,7 @@ pub(super) struct Graph<'w> {
     pub seal: &'w Certified,
     pub question: &'w Question,
     logs: &'w BTreeMap<NodeId, &'w LogCheck>,
+    pub known: &'w [Arc<KnownLie>],
     pub forward: bool,
     /// The findings that are needed and not there yet.
     pub wanted: Vec<(NodeId, Task)>,
@@ -109,6 +114,8 @@ pub(super) struct Graph<'w> {
     /// The latest time at which a search for earlier changes stopped short of the lookback.
     pub unsearched: Option<Time>,
     pub changes: Option<(NodeId, &'w Changes)>,
+    /// Set if the list of changes is the node's own word before this time.
+    pub checked_from: Option<Time>,
     pub nearest: Vec<(NodeId, &'w Changed)>,
     pub held: Vec<(NodeId, &'w Tuple)>,
     pub trails: Trails<'w>,
@@ -139,13 +146,12 @@ impl Trust {
 }
 
 impl<'w> Graph<'w> {
-    pub fn new(
-        cluster: &'w Cluster,
-        seal: &'w Certified,
-        question: &'w Question,
-        logs: &'w BTreeMap<NodeId, &'w LogCheck>,
-    ) -> Self {
+    pub fn new(verifier: &'w Verifier, logs: &'w BTreeMap<NodeId, &'w LogCheck>) -> Self {
+        let (cluster, seal, question) =
+            (&**verifier.cluster(), verifier.seal(), verifier.question());
         Self {
+            known: verifier.known(),
+            checked_from: None,
             cluster,
             seal,
             question,
@@ -290,6 +296,10 @@ impl<'w> Graph<'w> {
         let added = self.add(id, Body::Step(step), under);
         self.vertices[added].before = step.before.as_ref();
         Some(added)
+    }
+
+    pub fn index_of(&self, id: &Id) -> Option<usize> {
+        self.index.get(id).copied()
     }
 
     pub fn has(&self, id: &Id) -> bool {

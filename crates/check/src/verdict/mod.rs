@@ -16,6 +16,7 @@ mod bursts;
 mod check;
 mod confront;
 mod graph;
+mod known;
 mod leads;
 mod records;
 mod render;
@@ -28,24 +29,20 @@ use std::collections::BTreeMap;
 use inquest_roster::{NodeId, Standing};
 use inquest_rules::Pattern;
 
+pub(crate) use self::check::{NO_EVIDENCE, NOT_BY_THE_RULES};
 use self::graph::{Graph, Id, Trust};
 use crate::queries::{Changes, Finding};
-use crate::{
-    Certified, ChangeKind, Cluster, Fault, FaultKind, LogCheck, LogQuery, Question, Subject, Task,
-    Verdict,
-};
+use crate::{ChangeKind, Fault, FaultKind, LogCheck, LogQuery, Subject, Task, Verdict, Verifier};
 
 /// How many of a window's changes `why` lists, and how many `history` does.
 const CHANGES_BESIDE: u16 = 10;
 const CHANGES_IN_HISTORY: u16 = 1000;
 
 pub(crate) fn reach(
-    cluster: &Cluster,
-    seal: &Certified,
-    question: &Question,
+    verifier: &Verifier,
     logs: &BTreeMap<NodeId, &LogCheck>,
 ) -> Result<Verdict, Vec<(NodeId, Task)>> {
-    let mut graph = Graph::new(cluster, seal, question, logs);
+    let mut graph = Graph::new(verifier, logs);
     graph.reserve();
     graph.start();
     graph.expand_from(0);
@@ -184,6 +181,9 @@ impl<'w> Graph<'w> {
     fn verify_list(&mut self, node: NodeId, pattern: &Pattern, changes: &Changes) {
         let scope = &self.question.scope;
         let from = changes.checked_from(scope);
+        let oldest = changes.latest.first().map(|oldest| oldest.time);
+        let claimed_from = if scope.is_instant() { oldest.unwrap_or_default() } else { scope.from };
+        self.checked_from = (from > claimed_from).then_some(from);
         let trust = self.verify_span(node, pattern, from, scope.to, None);
         self.doubt_question(node, trust);
     }

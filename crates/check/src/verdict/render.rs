@@ -2,6 +2,8 @@
 
 mod trails;
 
+use std::sync::Arc;
+
 use inquest_log::{Entry, Note, ResetReason};
 use inquest_roster::{Hash, NodeId, Roster, Time};
 use inquest_rules::{Cause, Event, Program, Tuple};
@@ -14,7 +16,7 @@ use crate::answer::{
     self, ANSWER_VERSION, Accusation, Asked, Kind, Outcome, RunnerUp, SealUsed, Status, event_id,
 };
 use crate::queries::{Changed, Step};
-use crate::{Answer, Subject, Verdict};
+use crate::{Answer, KnownLie, Subject, Verdict};
 
 /// Vertices are rendered on several cores in runs of this many.
 const RUN: usize = 1024;
@@ -51,6 +53,13 @@ impl Graph<'_> {
         let outcome = self.outcome();
         let rests_on_search = outcome == Some(Outcome::NotOriginated)
             || (self.changes.is_some() && self.question.scope.is_instant());
+        let owners = self.owners();
+        let known_liar = |lie: &Arc<KnownLie>| Accusation {
+            on_trigger_path: paths
+                .iter()
+                .any(|&at| self.vertices[at].id.node() == lie.fault().node),
+            ..Accusation::of(lie.fault(), roster)
+        };
         let mut answer = Answer {
             version: ANSWER_VERSION,
             question: self.asked(),
@@ -68,6 +77,8 @@ impl Graph<'_> {
             vertices: self.render_vertices(&ids),
             missing: self.gaps.iter().unique().map(gap).collect(),
             faults: self.faults.iter().map(accusation).collect(),
+            known_liars: Some(self.known_liars(&owners).into_iter().map(known_liar).collect()),
+            checked_from: self.checked_from.map(|time| time.to_string()),
             late: self.late(),
             seal: SealUsed {
                 height: self.seal.height(),

@@ -4,6 +4,7 @@ use inquest_roster::NodeId;
 
 use super::{Graph, Id, Trust};
 use crate::queries::Finding;
+use crate::verdict::NO_EVIDENCE;
 use crate::{Claim, Evidence, Fault, FaultKind, Task};
 
 /// Once a liar is named, further claims that hold against it only mark their vertices.
@@ -25,9 +26,8 @@ impl<'w> Graph<'w> {
         {
             return Trust::Faulty("one of many steps that contradict its own log".to_owned());
         }
-        self.prove_by(node, [proof].into_iter(), under).unwrap_or_else(|| {
-            Trust::unverified("it contradicts its log, but the evidence is out of reach")
-        })
+        self.prove_by(node, [proof].into_iter(), under)
+            .unwrap_or_else(|| Trust::unverified(NO_EVIDENCE))
     }
 
     /// Tries each claim. If one is proven, names the node and says what that does to its word.
@@ -65,6 +65,7 @@ impl<'w> Graph<'w> {
 
     /// Evidence that was found under one vertex may disprove another.
     pub fn mark_disproved(&mut self) {
+        self.admit_known();
         for (node, position, trust) in std::mem::take(&mut self.disproved) {
             for id in [Id::Record(node, position), Id::InFlight(node, position)] {
                 if let Some(&at) = self.index.get(&id) {
@@ -77,6 +78,15 @@ impl<'w> Graph<'w> {
     /// Names a node if, and only if, the evidence checks.
     pub fn admit(&mut self, evidence: &'w Evidence, under: Option<usize>) -> Option<Trust> {
         let fault = evidence.verify(self.cluster).ok()?;
+        Some(self.admit_fault(fault, evidence, under))
+    }
+
+    pub fn admit_fault(
+        &mut self,
+        fault: Fault,
+        evidence: &'w Evidence,
+        under: Option<usize>,
+    ) -> Trust {
         let trust = match fault.kind {
             FaultKind::Lied => Trust::Faulty(fault.summary.clone()),
             FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
@@ -87,6 +97,6 @@ impl<'w> Graph<'w> {
         if !self.faults.iter().any(|(known, ..)| sort(known) == sort(&fault)) {
             self.faults.push((fault, evidence, under));
         }
-        Some(trust)
+        trust
     }
 }
