@@ -16,13 +16,16 @@ fn with_few_blocks(nodes: u8, seed: u64) -> Fleet {
     fleet
 }
 
+fn log_input(fleet: &mut Fleet, owner: usize, table: &str, values: &[Value]) {
+    let program = fleet.cluster.latest_program();
+    let tuple = program.tuple(program.table_named(table).unwrap().id, values).unwrap();
+    let event = Event { tuple, present: true, cause: Cause::Input };
+    fleet.nodes[owner].extra.push(Entry::Event { event, note: None });
+}
+
 /// Has `owner` log an input without the route that follows from it. Only a replay can tell.
 fn lie(fleet: &mut Fleet, owner: usize) {
-    let (program, prefix) = (fleet.cluster.latest_program(), "10.0.0.0/8".parse().unwrap());
-    let tuple =
-        program.tuple(program.table_named("originate").unwrap().id, &[Value::Prefix(prefix)]);
-    let event = Event { tuple: tuple.unwrap(), present: true, cause: Cause::Input };
-    fleet.nodes[owner].extra.push(Entry::Event { event, note: None });
+    log_input(fleet, owner, "originate", &[Value::Prefix("10.0.0.0/8".parse().unwrap())]);
 }
 
 fn accused(fleet: &Fleet) -> Vec<u16> {
@@ -78,14 +81,15 @@ fn a_later_witness_replays_while_the_first_are_away() {
 fn a_replay_that_was_dropped_for_memory_is_made_up() {
     let mut fleet = with_few_blocks(4, 0);
     // There is room for either of these two states, and not for both.
-    fleet.replay_bytes = 130_000;
+    fleet.replay_bytes = 300_000;
     (2..4).for_each(|node| fleet.kill(node));
     fleet.start(2);
     fleet.looks_away = vec![0, 1];
     fleet.run(15_000);
-    for (owner, peers) in [(0, 7_000), (1, 4_000)] {
-        let opens = (0..peers).map(|peer| Entry::Open { peer: NodeId(peer) });
-        fleet.nodes[owner].extra.extend(opens);
+    for (owner, peers) in [(0, 2_000), (1, 1_500)] {
+        for peer in (0..peers).map(NodeId) {
+            log_input(&mut fleet, owner, "link", &[Value::Node(peer), Value::Int(1)]);
+        }
     }
     fleet.run(10_000);
     lie(&mut fleet, 0);
@@ -93,5 +97,5 @@ fn a_replay_that_was_dropped_for_memory_is_made_up() {
     assert!(fleet.replays(2).waiting_blocks > 10, "{:?}", fleet.replays(2));
     assert!(accused(&fleet).is_empty());
     fleet.run_until(40_000, |fleet| accused(fleet) == [0]);
-    assert!(fleet.replays(2).bytes <= 130_000);
+    assert!(fleet.replays(2).bytes <= 300_000);
 }
