@@ -1,13 +1,16 @@
 // The page for one answer: the verdict, then ever more detail.
 
-/** @import { Gap, Params, Reply, Select, Vertex } from "./types.js" */
+/** @import { Answer, Fault, Gap, Params, Reply, Select, Vertex } from "./types.js" */
 
-import { download, exactly, linkTo, pathOf, save } from "./api.js";
+import { linkTo } from "./address.js";
+import { download, save } from "./api.js";
 import { detail } from "./detail.js";
 import { button, el, facts, paged, section } from "./dom.js";
-import { Graph } from "./graph.js";
+import { Graph, isMessage } from "./graph.js";
 import { Lanes } from "./lanes.js";
-import { action, faultCard, gapRow, vertexRow } from "./rows.js";
+import { action, faultCard, gapRow, holdings, nextStep, vertexRow } from "./rows.js";
+import { bursts, waits } from "./spans.js";
+import { nextChange, timeline } from "./timeline.js";
 import { verdict } from "./verdict.js";
 import { count, place } from "./words.js";
 
@@ -18,9 +21,9 @@ const LISTED = 5;
  * @param {Reply} reply
  * @param {Params} permalink
  * @param {string | undefined} selected
- * @param {HTMLElement} changes Where the timeline goes.
+ * @param {Promise<Answer>} nearby An answer that lists the changes round this one.
  */
-export function answerPage(reply, permalink, selected, changes) {
+export function answerPage(reply, permalink, selected, nearby) {
   const graph = new Graph(reply);
   const aside = el("aside", "");
   /** @type {Select} */
@@ -38,64 +41,51 @@ export function answerPage(reply, permalink, selected, changes) {
   const lead = graph.get(selected) ?? graph.lead();
   if (lead) show(lead);
   history.replaceState(null, "", linkTo(selected ? { ...permalink, vertex: selected } : permalink));
+  const [top, changes] = [verdict(graph, select), el("div", "slot")];
+  void nearby.then((listing) => {
+    top.querySelector("dl")?.before(nextChange(listing, reply.answer) ?? "");
+    changes.append(timeline(listing, reply.answer.root) ?? "");
+  });
   const parts = [
-    holdings(graph),
-    changes,
+    holdings(reply.answer),
+    waits(graph, select),
+    tainted(graph, select),
+    bursts(graph),
     lead && lanes.element,
+    changes,
     faults(graph),
     gaps(graph, select),
     lead && everything(graph, select),
     exports(graph),
   ];
-  return [
-    verdict(graph, select),
-    el("div", "columns", el("div", "stack", ...parts), lead && aside),
-  ];
+  return [top, el("div", "columns", el("div", "stack", ...parts), lead && aside)];
 }
 
-/** @param {Graph} graph */
-function holdings({ answer }) {
-  /** @param {[number, string]} held */
-  const row = ([at, tuple]) => {
-    const node = answer.nodes[at] ?? answer.question.node ?? "";
-    const href = linkTo({ verb: "why", node, tuple, at: answer.question.to });
-    return el(
-      "a",
-      { class: "row", href },
-      el("b", "", node),
-      el("code", "deed", tuple),
-      el("span", "link", "Why?"),
-    );
-  };
-  return (
-    answer.tuples.length > 0 && section("held", "Held", paged([...answer.tuples.entries()], row))
-  );
+/** @param {Graph} graph @param {Select} select */
+function tainted(graph, select) {
+  const all = graph.all(graph.answer.tainted ?? []).filter((vertex) => !isMessage(vertex));
+  const rows = paged(all, (vertex) => vertexRow(graph, vertex, select), LISTED);
+  return all.length > 0 && section("tainted", "Still rests on a false step", rows);
 }
 
 /** @param {Graph} graph */
 function faults({ answer, reply }) {
-  /** @param {[number, import("./types.js").Fault]} numbered */
-  const card = ([, fault]) => {
-    const text = reply.evidence.find(
-      (e) => e.node === fault.node && e.offence === fault.offence,
-    )?.text;
-    const file = `${fault.node}.${fault.offence}.json`;
-    return faultCard(
+  /** @param {Fault} fault */
+  const card = (fault) => {
+    const { node, offence } = fault;
+    const text = reply.evidence.find((it) => it.node === node && it.offence === offence)?.text;
+    const file = `${node}.${offence}.json`;
+    const made = faultCard(
       fault,
       text && button("", () => save(file, new Blob([text])), "Download evidence"),
-      el(
-        "a",
-        { href: linkTo({ verb: "effects", node: fault.node }) },
-        `What else did ${fault.node} cause?`,
-      ),
-      el("span", "muted", `${fault.offence}, ${place(fault)}`),
+      el("a", { href: linkTo({ verb: "effects", node }) }, `What else did ${node} cause?`),
+      el("span", "muted", `${offence}, ${place(fault)}`),
     );
+    if (fault.kind === "lied") made.append(nextStep(node, reply.quarantined.includes(node)));
+    return made;
   };
   const title = count(answer.faults.length, "proven fault");
-  return (
-    answer.faults.length > 0 &&
-    section("faults", title, paged([...answer.faults.entries()], card, LISTED))
-  );
+  return answer.faults.length > 0 && section("faults", title, paged(answer.faults, card, LISTED));
 }
 
 /** @param {Graph} graph @param {Select} select */
@@ -133,13 +123,22 @@ function everything(graph, select) {
     "aria-label": "Search the steps",
   });
   const [total, list] = [el("span", "muted"), el("div", "")];
+  const nodes = new Set(vertices.map((vertex) => vertex.node.toLowerCase()));
   const filter = () => {
-    const words = search.value.split(/\s+/).filter((word) => word);
-    /** @param {Vertex} v */
-    const matches = (v) =>
-      words.every(
-        (word) => v.id.includes(word) || v.tuple.includes(word) || graph.deed(v).includes(word),
-      );
+    const words = search.value
+      .toLowerCase()
+      .split(/\s+/)
+      .filter((word) => word);
+    const tests = words.map((word) => {
+      // A node's name finds its own steps. A number is whole, so that t-1 does not find t-10.
+      if (nodes.has(word)) return (/** @type {Vertex} */ v) => v.node.toLowerCase() === word;
+      const literal = word.replace(/[^\w]/g, "\\$&");
+      const [start, end] = [/^\d/.test(word) ? "(?<!\\d)" : "", /\d$/.test(word) ? "(?!\\d)" : ""];
+      const pattern = new RegExp(start + literal + end, "i");
+      return (/** @type {Vertex} */ v) =>
+        [v.id, v.tuple, graph.deed(v)].some((it) => pattern.test(it));
+    });
+    const matches = (/** @type {Vertex} */ v) => tests.every((test) => test(v));
     const found = sets[which.value]?.().filter(matches) ?? [];
     total.textContent = count(found.length, "step");
     list.replaceChildren(paged(found, (vertex) => vertexRow(graph, vertex, select), 2 * LISTED));
@@ -151,9 +150,12 @@ function everything(graph, select) {
 
 /** @param {Graph} graph */
 function exports({ answer, reply }) {
+  const saved = () => save(`answer-${answer.digest.slice(0, 8)}.json`, new Blob([reply.saved]));
   /** @param {string} label @param {string} format */
   const file = (label, format) =>
-    action(label, () => download(pathOf(exactly(answer.question), format)));
+    action(label, () =>
+      download(`export?format=${format}`, JSON.stringify({ ...answer, proof: undefined })),
+    );
   const { nodes, round_trips } = answer.stats;
   return section(
     "exports",
@@ -168,7 +170,7 @@ function exports({ answer, reply }) {
     el(
       "p",
       "actions",
-      file("Download answer with proof", "saved"),
+      button("", saved, "Download answer with proof"),
       file("DOT", "dot"),
       file("PROV-JSON", "prov"),
       action("Copy permalink", async () => navigator.clipboard.writeText(location.href)),

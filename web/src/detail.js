@@ -3,11 +3,11 @@
 /** @import { Graph } from "./graph.js" */
 /** @import { Select, Vertex } from "./types.js" */
 
-import { linkTo } from "./api.js";
+import { followUp } from "./address.js";
 import { badge, button, el, facts, paged, section } from "./dom.js";
 import { gapRow, statusBadges } from "./rows.js";
 import { beforeAndAfter } from "./verdict.js";
-import { dated } from "./words.js";
+import { count, dated } from "./words.js";
 
 const LISTED = 6;
 
@@ -38,6 +38,7 @@ export function detail(graph, vertex, select) {
       ["Won on", second?.decided_by],
       ["Runner-up", second && el("code", "", second.tuple)],
     ]),
+    vertex.folded && folded(vertex.folded),
     el("h3", "", "Basis of trust ", statusBadges(vertex)),
     el("ul", "basis", ...basis(vertex).map((line) => el("li", "", line))),
     gaps.length > 0 &&
@@ -47,9 +48,16 @@ export function detail(graph, vertex, select) {
       el(
         "p",
         "",
-        el("a", { href: linkTo({ verb: "why", event: vertex.id }) }, "Ask about this step alone"),
+        el("a", { href: followUp({ verb: "why", event: vertex.id }) }, "Ask about this step alone"),
       ),
   );
+}
+
+/** @param {NonNullable<Vertex["folded"]>} skipped */
+function folded({ changes, ids }) {
+  const links = ids.map((event) => el("a", { href: followUp({ verb: "why", event }) }, event));
+  const text = `The path skips ${count(changes, "change")} in which the node tried other values. The last of them:`;
+  return el("div", "", el("h3", "", "Folded"), el("p", "", text), el("p", "names", ...links));
 }
 
 /** The conditions of docs/trust.md that apply to this kind of vertex. @param {Vertex} vertex */

@@ -52,6 +52,34 @@ export function facts(pairs) {
   );
 }
 
+/** A stretch of a track, by its shares of the whole. @param {number} start @param {number} length */
+export function bar(start, length) {
+  const filled = el("span", "");
+  filled.style.setProperty("--start", String(start));
+  filled.style.setProperty("--length", String(length));
+  return el("span", { class: "bar", "aria-hidden": "true" }, filled);
+}
+
+/**
+ * The first few, and a button that shows or hides the rest. Nothing if there are none.
+ * @param {Node[]} items
+ * @param {number} first
+ */
+export function someOf(items, first, kind = "") {
+  if (items.length === 0) return undefined;
+  const made = el("div", kind);
+  /** @param {boolean} isOpen @returns {HTMLElement | undefined} */
+  const draw = (isOpen) => {
+    const flip = () => draw(!isOpen)?.focus();
+    const label = isOpen ? "Show fewer" : `and ${(items.length - first).toLocaleString("en")} more`;
+    const toggle = items.length > first ? button("link", flip, label) : undefined;
+    made.replaceChildren(...items.slice(0, isOpen ? undefined : first), toggle ?? "");
+    return toggle;
+  };
+  draw(false);
+  return made;
+}
+
 /**
  * A list that makes only the rows that are asked for, however many items there are.
  * @template T

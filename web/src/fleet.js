@@ -1,74 +1,219 @@
-// The first page: how the cluster is, and who is proven at fault.
+// The first page: how the cluster is now, and who is proven at fault. It keeps itself up to date.
 
-/** @import { Fault, Fleet } from "./types.js" */
+/** @import { Fault, Fleet, Table } from "./types.js" */
 
-import { download, linkTo } from "./api.js";
-import { badge, el, facts, paged, section } from "./dom.js";
-import { action, faultCard } from "./rows.js";
-import { count, dated } from "./words.js";
+import { linkTo } from "./address.js";
+import { download, status, tables } from "./api.js";
+import { badge, el, facts, paged, section, someOf } from "./dom.js";
+import { action, faultCard, nextStep } from "./rows.js";
+import { clock, count, dated, duration } from "./words.js";
 
-const MAX_LAG_MS = 10_000;
+const REFRESH_MS = 2000;
 const LISTED = 20;
+/** In a fleet up to this size, each node's tile has its name on it. */
+const NAMED_TILES = 150;
 
-/** @param {Fleet} fleet */
-export function fleetPage(fleet) {
-  const liars = fleet.faults.filter((fault) => fault.kind === "lied").length;
-  const stalled = fleet.horizon_lag_ms > MAX_LAG_MS;
-  const troubled = stalled || fleet.overdue.length > 0 || fleet.faults.length > 0;
-  const tone = liars > 0 ? "faulty" : troubled ? "unverified" : "verified";
-  const lag = `${(fleet.horizon_lag_ms / 1000).toFixed(1)} s behind now`;
-  const summary = el(
+/** @param {AbortSignal} signal Ends the updates. */
+export async function fleetPage(signal) {
+  let [fleet, program] = await Promise.all([status(signal), tables(signal)]);
+  const [head, faults, nodes] = [new Part(), new Part(), new Part()];
+  /** @param {Fleet} [earlier] @param {Error} [failure] */
+  const draw = (earlier, failure) => {
+    const states = statesOf(fleet);
+    head.show(Date.now(), () => summary(fleet, states, earlier, failure));
+    faults.show([fleet.faults, barred(fleet)], () => provenFaults(fleet));
+    nodes.show([...states], () => nodeMap(states));
+  };
+  const refresh = async () => {
+    const earlier = fleet;
+    if (!document.hidden) {
+      try {
+        fleet = await status(signal);
+        draw(earlier);
+      } catch (failure) {
+        draw(undefined, /** @type {Error} */ (failure));
+      }
+    }
+    if (!signal.aborted) setTimeout(refresh, REFRESH_MS);
+  };
+  draw();
+  setTimeout(refresh, REFRESH_MS);
+  return [head.element, firstQuestions(program), nodes.element, faults.element];
+}
+
+/** Redrawn only when what it shows has changed, so that it keeps its focus and what was unfolded. */
+class Part {
+  element = el("div", "slot");
+  #shown = "";
+
+  /** @param {unknown} content @param {() => Node | false} draw */
+  show(content, draw) {
+    const text = JSON.stringify(content);
+    if (text !== this.#shown) this.element.replaceChildren(draw() || "");
+    this.#shown = text;
+  }
+}
+
+/** What is wrong with each node, the worst thing only. @param {Fleet} fleet */
+function statesOf(fleet) {
+  const states = new Map(fleet.nodes.map(({ name }) => [name, ""]));
+  /** @type {[string, string[]][]} */
+  const ranked = [
+    ["skewed", fleet.skewed],
+    ["late", fleet.late],
+    ["silent", fleet.not_serving],
+    ["overdue", fleet.overdue],
+    ["lost data", atFault(fleet, "lost_data")],
+    ["lied", atFault(fleet, "lied")],
+    ["quarantined", barred(fleet)],
+    ["retired", fleet.nodes.filter((n) => n.standing === "retired").map((n) => n.name)],
+  ];
+  for (const [state, names] of ranked) for (const name of names) states.set(name, state);
+  return states;
+}
+
+/**
+ * @param {Fleet} fleet
+ * @param {Map<string, string>} states
+ * @param {Fleet | undefined} earlier
+ * @param {Error | undefined} failure Why `fleet` could not be refreshed.
+ */
+function summary(fleet, states, earlier, failure) {
+  const liars = atFault(fleet, "lied");
+  const isKnown = fleet.faults_complete && !failure;
+  const isStale = fleet.horizon_state !== "current" || Boolean(failure);
+  const isTroubled =
+    isStale ||
+    !isKnown ||
+    fleet.overdue.length + fleet.not_serving.length + fleet.faults.length > 0;
+  const isLoose = liars.some((name) => states.get(name) === "lied");
+  const tone = isLoose ? "faulty" : isTroubled ? "unverified" : "verified";
+  const proven = count(liars.length, "proven liar");
+  const known = liars.length > 0 ? proven : "no proven liar";
+  const unknown = liars.length > 0 ? `at least ${proven}` : "liars unknown";
+  const elapsed = earlier ? Date.parse(fleet.horizon) - Date.parse(earlier.horizon) : 0;
+  const rate =
+    earlier && elapsed > 0 && Math.round(((fleet.events - earlier.events) * 1e3) / elapsed);
+  const lag =
+    fleet.horizon_state === "ahead"
+      ? `${duration(fleet.horizon_lead_ms)} ahead of now`
+      : `${duration(fleet.horizon_lag_ms)} behind now`;
+  return el(
     "section",
     { id: "fleet", class: `card ${tone}` },
+    el("h1", "", `${count(fleet.nodes.length, "node")}, ${isKnown ? known : unknown}`),
+    failure && el("p", "warning", `Out of date: ${failure.message}. Still trying.`),
+    !failure &&
+      !fleet.faults_complete &&
+      el("p", "warning", "Too few notaries replied, so more faults may be proven."),
     el(
-      "h1",
-      "",
-      `${count(fleet.nodes.length, "node")}, ${liars > 0 ? count(liars, "proven liar") : "no proven liar"}`,
+      "div",
+      "figures",
+      figure(
+        "Sealed until",
+        `${clock(fleet.horizon)} UTC`,
+        failure ? "when last heard" : lag,
+        isStale,
+      ),
+      figure(
+        "Events",
+        fleet.events.toLocaleString("en"),
+        rate ? `${count(rate, "event")} a second` : "",
+      ),
+      figure("Overdue", count(fleet.overdue.length, "node"), "", fleet.overdue.length > 0),
+      figure("Quarantined", count(barred(fleet).length, "node"), ""),
     ),
+    fleet.horizon_state === "stale" &&
+      el(
+        "p",
+        "",
+        badge("unverified", "stalled"),
+        ` Nothing after ${dated(fleet.horizon)} can be asked.`,
+      ),
+  );
+}
+
+/** @param {string} label @param {string} value @param {string} remark */
+function figure(label, value, remark, isAmiss = false) {
+  const parts = [el("small", "", label), el("strong", "", value), el("small", "", remark)];
+  return el("div", isAmiss ? "warning" : "", ...parts);
+}
+
+/** For someone who knows only that something is wrong. @param {Table[]} program */
+function firstQuestions(program) {
+  /** @param {string} tuple @param {string} text */
+  const link = (tuple, text) => {
+    const href = linkTo({ verb: "changes", tuple, at: "sealed", typed_to: "now" });
+    return el("a", { class: "chip", href }, text);
+  };
+  const results = program.filter((table) => table.kind === "derived" && table.key_columns === 1);
+  return section(
+    "start",
+    "Where to start",
     el(
       "p",
       "muted",
-      "Ask above about any node and tuple. A tuple’s key is enough, and _ matches anything.",
-    ),
-    facts([
-      [
-        "Sealed until",
-        el(
-          "span",
-          "",
-          `${dated(fleet.horizon)}, ${lag} `,
-          stalled && badge("unverified", "stalled"),
-        ),
-      ],
-      ["Events", fleet.events.toLocaleString("en")],
-      ["Overdue", names(fleet.overdue)],
-      ["Late", names(fleet.late)],
-    ]),
-  );
-  if (fleet.faults.length === 0) return [summary];
-  return [
-    summary,
-    section("faults", count(fleet.faults.length, "proven fault"), paged(fleet.faults, card)),
-  ];
-}
-
-/** @param {Fault} fault */
-function card(fault) {
-  return faultCard(
-    fault,
-    action("Download evidence", () =>
-      download(`faults/${encodeURIComponent(fault.node)}/${fault.kind}`),
+      "Paste a prefix, an address or a job into the box above, or look at the last ten minutes.",
     ),
     el(
-      "a",
-      { href: linkTo({ verb: "effects", node: fault.node }) },
-      `What did ${fault.node} cause?`,
+      "p",
+      "actions",
+      link("_", "What was changed or reset?"),
+      ...results.map(({ name }) => link(name, `Where is “${name}” flapping?`)),
     ),
   );
 }
 
-/** @param {string[]} nodes */
-function names(nodes) {
-  const more = nodes.length > LISTED ? ` and ${nodes.length - LISTED} more` : "";
-  return nodes.slice(0, LISTED).join(", ") + more || "none";
+/** @param {Fleet} fleet */
+function provenFaults(fleet) {
+  const out = barred(fleet);
+  /** @param {Fault} fault */
+  const card = (fault) => {
+    const path = `faults/${encodeURIComponent(fault.node)}/${fault.kind}`;
+    const href = linkTo({ verb: "effects", node: fault.node });
+    const made = faultCard(
+      fault,
+      action("Download evidence", () => download(path)),
+      el("a", { href }, `What did ${fault.node} cause?`),
+    );
+    if (fault.kind === "lied") made.append(nextStep(fault.node, out.includes(fault.node)));
+    return made;
+  };
+  const ranked = fleet.faults.toSorted((a, b) => +out.includes(a.node) - +out.includes(b.node));
+  const title = count(ranked.length, "proven fault");
+  return ranked.length > 0 && section("faults", title, paged(ranked, card, 3));
+}
+
+/** @param {Map<string, string>} states */
+function nodeMap(states) {
+  /** @param {string} node */
+  const href = (node) => linkTo({ verb: "changes", node, at: "sealed", typed_to: "now" });
+  const isNamed = states.size <= NAMED_TILES;
+  const tiles = [...states].map(([node, state]) => {
+    const title = state ? `${node}: ${state}` : node;
+    return el("a", { href: href(node), title, "data-state": state, tabindex: -1 }, isNamed && node);
+  });
+  const amiss = [...new Set(states.values())].filter((state) => state).sort();
+  /** @param {string} state @returns {[string, Node | undefined]} */
+  const listed = (state) => {
+    const names = [...states].filter(([, own]) => own === state).map(([node]) => node);
+    const links = names.map((node) => el("a", { href: href(node) }, node));
+    return [state[0]?.toUpperCase() + state.slice(1), someOf(links, LISTED, "names")];
+  };
+  const map = el(
+    "div",
+    { class: isNamed ? "tiles named" : "tiles", "aria-hidden": "true" },
+    ...tiles,
+  );
+  return section("nodes-map", "Nodes", map, facts(amiss.map(listed)));
+}
+
+/** @param {Fleet} fleet @param {Fault["kind"]} kind */
+function atFault(fleet, kind) {
+  return fleet.faults.filter((fault) => fault.kind === kind).map((fault) => fault.node);
+}
+
+/** @param {Fleet} fleet */
+function barred(fleet) {
+  return fleet.nodes.filter((node) => node.standing === "quarantined").map((node) => node.name);
 }

@@ -1,45 +1,72 @@
 // The question form, to and from a view's parameters.
 
-/** @import { Fleet, Params } from "./types.js" */
+/** @import { Params } from "./types.js" */
 
+import { given, typedWindow } from "./address.js";
+import { status, tables } from "./api.js";
 import { el } from "./dom.js";
 
 export const form = /** @type {HTMLFormElement} */ (document.getElementById("ask"));
 
+/** The nodes' names in lower case, once they are known. @type {Set<string>} */
+let nodeNames = new Set();
+/** @type {Promise<unknown> | undefined} */
+let offered;
+
 /** With no start, the end is read as `--at`, so that `03:12` means that minute. */
 export function readForm() {
-  const [verb, node, tuple, from, to] = ["verb", "node", "tuple", "from", "to"].map((name) =>
-    field(name).value.trim(),
+  const [verb = "", node = "", tuple = "", from, to] = ["verb", "node", "tuple", "from", "to"].map(
+    (name) => field(name).value.trim(),
   );
-  const kind = verb === "why-still" ? { verb: "why-not", gone: "true" } : { verb };
-  const typed = {
-    ...kind,
-    node: verb === "find" ? "" : node,
-    tuple,
-    ...(from ? { from, to } : { at: to }),
-  };
-  return /** @type {Params} */ (
-    Object.fromEntries(Object.entries(typed).filter(([, value]) => value))
-  );
+  if (verb === "why" && /^\S+@\d+$/.test(tuple)) return { verb, event: tuple };
+  const kind = verb === "why-still" ? { verb: "why-not", gone: true } : { verb };
+  const [first = "", ...rest] = tuple.split(/\s+/);
+  const about = nodeNames.has(first.toLowerCase())
+    ? { node: first, tuple: rest.join(" ") }
+    : { node, tuple };
+  if (verb === "find") about.node = "";
+  if (!about.tuple && verb !== "effects") kind.verb = "changes";
+  return given({ ...kind, ...about, ...(from ? { from, to } : { at: to }) });
 }
 
 /** @param {Params} view */
-export function fillForm({ verb = "why", gone, node, tuple, at, from, to = at }) {
+export function fillForm(view) {
+  const { verb = "why", gone, node, tuple, event } = view;
+  const { typed_from: from, typed_to: to } = typedWindow(view);
   const values = {
     verb: gone ? "why-still" : verb,
     node,
-    tuple,
-    from: from === to ? "" : from,
-    to,
+    tuple: tuple ?? event,
+    from,
+    to: to === "now" ? "" : to,
   };
   for (const [name, value] of Object.entries(values)) field(name).value = value ?? "";
 }
 
-/** @param {Fleet} fleet */
-export function offerNodes({ nodes }) {
-  document
-    .getElementById("nodes")
-    ?.replaceChildren(...nodes.map(({ name }) => el("option", { value: name })));
+/** Fetches the names of nodes and tables, for the browser to suggest. */
+export function offerNames() {
+  /** @param {string} id @param {[string, string][]} options */
+  const offer = (id, options) =>
+    document
+      .getElementById(id)
+      ?.replaceChildren(...options.map(([value, label]) => el("option", { value, label })));
+  offered ??= Promise.all([status(), tables()]).then(
+    ([{ nodes }, all]) => {
+      nodeNames = new Set(nodes.map(({ name }) => name.toLowerCase()));
+      offer(
+        "nodes",
+        nodes.map(({ name }) => [name, ""]),
+      );
+      offer(
+        "tables",
+        all.map(({ name, usage }) => [name, usage]),
+      );
+    },
+    () => {
+      offered = undefined;
+    },
+  );
+  return offered;
 }
 
 /** @param {string} name */

@@ -25,7 +25,11 @@ export class Graph {
     }
     this.root = this.get(this.answer.root);
     this.isForward = this.answer.question.verb === "effects";
-    if (this.root && !this.isForward) this.#spreadFrom(this.root);
+    if (this.isForward) return;
+    const firsts = this.all(this.answer.bursts?.map((burst) => burst.first) ?? []);
+    const behind = this.answer.vertices.filter((vertex) => vertex.behind);
+    for (const vertex of behind) this.#towardRoot.set(vertex.id, this.get(vertex.behind) ?? vertex);
+    this.#spreadFrom([...firsts, this.root ?? [], ...behind].flat());
   }
 
   /** @param {string | null | undefined} id */
@@ -51,8 +55,12 @@ export class Graph {
   /** The vertex whose path best tells the story. */
   lead() {
     const { vertices, root_causes } = this.answer;
-    if (this.isForward) return vertices.findLast((vertex) => !isMessage(vertex));
-    if (this.root?.kind !== "absent") return this.root;
+    if (this.isForward) {
+      const tainted = this.all(this.answer.tainted ?? []);
+      return (tainted.length > 0 ? tainted : vertices).findLast((vertex) => !isMessage(vertex));
+    }
+    const [burst] = this.answer.bursts ?? [];
+    if (this.root?.kind !== "absent") return (burst?.before && this.get(burst.first)) || this.root;
     return this.get(root_causes[0]) ?? vertices.find((v) => v.status === "faulty") ?? this.root;
   }
 
@@ -91,6 +99,7 @@ export class Graph {
     /** @param {Vertex} vertex @param {number} at */
     const isFlaw = (vertex, at) =>
       this.gapsUnder(vertex).length > 0 ||
+      this.#isLongWait(vertex) ||
       [path[at - 1], path[at + 1]].some((next) => next && next.status !== vertex.status);
     const pins = new Set([path[0], path.at(-1), selected, ...path.filter(isFlaw).slice(-MAX_PINS)]);
     const isQuiet = (/** @type {Vertex} */ v) => isMessage(v) && v.status === "verified";
@@ -107,13 +116,18 @@ export class Graph {
     return rows.flatMap((row) => (Array.isArray(row) && row.length < CONTEXT ? row : [row]));
   }
 
-  /** Breadth first, but along each trigger chain to its end before any standing condition. @param {Vertex} root */
-  #spreadFrom(root) {
-    const queue = [root];
+  /** @param {Vertex} vertex */
+  #isLongWait(vertex) {
+    return this.answer.waits?.slice(0, CONTEXT).some((wait) => wait.vertex === vertex.id);
+  }
+
+  /** Breadth first, but along each trigger chain to its end before any standing condition. @param {Vertex[]} starts */
+  #spreadFrom(starts) {
+    const queue = [...starts];
     /** @param {string | null} id @param {Vertex} effect */
     const reach = (id, effect) => {
       const cause = this.get(id);
-      if (!cause || cause === root || this.#towardRoot.has(cause.id)) return undefined;
+      if (!cause || cause === this.root || this.#towardRoot.has(cause.id)) return undefined;
       this.#towardRoot.set(cause.id, effect);
       queue.push(cause);
       return cause;
@@ -130,4 +144,9 @@ export class Graph {
 /** @param {Vertex} vertex */
 export function isMessage(vertex) {
   return vertex.kind === "send" || vertex.kind === "receive";
+}
+
+/** @param {Vertex} vertex */
+export function isGone(vertex) {
+  return vertex.withdrawal || vertex.kind === "disappear" || vertex.kind === "retract";
 }

@@ -7,9 +7,6 @@ import { button, el, section, svg } from "./dom.js";
 import { gapRow, vertexRow } from "./rows.js";
 import { count, table } from "./words.js";
 
-/** The height of `.lanes .row` in style.css. */
-const ROW_PX = 44;
-const HEAD_PX = 46;
 const LANE_PX = 26;
 /** Past this many lanes they get narrower, and past twice as many they lose their names. */
 const WIDE_LANES = 12;
@@ -36,7 +33,12 @@ export class Lanes {
       this.#draw();
     });
     const option = el("label", "option", toggle, " Show verified sends and receives");
-    this.element = section("path", TITLE, option, this.#body);
+    this.element = section(
+      "path",
+      TITLE,
+      el("p", "actions", ...this.#trails(), option),
+      this.#body,
+    );
   }
 
   /** Marks `vertex`, and changes to its path if it is not on this one. @param {Vertex} vertex */
@@ -50,15 +52,28 @@ export class Lanes {
     this.#draw();
   }
 
+  /** A burst has two trails: that of its first change, and that of its last. */
+  #trails() {
+    const [burst] = this.graph.answer.bursts ?? [];
+    const [first, last] = [this.graph.get(burst?.first), this.graph.get(burst?.last)];
+    if (!first || !last || first === last || !burst?.before || !burst.after) return [];
+    /** @param {Vertex} vertex @param {string} text */
+    const trail = (vertex, text) => {
+      const show = () => {
+        this.#path = [];
+        this.select(vertex);
+      };
+      return button("chip", show, text);
+    };
+    return [trail(first, "Why the old value ended"), trail(last, "Why the new value holds")];
+  }
+
   #draw() {
     const hadFocus = this.#body.contains(document.activeElement);
     /** A log that many steps need is drawn as missing once. @type {Set<string>} */
     const drawn = new Set();
     const rows = this.graph.fold(this.#path, this.#wanted).flatMap((row) => this.#rows(row, drawn));
-    this.#body.replaceChildren(
-      picture(rows),
-      el("div", "steps", ...rows.map((row) => row.element)),
-    );
+    this.#body.replaceChildren(...withLanes(rows), this.#foldAgain() ?? "");
     const marked = rows.find((row) => row.vertex === this.#wanted.selected)?.element;
     marked?.setAttribute("aria-current", "true");
     if (hadFocus) marked?.focus({ preventScroll: true });
@@ -73,6 +88,15 @@ export class Lanes {
     const step = { element: vertexRow(this.graph, row, this.select), node: row.node, vertex: row };
     const missing = gaps.map((gap) => ({ element: gapRow(gap), node: gap.node }));
     return this.graph.isForward ? [step, ...missing] : [...missing, step];
+  }
+
+  #foldAgain() {
+    const fold = () => {
+      this.#wanted.opened.clear();
+      this.#draw();
+    };
+    const isUnfolded = this.#path.some((vertex) => this.#wanted.opened.has(vertex));
+    return isUnfolded ? button("link more", fold, "Fold again") : undefined;
   }
 
   /** @param {Vertex[]} run */
@@ -90,33 +114,43 @@ export class Lanes {
   }
 }
 
-/** The rows beside it say the same in words. @param {Row[]} rows */
-function picture(rows) {
+/**
+ * Gives each row its own piece of the picture, so that a row can be as tall as its text.
+ * @param {Row[]} rows
+ */
+function withLanes(rows) {
   const nodes = [...new Set(rows.flatMap((row) => row.node ?? []))];
   const lanePx = LANE_PX * Math.min(1, WIDE_LANES / nodes.length);
   const x = (/** @type {string} */ node) => LANE_PX / 2 + nodes.indexOf(node) * lanePx;
-  const [width, height] = [(nodes.length + 1) * lanePx, HEAD_PX + rows.length * ROW_PX];
-  const [lanes, links, dots] = [svg("g", {}), svg("g", {}), svg("g", {})];
-  for (const node of nodes) {
-    lanes.append(svg("path", { class: "lane", d: `M${x(node)} ${HEAD_PX}V${height}` }));
-    const transform = `translate(${x(node)} ${HEAD_PX - 6}) rotate(-50)`;
-    if (nodes.length <= 2 * WIDE_LANES) lanes.append(svg("text", { transform }, node));
-  }
-  /** Where the line has got to, and whether it has skipped anything since. */
-  let [last, broken] = ["", false];
-  for (const [at, { node, vertex }] of rows.entries()) {
-    if (node === undefined) {
-      broken = true;
-      continue;
+  /** @param {Element[]} shapes @param {HTMLElement} [beside] */
+  const line = (shapes, beside) => {
+    const piece = el("div", { class: "piece", "aria-hidden": "true" }, svg("svg", {}, ...shapes));
+    piece.style.width = `${(nodes.length + 1) * lanePx}px`;
+    return el("div", beside ? "step" : "step lane-names", piece, beside);
+  };
+  /** @param {string} kind @param {number} x1 @param {string} y1 @param {number} x2 @param {string} y2 */
+  const stroke = (kind, x1, y1, x2, y2) => svg("line", { class: kind, x1, y1, x2, y2 });
+  const steps = [...rows.entries()].filter(([, row]) => row.vertex);
+  /** Where the path crosses the top of each row, and whether it skips rows there. */
+  const crossings = new Map();
+  for (const [index, [end, { node = "" }]] of steps.entries()) {
+    const [start, earlier] = steps[index - 1] ?? [end, {}];
+    const [from, to] = [x(earlier.node ?? node), x(node)];
+    const kind = end - start > 1 ? "edge broken" : "edge";
+    for (let at = start + 1; at <= end; at++) {
+      crossings.set(at, { kind, x: from + ((to - from) * (at - start - 0.5)) / (end - start) });
     }
-    const [cx, cy] = [x(node), HEAD_PX + (at + 0.5) * ROW_PX];
-    dots.append(svg("circle", { class: vertex?.status ?? "missing", cx, cy, r: 6 }));
-    if (!vertex) continue;
-    if (last)
-      links.append(
-        svg("path", { class: broken ? "edge broken" : "edge", d: `M${last}L${cx} ${cy}` }),
-      );
-    [last, broken] = [`${cx} ${cy}`, false];
   }
-  return svg("svg", { width, height, "aria-hidden": "true" }, lanes, links, dots);
+  const pieces = rows.map(({ element, node, vertex }, at) => {
+    const shapes = nodes.map((lane) => stroke("lane", x(lane), "0", x(lane), "100%"));
+    const [top, bottom] = [crossings.get(at), crossings.get(at + 1)];
+    const middle = vertex && node ? x(node) : (top?.x + bottom?.x) / 2;
+    if (top) shapes.push(stroke(top.kind, top.x, "0", middle, "50%"));
+    if (bottom) shapes.push(stroke(bottom.kind, middle, "50%", bottom.x, "100%"));
+    const dot = { class: vertex?.status ?? "missing", cx: x(node ?? ""), cy: "50%", r: 6 };
+    return line(node ? [...shapes, svg("circle", dot)] : shapes, element);
+  });
+  const name = (/** @type {string} */ node) =>
+    svg("text", { transform: `translate(${x(node)} 34) rotate(-50)` }, node);
+  return [line(nodes.length <= 2 * WIDE_LANES ? nodes.map(name) : []), ...pieces];
 }

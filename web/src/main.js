@@ -2,67 +2,104 @@
 
 /** @import { Answer, Params } from "./types.js" */
 
+import { exactly, given, here, linkTo, typedWindow } from "./address.js";
 import { answerPage } from "./answer.js";
-import { ask, exactly, linkTo, Problem, status, useToken } from "./api.js";
-import { button, el, facts } from "./dom.js";
+import { ask, changes, Problem } from "./api.js";
+import { changesPage } from "./changes.js";
+import { el } from "./dom.js";
 import { fleetPage } from "./fleet.js";
-import { fillForm, form, offerNodes, readForm } from "./form.js";
-import { timeline } from "./timeline.js";
+import { fillForm, form, offerNames, readForm } from "./form.js";
+import { problemPage } from "./problem.js";
 
-/** How much history is drawn for a question about one instant. */
-const RECENT_MS = 3_600_000;
+/** How much history is drawn on each side of a question about one instant. */
+const NEARBY_MS = 3_600_000;
+/** How long a question waits for the names of the nodes, by which the box is read. */
+const NAMES_MS = 1500;
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 let asking = new AbortController();
+let isEdited = false;
 
-window.addEventListener("hashchange", () => {
-  if (here().tuple || here().node) fillForm(here());
-  void render();
-});
+window.addEventListener("hashchange", arrive);
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  history.pushState(null, "", linkTo(readForm()));
-  void render();
+  void submit();
 });
-form.addEventListener("focusin", () => status().then(offerNodes, () => {}), { once: true });
-if (here().verb !== "status") fillForm(here());
-void render();
+form.addEventListener("focusin", offerNames);
+form.addEventListener("input", () => {
+  isEdited = true;
+});
+arrive();
 
-/** @returns {Params} */
-function here() {
-  return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+function arrive() {
+  if ((here().verb ?? "status") !== "status") fillForm(here());
+  void render();
+}
+
+async function submit() {
+  showWaiting();
+  await Promise.race([offerNames(), new Promise((wake) => setTimeout(wake, NAMES_MS))]);
+  history.pushState(null, "", linkTo(readForm()));
+  arrive();
 }
 
 /** Abandons the last question, which stops its walk at the gateway. */
-async function render() {
+function showWaiting() {
   asking.abort();
   asking = new AbortController();
-  const { signal } = asking;
   const waiting = "Asking. A question about now waits about two seconds for its seal.";
   main.replaceChildren(el("p", { class: "waiting muted", role: "status" }, waiting));
-  const page = await pageFor(here(), signal).catch(problemPage);
+  return asking.signal;
+}
+
+async function render() {
+  const signal = showWaiting();
+  isEdited = false;
+  const again = () => (isEdited ? submit() : render());
+  const page = await pageFor(here(), signal).catch((error) => problemPage(error, again));
   if (signal.aborted) return;
   main.replaceChildren(...page);
   const title = main.querySelector("h1")?.textContent;
   document.title = title ? `${title} · Inquest` : "Inquest";
 }
 
-/** @param {Params} view @param {AbortSignal} signal */
-async function pageFor({ vertex, ...question }, signal) {
-  if (!question.verb || question.verb === "status") {
-    const fleet = await status(signal);
-    offerNodes(fleet);
-    return fleetPage(fleet);
+/** @param {Params} view @param {AbortSignal} signal @returns {Promise<Node[]>} */
+async function pageFor(view, signal) {
+  const { vertex, typed_from, typed_to, ...question } = view;
+  if (!question.verb || question.verb === "status") return fleetPage(signal);
+  if (question.verb === "changes") return changesFor(view, signal);
+  const reply = await ask(question, signal).catch((error) => {
+    if (!(error instanceof Problem && error.lacks === "node")) throw error;
+  });
+  // With no node, the first thing to know is where it changed.
+  if (!reply) return changesFor(view, signal);
+  const { answer } = reply;
+  const isJob = !question.node && !question.event && question.verb !== "find";
+  if (isJob && !answer.root && /^why(-late)?$/.test(question.verb)) {
+    const { node, tuple, to } = answer.question;
+    return pageFor(given({ verb: "why-not", node, tuple, at: to, ...typedWindow(view) }), signal);
   }
-  const reply = await ask(question, signal);
   signal.throwIfAborted();
-  const changes = el("div", "slot");
   // A link from a timeline names one event, and keeps the timeline's tuple and window beside it.
-  const permalink = { ...(question.event && question), ...exactly(reply.answer.question) };
-  void listChanges(reply.answer, permalink, signal).then((listing) =>
-    changes.append(timeline(listing, reply.answer.root) ?? ""),
-  );
-  return answerPage(reply, permalink, vertex, changes);
+  const exact = { ...(question.event && question), ...exactly(answer.question) };
+  const permalink = given({ ...exact, ...typedWindow(view) });
+  if (!isEdited)
+    fillForm({
+      ...permalink,
+      node: question.node ?? "",
+      tuple: question.tuple ?? permalink.tuple ?? "",
+    });
+  return answerPage(reply, permalink, vertex, nearbyChanges(answer, exact, signal));
+}
+
+/** @param {Params} view @param {AbortSignal} signal */
+async function changesFor(view, signal) {
+  const { node, tuple, at, around, from, to } = view;
+  const answer = await changes(given({ node, tuple, at, around, from, to }), signal);
+  signal.throwIfAborted();
+  const { lookback, ...exact } = exactly(answer.question);
+  history.replaceState(null, "", linkTo({ ...exact, ...typedWindow(view) }));
+  return changesPage(answer, signal);
 }
 
 /**
@@ -71,45 +108,11 @@ async function pageFor({ vertex, ...question }, signal) {
  * @param {Params} question
  * @param {AbortSignal} signal
  */
-async function listChanges(answer, { verb, event, node, tuple, from, to }, signal) {
+async function nearbyChanges(answer, { verb, event, node, tuple, from, to }, signal) {
   if (verb !== "why" || !node || !tuple || !from || !to || (from !== to && !event)) return answer;
-  const start = from === to ? new Date(Date.parse(to) - RECENT_MS).toJSON() : from;
-  const listed = ask({ verb: "history", node, tuple, from: start, to }, signal);
+  const [instant, horizon] = [Date.parse(to), Date.parse(answer.seal.horizon)];
+  const ends = [instant - NEARBY_MS, Math.min(instant + NEARBY_MS, horizon)];
+  const [start, end] = from === to ? ends.map((ms) => new Date(ms).toJSON()) : [from, to];
+  const listed = ask(given({ verb: "history", node, tuple, from: start, to: end }), signal);
   return listed.then((reply) => reply.answer).catch(() => answer);
-}
-
-/** @param {Error} error */
-function problemPage(error) {
-  const fix = error instanceof Problem ? error.fix : "ask again";
-  const card = el(
-    "section",
-    { id: "problem", class: "card unverified", role: "alert" },
-    el("h1", "", "No answer"),
-  );
-  if (error.cause === "token") card.append(el("p", "", `${error.message}.`), tokenForm());
-  else
-    card.append(
-      facts([
-        ["Cause", error.message],
-        ["Fix", fix],
-      ]),
-      el("p", "", button("", render, "Ask again")),
-    );
-  return [card];
-}
-
-function tokenForm() {
-  const input = el("input", {
-    type: "password",
-    size: 40,
-    placeholder: "Token",
-    "aria-label": "Token",
-  });
-  const made = el("form", "actions", input, el("button", "primary", "Use token"));
-  made.addEventListener("submit", (event) => {
-    event.preventDefault();
-    useToken(input.value);
-    void render();
-  });
-  return made;
 }

@@ -1,10 +1,11 @@
 // One vertex, gap or fault, as every part of the page shows it.
 
 /** @import { Graph } from "./graph.js" */
-/** @import { Fault, Gap, Select, Vertex } from "./types.js" */
+/** @import { Answer, Fault, Gap, Select, Vertex } from "./types.js" */
 
-import { badge, button, el } from "./dom.js";
-import { clock, place } from "./words.js";
+import { followUp } from "./address.js";
+import { badge, button, el, paged, section } from "./dom.js";
+import { clock, count, place } from "./words.js";
 
 /** @param {Graph} graph @param {Vertex} vertex @param {Select} select */
 export function vertexRow(graph, vertex, select) {
@@ -23,6 +24,7 @@ export function statusBadges(vertex) {
   return el(
     "span",
     "badges",
+    vertex.folded && badge("note", `${count(vertex.folded.changes, "change")} folded`),
     vertex.live && badge("note", "still live"),
     vertex.self_reported && badge("note", "self-reported"),
     badge(vertex.status, vertex.status),
@@ -58,6 +60,39 @@ export function faultCard(fault, ...actions) {
     el("div", "statements", ...fault.statements.map(statement)),
     el("p", "actions", ...actions),
   );
+}
+
+/** What to do about a proven liar. @param {string} node @param {boolean} isQuarantined */
+export function nextStep(node, isQuarantined) {
+  const command = `inquest roster ${isQuarantined ? "readmit" : "quarantine"} ${node}`;
+  const text = isQuarantined
+    ? " Rebuild the machine, and then "
+    : "Next: keep the evidence, and then ";
+  return el("p", "", isQuarantined && badge("note", "quarantined"), text, el("code", "", command));
+}
+
+/** What `get` or `find` found. @param {Answer} answer */
+export function holdings(answer) {
+  /** @param {[number, string]} held */
+  const row = ([at, tuple]) => {
+    const node = answer.nodes[at] ?? answer.question.node ?? "";
+    const href = followUp({ verb: "why", node, tuple, at: answer.question.to });
+    const parts = [el("b", "", node), el("code", "deed", tuple), el("span", "link", "Why?")];
+    return el("a", { class: "row", href }, ...parts);
+  };
+  return (
+    answer.tuples.length > 0 && section("held", "Held", paged([...answer.tuples.entries()], row))
+  );
+}
+
+/** The gateway's notes. A command that ends one becomes a link. @param {string[]} texts */
+export function notes(texts) {
+  const lines = texts.map((text) => {
+    const [words, event] = text.split(": inquest why --event ");
+    const link = event && el("a", { href: followUp({ verb: "why", event }) }, "Why?");
+    return el("p", "warning", words, " ", link);
+  });
+  return lines.length > 0 && el("div", "", ...lines);
 }
 
 /** A button that says so if its work fails. @param {string} label @param {() => Promise<void>} work */

@@ -2,13 +2,33 @@
 
 /** @import { Answer, Change } from "./types.js" */
 
-import { linkTo } from "./api.js";
+import { followUp } from "./address.js";
 import { badge, el, paged, section, svg } from "./dom.js";
-import { clock, count, dated, span } from "./words.js";
+import { clock, count, dated, duration, span } from "./words.js";
 
 const DID = { appear: "appeared", flip: "flipped", disappear: "disappeared" };
 /** A triangle up, a diamond and a triangle down, so that colour is not needed. */
 const SHAPE = { appear: "M0-8L7 5H-7Z", flip: "M0-8L7 0 0 8-7 0Z", disappear: "M0 8L7-5H-7Z" };
+
+/**
+ * Points from an instant to the change that came next, which may be the one that was meant.
+ * @param {Answer} listing
+ * @param {Answer} answer
+ */
+export function nextChange(listing, { question }) {
+  const next = listing.changes.find((change) => change.time > question.to);
+  if (!next || question.event || question.from !== question.to) return undefined;
+  const { node, tuple, from, to } = listing.question;
+  const href = followUp({ verb: "why", event: next.id, node, tuple, from, to });
+  const later = duration(Date.parse(next.time) - Date.parse(question.to));
+  const text = `It ${did(next)} ${later} after the time that you asked about. `;
+  return el("p", { id: "next", class: "warning" }, text, el("a", { href }, "Explain that change"));
+}
+
+/** @param {Change} change */
+function did({ change, before, tuple }) {
+  return change === "flip" && before === tuple ? "renewed" : DID[change];
+}
 
 /** @param {Answer} answer Any answer that lists changes. @param {string | null} current */
 export function timeline(answer, current) {
@@ -22,7 +42,7 @@ export function timeline(answer, current) {
   const [start, length] = [Date.parse(first.time), Date.parse(last.time) - Date.parse(first.time)];
   /** @param {Change} change */
   const link = (change) => ({
-    href: linkTo({ verb: "why", event: change.id, node, tuple, from, to }),
+    href: followUp({ verb: "why", event: change.id, node, tuple, from, to }),
     "aria-current": String(change.id === current),
   });
   /** @param {Change} change */
@@ -33,7 +53,7 @@ export function timeline(answer, current) {
       { x: `${2 + 96 * share}%`, y: 16 },
       svg("path", { d: SHAPE[change.change] }),
     );
-    const title = svg("title", {}, `${DID[change.change]} at ${dated(change.time)}`);
+    const title = svg("title", {}, `${did(change)} at ${dated(change.time)}`);
     return svg("a", { ...link(change), tabindex: -1 }, title, shape);
   };
   /** @param {Change} change */
@@ -42,7 +62,7 @@ export function timeline(answer, current) {
       "a",
       { ...link(change), class: "row" },
       el("time", { title: dated(change.time) }, clock(change.time)),
-      el("b", "", DID[change.change]),
+      el("b", "", did(change)),
       el("code", "deed", change.tuple),
       answer.nearest.includes(change) && badge("note", "outside the window"),
       change.id === current && badge("note", "explained here"),

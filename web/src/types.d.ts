@@ -18,6 +18,8 @@ export interface Vertex {
   withdrawal?: boolean;
   runner_up?: { tuple: string; decided_by: string };
   live?: boolean;
+  folded?: { changes: number; ids: string[] };
+  behind?: string;
 }
 
 export interface Change {
@@ -25,6 +27,29 @@ export interface Change {
   time: string;
   change: "appear" | "flip" | "disappear";
   tuple: string;
+  before: string | null;
+}
+
+export interface Burst {
+  from: string;
+  to: string;
+  before: string | null;
+  after: string | null;
+  changes: number;
+  first: string;
+  last: string;
+  cut?: boolean;
+}
+
+export interface Wait {
+  node: string;
+  peer?: string;
+  kind: string;
+  ms: number;
+  vertex: string;
+  from: string;
+  work?: { tuple: string; records: number };
+  self_reported?: boolean;
 }
 
 export interface Gap {
@@ -51,6 +76,7 @@ export interface Asked {
   event: string | null;
   change: string | null;
   gone: boolean;
+  burst?: boolean;
   from: string;
   to: string;
   lookback_ms: number;
@@ -73,6 +99,14 @@ export interface Answer {
   vertices: Vertex[];
   missing: Gap[];
   faults: Fault[];
+  known_liars?: Fault[];
+  bursts?: Burst[];
+  more_bursts?: boolean;
+  retries?: { vertex: string; earlier: { id: string; tuple: string; until: string }[] }[];
+  leads?: string[];
+  in_flight?: { from: string; to: string; since: string }[];
+  waits?: Wait[];
+  tainted?: string[];
   late: string[];
   seal: { height: number; horizon: string; roster: string };
   stats: { nodes: number; round_trips: number; bytes: number };
@@ -88,16 +122,52 @@ export interface Reply {
   evidence: { node: string; offence: string; text: string }[];
   saved: string;
   notes: string[];
+  quarantined: string[];
+}
+
+export interface ChangedKey {
+  node: string;
+  tuple: string;
+  count: number;
+  last: string;
+  until: string;
+  self_reported: boolean;
+  counted_by?: string;
+}
+
+export interface Changes {
+  question: Asked;
+  complete: boolean;
+  keys: ChangedKey[];
+  tuples: { tuple: string; count: number; nodes: number; busiest: ChangedKey }[];
+  change_count: number;
+  nodes_counted: number;
+  nodes_changed: number;
+  missing: Gap[];
+  command: string;
+  notes?: string[];
 }
 
 export interface Fleet {
   horizon: string;
   horizon_lag_ms: number;
+  horizon_lead_ms: number;
+  horizon_state: "current" | "stale" | "ahead";
   events: number;
   overdue: string[];
   late: string[];
+  not_serving: string[];
+  skewed: string[];
   faults: Fault[];
-  nodes: { name: string }[];
+  faults_complete: boolean;
+  nodes: { name: string; standing: "active" | "quarantined" | "retired" }[];
+}
+
+export interface Table {
+  name: string;
+  kind: string;
+  key_columns: number;
+  usage: string;
 }
 
 /** A question or a view, as in a URL. */

@@ -1,26 +1,32 @@
 // The first thing on the page: what happened, why, and how far that is proven.
 
 /** @import { Graph } from "./graph.js" */
-/** @import { Select, Vertex } from "./types.js" */
+/** @import { Fault, Select, Vertex } from "./types.js" */
 
-import { badge, button, el, facts } from "./dom.js";
-import { isMessage } from "./graph.js";
-import { faultBadge } from "./rows.js";
-import { count, dated, place, span, table } from "./words.js";
+import { followUp } from "./address.js";
+import { badge, button, el, facts, someOf } from "./dom.js";
+import { isGone } from "./graph.js";
+import { headline } from "./headline.js";
+import { faultBadge, notes } from "./rows.js";
+import { waitWords } from "./spans.js";
+import { clock, count, duration, place, table } from "./words.js";
 
 const LISTED = 3;
+/** The most causes that the verdict can unfold. The list of all steps has the rest. */
+const MAX_CAUSES = 500;
 const PUNCTUATION = /([\s(),[\]]+)/;
 /** How many values and separators of a tuple are compared. */
 const MAX_MARKED = 400;
 
 /** @param {Graph} graph @param {Select} select */
 export function verdict(graph, select) {
-  const { answer } = graph;
+  const { answer, reply } = graph;
   const flawless = answer.complete && answer.faults.length === 0;
   const clean = flawless && answer.vertices.every((vertex) => vertex.status === "verified");
   const liars = [...new Set(answer.faults.filter((f) => f.kind === "lied").map((f) => f.node))];
   const named = liars.length > LISTED ? count(liars.length, "node") : liars.join(", ");
-  const tone = named ? "faulty" : clean ? "verified" : "unverified";
+  const tone = named ? "faulty" : clean && reply.notes.length === 0 ? "verified" : "unverified";
+  const [burst] = answer.bursts ?? [];
   const [title, when] = headline(graph);
   const unproven = !clean && !graph.isForward && graph.root;
   return el(
@@ -28,25 +34,46 @@ export function verdict(graph, select) {
     { id: "verdict", class: `card ${tone}` },
     el("h1", "", title, named && el("span", "accused", ` · ${named} lied`)),
     el("p", "muted", when),
-    graph.root && graph.root.kind !== "absent" && beforeAndAfter(graph.root),
+    burst && burst.changes > 1
+      ? states(burst.before, burst.after, true)
+      : graph.root && graph.root.kind !== "absent" && beforeAndAfter(graph.root),
     facts([
+      ["Note", notes(reply.notes)],
+      ["Longest wait", longestWait(graph)],
       [
         "Cause",
-        causes(graph, select) ??
+        steps(graph, answer.root_causes, select) ??
           (unproven && "Not established: the trail ends at a fault or a gap."),
       ],
+      ["Lead", leads(graph, select)],
+      ["In flight", inFlight(graph)],
+      ["Retried", retries(graph)],
       ["Trust", trust(graph)],
-      ["Faults", faults(graph)],
-      ["Late", answer.late.length > 0 && `Sealed late: ${answer.late.slice(0, 8).join(", ")}`],
+      ["Faults", faults(answer.faults, place)],
+      ["Known liars", faults(answer.known_liars ?? [], () => "nothing read here is disproved")],
+      [
+        "Sealed late",
+        someOf(
+          answer.late.map((node) => el("span", "", node)),
+          8,
+          "names",
+        ),
+      ],
       ["Checked by", checker(graph)],
+      ["Ask next", nextQuestions(graph)],
     ]),
   );
 }
 
 /** @param {Vertex} vertex */
 export function beforeAndAfter(vertex) {
-  const gone = isGone(vertex);
-  const [before, after] = gone ? [vertex.tuple, null] : [vertex.before, vertex.tuple];
+  if (isGone(vertex)) return states(vertex.tuple, null, true);
+  // Only a step that is known to start, replace or end a tuple says what was there before.
+  return states(vertex.before, vertex.tuple, Boolean(vertex.before) || vertex.kind === "appear");
+}
+
+/** @param {string | null} before @param {string | null} after @param {boolean} knowsBefore */
+function states(before, after, knowsBefore) {
   /** @param {string} label @param {string | null} tuple @param {string | null} other */
   const side = (label, tuple, other) =>
     el(
@@ -55,8 +82,6 @@ export function beforeAndAfter(vertex) {
       el("small", "", label),
       tuple ? contrasted(tuple, other ?? tuple) : el("i", "", "nothing"),
     );
-  // Only a step that is known to start, replace or end a tuple says what was there before.
-  const knowsBefore = before || vertex.kind === "appear";
   return el(
     "div",
     "states",
@@ -78,83 +103,93 @@ function contrasted(tuple, other) {
   );
 }
 
-/** @param {Vertex} vertex */
-function isGone(vertex) {
-  return vertex.withdrawal || vertex.kind === "disappear" || vertex.kind === "retract";
-}
-
-/** @param {Graph} graph @returns {[string, string]} */
-function headline({ answer, root, reply, isForward }) {
-  const { verb, node, gone, event } = answer.question;
-  const searched = answer.searched_from ? `, searched back to ${dated(answer.searched_from)}` : "";
-  const [tuple, during] = [answer.question.tuple ?? event, span(answer.question) + searched];
-  if (verb === "why-not" && answer.outcome !== "happened") {
-    return [`${gone ? "Stayed" : "Absent"} at ${node}: ${reply.outcome}`, `${tuple} ${during}`];
-  }
-  if (isForward && (root || !tuple)) {
-    const changes = answer.vertices.filter((vertex) => vertex !== root && !isMessage(vertex));
-    const nodes = count(new Set(changes.map((vertex) => vertex.node)).size, "node");
-    const live = changes.filter((vertex) => vertex.live).length.toLocaleString("en");
-    const what = root ? `this change at ${node}, ${dated(root.time)}` : `${node} ${during}`;
-    return [
-      `${count(changes.length, "change")} on ${nodes}, ${live} still live`,
-      `Effects of ${what}`,
-    ];
-  }
-  if (verb === "get" || verb === "find") {
-    const found = `${count(answer.tuples.length, "match", "matches")} ${node ? `at ${node}` : "in the fleet"}`;
-    return [
-      answer.complete ? found : `At least ${found}`,
-      `${tuple} at ${dated(answer.question.to)}`,
-    ];
-  }
-  if (verb === "history" && answer.change_count > 0) {
-    const least = answer.more_changes ? "At least " : "";
-    return [`${least}${count(answer.change_count, "change")} at ${node}`, `${tuple} ${during}`];
-  }
-  if (!root) {
-    const known = answer.complete || answer.nearest.length > 0;
-    return [
-      known ? `No change at ${node}` : `Unknown: ${node} could not be read`,
-      `${tuple} ${during}`,
-    ];
-  }
-  const did =
-    root.kind === "standing"
-      ? "Standing"
-      : isGone(root)
-        ? "Gone"
-        : root.before
-          ? "Flipped"
-          : "Appeared";
-  const matched =
-    answer.change_count > 1 ? `, the last of ${count(answer.change_count, "matching change")}` : "";
-  return [
-    `${did} at ${root.node}${verb === "why-not" ? " after all" : ""}`,
-    dated(root.time) + matched,
-  ];
-}
-
-/** Most direct first, with those of one kind and table folded into the first. @param {Graph} graph @param {Select} select */
-function causes(graph, select) {
-  /** @type {Map<string, {cause: Vertex, more: number}>} */
-  const sorts = new Map();
-  for (const cause of graph.all(graph.answer.root_causes)) {
-    const sort = `${cause.kind} ${table(cause.tuple)}`;
-    const known = sorts.get(sort) ?? { cause, more: -1 };
-    sorts.set(sort, { ...known, more: known.more + 1 });
-  }
-  const lines = [...sorts.values()].map(({ cause, more }) =>
+/**
+ * Most direct first, but one of each node, kind and table before any second.
+ * @param {Graph} graph
+ * @param {string[]} ids
+ * @param {Select} select
+ */
+function steps(graph, ids, select) {
+  const [all, seen] = [graph.all(ids), new Set()];
+  /** @param {Vertex} vertex */
+  const isNew = (vertex) => {
+    const sort = `${vertex.node} ${vertex.kind} ${table(vertex.tuple)}`;
+    return !seen.has(sort) && seen.add(sort);
+  };
+  const ranked = [...new Set([...all.filter(isNew), ...all])];
+  const lines = ranked.slice(0, MAX_CAUSES).map((cause) =>
     el(
       "p",
       "",
       button("link strong", () => select(cause), `${cause.node} ${graph.deed(cause)}`),
-      more > 0 && `, and ${more.toLocaleString("en")} more like it`,
+      cause.kind !== "absent" && el("time", "", ` ${clock(cause.time)}`),
       " ",
       cause.self_reported && badge("note", "self-reported"),
     ),
   );
-  return someOf(lines);
+  const rest = all.length - lines.length;
+  if (rest > 0) lines.push(el("p", "muted", `The whole answer, below, has ${rest} more.`));
+  return someOf(lines, LISTED);
+}
+
+/** @param {Graph} graph @param {Select} select */
+function leads(graph, select) {
+  const found = steps(graph, graph.answer.leads ?? [], select);
+  const meaning = "Authentic, but behind a fault or a gap, so not proven to be the cause.";
+  return found && el("div", "", found, el("p", "muted", meaning));
+}
+
+/** @param {Graph} graph */
+function longestWait(graph) {
+  const [wait] = graph.answer.waits ?? [];
+  return wait && el("strong", "", `${duration(wait.ms)}: ${wait.node} ${waitWords(graph, wait)}`);
+}
+
+/** @param {Graph} graph */
+function inFlight({ answer }) {
+  const lines = (answer.in_flight ?? []).map(({ from, to, since }) =>
+    el(
+      "p",
+      "",
+      `News that ends this has been on its way from ${from} to ${to} since ${clock(since)}.`,
+    ),
+  );
+  return someOf(lines, LISTED);
+}
+
+/** @param {Graph} graph */
+function retries({ answer }) {
+  const earlier = (answer.retries ?? []).flatMap((retry) => retry.earlier);
+  const lines = earlier.map(({ id, tuple, until }) => {
+    const href = followUp({ verb: "why", event: id });
+    return el("p", "", el("a", { href }, tuple), ` stood until ${clock(until)}`);
+  });
+  return someOf(lines, LISTED);
+}
+
+/** @param {Graph} graph */
+function nextQuestions({ answer, root }) {
+  const { verb, node, tuple, from, to, burst } = answer.question;
+  if (!node || !tuple) return undefined;
+  const hasChanged = root && root.kind !== "absent";
+  /** @type {[unknown, string, Record<string, unknown>][]} */
+  const offers = [
+    [!root && verb !== "why-not", "Why did it not appear?", { verb: "why-not" }],
+    [hasChanged && verb !== "why", "Why did it change?", { verb: "why" }],
+    [hasChanged && verb !== "why-late", "Why was it late?", { verb: "why-late" }],
+    [hasChanged && verb !== "effects", "What did it cause?", { verb: "effects" }],
+    [hasChanged && burst, "The last change’s whole trail", { verb: "why", last: true }],
+    [
+      true,
+      "Where else did it change?",
+      { verb: "changes", node: "", ...(from === to && { from: "" }) },
+    ],
+  ];
+  const links = offers.flatMap(([applies, text, view]) => {
+    const href = followUp({ node, tuple, from, to, ...view });
+    return applies ? el("a", { class: "chip", href }, text) : [];
+  });
+  return el("span", "actions", ...links);
 }
 
 /** @param {Graph} graph */
@@ -181,16 +216,15 @@ function trust({ answer }) {
   );
 }
 
-/** @param {Graph} graph */
-function faults({ answer }) {
-  const ranked = answer.faults.toSorted((a, b) => +b.on_trigger_path - +a.on_trigger_path);
+/** One line for each node and kind. @param {Fault[]} all @param {(fault: Fault) => string} remark */
+function faults(all, remark) {
   const lines = new Map();
-  for (const fault of ranked) {
+  for (const fault of all.toSorted((a, b) => +b.on_trigger_path - +a.on_trigger_path)) {
     const key = `${fault.kind} ${fault.node}`;
     if (!lines.has(key))
-      lines.set(key, el("p", "", faultBadge(fault), ` ${fault.summary} (${place(fault)})`));
+      lines.set(key, el("p", "", faultBadge(fault), ` ${fault.summary} (${remark(fault)})`));
   }
-  return someOf([...lines.values()]);
+  return someOf([...lines.values()], LISTED);
 }
 
 /** @param {Graph} graph */
@@ -203,10 +237,4 @@ function checker({ answer, reply }) {
     el("code", { title: roster }, roster.slice(0, 12)),
     ". This browser checked nothing.",
   );
-}
-
-/** @param {HTMLElement[]} lines */
-function someOf(lines) {
-  const more = lines.length > LISTED && el("p", "muted", `and ${lines.length - LISTED} more below`);
-  return lines.length > 0 ? el("div", "", ...lines.slice(0, LISTED), more) : undefined;
 }

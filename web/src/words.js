@@ -31,3 +31,16 @@ export function place(flaw) {
 export function table(tuple) {
   return tuple.split("(", 1)[0];
 }
+
+/** @param {number} ms */
+export function duration(ms) {
+  if (ms < 1000) return `${ms} ms`;
+  if (ms < 120_000) return `${(ms / 1000).toFixed(1)} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+}
+
+/** What a burst came to. @param {{before: string | null, after: string | null}} burst */
+export function burstVerb({ before, after }) {
+  if (before === after) return "Flapped";
+  return before ? (after ? "Flipped" : "Gone") : "Appeared";
+}

@@ -53,8 +53,13 @@ export class Lab {
     return JSON.parse(line).url;
   }
 
+  /** Sends a signal to the gateway that was started last. @param {NodeJS.Signals} signal */
+  signalGateway(signal) {
+    this.#gateways.at(-1)?.kill(signal);
+  }
+
   async down() {
-    for (const gateway of this.#gateways) gateway.kill();
+    for (const gateway of this.#gateways) gateway.kill("SIGKILL");
     await this.run("lab", "down");
     rmSync(this.dir, { recursive: true });
   }

@@ -1,11 +1,11 @@
 // One incident on one cluster. The tests run in order, and each leaves the cluster worse.
 
-/** @import { Browser, Page } from "playwright-core" */
-/** @import { Params, Reply } from "../src/types.js" */
+/** @import { Reply } from "../src/types.js" */
 
 import assert from "node:assert/strict";
-import { after, afterEach, before, beforeEach, test } from "node:test";
-import { Lab, launchBrowser, PATIENCE_MS, screenshot } from "./lab.js";
+import { after, before, test } from "node:test";
+import { checkDownload, offences, open, page, text } from "./browser.js";
+import { Lab, screenshot } from "./lab.js";
 
 const ROUTE = "route(10.4.0.0/16)";
 /** Without parentheses, which would have it taken for a tuple where it stands for a node. */
@@ -16,15 +16,8 @@ const TAIL = [6, 7, 8, 9, 10, 11, 12].map((node) => `r-${node} r-${node + 1} 1\n
 
 const lab = new Lab();
 let url = "";
-/** @type {Browser} */
-let browser;
-/** @type {Page} */
-let page;
-/** Script errors, breaches of the content policy, dialogs, and requests to anywhere else. @type {string[]} */
-let offences;
 
 before(async () => {
-  browser = await launchBrowser();
   await lab.run("lab", "up", "--topology", lab.file("links.txt", CORE + TAIL));
   url = await lab.serve();
   await lab.run("put", "r-0", "originate(10.4.0.0/16)");
@@ -33,31 +26,7 @@ before(async () => {
   await lab.until("r-4, r-0", "get", "r-13", ROUTE);
 });
 
-after(async () => {
-  await browser?.close();
-  await lab.down();
-});
-
-beforeEach(async () => {
-  offences = [];
-  page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => offences.push(error.message));
-  page.on("dialog", (dialog) => offences.push(dialog.message()));
-  page.on(
-    "console",
-    (said) => /Content Security|Trusted/.test(said.text()) && offences.push(said.text()),
-  );
-  page.on(
-    "request",
-    (request) => request.url().includes("://127.0.0.1:") || offences.push(request.url()),
-  );
-});
-
-afterEach(async () => {
-  await page.close();
-  assert.deepEqual(offences, []);
-});
+after(() => lab.down());
 
 test("the verdict comes first, and its permalink gives the same answer and step", async () => {
   await page.goto(url);
@@ -74,6 +43,9 @@ test("the verdict comes first, and its permalink gives the same answer and step"
   const folded = await page.locator("#path .row").count();
   await page.locator("#path .folded").click();
   assert.ok((await page.locator("#path .row").count()) > folded);
+  await page.getByRole("button", { name: "Fold again" }).click();
+  assert.equal(await page.locator("#path .row").count(), folded);
+  await page.locator("#path .folded").click();
   await page.locator("#path .row", { hasText: "r-6" }).first().click();
   const [step, digest] = [await text("#detail"), await text("#exports dd:nth-of-type(2)")];
   assert.match(step, /Before.*After.*Basis of trust.*verified.*run again/s);
@@ -89,19 +61,19 @@ test("the verdict comes first, and its permalink gives the same answer and step"
 });
 
 test("a user's text stays text, and the browser would refuse markup anyway", async () => {
-  await open({ verb: "why", node: "r-13", tuple: ROUTE });
+  await open(url, { verb: "why", node: "r-13", tuple: ROUTE });
   assert.ok((await text("#verdict")).includes(MARKUP));
   assert.equal(await page.locator("main img, main script").count(), 0);
-  await open({ verb: "why", node: MARKUP, tuple: ROUTE });
+  await open(url, { verb: "why", node: MARKUP, tuple: ROUTE });
   assert.ok((await text("#problem")).includes(`no node \`${MARKUP}\``));
   assert.deepEqual(offences, []);
   await assert.rejects(page.evaluate("document.body.innerHTML = '<b>'"), /TrustedHTML/);
   page.removeAllListeners("console");
-  offences = [];
+  offences.length = 0;
 });
 
 test("a change in the timeline leads to its own explanation", async () => {
-  await open({ verb: "history", node: "r-13", tuple: ROUTE });
+  await open(url, { verb: "history", node: "r-13", tuple: ROUTE });
   await page.locator("#timeline .row", { hasText: "appeared" }).last().click();
   await page.getByRole("heading", { name: "Appeared at r-13" }).waitFor();
   assert.match(await text("#verdict"), /r-0 put originate\(10.4.0.0\/16\)/);
@@ -113,13 +85,13 @@ test("the other questions each have their verdict", async () => {
   await lab.run("put", "r-8", "deny(r-9, 10.7.0.0/16)");
   await lab.run("put", "r-0", "originate(10.7.0.0/16)");
   await lab.until("r-0", "get", "r-8", "route(10.7.0.0/16)");
-  await open({ verb: "why-not", node: "r-11", tuple: "route(10.7.0.0/16)" });
+  await open(url, { verb: "why-not", node: "r-11", tuple: "route(10.7.0.0/16)" });
   assert.match(await text("#verdict"), /Absent at r-11: filtered.*r-8 put deny/s);
   await screenshot(page, "why-not");
-  await open({ verb: "effects", node: "r-0", tuple: "originate(10.7.0.0/16)" });
+  await open(url, { verb: "effects", node: "r-0", tuple: "originate(10.7.0.0/16)" });
   assert.match(await text("#verdict h1"), /changes on 9 nodes/);
   await screenshot(page, "effects");
-  await open({ verb: "find", tuple: "route(10.7.0.0/16)" });
+  await open(url, { verb: "find", tuple: "route(10.7.0.0/16)" });
   assert.equal(await text("#verdict h1"), "9 matches in the fleet");
   await page.locator("#held .row", { hasText: "r-8" }).click();
   await page.getByRole("heading", { name: /(Appeared|Flipped) at r-8/ }).waitFor();
@@ -127,10 +99,8 @@ test("the other questions each have their verdict", async () => {
 
 test("a gateway with a token asks for it, and downloads still check", async () => {
   const token = "correct-horse-battery-staple";
-  await open(
-    { verb: "why", node: "r-13", tuple: ROUTE },
-    await lab.serve("--token-file", lab.file("token", token)),
-  );
+  const guarded = await lab.serve("--token-file", lab.file("token", token));
+  await open(guarded, { verb: "why", node: "r-13", tuple: ROUTE });
   for (const [typed, then] of [
     ["wrong", "the token is wrong"],
     [token, "Checked by"],
@@ -141,7 +111,9 @@ test("a gateway with a token asks for it, and downloads still check", async () =
   }
   assert.ok(!page.url().includes(token));
   assert.ok(
-    (await text("#exports")).includes((await checkDownload("Download answer with proof")).digest),
+    (await text("#exports")).includes(
+      (await checkDownload(lab, "Download answer with proof")).digest,
+    ),
   );
 });
 
@@ -149,7 +121,7 @@ test("50,000 vertices make no more elements than a screen or two", async (t) => 
   await page.route("**/api/why?*", async (route) => {
     await route.fulfill({ json: lengthened(await (await route.fetch()).json(), 50_000) });
   });
-  await open({ verb: "why", node: "r-13", tuple: ROUTE });
+  await open(url, { verb: "why", node: "r-13", tuple: ROUTE });
   assert.match(await text("#verdict"), /of 50,\d{3} verified/);
   const sinceReply =
     "performance.now() - performance.getEntriesByType('resource').find((r) => r.name.includes('api/why')).responseEnd";
@@ -167,13 +139,13 @@ test("a liar is named, with its statements side by side and evidence that checks
   const question = { verb: "why", node: "r-12", tuple: "route(10.66.0.0/16)" };
   await lab.run("lab", "lie", "r-9", "false-send", "--about", question.tuple);
   await lab.until("LIAR", "why", question.node, question.tuple);
-  await open(question);
+  await open(url, question);
   assert.match(await text("#verdict h1"), /r-9 lied/);
   assert.match(await text("#path"), /faulty/);
   const boxes = await page.locator(".fault").first().locator("blockquote").all();
   const [left, right] = await Promise.all(boxes.map((box) => box.boundingBox()));
   assert.ok(left && right && left.y === right.y && left.x < right.x);
-  assert.equal((await checkDownload("Download evidence")).faults[0].node, "r-9");
+  assert.equal((await checkDownload(lab, "Download evidence")).faults[0].node, "r-9");
   await page.locator("#path .row", { hasText: "faulty" }).first().click();
   await screenshot(page, "liar");
   await page.emulateMedia({ colorScheme: "dark" });
@@ -184,7 +156,7 @@ test("a liar is named, with its statements side by side and evidence that checks
   await lab.until("r-9", "faults");
   await page.getByRole("link", { name: "Inquest" }).click();
   assert.match(await text("#fleet h1"), /1 proven liar/);
-  assert.equal((await checkDownload("Download evidence")).faults[0].node, "r-9");
+  assert.equal((await checkDownload(lab, "Download evidence")).faults[0].node, "r-9");
 });
 
 test("a log that nobody serves is a gap at its place on the path", async () => {
@@ -193,31 +165,11 @@ test("a log that nobody serves is a gap at its place on the path", async () => {
   const silent = ["r-2", ...nodes[2].witnesses];
   const node = ["r-13", "r-12", "r-11", "r-10", "r-8"].find((name) => !silent.includes(name)) ?? "";
   for (const name of silent) await lab.run("lab", "lie", name, "stonewall");
-  await open({ verb: "why", node, tuple: ROUTE });
+  await open(url, { verb: "why", node, tuple: ROUTE });
   assert.match(await text("#verdict"), /partial: \d+ gaps?, on the trigger path/);
   assert.match(await text("#path"), /on the trigger path; asking again may help/);
   await screenshot(page, "gap");
 });
-
-/** @param {Params} view */
-async function open(view, gateway = url) {
-  await page.goto("about:blank");
-  await page.goto(`${gateway}/#${new URLSearchParams(view)}`);
-}
-
-/** @param {string} selector */
-function text(selector) {
-  return page.locator(selector).innerText();
-}
-
-/** What `inquest check` says about the file behind a button. @param {string} name */
-async function checkDownload(name) {
-  const [file] = await Promise.all([
-    page.waitForEvent("download"),
-    page.getByRole("button", { name }).first().click(),
-  ]);
-  return JSON.parse(await lab.run("check", await file.path(), "--json"));
-}
 
 /** A real reply, with a made-up chain of steps behind its root cause. @param {Reply} reply @param {number} steps */
 function lengthened(reply, steps) {

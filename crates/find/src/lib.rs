@@ -6,6 +6,7 @@
 //! [`Request`] to a node, which picks the pages with [`serve`].
 
 mod cache;
+mod count;
 mod family;
 mod fetched;
 mod job;
@@ -14,6 +15,7 @@ mod serve;
 mod walk;
 
 pub use cache::Cache;
+pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};
 pub use family::Family;
 pub use job::{Job, Progress};
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use inquest_check::{Question, save_evidence};
-use inquest_query::{Fleet, Query, Source, Typed, Verb};
+use inquest_query::{Fleet, Query, Source, Typed, Verb, ask_changes};
 use inquest_roster::decode;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -34,6 +34,8 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/faults", get(faults))
         .route("/api/faults/{node}/{kind}", get(evidence))
         .route("/api/roster", get(roster))
+        .route("/api/changes", get(changes))
+        .route("/api/tables", get(tables))
         .route("/api/horizon", get(horizon))
         .route("/api/export", post(export))
         .route("/api/proof", post(proof))
@@ -46,8 +48,8 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
 }
 
 pub(crate) async fn unknown() -> Problem {
-    let fix = "GET /api/ and one of why, why-not, why-late, effects, history, get, find, status, \
-               faults or roster, or POST /api/proof";
+    let fix = "GET /api/ and one of why, why-not, why-late, effects, history, changes, get, find, \
+               status, faults, tables, horizon or roster";
     Problem::new(Cause::NotFound, "the gateway has no such route", fix)
 }
 
@@ -76,6 +78,35 @@ async fn ask(
             Ok(draft.finish(&notes))
         }
     }
+}
+
+async fn changes(
+    State(gateway): Shared,
+    RawQuery(parameters): RawQuery,
+) -> Result<Response, Problem> {
+    let (query, format) = read_parameters(&parameters.unwrap_or_default())?;
+    if !matches!(format, Format::Json | Format::Text) {
+        return Err(Problem::new(
+            Cause::Usage,
+            "`changes` has no proof or graph",
+            "use `json` or `text`",
+        ));
+    }
+    let now = Timestamp::now().to_zoned(TimeZone::UTC);
+    let changes = ask_changes(&Queued(&gateway), query, &now).await??;
+    Ok(match format {
+        Format::Text => changes.text(&TimeZone::UTC).into_response(),
+        _ => format::json(&changes),
+    })
+}
+
+async fn tables(State(gateway): Shared) -> Response {
+    let cluster = gateway.asker.cluster();
+    let tables = cluster.latest_program().tables().iter().map(|table| {
+        let keys = table.columns.iter().filter(|column| column.is_key).count();
+        json!({ "name": table.name, "kind": table.kind.keyword(), "key_columns": keys, "usage": table.usage() })
+    });
+    format::json(&json!({ "tables": tables.collect::<Vec<_>>() }))
 }
 
 /// Turns an answer that the client already has into another form, so that it is not asked again.

@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use inquest_check::answer::Stats;
 use inquest_check::{Answer, Proof, Seal, save_evidence};
 use inquest_query::{Inquiry, Noted, export, screen};
-use inquest_roster::{Hash, encode};
+use inquest_roster::{Hash, Standing, encode};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,7 @@ pub(crate) struct Draft {
     saved: String,
     evidence: Vec<EvidenceFile>,
     checked_by: String,
+    quarantined: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -70,6 +71,7 @@ struct ForPage<'a> {
     notes: &'a [String],
     command: String,
     checked_by: &'a str,
+    quarantined: &'a [String],
     /// Asking again later might not catch the liar at it.
     evidence: &'a [EvidenceFile],
 }
@@ -88,6 +90,9 @@ impl Draft {
                 fuller = Some(serde_json::from_str(&saved).expect("it was just written"));
             }
         }
+        let cluster = gateway.asker.cluster();
+        let members = cluster.roster().nodes.iter().filter(|_| matches!(format, Format::Page));
+        let quarantined = members.filter(|it| it.standing == Standing::Quarantined);
         Self {
             inquiry: inquiry.clone(),
             fuller,
@@ -95,6 +100,7 @@ impl Draft {
             saved,
             evidence,
             checked_by: gateway.operator.clone(),
+            quarantined: quarantined.map(|member| member.name.clone()).collect(),
         }
     }
 
@@ -123,6 +129,7 @@ impl Draft {
                 notes,
                 command: screen::repeat_command(&answer.question),
                 checked_by: &self.checked_by,
+                quarantined: &self.quarantined,
                 evidence: &self.evidence,
             }),
         }

@@ -18,18 +18,23 @@ macro_rules! files {
 }
 
 const FILES: &[(&str, &str)] = &files![
+    "address.js",
     "answer.js",
     "api.js",
+    "changes.js",
     "detail.js",
     "dom.js",
     "fleet.js",
     "form.js",
     "graph.js",
+    "headline.js",
     "icon.svg",
     "index.html",
     "lanes.js",
     "main.js",
+    "problem.js",
     "rows.js",
+    "spans.js",
     "style.css",
     "timeline.js",
     "verdict.js",

@@ -15,6 +15,9 @@ pub struct Problem {
     /// The tuple that was probably meant.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub meant: Option<String>,
+    /// The parameter that has to be added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lacks: Option<String>,
 }
 
 /// Stable, for scripts.
@@ -33,7 +36,7 @@ pub enum Cause {
 
 impl Problem {
     pub(crate) fn new(cause: Cause, error: impl ToString, fix: &str) -> Self {
-        Self { cause, error: error.to_string(), fix: fix.to_owned(), meant: None }
+        Self { cause, error: error.to_string(), fix: fix.to_owned(), meant: None, lacks: None }
     }
 }
 
@@ -51,7 +54,8 @@ impl From<BadQuery> for Problem {
             BadQuery::Mistaken { meant, .. } => meant.clone(),
             _ => None,
         };
-        Self { meant, ..Self::new(Cause::Usage, error, fix) }
+        let lacks = matches!(error, BadQuery::NoNode).then(|| "node".to_owned());
+        Self { meant, lacks, ..Self::new(Cause::Usage, error, fix) }
     }
 }
 

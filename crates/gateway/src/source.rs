@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Answer, Cluster, Question};
-use inquest_query::Source;
+use inquest_query::{Changes, ChangesQuestion, Source};
 use inquest_roster::{NodeId, Time};
 
 use crate::gateway::Gateway;
@@ -25,6 +25,10 @@ impl Source for Queued<'_> {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
         self.0.present(node).await
+    }
+
+    async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, Problem> {
+        Ok(self.0.in_turn(self.0.asker.changes(question)).await??)
     }
 
     async fn answer(&self, question: Question) -> Result<Answer, Problem> {
@@ -52,6 +56,25 @@ impl Source for Remote {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
         self.present(node).await
+    }
+
+    /// No proof comes with it, so no count is taken as verified.
+    async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, RemoteError> {
+        let node = question.node.map(|node| self.cluster().roster().name(node));
+        let parameters = [
+            ("tuple", question.tuple.clone()),
+            ("node", node.unwrap_or_default()),
+            ("from", question.scope.from.to_string()),
+            ("to", question.scope.to.to_string()),
+        ];
+        let parameters = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
+        let mut changes: Changes = self.get(&format!("/api/changes?{parameters}")).await?;
+        let leaders = changes.tuples.iter_mut().map(|tuple| &mut tuple.busiest);
+        leaders.chain(&mut changes.keys).for_each(|key| key.self_reported = true);
+        changes
+            .notes
+            .push("the gateway passed these counts on, and they were not checked here".into());
+        Ok(changes)
     }
 
     async fn answer(&self, question: Question) -> Result<Answer, RemoteError> {

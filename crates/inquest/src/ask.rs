@@ -26,7 +26,6 @@ pub enum Command {
     Why {
         #[arg(required_unless_present = "event")]
         node: Option<String>,
-        #[arg(required_unless_present = "event")]
         tuple: Option<String>,
         /// Give the whole trail of the last change, with nothing folded
         #[arg(long)]
@@ -71,9 +70,10 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct About {
+    /// Can be left out before a job
     node: String,
     /// Such as 'route(10.4.0.0/16)', where `_` matches anything; or just a prefix, address or job
-    tuple: String,
+    tuple: Option<String>,
     #[command(flatten)]
     options: Options,
 }
@@ -117,7 +117,7 @@ struct Handling {
 
 #[derive(clap::Args)]
 pub struct Via {
-    /// Fetch the proof through `inquest serve` at this URL. It is still checked here
+    /// Ask through `inquest serve` at this URL. A proof is still checked here
     #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
     gateway: Option<String>,
     #[command(flatten)]
@@ -211,7 +211,7 @@ impl Via {
 impl Command {
     fn into_query(self) -> (Verb, Query, Handling) {
         let mut query = Query::default();
-        let of = |verb, about: About| (verb, Some(about.node), Some(about.tuple), about.options);
+        let of = |verb, about: About| (verb, Some(about.node), about.tuple, about.options);
         let (verb, node, tuple, options) = match self {
             Self::Why { node, tuple, last, change, event, options } => {
                 (query.last, query.change, query.event) = (last, change, event);
@@ -227,6 +227,9 @@ impl Command {
             Self::Get(about) => of(Verb::Get, about),
             Self::Find { tuple, options } => (Verb::Find, None, Some(tuple), options),
         };
+        // A word by itself is the tuple, but for `effects` and beside an event's id.
+        let is_tuple = tuple.is_none() && verb != Verb::Effects && query.event.is_none();
+        let (node, tuple) = if is_tuple { (None, node) } else { (node, tuple) };
         let Options { window: Window { at, around, from, to }, lookback, handling } = options;
         (verb, Query { node, tuple, at, around, from, to, lookback, ..query }, handling)
     }

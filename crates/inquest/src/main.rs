@@ -3,6 +3,7 @@
 mod admin;
 mod ask;
 mod audit;
+mod changes;
 mod demo;
 mod exit;
 mod lab;
@@ -46,6 +47,8 @@ enum Command {
     Demo(demo::Args),
     #[command(flatten)]
     Ask(ask::Command),
+    /// List which keys changed, where and how often, by default in the last ten minutes
+    Changes(changes::Args),
     /// Give inputs; returns once they are saved
     Put(write::Args),
     /// Take inputs back; returns once that is saved
@@ -93,6 +96,7 @@ fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(args) => block_on(async { demo::run(args, dir).await.map(done) }),
         Command::Ask(command) => block_on(ask::run(command, dir, json)),
+        Command::Changes(args) => block_on(changes::run(args, dir, json)),
         Command::Put(args) => block_on(write::run(args, true, dir, json)),
         Command::Drop(args) => block_on(write::run(args, false, dir, json)),
         Command::AcceptLoss(args) => block_on(loss::run(args, dir, json)),

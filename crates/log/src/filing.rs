@@ -68,7 +68,7 @@ impl Stretch {
 }
 
 #[inline]
-fn space(filed: &[u8]) -> Option<u8> {
+pub(crate) fn space(filed: &[u8]) -> Option<u8> {
     Some(filed[place(*filed.first()?, filed.len() - 1)])
 }
 

@@ -37,6 +37,8 @@ pub enum Request {
     /// Lets a starting node go on without the data that it waits for, from writers only. Gives
     /// [`Response::LossAccepted`].
     AcceptLoss { why: String },
+    /// The busiest keys of a log that the node owns or witnesses. Gives [`Response::Counts`].
+    Count(Box<inquest_find::CountRequest>),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -64,6 +66,7 @@ pub enum Response {
     LossAccepted {
         awaited: String,
     },
+    Counts(Box<inquest_find::Counts>),
 }
 
 /// An input or a choice, as the tuple's table says, given or taken back.

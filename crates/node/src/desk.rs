@@ -94,6 +94,7 @@ impl Desk {
                 let newer = cluster.roster().version > *known;
                 Response::Roster(newer.then(|| cluster.rosters().to_json()))
             }
+            Request::Count(request) => self.count(request),
             Request::Adopt(text) => done(roster::adopt(hub, text)),
             Request::LogTime => match hub.obstacle() {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
@@ -121,6 +122,19 @@ impl Desk {
         let damaged = pages.first.into_inner().filter(|_| owner == self.hub.me);
         reply.damaged = damaged.map(|page| signer.sign(Damaged { owner, page }));
         Response::Read(Box::new(reply))
+    }
+
+    fn count(&self, request: &inquest_find::CountRequest) -> Response {
+        match self
+            .hub
+            .shelf
+            .pages(request.head.signer)
+            .map(|log| inquest_find::count(&log, request))
+        {
+            Some(Ok(counts)) => Response::Counts(Box::new(counts)),
+            Some(Err(Unread::TooLarge)) => invalid("too much to count; narrow the window".into()),
+            _ => invalid("this node has no sound copy of that part of the log".into()),
+        }
     }
 
     fn blocks(&self, owner: NodeId, from: u64, until: u64) -> Response {

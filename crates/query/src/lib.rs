@@ -6,6 +6,7 @@
 mod asker;
 mod audit;
 mod cache;
+mod changes;
 pub mod export;
 mod fetch;
 mod fleet;
@@ -29,6 +30,7 @@ mod when;
 
 pub use asker::{AskError, Asker};
 pub use audit::Audit;
+pub use changes::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, ask_changes};
 pub use fleet::{Fleet, HorizonState, NodeStatus};
 pub use query::{BadQuery, Query, Verb};
 pub use source::{Source, resolve};

@@ -48,6 +48,8 @@ pub enum BadQuery {
     Tuple { text: String, error: ParseError },
     #[error(transparent)]
     Time(#[from] BadTime),
+    #[error("give a node before the tuple; `changes` and `find` show at which to ask")]
+    NoNode,
     #[error("{0}")]
     Usage(&'static str),
     /// The words are well formed, but what the logs hold shows that they cannot be what was meant.
@@ -151,7 +153,7 @@ impl Query {
     }
 
     pub(crate) fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {
-        let name = self.node.as_ref().ok_or(BadQuery::Usage("give a node and a tuple"))?;
+        let name = self.node.as_ref().ok_or(BadQuery::NoNode)?;
         if name.contains('(') {
             return Err(BadQuery::Usage("the node comes first, and then the tuple"));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::{Answer, Cluster, Question};
 use inquest_roster::{NodeId, Time};
 
-use crate::{AskError, Asker, BadQuery};
+use crate::{AskError, Asker, BadQuery, Changes, ChangesQuestion};
 
 pub trait Source: Sync {
     type Error: Send;
@@ -20,6 +20,11 @@ pub trait Source: Sync {
         &self,
         node: Option<NodeId>,
     ) -> impl Future<Output = Result<Time, Self::Error>> + Send;
+
+    fn changes(
+        &self,
+        question: &ChangesQuestion,
+    ) -> impl Future<Output = Result<Changes, Self::Error>> + Send;
 
     /// A checked answer.
     fn answer(
@@ -54,6 +59,10 @@ impl Source for Asker {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
         self.present(node).await
+    }
+
+    async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, AskError> {
+        crate::changes::count(self, question).await
     }
 
     async fn answer(&self, question: Question) -> Result<Answer, AskError> {

@@ -7,6 +7,7 @@ use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use inquest_roster::NodeId;
 use inquest_rules::{Kind, Pattern, Table, Type, Value};
+use tokio::time::timeout;
 
 use crate::{BadQuery, Source};
 
@@ -21,14 +22,40 @@ pub(crate) async fn check(
     question: &Question,
     answer: &Answer,
 ) -> Result<Vec<String>, BadQuery> {
-    let (node, Some(pattern)) = question.subject.about() else { return Ok(Vec::new()) };
-    let cluster = source.cluster();
-    let is_bare = cluster.latest_program().tuple_for_bare(typed).is_some();
-    let scope = Scope { from: question.scope.to, ..question.scope };
-    let search = Search { source, cluster: &cluster, node, pattern, scope, is_bare };
-    let mut notes = Vec::new();
-    let searched = tokio::time::timeout(PATIENCE, search.run(question, answer, &mut notes));
+    let (cluster, mut notes) = (source.cluster(), Vec::new());
+    let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(notes) };
+    let searched = timeout(PATIENCE, search.run(question, answer, &mut notes));
     searched.await.unwrap_or(Ok(())).map(|()| notes)
+}
+
+/// The same for keys that did not change in a window. `held` asks what stood at its end.
+pub(crate) async fn check_unchanged(
+    source: &impl Source,
+    typed: &str,
+    held: &Question,
+) -> Result<Vec<String>, BadQuery> {
+    if !held.subject.about().1.is_some_and(Pattern::is_exact) {
+        return Ok(Vec::new());
+    }
+    match timeout(PATIENCE, source.answer(held.clone())).await {
+        Ok(Ok(answer)) if may_be_about_a_typo(&answer) => check(source, typed, held, &answer).await,
+        _ => Ok(Vec::new()),
+    }
+}
+
+/// The node that was given the job, or other such name, in a question that names no node. None if
+/// its tuple has no such name.
+pub(crate) async fn home(
+    source: &impl Source,
+    typed: &str,
+    question: &Question,
+) -> Result<Option<NodeId>, BadQuery> {
+    let cluster = source.cluster();
+    let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(None) };
+    match search.names().await? {
+        Names::Known(holder) => Ok(holder),
+        Names::Unknown(reason) => Err(BadQuery::Mistaken { reason, meant: None }),
+    }
 }
 
 /// Whether the answer would look the same if its tuple had never existed.
@@ -55,7 +82,25 @@ struct Search<'a, S> {
     is_bare: bool,
 }
 
-impl<S: Source> Search<'_, S> {
+enum Names {
+    /// With the node that has them, unless the pattern has no name or that node was not reached.
+    Known(Option<NodeId>),
+    Unknown(String),
+}
+
+impl<'a, S: Source> Search<'a, S> {
+    fn new(
+        source: &'a S,
+        cluster: &'a Cluster,
+        typed: &str,
+        question: &'a Question,
+    ) -> Option<Self> {
+        let (node, pattern) = question.subject.about();
+        let is_bare = cluster.latest_program().tuple_for_bare(typed).is_some();
+        let scope = Scope { from: question.scope.to, ..question.scope };
+        Some(Self { source, cluster, node, pattern: pattern?, scope, is_bare })
+    }
+
     async fn run(
         &self,
         question: &Question,
@@ -89,9 +134,9 @@ impl<S: Source> Search<'_, S> {
                     }
                 }
             }
-            Subject::Find { .. } => notes.push(
-                "check the spelling; `inquest changes` tells whether it came and went".to_owned(),
-            ),
+            Subject::Find { .. } => {
+                notes.push(format!("no node held {tuple} at {}; check its spelling", self.scope.to))
+            }
             _ => {}
         }
         let is_unexplained = answer.outcome.is_none_or(|outcome| {
@@ -103,7 +148,13 @@ impl<S: Source> Search<'_, S> {
         if is_unexplained && answer.complete {
             notes.extend(self.covering_prefix().await);
         }
-        notes.extend(self.names().await?);
+        match self.names().await? {
+            Names::Unknown(note) => notes.push(note),
+            Names::Known(Some(holder)) if Some(holder) != self.node => {
+                notes.push(format!("that name was given to {}", self.cluster.roster().name(holder)))
+            }
+            Names::Known(_) => {}
+        }
         Ok(())
     }
 
@@ -125,9 +176,11 @@ impl<S: Source> Search<'_, S> {
 
     /// Holds each text in the pattern against the input table that introduces such names: a job
     /// against `job(JOB)`, and then a task against `task(JOB, TASK)`.
-    async fn names(&self) -> Result<Option<String>, BadQuery> {
+    async fn names(&self) -> Result<Names, BadQuery> {
         let program = self.cluster.latest_program();
-        let Some(table) = program.table(self.pattern.table()) else { return Ok(None) };
+        let Some(table) = program.table(self.pattern.table()) else {
+            return Ok(Names::Known(None));
+        };
         let mut values = program.pattern_values(self.pattern);
         let (mut columns, mut earlier, mut holder) = (Vec::new(), Vec::new(), self.node);
         for (index, column) in table.columns.iter().enumerate() {
@@ -154,7 +207,7 @@ impl<S: Source> Search<'_, S> {
             let nearest = known.into_iter().map(|(name, _)| name).min_by_key(|name| distance(name));
             let is_other_case = nearest.as_ref().is_some_and(|name| distance(name) == 0);
             if !is_all && !is_other_case {
-                return Ok(None);
+                return Ok(Names::Known(None));
             }
             values[index] = nearest.map(Value::Text);
             let meant =
@@ -167,10 +220,7 @@ impl<S: Source> Search<'_, S> {
                 is_other_case,
             );
         }
-        let elsewhere = holder.filter(|&holder| self.node.is_some_and(|node| node != holder));
-        let given = elsewhere.zip(columns.first());
-        let name = |node| self.cluster.roster().name(node);
-        Ok(given.map(|(node, column)| format!("that {} was given to {}", column.name, name(node))))
+        Ok(Names::Known(holder))
     }
 
     /// A name that is merely new is no mistake: a script may be waiting for it to appear.
@@ -180,7 +230,7 @@ impl<S: Source> Search<'_, S> {
         typed: &str,
         meant: Option<String>,
         is_other_case: bool,
-    ) -> Result<Option<String>, BadQuery> {
+    ) -> Result<Names, BadQuery> {
         let reason = format!("no {what} `{typed}` was found");
         if is_other_case {
             return Err(BadQuery::Mistaken { reason, meant });
@@ -192,7 +242,7 @@ impl<S: Source> Search<'_, S> {
             return Err(BadQuery::Mistaken { reason, meant: table.cloned().or(meant) });
         }
         let nearest = meant.map(|meant| format!("; the nearest is in {meant}"));
-        Ok(Some(reason + &nearest.unwrap_or_default()))
+        Ok(Names::Unknown(reason + &nearest.unwrap_or_default()))
     }
 
     /// The last column of each match, with the node that holds it, and whether those are all.

@@ -34,7 +34,20 @@ impl Typed {
             let is_dated = !matches!(question.subject, Subject::Event { .. });
             is_dated.then_some((question.subject.about().0, question.scope.to))
         };
-        let question = read_in_cluster_time(source, &mut query, now, read, end).await?;
+        let mut question = read_in_cluster_time(source, &mut query, now, read, end).await?;
+        if let (Err(BadQuery::NoNode), Some(typed)) = (&question, query.tuple.clone()) {
+            let home = match query.question(Verb::Find, &source.cluster(), now) {
+                Ok(find) => spelling::home(source, &typed, &find).await,
+                Err(mistake) => Err(mistake),
+            };
+            question = match home {
+                Ok(node) => {
+                    query.node = node.map(|node| source.cluster().roster().name(node));
+                    read_in_cluster_time(source, &mut query, now, read, end).await?
+                }
+                Err(mistake) => Err(mistake),
+            };
+        }
         Ok(question.map(|question| Self { question, notes: query.notes(now), query }))
     }
 

@@ -1,5 +1,6 @@
 //! `inquest serve` on real processes, as scripts and the command line use it. web/test has the page.
 
+mod changes;
 #[path = "../common/mod.rs"]
 mod common;
 mod exports;

@@ -35,7 +35,7 @@ fn pasted_words_are_understood_and_a_typo_is_never_just_none() {
         }
         for (args, note) in [
             (["get", "r-0", "task(nightly, lod)"], "the nearest is in task(nightly, load)"),
-            (["why", "r-2", "nightly"], "that job was given to r-0"),
+            (["why", "r-2", "nightly"], "that name was given to r-0"),
             (["why", "r-3", "10.1.0.0/24"], "the longest match for 10.1.0.0 is route(10.1.0.0/16)"),
             (["get", "r-3", "10.9.0.0/16"], "matches nothing that r-3 has held"),
         ] {

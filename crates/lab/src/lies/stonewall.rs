@@ -21,6 +21,10 @@ impl Story for Stonewall {
 pub(super) fn is_question(request: &Request) -> bool {
     matches!(
         request,
-        Request::Read(_) | Request::Blocks { .. } | Request::Seal { .. } | Request::Faults { .. }
+        Request::Read(_)
+            | Request::Count(_)
+            | Request::Blocks { .. }
+            | Request::Seal { .. }
+            | Request::Faults { .. }
     )
 }

@@ -1,0 +1,101 @@
+//! A node's side of `changes`: it counts in its own index, and sends only its busiest keys.
+
+use std::cmp::Reverse;
+
+use inquest_log::{Count, Head, Key, LinkKey, Log, Pages, Read, Unread};
+use inquest_roster::{NodeId, Position, Signed, Time};
+use inquest_rules::Pattern;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+/// How many keys a node lists for each table, so that a busy table does not hide a quiet one.
+pub const KEYS_PER_TABLE: usize = 100;
+/// A longer window would keep a node busy for more than some ten seconds.
+const MAX_EVENTS: u64 = 150_000_000;
+const MAX_PATTERNS: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountRequest {
+    /// The sealed head of the log, which has closed `to`.
+    pub head: Signed<Head>,
+    pub keys: Counted,
+    pub from: Time,
+    pub to: Time,
+}
+
+/// Which keys to count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Counted {
+    pub patterns: Vec<Pattern>,
+    pub resets: bool,
+}
+
+/// Nothing proves this. It is the word of the node that sent it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub busiest: Vec<KeyCount>,
+    /// Of all keys, listed or not.
+    pub changes: u64,
+    pub keys: u64,
+    /// Set if the log was lost up to this time in the window.
+    pub lost_until: Option<Time>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyCount {
+    pub key: Key,
+    pub count: u64,
+    pub last: Position,
+    /// When the block with that record closed, about a second after it at most.
+    pub until: Time,
+}
+
+impl Counted {
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.patterns.iter().any(|pattern| pattern.matches_key(key))
+            || (self.resets && reset_peer(key).is_some())
+    }
+
+    fn common_prefix(&self) -> Vec<u8> {
+        let resets = self.resets.then(|| LinkKey::Incoming.prefix().to_vec());
+        let common = |a: Vec<u8>, b: Vec<u8>| {
+            a.into_iter().zip(b).take_while(|(a, b)| a == b).map(|(byte, _)| byte).collect()
+        };
+        self.patterns.iter().map(Pattern::prefix).chain(resets).reduce(common).unwrap_or_default()
+    }
+}
+
+/// The other end of the link, if this is the key under which its resets are filed.
+pub fn reset_peer(key: &[u8]) -> Option<NodeId> {
+    let peer = key.strip_prefix(&LinkKey::Incoming.prefix()[..])?;
+    Some(NodeId(u16::from_be_bytes(peer.try_into().ok()?)))
+}
+
+pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
+    let CountRequest { head, keys, from, to } = request;
+    let log = Log::new(&head.body, pages);
+    let lost_until = log.loss_before(head.body.closed)?.filter(|loss| loss >= from);
+    let start = log.position_after(lost_until.unwrap_or(from.minus_ms(1)))?;
+    let end = if lost_until >= Some(*to) { start } else { log.position_after(*to)? };
+    if end.saturating_sub(start) > MAX_EVENTS || keys.patterns.len() > MAX_PATTERNS {
+        return Err(Unread::TooLarge);
+    }
+    // By space and by whether the version is live. A link's key is live for all but a reset.
+    let mut wanted = [[false; 2]; 256];
+    keys.patterns.iter().for_each(|pattern| wanted[usize::from(pattern.prefix()[0])] = [true; 2]);
+    wanted[usize::from(LinkKey::Incoming.prefix()[0])] = [keys.resets, false];
+    let counts = |space, live| wanted[usize::from(space)][usize::from(live)];
+    let mut all = log.count_changes(&keys.common_prefix(), start..end, counts)?;
+    all.retain(|(key, _)| keys.has(key));
+
+    let changes = all.iter().map(|(_, count)| count.changes).sum();
+    let (keys, tables) = (all.len() as u64, all.into_iter().into_group_map_by(|(key, _)| key[0]));
+    let busiest = tables.into_values().flat_map(|table| {
+        let rank = |(_, count): &(Key, Count)| Reverse((count.changes, count.last));
+        table.into_iter().k_smallest_by_key(KEYS_PER_TABLE, rank)
+    });
+    let busiest = busiest.map(|(key, Count { changes, last })| {
+        Ok(KeyCount { key, count: changes, last, until: log.block_at(last)?.closed.min(*to) })
+    });
+    Ok(Counts { busiest: busiest.collect::<Read<_>>()?, changes, keys, lost_until })
+}

@@ -1,0 +1,40 @@
+//! `changes`.
+
+use std::process::ExitCode;
+
+use inquest_net::Dir;
+use inquest_query::{Asker, Query, ask_changes};
+use jiff::Zoned;
+use jiff::tz::TimeZone;
+
+use crate::ask::{Via, Window};
+use crate::exit;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Such as `route` or 10.4.0.0/16; `_` means every input and reset
+    #[arg(default_value = "_")]
+    tuple: String,
+    /// Only at this node
+    #[arg(long)]
+    node: Option<String>,
+    #[command(flatten)]
+    window: Window,
+    #[command(flatten)]
+    via: Via,
+}
+
+pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    let query = Query { node: args.node, tuple: Some(args.tuple), ..args.window.into() };
+    let now = Zoned::now();
+    let changes = match args.via.gateway(dir)? {
+        None => ask_changes(&Asker::open(dir)?, query, &now).await??,
+        Some(remote) => ask_changes(&remote, query, &now).await??,
+    };
+    if json {
+        exit::print_json(&changes)?;
+    } else {
+        exit::print(&changes.text(&TimeZone::system()));
+    }
+    Ok(if changes.complete { ExitCode::SUCCESS } else { exit::INCOMPLETE.into() })
+}

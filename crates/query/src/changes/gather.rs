@@ -1,0 +1,110 @@
+//! Gets each log's counts from its owner or, if that is silent, from one of its witnesses.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inquest_check::{Certified, Row};
+use inquest_find::{CountRequest, Counts, KEYS_PER_TABLE};
+use inquest_net::{Client, Request, Response};
+use inquest_roster::{COPIES, Standing};
+use itertools::Itertools;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use super::{ChangesQuestion, NodeCounts, Tally};
+use crate::Asker;
+
+/// Counting takes as long as the window is busy. So a node is slow only beside the others: the next
+/// keeper of its log is asked whenever this, or as long as the first half took, has passed again.
+const LEAST_TURN: Duration = Duration::from_millis(300);
+/// The turn while fewer than half have replied, as when only one node is asked.
+const FIRST_TURN: Duration = Duration::from_millis(1000);
+/// After so many turns the rest are gaps.
+const TURNS: usize = 12;
+
+pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQuestion) -> Tally {
+    let (cluster, scope, mut tally) = (asker.cluster(), question.scope, Tally::default());
+    let (turn, turns) = watch::channel(0);
+    let mut calls = FuturesUnordered::new();
+    let members = cluster.roster().members();
+    for (node, member) in members.filter(|(node, _)| question.node.is_none_or(|it| it == *node)) {
+        let row = seal.row(node);
+        let closed = row.map(|row| row.head.body.closed);
+        // The log of a node that the roster has excluded ends there, and nothing is missing.
+        if member.standing == Standing::Active && closed < Some(scope.to) {
+            let reason = match closed {
+                Some(closed) => format!("it has sealed nothing after {closed}"),
+                None => "it has sealed nothing".to_owned(),
+            };
+            tally.gaps.insert(node, (reason, true));
+        }
+        if let Some(row) = row.filter(|_| closed >= Some(scope.from)) {
+            let turns = turns.clone();
+            calls.push(async move { (node, count(asker.client(), row, question, turns).await) });
+        }
+    }
+    let (started, half) = (Instant::now(), calls.len() / 2);
+    let (mut length, mut next_turn) = (FIRST_TURN, started + FIRST_TURN);
+    loop {
+        tokio::select! {
+            counted = calls.next() => match counted {
+                None => return tally,
+                Some((node, Ok(counted))) => {
+                    if let Some(until) = counted.counts.lost_until {
+                        tally.gaps.insert(node, (format!("its log is lost up to {until}"), false));
+                    }
+                    tally.counts.insert(node, counted);
+                    if tally.counts.len() == half {
+                        length = started.elapsed().max(LEAST_TURN);
+                        next_turn = Instant::now() + length;
+                    }
+                }
+                Some((node, Err(reason))) => drop(tally.gaps.insert(node, (reason, true))),
+            },
+            () = sleep_until(next_turn) => {
+                // While most of a fleet is still counting, asking witnesses would only slow it.
+                let is_alone = tally.counts.len() >= half || started.elapsed() > 8 * FIRST_TURN;
+                turn.send_modify(|turn| *turn += usize::from(is_alone));
+                next_turn += length;
+            }
+        }
+    }
+}
+
+/// Asks one more keeper at each turn, and at each failure.
+async fn count(
+    client: &Client,
+    row: &Row,
+    question: &ChangesQuestion,
+    mut turns: watch::Receiver<usize>,
+) -> Result<NodeCounts, String> {
+    let (head, keys, scope) = (row.head.clone(), question.keys.clone(), question.scope);
+    let (from, to) = (scope.from, scope.to.min(head.body.closed));
+    let request = &Request::Count(Box::new(CountRequest { head, keys, from, to }));
+    let witnesses = row.holders.iter().take(COPIES).copied();
+    let mut keepers = std::iter::once(row.head.signer).chain(witnesses);
+    let (mut calls, mut first_failure) = (FuturesUnordered::new(), None);
+    while *turns.borrow_and_update() < TURNS {
+        calls.extend(keepers.next().map(|by| async move { (by, client.call(by, request).await) }));
+        let failure = tokio::select! {
+            reply = calls.next() => match reply {
+                None => break,
+                Some((by, Ok(Response::Counts(counts)))) if fits(&counts, question) => {
+                    return Ok(NodeCounts { by, counts: *counts });
+                }
+                Some((_, Ok(_))) => "it sent a reply that makes no sense".to_owned(),
+                Some((_, Err(error))) => format!("{error:.200}", error = error.to_string()),
+            },
+            _ = turns.changed() => continue,
+        };
+        first_failure.get_or_insert(failure);
+    }
+    Err(first_failure.unwrap_or_else(|| "neither it nor its witnesses replied in time".to_owned()))
+}
+
+fn fits(Counts { busiest, .. }: &Counts, question: &ChangesQuestion) -> bool {
+    busiest.len() <= KEYS_PER_TABLE * (question.keys.patterns.len() + 1)
+        && busiest.iter().all(|it| it.count > 0 && question.keys.has(&it.key))
+        && busiest.iter().map(|it| &it.key).all_unique()
+}

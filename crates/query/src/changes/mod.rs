@@ -1,0 +1,185 @@
+//! `changes`: which keys changed in a window, where and how often.
+//!
+//! Proving that would move every node's index for the window. So each node counts in its own sealed
+//! log, and the result is its own word. The counts that lead the list are then proven, so that a
+//! liar cannot put a key of its choice at the top.
+
+mod gather;
+mod report;
+mod screen;
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use inquest_check::{Cluster, Question, Scope, Subject, Verifier};
+use inquest_find::{Counted, Counts, KeyCount};
+use inquest_log::Key;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::{Kind, Pattern};
+use itertools::Itertools;
+use jiff::Zoned;
+use tokio::time::{Instant, timeout_at};
+
+pub use self::report::{ChangedKey, ChangedTuple, Changes};
+use crate::typed::read_in_cluster_time;
+use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
+
+/// The window's length if only its end is given.
+const DEFAULT_SPAN_MS: u64 = 600_000;
+/// How many of the leading tuples have their busiest count proven, and how long that may take.
+const PROVEN: usize = 3;
+const PROVING: Duration = Duration::from_millis(600);
+
+#[derive(Clone, Debug)]
+pub struct ChangesQuestion {
+    pub node: Option<NodeId>,
+    /// As the answer shows it.
+    pub tuple: String,
+    /// For `_`, the first table of inputs.
+    pattern: Pattern,
+    keys: Counted,
+    pub scope: Scope,
+}
+
+/// What the nodes said, and what is known of it.
+#[derive(Default)]
+struct Tally {
+    /// Whether the keys are inputs and resets.
+    is_local: bool,
+    counts: BTreeMap<NodeId, NodeCounts>,
+    /// The reason, and whether asking again can help.
+    gaps: BTreeMap<NodeId, (String, bool)>,
+    /// Whether each count that was checked is the sealed log's.
+    checked: HashMap<(NodeId, Key), bool>,
+}
+
+struct NodeCounts {
+    /// The node itself, or a witness that stood in for it.
+    by: NodeId,
+    counts: Counts,
+}
+
+impl Query {
+    fn changes(&self, cluster: &Cluster, now: &Zoned) -> Result<ChangesQuestion, BadQuery> {
+        let program = cluster.latest_program();
+        let is_all = |text: &String| matches!(&*inquest_rules::unpasted(text), "_" | "*");
+        let pattern = if self.tuple.iter().all(is_all) { None } else { self.pattern(cluster)? };
+        let (tuple, keys) = match &pattern {
+            Some(pattern) if pattern.keys_only() != *pattern => {
+                return Err(BadQuery::Usage(
+                    "`changes` counts by key; leave the other columns out",
+                ));
+            }
+            Some(pattern) => {
+                let keys = Counted { patterns: pattern.covering(), resets: false };
+                (program.show_pattern(pattern, cluster.roster()), keys)
+            }
+            None => {
+                let inputs = program.tables().iter().filter(|table| table.kind == Kind::Input);
+                let patterns = inputs.filter_map(|table| program.pattern(table.id, &[]).ok());
+                ("_".to_owned(), Counted { patterns: patterns.collect(), resets: true })
+            }
+        };
+        let mut scope = self.scope(cluster, now)?;
+        if scope.from == scope.to && self.from.is_none() {
+            let kept_ms = cluster.roster().timing.retention_ms;
+            scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS.min(kept_ms / 2));
+        }
+        let node = self.node.as_ref().map(|_| self.node(cluster)).transpose()?;
+        let pattern = pattern.or_else(|| keys.patterns.first().cloned());
+        let pattern = pattern.ok_or(BadQuery::Usage("the program has no inputs; give a table"))?;
+        Ok(ChangesQuestion { node, tuple, pattern, keys, scope })
+    }
+}
+
+impl ChangesQuestion {
+    /// What was held of the same keys when the window ended.
+    fn held(&self) -> Question {
+        let pattern = self.pattern.clone();
+        let subject = match self.node {
+            Some(node) => Subject::Get { node, pattern },
+            None => Subject::Find { pattern },
+        };
+        Question { subject, scope: self.scope }
+    }
+}
+
+/// Reads a typed `changes` and answers it. The outer error is the source's, and the inner one the
+/// operator's.
+pub async fn ask_changes<S: Source>(
+    source: &S,
+    mut query: Query,
+    now: &Zoned,
+) -> Result<Result<Changes, BadQuery>, S::Error> {
+    let end = |question: &ChangesQuestion| Some((question.node, question.scope.to));
+    let question = match read_in_cluster_time(source, &mut query, now, Query::changes, end).await? {
+        Ok(question) => question,
+        Err(mistake) => return Ok(Err(mistake)),
+    };
+    let mut changes = source.changes(&question).await?;
+    changes.notes.extend(query.notes(now));
+    if let Some(typed) = query.tuple.filter(|_| changes.keys.is_empty() && !question.keys.resets) {
+        match spelling::check_unchanged(source, &typed, &question.held()).await {
+            Ok(notes) => changes.notes = changes.notes.into_iter().chain(notes).unique().collect(),
+            Err(mistake) => return Ok(Err(mistake)),
+        }
+    }
+    Ok(Ok(changes))
+}
+
+pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<Changes, AskError> {
+    let seal = asker.seal_for(question.scope.to).await?;
+    let stalled = Time::now().ms_since(seal.time()) > 10_000;
+    Verifier::new(asker.cluster(), seal.clone(), question.held())
+        .map_err(|refused| AskError::Refused { refused, stalled })?;
+    let mut tally = gather::gather(asker, &seal, question).await;
+    let table = asker.cluster().latest_program().table(question.pattern.table()).map(|it| it.kind);
+    tally.is_local = table == Some(Kind::Input);
+    tally.prove_leaders(asker, question.scope).await;
+    Ok(tally.report(question, &asker.cluster(), &seal))
+}
+
+impl Tally {
+    /// Drops all the counts of a node whose sealed log disproves one, and goes on with the new
+    /// leaders.
+    async fn prove_leaders(&mut self, source: &impl Source, scope: Scope) {
+        let cluster = &source.cluster();
+        loop {
+            let deadline = Instant::now() + PROVING;
+            let checks = self.unchecked_leaders().into_iter().map(
+                |(node, KeyCount { key, count, .. })| async move {
+                    let pattern = cluster.latest_program().pattern_of_key(&key)?;
+                    let question = Question { subject: Subject::History { node, pattern }, scope };
+                    let history = timeout_at(deadline, source.answer(question)).await.ok()?.ok()?;
+                    let is_all = history.is_clean() && !history.more_changes;
+                    is_all.then_some((node, key, count, history.change_count))
+                },
+            );
+            let mut is_disproved = false;
+            for (node, key, said, sealed) in join_all(checks).await.into_iter().flatten() {
+                self.checked.insert((node, key), said == sealed);
+                if let Some(NodeCounts { by, .. }) =
+                    (said != sealed).then(|| self.counts.remove(&node)).flatten()
+                {
+                    let by = cluster.roster().name(by);
+                    let reason = format!(
+                        "{by} counted {said} changes of a key where the sealed log has {sealed}, \
+                         so its counts are left out"
+                    );
+                    self.gaps.insert(node, (reason, false));
+                    is_disproved = true;
+                }
+            }
+            if !is_disproved {
+                return;
+            }
+        }
+    }
+
+    fn unchecked_leaders(&self) -> Vec<(NodeId, KeyCount)> {
+        let leaders = self.by_tuple().into_iter().take(PROVEN).map(|nodes| nodes[0]);
+        let leaders = leaders.map(|(node, busiest)| (node, busiest.clone()));
+        leaders.filter(|(node, it)| !self.checked.contains_key(&(*node, it.key.clone()))).collect()
+    }
+}

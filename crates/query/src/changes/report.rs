@@ -1,0 +1,198 @@
+//! The answer to `changes` as clients see it. docs/questions.md describes each field.
+
+use std::cmp::Reverse;
+
+use inquest_check::answer::{ANSWER_VERSION, Asked, Gap, SealUsed, event_id};
+use inquest_check::{Certified, Cluster};
+use inquest_find::{KeyCount, reset_peer};
+use inquest_roster::NodeId;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{ChangesQuestion, Tally};
+use crate::screen::repeat_command;
+
+/// For each table.
+const MAX_KEYS: usize = 1000;
+const MAX_TUPLES: usize = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    pub version: u32,
+    pub question: Asked,
+    pub complete: bool,
+    pub keys: Vec<ChangedKey>,
+    pub tuples: Vec<ChangedTuple>,
+    /// Of all keys, listed or not.
+    pub change_count: u64,
+    pub key_count: u64,
+    /// The nodes whose logs were counted, and those of them at which something changed.
+    pub nodes_counted: usize,
+    pub nodes_changed: usize,
+    pub missing: Vec<Gap>,
+    pub seal: SealUsed,
+    /// The command that repeats the question.
+    pub command: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
+}
+
+/// One key at one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangedKey {
+    pub node: String,
+    pub tuple: String,
+    pub count: u64,
+    /// The id of its last change.
+    pub last: String,
+    /// That change was at this time, or up to about a second before.
+    pub until: String,
+    /// False once the count is proven from the sealed log.
+    pub self_reported: bool,
+    /// The witness whose word it is, if the node was silent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_by: Option<String>,
+    /// The command that explains it.
+    pub command: String,
+}
+
+/// One key, over the nodes that list it among their busiest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangedTuple {
+    pub tuple: String,
+    pub count: u64,
+    pub nodes: usize,
+    pub busiest: ChangedKey,
+}
+
+type Listed<'a> = (NodeId, &'a KeyCount);
+
+impl Tally {
+    /// The nodes of each key. Keys and nodes are both busiest first. An input or a reset is its own
+    /// node's affair, and is not joined with its namesakes.
+    pub(super) fn by_tuple(&self) -> Vec<Vec<Listed<'_>>> {
+        let tuples =
+            self.listed().into_group_map_by(|&(node, it)| (&it.key, self.is_local.then_some(node)));
+        let mut tuples = tuples.into_values().collect_vec();
+        tuples.sort_by_cached_key(|nodes| (Reverse(sum(nodes)), rank(&nodes[0])));
+        tuples
+    }
+
+    pub(super) fn report(
+        &self,
+        question: &ChangesQuestion,
+        cluster: &Cluster,
+        seal: &Certified,
+    ) -> Changes {
+        let (roster, scope) = (cluster.roster(), question.scope);
+        let asked = Asked {
+            verb: "changes".to_owned(),
+            node: question.node.map(|node| roster.name(node)),
+            tuple: Some(question.tuple.clone()),
+            from: scope.from.to_string(),
+            to: scope.to.to_string(),
+            lookback_ms: scope.lookback_ms,
+            ..Asked::default()
+        };
+        let key = |listed| self.describe(listed, &asked, cluster);
+        let tuple = |nodes: Vec<Listed>| {
+            let busiest = self.describe(nodes[0], &asked, cluster)?;
+            Some(ChangedTuple {
+                tuple: busiest.tuple.clone(),
+                count: sum(&nodes),
+                nodes: nodes.len(),
+                busiest,
+            })
+        };
+        let gap = |(&node, (reason, retry)): (&NodeId, &(String, bool))| Gap {
+            node: roster.name(node),
+            under: None,
+            reason: reason.clone(),
+            on_trigger_path: true,
+            retry: *retry,
+        };
+        let counts = || self.counts.values().map(|it| &it.counts);
+        let keys = at_most_per_table(self.listed(), MAX_KEYS, |(_, it)| it.key[0]);
+        let tuples = at_most_per_table(self.by_tuple(), MAX_TUPLES, |nodes| nodes[0].1.key[0]);
+        let by_node = asked.node.iter().flat_map(|node| ["--node", node]);
+        let command = ["inquest", "changes", &question.tuple].into_iter().chain(by_node);
+        Changes {
+            version: ANSWER_VERSION,
+            complete: self.gaps.is_empty(),
+            keys: keys.filter_map(key).collect(),
+            tuples: tuples.filter_map(tuple).collect(),
+            change_count: counts().fold(0, |all, it| all.saturating_add(it.changes)),
+            key_count: counts().fold(0, |all, it| all.saturating_add(it.keys)),
+            nodes_counted: self.counts.len(),
+            nodes_changed: counts().filter(|it| it.changes > 0).count(),
+            missing: self.gaps.iter().map(gap).collect(),
+            seal: SealUsed {
+                height: seal.height(),
+                horizon: seal.horizon().to_string(),
+                roster: cluster.rosters().fingerprint().to_string(),
+            },
+            command: shlex::try_join(command.chain(["--from", &asked.from, "--to", &asked.to]))
+                .unwrap_or_default(),
+            notes: Vec::new(),
+            question: asked,
+        }
+    }
+
+    fn listed(&self) -> impl Iterator<Item = Listed<'_>> {
+        let all = self
+            .counts
+            .iter()
+            .flat_map(|(&node, it)| it.counts.busiest.iter().map(move |key| (node, key)));
+        all.sorted_unstable_by_key(rank)
+    }
+
+    /// None for bytes that are no key of the program.
+    fn describe(&self, (node, it): Listed, asked: &Asked, cluster: &Cluster) -> Option<ChangedKey> {
+        let (program, roster) = (cluster.latest_program(), cluster.roster());
+        let (name, last) = (roster.name(node), event_id(roster, node, it.last));
+        let why = Asked { verb: "why".to_owned(), node: Some(name.clone()), ..asked.clone() };
+        let (tuple, why) = match reset_peer(&it.key) {
+            Some(peer) => {
+                let why = Asked { event: Some(last.clone()), tuple: None, ..why };
+                (format!("reset({})", roster.name(peer)), why)
+            }
+            None => {
+                let tuple = program.show_pattern(&program.pattern_of_key(&it.key)?, roster);
+                (tuple.clone(), Asked { tuple: Some(tuple), ..why })
+            }
+        };
+        let by = self.counts[&node].by;
+        Some(ChangedKey {
+            node: name,
+            tuple,
+            count: it.count,
+            last,
+            until: it.until.to_string(),
+            self_reported: !self.checked.contains_key(&(node, it.key.clone())),
+            counted_by: (by != node).then(|| roster.name(by)),
+            command: repeat_command(&why),
+        })
+    }
+}
+
+/// Busiest first, and of equals the latest, to the second.
+fn rank(&(node, it): &Listed) -> impl Ord + use<> {
+    (Reverse((it.count, it.until.0 / 1000)), node, Reverse(it.last))
+}
+
+fn sum(nodes: &[Listed]) -> u64 {
+    nodes.iter().fold(0, |sum, (_, it)| sum.saturating_add(it.count))
+}
+
+fn at_most_per_table<T>(
+    items: impl IntoIterator<Item = T>,
+    most: usize,
+    space: impl Fn(&T) -> u8,
+) -> impl Iterator<Item = T> {
+    let mut taken = [0; 256];
+    items.into_iter().filter(move |item| {
+        let taken = &mut taken[usize::from(space(item))];
+        *taken += 1;
+        *taken <= most
+    })
+}

@@ -1,0 +1,38 @@
+// The address after `#` says what is shown. Beside an exact window it keeps the window as it was
+// typed, so that a link gives the same answer while the next question still runs up to now.
+
+/** @import { Asked, Params } from "./types.js" */
+
+/** @returns {Params} */
+export function here() {
+  return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+}
+
+/** @param {Record<string, unknown>} view Empty values are left out. */
+export function linkTo(view) {
+  return `#${new URLSearchParams(given(view))}`;
+}
+
+/** A link to a follow-up about the same time as this page. @param {Record<string, unknown>} view */
+export function followUp(view) {
+  return linkTo({ ...view, ...typedWindow(here()) });
+}
+
+/** @param {Params} view */
+export function typedWindow({ typed_from, typed_to, from, to, at }) {
+  if (typed_to) return { typed_from, typed_to };
+  return { typed_from: from === to ? undefined : from, typed_to: to ?? at ?? "now" };
+}
+
+/** The parameters that ask exactly this question again, at any later time. @param {Asked} asked */
+export function exactly({ verb, node, tuple, event, change, gone, burst, from, to, lookback_ms }) {
+  const last = verb === "why" && !burst && !change;
+  const about = event ? { event } : { node, tuple, change, gone, last, from, to };
+  return given({ verb, ...about, lookback: `${lookback_ms}ms` });
+}
+
+/** @param {Record<string, unknown>} view @returns {Params} */
+export function given(view) {
+  const pairs = Object.entries(view).filter(([, value]) => value);
+  return Object.fromEntries(pairs.map(([name, value]) => [name, String(value)]));
+}

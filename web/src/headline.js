@@ -1,0 +1,76 @@
+// An answer in one line, with a second that says when.
+
+/** @import { Graph } from "./graph.js" */
+
+import { isGone, isMessage } from "./graph.js";
+import { burstVerb, count, dated, duration, span } from "./words.js";
+
+/** @param {Graph} graph @returns {[string, string]} */
+export function headline(graph) {
+  const { answer, root, reply, isForward } = graph;
+  const { verb, node, gone, event } = answer.question;
+  const searched = answer.searched_from ? `, searched back to ${dated(answer.searched_from)}` : "";
+  const about = `${answer.question.tuple ?? event} ${span(answer.question)}${searched}`;
+  const unread = `Unknown: ${node ?? "part of the fleet"} could not be read`;
+  const isUnread = !answer.complete && !root && answer.vertices.length === 0;
+  if (verb === "get" || verb === "find") {
+    const found = `${count(answer.tuples.length, "match", "matches")} ${node ? `at ${node}` : "in the fleet"}`;
+    const partial = answer.tuples.length > 0 ? `At least ${found}` : unread;
+    return [
+      answer.complete ? found : partial,
+      `${answer.question.tuple} at ${dated(answer.question.to)}`,
+    ];
+  }
+  if (verb === "why-not" && answer.outcome !== "happened") {
+    const isUnseen = answer.missing.some((gap) => gap.node === node) && root?.status !== "verified";
+    const title = `${gone ? "Stayed" : "Absent"} at ${node}: ${reply.outcome}`;
+    return [isUnread || (isUnseen && answer.outcome === "unknown") ? unread : title, about];
+  }
+  if (isForward && (root || !answer.question.tuple)) {
+    const what = root
+      ? `this change at ${node}, ${dated(root.time)}`
+      : `${node} ${span(answer.question)}`;
+    return [isUnread ? unread : effects(graph), `Effects of ${what}`];
+  }
+  if (verb === "history" && answer.change_count > 0) {
+    const least = answer.more_changes || !answer.complete ? "At least " : "";
+    return [`${least}${count(answer.change_count, "change")} at ${node}`, about];
+  }
+  if (!root) {
+    return [answer.complete || answer.nearest.length > 0 ? `No change at ${node}` : unread, about];
+  }
+  if (verb === "why-late" && answer.waits) {
+    const total = answer.waits.reduce((sum, wait) => sum + wait.ms, 0);
+    return [`Took ${duration(total)} to reach ${root.node}`, dated(root.time)];
+  }
+  const [burst] = answer.bursts ?? [];
+  if (burst && burst.changes > 1) {
+    const least = burst.cut ? "at least " : "";
+    return [
+      `${burstVerb(burst)} at ${root.node}`,
+      `${least}${count(burst.changes, "change")} of ${answer.question.tuple} ${span(burst)}`,
+    ];
+  }
+  const changed = isGone(root) ? "Gone" : root.before ? "Flipped" : "Appeared";
+  const matched =
+    answer.change_count > 1 ? `, the last of ${count(answer.change_count, "matching change")}` : "";
+  return [
+    `${root.kind === "standing" ? "Standing" : changed} at ${root.node}${verb === "why-not" ? " after all" : ""}`,
+    dated(root.time) + matched,
+  ];
+}
+
+/** @param {Graph} graph */
+function effects(graph) {
+  const { answer, root } = graph;
+  const least = answer.complete ? "" : "At least ";
+  const { tainted } = answer;
+  const all = tainted?.length ? graph.all(tainted) : answer.vertices;
+  const changes = all.filter((vertex) => vertex !== root && !isMessage(vertex));
+  const nodes = count(new Set(changes.map((vertex) => vertex.node)).size, "node");
+  if (tainted?.length) {
+    return `${least}${count(changes.length, "result")} on ${nodes} still rest on a false step`;
+  }
+  const live = changes.filter((vertex) => vertex.live).length.toLocaleString("en");
+  return `${least}${count(changes.length, "change")} on ${nodes}, ${live} still live`;
+}
