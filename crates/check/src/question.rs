@@ -74,7 +74,7 @@ impl Question {
     pub(crate) fn follow(&self) -> Follow {
         match self.subject {
             Subject::Effects { .. } => Follow::Effects,
-            Subject::Burst { .. } => Follow::Conditions,
+            Subject::Burst { .. } | Subject::WhyNot { .. } => Follow::Conditions,
             Subject::WhyLate { .. } => Follow::Triggers,
             _ => Follow::Causes,
         }

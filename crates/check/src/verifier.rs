@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use inquest_roster::{NodeId, Time};
 
-use crate::queries::Finding;
+use crate::queries::{Finding, Follow, can_flood};
 use crate::{
     Answer, Certified, Cluster, Evidence, Fault, Frame, KnownLie, LogCheck, LogQuery, Question,
     Subject, Task, verdict,
@@ -117,6 +117,14 @@ impl Verifier {
     }
 
     fn frame(&self) -> Frame {
-        Frame { scope: self.question.scope, follow: self.question.follow() }
+        // Where no roster is large enough for a why-not to fold its trails, all causes are wanted.
+        let (program, nodes) = (self.cluster.latest_program(), self.cluster.roster().nodes.len());
+        let follow = match &self.question.subject {
+            Subject::WhyNot { pattern, .. } if !can_flood(program, pattern, nodes) => {
+                Follow::Causes
+            }
+            _ => self.question.follow(),
+        };
+        Frame { scope: self.question.scope, follow }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use inquest_check::{
-    Attestation, Evidence, Excerpt, LogCheck, LogQuery, Served, Task, Verdict, Verifier, View,
+    Attestation, Evidence, Excerpt, LogCheck, Served, Task, Verdict, Verifier, View,
 };
 use inquest_log::{PageId, Unread};
 use inquest_roster::{Hash, NodeId, Signed};
@@ -144,9 +144,8 @@ impl Job {
                     continue;
                 }
                 Err(_) => {}
-                Ok(Members { receives, peers }) => {
-                    self.steps
-                        .extend(receives.into_iter().map(|at| Task::Query(LogQuery::step(at))));
+                Ok(Members { queries, peers }) => {
+                    self.steps.extend(queries.into_iter().map(Task::Query));
                     let others = peers.into_iter().filter(|&peer| peer != node);
                     self.relatives.extend(others.map(|peer| (peer, family.clone())));
                 }

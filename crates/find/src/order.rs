@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use inquest_check::{LogQuery, Received, Verifier};
+use inquest_check::{LogQuery, Verifier};
 use inquest_roster::NodeId;
-use inquest_rules::{TableId, Value};
+use inquest_rules::{Pattern, TableId, Value};
 
 use crate::Family;
 use crate::serve::MAX_FAMILIES;
@@ -43,10 +43,11 @@ impl Order {
                 self.held.push((node, query));
                 continue;
             }
-            if let LogQuery::Source(received) = &query {
-                self.tables.insert(received.message.tuple.table());
+            if let Some((at, message)) = message_of(node, &query, verifier) {
+                self.tables.insert(message.table());
                 if round_trips >= DEEP_ROUND_TRIPS {
-                    next.families.extend(self.new_family(received, verifier));
+                    let family = self.new_family(&message, verifier);
+                    next.families.extend(family.map(|family| (at, family)));
                 }
             }
             next.now.push((node, query));
@@ -59,14 +60,25 @@ impl Order {
         (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))
     }
 
-    fn new_family(&mut self, received: &Received, verifier: &Verifier) -> Option<(NodeId, Family)> {
-        let (program, tuple) = (verifier.cluster().latest_program(), &received.message.tuple);
-        let first_column =
-            Family::includes(program, tuple).then(|| Family::column_of(program, tuple))??;
+    fn new_family(&mut self, message: &Pattern, verifier: &Verifier) -> Option<Family> {
+        let first_column = Family::column_of(verifier.cluster().latest_program(), message)?;
         if self.families.len() == MAX_FAMILIES || !self.families.insert(first_column.clone()) {
             return None;
         }
         let (tables, time) = (self.tables.iter().copied().collect(), verifier.question().scope.to);
-        Some((received.receiver, Family { first_column, tables, time }))
+        Some(Family { first_column, tables, time, is_absent: message.is_outgoing() })
+    }
+}
+
+/// The message that a query on `node` is about, and where to start on its family: the receiver of
+/// one that came, or the sender of one that did not.
+fn message_of(node: NodeId, query: &LogQuery, verifier: &Verifier) -> Option<(NodeId, Pattern)> {
+    match query {
+        LogQuery::Source(received) => {
+            let program = verifier.cluster().latest_program();
+            Some((received.receiver, program.pattern_of(&received.message.tuple)?))
+        }
+        LogQuery::Absence(send) if send.is_outgoing() => Some((node, (**send).clone())),
+        _ => None,
     }
 }

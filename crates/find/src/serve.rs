@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::{HashMap, HashSet};
 use inquest_check::{
-    Attestation, Attester, Cluster, Damaged, Frame, LogQuery, Remark, Served, Task, Topic, View,
+    Attestation, Attester, Cluster, Damaged, Frame, Remark, Served, Task, Topic, View,
 };
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Signed, Signer};
@@ -76,8 +76,8 @@ pub fn serve_until(
     view.attester = (is_owner && *takes_word).then_some(&speaker);
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
-        let receives = Members::read(&view, family).map(|members| members.receives);
-        tasks.extend(receives.into_iter().flatten().map(|at| Task::Query(LogQuery::step(at))));
+        let queries = Members::read(&view, family).map(|members| members.queries);
+        tasks.extend(queries.into_iter().flatten().map(Task::Query));
     }
     tasks.truncate(MAX_REQUEST_TASKS);
     frame.rehearse(view, tasks, MAX_REQUEST_TASKS);

@@ -1,18 +1,24 @@
 //! Why no tuple matched a pattern during a window, one level down.
+//!
+//! These are plain reads of a node's index. `verdict::absences` has them checked.
 
+mod alike;
+mod outset;
 mod sweep;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use inquest_log::{Read, Record, Unread};
-use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Kind, Pattern, Support};
+use inquest_roster::{NodeId, Position, Roster, Time};
+use inquest_rules::{Kind, Pattern, Tuple};
 
+pub use self::outset::WhyNotQuery;
+pub(crate) use self::outset::{Outset, WhyNotFinding, can_flood};
 use self::sweep::Sweep;
-use super::LogQuery;
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, recent_versions};
 use super::effects::all_versions;
+use super::{LogQuery, TrailQuery};
 use crate::{Scope, View};
 
 #[derive(Debug)]
@@ -23,11 +29,18 @@ pub(crate) struct Absence {
     pub ever_absent: bool,
     /// Whether it is the application's to give, as an input or a choice.
     pub is_given: bool,
+    /// For such a tuple, the record that held its key with another value at the window's end.
+    pub rival: Option<Position>,
     /// For a belief, each peer that could have sent it, with the send as that peer has it.
     pub senders: Vec<(NodeId, Pattern)>,
     pub hindrances: Vec<Hindrance>,
+    /// How many more tuples are missing in the same way as one of `hindrances`.
+    pub alike: usize,
     /// Inputs that were taken back at or before this time may be missing from `hindrances`.
     pub unsearched: Option<Time>,
+    /// False if all of this follows from the node's own inputs and choices, and from the absences
+    /// that it names.
+    pub needs_replay: bool,
 }
 
 /// The record that last took a match away, unless there has been one since.
@@ -49,63 +62,85 @@ pub(crate) enum Hindrance {
     },
     /// The rules gave a send, and the tick had not ended yet.
     Pending,
-    Missing(Pattern),
+    Missing {
+        pattern: Pattern,
+        /// It is an input or a choice, and the rule had the thing that it would have passed on.
+        is_unmet: bool,
+    },
     /// An input that a rule would have ranged over, had it not been taken back.
     Retracted(Pattern),
     Condition {
         text: String,
-        on: Support,
+        /// The first few of the tuples that it was false of.
+        on: Vec<Tuple>,
     },
 }
 
 impl Absence {
     pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
-        let mut absence = match Self::in_whole_blocks(view, scope, pattern)? {
+        let in_blocks = match quiet_blocks(view, scope, pattern)? {
+            Some(blocks) => Sweep::new(view, scope, pattern, Vec::new()).if_quiet(blocks)?,
+            None => None,
+        };
+        let mut absence = match in_blocks {
             Some(absence) => absence,
             None => {
                 let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
                 let held = held_during(view, pattern, window.clone())?;
-                Sweep::new(view, pattern, held).across(window, scope.from)?
+                Sweep::new(view, scope, pattern, held).across(window)?
             }
         };
         absence.senders = senders(view, scope, pattern)?;
         Ok(absence)
     }
 
-    /// At most nodes of a why-not, nothing that matters changes in the blocks around the window.
-    /// Then the end of the last one speaks for all of it. That takes no page of records to find the
-    /// window's ends, and the runs that show the state there also show that nothing changed.
-    fn in_whole_blocks(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Self>> {
-        match whole_blocks(view, scope)? {
-            Some(blocks)
-                if is_quiet(view, pattern, blocks.clone())?
-                    && view.indexed(pattern, blocks.end)?.is_empty() =>
-            {
-                Sweep::new(view, pattern, Vec::new()).if_quiet(blocks, scope.to)
-            }
-            _ => Ok(None),
+    pub(super) fn follow_ups(&self, node: NodeId, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
+        if !self.ever_absent {
+            return Vec::new();
         }
+        let absence = |pattern: &Pattern| LogQuery::Absence(Box::new(pattern.clone()));
+        let mut own = Vec::new();
+        own.extend(self.is_given.then(|| LogQuery::Removal(Box::new(self.pattern.clone()))));
+        own.extend(
+            self.needs_replay.then(|| LogQuery::interval(&self.pattern, scope.from, scope.to)),
+        );
+        for hindrance in &self.hindrances {
+            match hindrance {
+                Hindrance::Missing { pattern, .. } | Hindrance::Retracted(pattern) => {
+                    own.push(absence(pattern));
+                }
+                Hindrance::Blocked { by } | Hindrance::Outranked { by, .. } => {
+                    own.extend(trail(*by));
+                }
+                Hindrance::Pending | Hindrance::Condition { .. } => {}
+            }
+        }
+        let senders = self.senders.iter().map(|(peer, sent)| (*peer, absence(sent)));
+        own.into_iter().map(|query| (node, query)).chain(senders).collect()
     }
+}
 
-    pub(super) fn follow_ups(&self, view: &View) -> Vec<(NodeId, LogQuery)> {
-        let node = view.node();
-        let absence = |pattern| LogQuery::Absence(Box::new(pattern));
-        let mut leads: Vec<_> = Vec::new();
-        if self.ever_absent {
-            leads.extend(self.senders.iter().map(|(peer, sent)| (*peer, absence(sent.clone()))));
-            leads.extend(
-                self.is_given.then(|| (node, LogQuery::Removal(Box::new(self.pattern.clone())))),
-            );
-        }
-        leads.extend(self.hindrances.iter().filter_map(|hindrance| match hindrance {
-            Hindrance::Missing(pattern) | Hindrance::Retracted(pattern) => {
-                Some((node, absence(pattern.clone())))
-            }
-            Hindrance::Blocked { by } => Some((node, LogQuery::step(*by))),
-            _ => None,
-        }));
-        leads
+impl Removal {
+    pub(super) fn follow_ups(&self, node: NodeId) -> Vec<(NodeId, LogQuery)> {
+        self.position.into_iter().flat_map(trail).map(|query| (node, query)).collect()
     }
+}
+
+/// The queries that explain a record.
+fn trail(position: Position) -> [LogQuery; 2] {
+    [LogQuery::step(position), TrailQuery::Trigger(position).into()]
+}
+
+/// The blocks around the window, if the pattern's keys were absent throughout them.
+///
+/// At most nodes of a why-not, nothing that matters changes in those. Then the end of the last one
+/// speaks for all of the window. That takes no page of records to find the window's ends, and the
+/// runs that show the state there also show that nothing changed.
+fn quiet_blocks(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Range<Position>>> {
+    let Some(blocks) = whole_blocks(view, scope)? else { return Ok(None) };
+    let is_absent =
+        is_quiet(view, pattern, blocks.clone())? && view.indexed(pattern, blocks.end)?.is_empty();
+    Ok(is_absent.then_some(blocks))
 }
 
 /// The blocks that the window touches, unless the rules changed or the state was lost in them.
@@ -118,21 +153,28 @@ fn whole_blocks(view: &View, scope: &Scope) -> Read<Option<Range<Position>>> {
     Ok(goes_on.then_some(blocks))
 }
 
-/// Goes by the rosters that the node had during the window, so that a later one changes no answer.
+/// The roster that the node had at a time. Going by that, a later one changes no answer.
+fn roster_at<'a>(view: &View<'a>, time: Time) -> Read<&'a Roster> {
+    let version = view.log.block_by_time(time)?.roster_version;
+    view.cluster.rosters().version(version).ok_or(Unread::Unsealed)
+}
+
 fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pattern)>> {
     if !belief.is_message() || belief.is_outgoing() {
         return Ok(Vec::new());
     }
-    let roster_at = |time| {
-        let version = view.log.block_by_time(time)?.roster_version;
-        view.cluster.rosters().version(version).ok_or(Unread::Unsealed)
-    };
+    let last = roster_at(view, scope.to)?;
     let peers: BTreeSet<_> = match belief.peer() {
-        None => roster_at(scope.from)?.active().chain(roster_at(scope.to)?.active()).collect(),
-        Some(peer) => roster_at(scope.to)?.member(peer).map(|_| peer).into_iter().collect(),
+        None => roster_at(view, scope.from)?.active().chain(last.active()).collect(),
+        Some(peer) => last.member(peer).map(|_| peer).into_iter().collect(),
     };
     let others = peers.into_iter().filter(|&peer| peer != view.node());
     Ok(others.map(|peer| (peer, belief.with_peer(peer).mirrored(view.node()))).collect())
+}
+
+fn is_given(view: &View, pattern: &Pattern) -> bool {
+    let table = view.cluster.latest_program().table(pattern.table());
+    table.is_none_or(|table| matches!(table.kind, Kind::Input | Kind::Choice))
 }
 
 pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Removal> {
@@ -141,9 +183,7 @@ pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Rem
         _ => view.position_after(scope.to)?,
     };
     // Every node that an absence reaches is asked about the inputs that it lacked.
-    let table = view.cluster.latest_program().table(pattern.table());
-    let is_given = table.is_none_or(|table| matches!(table.kind, Kind::Input | Kind::Choice));
-    let snapshots = if is_given { SNAPSHOTS_FOR_ALL } else { SNAPSHOTS_FOR_ONE };
+    let snapshots = if is_given(view, pattern) { SNAPSHOTS_FOR_ALL } else { SNAPSHOTS_FOR_ONE };
     let (mut last, unsearched) = recent_versions(view, pattern, end, 1, snapshots)?;
     let position = last.pop().filter(|last| !last.live).map(|last| last.position);
     Ok(Removal { position, unsearched })

@@ -9,6 +9,7 @@ use inquest_log::{Reach, Read, Record, Searched, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
+pub(crate) use self::address::Resolved;
 pub(super) use self::address::{longest_match, resolve};
 use super::{Loss, first_that_holds};
 use crate::{ChangeKind, Claim, Scope, View};
@@ -46,6 +47,9 @@ pub(crate) struct Changes {
     /// The change to explain.
     pub lead: Option<Position>,
     pub offence: Option<Claim>,
+    /// The patterns whose changes the list speaks for. For an address, each prefix that can have
+    /// been its longest match.
+    pub keys: Vec<Pattern>,
 }
 
 #[derive(Clone, Debug)]
@@ -96,6 +100,9 @@ impl Changes {
             }
         }
         let mut found = search.found;
+        let stayed = found.latest.iter().all(|change| change.kind == ChangeKind::Flip);
+        let shortest = if stayed { longest_match(view, pattern, end)? } else { None };
+        found.keys = address::down_to(pattern, shortest.as_ref());
         // A record that only renews its support is explained if there is nothing else.
         let real = found.latest.iter().rfind(|change| change.is_real()).or(found.latest.last());
         found.lead = real.map(|change| change.position);

@@ -20,7 +20,8 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use absence::{Absence, Hindrance};
+pub use absence::WhyNotQuery;
+pub(crate) use absence::{Absence, Hindrance, Outset, WhyNotFinding, can_flood};
 pub(crate) use changes::{Changed, Changes};
 pub(crate) use effects::{Effects, all_versions};
 use loss::Loss;
@@ -94,6 +95,8 @@ pub enum LogQuery {
     Source(Box<Received>),
     /// A part of a trail, or of what lies around it.
     Trail(TrailQuery),
+    /// Where a why-not starts, or where else it looks.
+    WhyNot(WhyNotQuery),
 }
 
 #[derive(Debug)]
@@ -103,7 +106,7 @@ pub(crate) enum Finding {
     Session(Session),
     Replay(Box<Replay>),
     Quiet(bool),
-    Resolved((Pattern, Option<Time>)),
+    Resolved(Box<changes::Resolved>),
     Removal(absence::Removal),
     Changes(Box<Changes>),
     State(Box<State>),
@@ -117,6 +120,7 @@ pub(crate) enum Finding {
     Source(Source),
     Effects(Effects),
     Trail(TrailFinding),
+    WhyNot(WhyNotFinding),
     Proof(Option<Box<Evidence>>),
     /// In place of any other: what was asked for may lie in this span.
     Lost(Loss),
@@ -147,7 +151,14 @@ impl LogQuery {
 
     /// Whether its finding speaks for the whole window, and is of no use for a part of it.
     fn spans_the_window(&self) -> bool {
-        matches!(self, Self::State(..) | Self::Absence(_) | Self::Effects { .. } | Self::Sends)
+        matches!(
+            self,
+            Self::State(..)
+                | Self::Absence(_)
+                | Self::WhyNot(WhyNotQuery::Outset(_) | WhyNotQuery::Prefixes(_))
+                | Self::Effects { .. }
+                | Self::Sends
+        )
     }
 
     pub(crate) fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
@@ -166,7 +177,9 @@ impl LogQuery {
             Self::Dated { position, kept_from } => {
                 Finding::Dated(dated(view, *position, *kept_from)?)
             }
-            Self::Resolve(pattern) => Finding::Resolved(changes::resolve(view, scope, pattern)?),
+            Self::Resolve(pattern) => {
+                Finding::Resolved(Box::new(changes::resolve(view, scope, pattern)?))
+            }
             Self::Changes { pattern, kind, limit } => {
                 Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
             }
@@ -214,6 +227,7 @@ impl LogQuery {
             Self::Source(received) => Finding::Source(Source::read(view, received)?),
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Trail(query) => Finding::Trail(query.run(view, frame)?),
+            Self::WhyNot(query) => Finding::WhyNot(query.run(view, scope)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
                 Finding::Position(effects::arrival(view, scope, message, *time)?)

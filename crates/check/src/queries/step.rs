@@ -68,8 +68,12 @@ impl Step {
 
     /// The records of the same log that this one cites and the walk goes on to, its trigger first.
     pub fn local_causes(&self) -> Vec<Position> {
-        let all = || if self.standing { Vec::new() } else { causes_of(&self.record) };
-        self.followed.clone().unwrap_or_else(all)
+        self.followed.clone().unwrap_or_else(|| self.causes())
+    }
+
+    /// All that it cites, in the same order.
+    pub fn causes(&self) -> Vec<Position> {
+        if self.standing { Vec::new() } else { causes_of(&self.record) }
     }
 
     pub fn trigger(&self) -> Option<Position> {

@@ -144,7 +144,12 @@ impl Finding {
         let step = |position| (node, LogQuery::step(position));
         match self {
             Self::Step(found) => found.follow_ups(node, frame),
-            Self::Changes(changes) => Vec::from_iter(changes.lead.map(step)),
+            Self::Changes(changes) => {
+                let (from, to) = (changes.checked_from(&frame.scope), frame.scope.to);
+                let checks =
+                    changes.keys.iter().map(|keys| (node, LogQuery::interval(keys, from, to)));
+                changes.lead.map(step).into_iter().chain(checks).collect()
+            }
             Self::Replay(replay) => {
                 let mut next = replay.follow_ups(node, &frame.scope);
                 // A state at the end of the window is followed upstream.
@@ -160,9 +165,10 @@ impl Finding {
                 Task::Query(LogQuery::Trail(query)) => query.follow_ups(found, node),
                 _ => Vec::new(),
             },
-            Self::Absence(absence) => absence.follow_ups(view),
+            Self::Absence(absence) => absence.follow_ups(node, &frame.scope),
+            Self::WhyNot(found) => found.follow_ups(node, &frame.scope),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
-            Self::Removal(removal) => Vec::from_iter(removal.position.map(step)),
+            Self::Removal(removal) => removal.follow_ups(node),
             Self::Position(Some(position)) => vec![step(*position)],
             Self::Source(Source { is_the_send: true, .. }) => match task {
                 Task::Query(LogQuery::Source(received)) => vec![step(received.message.sent_at)],

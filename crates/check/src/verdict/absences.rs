@@ -1,163 +1,182 @@
 //! Why-not: absences explained by other absences, across nodes, down to what stood in the way.
 
-use foldhash::HashSet;
-use inquest_log::Record;
-use inquest_roster::{NodeId, Position};
-use inquest_rules::{Kind, Pattern, Value};
+mod outset;
+mod reasons;
+mod still;
 
+use foldhash::HashSet;
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Kind, Pattern, Tuple};
+use itertools::Itertools;
+
+pub(super) use self::reasons::Reason;
 use super::graph::{Body, Graph, Id, Trust};
+use crate::LogQuery;
 use crate::answer::Outcome;
-use crate::queries::{Absence, Finding, Hindrance};
+use crate::queries::{Absence, Finding, Hindrance, Outset};
 use crate::view::message_in;
-use crate::{LogQuery, Task};
 
 /// How many unreceived sends of one peer are shown.
 const MAX_IN_FLIGHT: usize = 4;
 
+/// A why-not while it is being built.
+#[derive(Default)]
+pub(super) struct WhyNot<'w> {
+    outset: Option<&'w Outset>,
+    /// Whether records lead to all of their causes, although the walk would have folded them.
+    pub follows_every_cause: bool,
+    /// The vertex of the record that ended the last match.
+    ending: Option<usize>,
+    /// Retracted inputs that may explain an absence, each with the vertex of that absence.
+    retracted: Vec<(usize, &'w Pattern)>,
+}
+
 impl<'w> Graph<'w> {
-    pub fn start_absent(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
-        // Asked for together, so that all travel in the first request.
-        self.find(node, &Task::Query(LogQuery::Removal(Box::new(pattern.clone()))));
-        let later = self.find(node, &Task::Query(LogQuery::Later(Box::new(pattern.clone()))));
-        let absence = self.absence(node, pattern, None)?;
-        if let Some(held) = absence.held.first() {
-            self.happened(node, held)?;
-            return Some(());
-        }
-        if let Some(Ok(Finding::Later(Some(change)))) = later {
-            self.nearest.push((node, change));
-        }
-        self.root =
-            Some(self.add(Id::Absent(node, Box::new(pattern.clone())), Body::Absence, None));
-        Some(())
-    }
-
-    pub fn start_still(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
-        let state = self.state(node, pattern, None)?;
-        if let Some(removal) = &state.removal {
-            return self.happened(node, removal);
-        }
-        let root = self.add(Id::Still(node, Box::new(pattern.clone())), Body::Absence, None);
-        self.root = Some(root);
-        self.obstacles.extend(state.held.is_empty().then_some((Outcome::NeverHeld, root)));
-        Some(())
-    }
-
     pub fn expand_absent(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
+        match self.why_not.outset.filter(|outset| outset.is_enough && self.root == Some(at)) {
+            Some(outset) => self.expand_ended(at, outset),
+            None => self.expand_obstacles(at, node, pattern),
+        }
+    }
+
+    fn expand_obstacles(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
         let Some(absence) = self.absence(node, pattern, Some(at)) else { return };
-        self.vertices[at].trust = self.verify_span(
-            node,
-            pattern,
-            self.question.scope.from,
-            self.question.scope.to,
-            Some(at),
-        );
         self.unsearched = self.unsearched.max(absence.unsearched);
+        let is_faulty = self.verify_absence(at, pattern, absence.needs_replay);
+        if is_faulty && pattern.is_outgoing() {
+            self.obstacles.push((Reason::Stopped(Outcome::NeverSent), at));
+        }
         let mut notes = Vec::new();
         notes.extend((!absence.held.is_empty()).then(|| "for part of the window".to_owned()));
-        if pattern.is_outgoing() && matches!(self.vertices[at].trust, Trust::Faulty(_)) {
-            self.obstacles.push((Outcome::NeverSent, at));
+        for hindrance in
+            absence.hindrances.iter().filter(|it| !is_faulty || **it != Hindrance::Pending)
+        {
+            notes.extend(self.follow_hindrance(at, absence, hindrance));
         }
-        for hindrance in &absence.hindrances {
-            match hindrance {
-                Hindrance::Missing(missing) => self.absent_cause(at, node, missing),
-                Hindrance::Retracted(input) => self.retracted.push((at, input)),
-                Hindrance::Blocked { by } => self.blocked(at, node, *by, Outcome::Filtered),
-                Hindrance::Outranked { by, decided_by } => {
-                    notes.push(format!("it lost on {decided_by}"));
-                    self.blocked(at, node, *by, Outcome::LostSelection);
-                }
-                Hindrance::Condition { text, .. } => notes.push(format!("`{text}` did not hold")),
-                Hindrance::Pending if matches!(self.vertices[at].trust, Trust::Faulty(_)) => {}
-                Hindrance::Pending => {
-                    notes.push("it waited for the end of a tick".to_owned());
-                    let too_late = absence.held.is_empty();
-                    self.obstacles.extend(too_late.then_some((Outcome::SentNotReceived, at)));
-                }
-            }
-        }
+        let alike = absence.alike;
+        notes.extend((alike > 0).then(|| format!("{alike} more are missing in the same ways")));
         for (peer, sent) in &absence.senders {
             self.absent_cause(at, *peer, sent);
             self.unreceived(at, absence, *peer, sent);
         }
-        let given = absence.is_given;
-        if (given || self.root == Some(at))
+        if absence.is_given {
+            self.not_given(at, absence);
+        } else if self.root == Some(at)
+            && self.why_not.ending.is_none()
             && let Some(removal) = self.removal(node, pattern, at)
         {
-            self.blocked(at, node, removal, Outcome::Withdrawn);
-        } else if given && absence.hindrances.is_empty() {
-            self.obstacles.push((Outcome::NeverOriginated, at));
+            self.why_not.ending = self.cause(at, removal);
         }
         self.vertices[at].note = (!notes.is_empty()).then(|| notes.join("; "));
     }
 
-    /// A retracted input that names another node, as a link does, is not the reason if the same
-    /// absence is shown there. A gap can hide that absence, so the input is a vertex either way,
-    /// and only its place among the obstacles depends on it.
-    pub fn follow_retracted(&mut self) {
-        let retracted = std::mem::take(&mut self.retracted).into_iter();
-        let (idle, telling): (Vec<_>, Vec<_>) =
-            retracted.partition(|&(at, input)| self.is_lacked_beyond(at, input));
-        self.follow_inputs(telling);
-        let obstacles = self.obstacles.len();
-        self.follow_inputs(idle);
-        self.obstacles.truncate(obstacles);
-    }
-
-    fn follow_inputs(&mut self, inputs: Vec<(usize, &Pattern)>) {
-        let first = self.vertices.len();
-        for (at, input) in inputs {
-            self.absent_cause(at, self.vertices[at].id.node(), input);
-        }
-        self.expand_from(first);
-    }
-
-    /// Whether a node that `input` names is shown to lack what the vertex `at` lacks.
-    fn is_lacked_beyond(&self, at: usize, input: &Pattern) -> bool {
-        let Id::Absent(_, absent) = &self.vertices[at].id else { return false };
-        let values = self.cluster.latest_program().pattern_values(input);
-        values.iter().flatten().any(|value| {
-            matches!(value, Value::Node(other) if self.has(&Id::Absent(*other, absent.clone())))
-        })
-    }
-
-    pub fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        let trust = self.verify_span(
-            node,
-            pattern,
-            self.question.scope.to,
-            self.question.scope.to,
-            Some(at),
-        );
-        let Some(state) = self.state(node, pattern, Some(at)) else {
-            self.vertices[at].trust = Trust::unverified("its state could not be checked");
-            return;
+    /// An absence that rests only on the node's own word and on other absences needs no replay.
+    /// Those are vertices too, and each belief among them is held against its sender's log.
+    /// Returns whether it is shown false.
+    fn verify_absence(&mut self, at: usize, pattern: &Pattern, needs_replay: bool) -> bool {
+        let (node, scope) = (self.vertices[at].id.node(), self.question.scope);
+        let trust = match needs_replay {
+            true => self.verify_span(node, pattern, scope.from, scope.to, Some(at)),
+            false => Trust::Verified,
         };
-        self.vertices[at].trust = trust;
-        if pattern.is_outgoing() && matches!(self.vertices[at].trust, Trust::Faulty(_)) {
-            self.obstacles.push((Outcome::NeverSent, at));
-        }
-        for support in &state.supports {
-            self.still_cause(at, node, support);
-        }
-        for record in state.held.iter().take(MAX_IN_FLIGHT) {
-            let Some(event) = record.entry.event() else { continue };
-            let program = self.cluster.latest_program();
-            if matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice)) {
-                self.blocked(at, node, record.position, Outcome::NeverRetracted);
-            } else if message_in(record).is_some()
-                && self.cluster.roster().member(event.tuple.peer()).is_some()
-                && let Some(belief) = program.pattern_of_key(event.tuple.key())
-            {
-                self.still_cause(at, event.tuple.peer(), &belief.mirrored(node));
+        let is_faulty = matches!(trust, Trust::Faulty(_));
+        self.vertices[at].trust.lower_to(trust);
+        is_faulty
+    }
+
+    /// Returns a note on it, if its vertices do not say all.
+    fn follow_hindrance(
+        &mut self,
+        at: usize,
+        absence: &Absence,
+        hindrance: &'w Hindrance,
+    ) -> Option<String> {
+        let node = self.vertices[at].id.node();
+        match hindrance {
+            Hindrance::Missing { pattern, is_unmet } => {
+                let cause = self.absent_cause(at, node, pattern)?;
+                if *is_unmet {
+                    self.unmet(cause, node, pattern);
+                }
+            }
+            Hindrance::Retracted(input) => self.why_not.retracted.push((at, input)),
+            Hindrance::Blocked { by } => self.blame(at, *by, Reason::Stopped(Outcome::Filtered)),
+            Hindrance::Outranked { by, decided_by } => {
+                self.blame(at, *by, Reason::Stopped(Outcome::LostSelection));
+                return Some(format!("it lost on {decided_by}"));
+            }
+            Hindrance::Condition { text, on } => {
+                self.obstacles.push((Reason::Condition, at));
+                let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
+                let on = on.iter().map(|tuple| program.show(tuple, roster)).join(", ");
+                let on = if on.is_empty() { on } else { format!(" for {on}") };
+                return Some(format!("`{text}` did not hold{on}"));
+            }
+            Hindrance::Pending => {
+                let too_late = (Reason::Stopped(Outcome::SentNotReceived), at);
+                self.obstacles.extend(absence.held.is_empty().then_some(too_late));
+                return Some("it waited for the end of a tick".to_owned());
             }
         }
+        None
     }
 
-    fn happened(&mut self, node: NodeId, record: &Record) -> Option<()> {
-        self.root = self.record(node, record.position, None);
-        self.obstacles.push((Outcome::Happened, self.root?));
-        Some(())
+    /// The absence `at` is of an input that alone kept a rule from passing something on.
+    fn unmet(&mut self, at: usize, node: NodeId, input: &Pattern) {
+        let Some(absence) = self.absence(node, input, Some(at)) else { return };
+        if let Some(rival) = absence.rival {
+            self.blame(at, rival, Reason::Stopped(Outcome::Filtered));
+        } else if self.kind_of(input) == Some(Kind::Input) {
+            self.obstacles.push((Reason::Unmet { was_held: !absence.held.is_empty() }, at));
+        }
+    }
+
+    /// The reason that the application did not give an input or make a choice.
+    fn not_given(&mut self, at: usize, absence: &Absence) {
+        let (node, pattern) = (self.vertices[at].id.node(), &absence.pattern);
+        let removal = self.removal(node, pattern, at).and_then(|removal| self.cause(at, removal));
+        // To take back another value, such as an earlier attempt, took nothing away.
+        let matched = |&removal: &usize| {
+            self.vertices[removal].before.is_none_or(|before: &Tuple| pattern.matches(before))
+        };
+        let is_allowed = absence.hindrances.is_empty();
+        if let Some(removal) = removal.filter(matched) {
+            self.obstacles.push((Reason::Withdrawn, removal));
+        } else if !is_allowed || !absence.held.is_empty() {
+            // Either the rules forbade it, or it was only late.
+        } else if let Some(rival) = absence.rival.filter(|_| self.is_on_subject(at)) {
+            self.blame(at, rival, Reason::Stopped(Outcome::Filtered));
+        } else if self.kind_of(pattern) == Some(Kind::Choice) {
+            self.obstacles.push((Reason::NotChosen, at));
+        } else {
+            self.obstacles.push((Reason::NeverGiven, at));
+        }
+    }
+
+    /// The sends of `peer` that stood during the window and that the absent belief never reflected.
+    fn unreceived(&mut self, at: usize, belief: &'w Absence, peer: NodeId, sent: &Pattern) {
+        let node = self.vertices[at].id.node();
+        let Some(sends) = self.absence(peer, sent, Some(at)) else { return };
+        if sends.held.is_empty() {
+            return;
+        }
+        self.verify_absence(at, &belief.pattern.with_peer(peer), true);
+        let from_peer =
+            belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
+        let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
+        let missed = sends.held.iter().filter(|send| !received.contains(&send.position));
+        let reason = Reason::Stopped(Outcome::SentNotReceived);
+        for send in missed.take(MAX_IN_FLIGHT) {
+            let leaf = self.in_flight(at, peer, send);
+            self.obstacles.extend(leaf.map(|leaf| (reason, leaf)));
+        }
+        // A belief that went although its send stood was reset.
+        if !sends.ever_absent
+            && self.root != Some(at)
+            && let Some(reset) = self.removal(node, &belief.pattern, at)
+        {
+            self.blame(at, reset, reason);
+        }
     }
 
     fn absence(
@@ -182,61 +201,32 @@ impl<'w> Graph<'w> {
         }
     }
 
-    fn absent_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        if self.absence(node, pattern, Some(at)).is_some_and(|absence| absence.ever_absent) {
-            self.deeper(at, Id::Absent(node, Box::new(pattern.clone())));
-        }
-    }
-
-    fn still_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        let Some(state) = self.state(node, pattern, Some(at)) else { return };
-        match &state.removal {
-            _ if !state.held.is_empty() => {
-                self.deeper(at, Id::Still(node, Box::new(pattern.clone())))
-            }
-            Some(withdrawal) => {
-                let leaf = self.in_flight(at, node, withdrawal);
-                self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
-            }
-            None => {}
-        }
+    /// None unless the pattern was absent at some time in the window.
+    fn absent_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) -> Option<usize> {
+        let is_absent = self.absence(node, pattern, Some(at))?.ever_absent;
+        is_absent.then(|| self.deeper(at, Id::Absent(node, Box::new(pattern.clone()))))
     }
 
     /// Absences explain one another in circles. Only edges that lead away from the question are
     /// kept, so that the explanation has none.
-    fn deeper(&mut self, at: usize, id: Id) {
+    fn deeper(&mut self, at: usize, id: Id) -> usize {
         let cause = self.add(id, Body::Absence, Some(at));
         if self.vertices[cause].depth > self.vertices[at].depth {
             self.vertices[at].next.push(cause);
         }
+        cause
     }
 
-    fn blocked(&mut self, at: usize, node: NodeId, by: Position, outcome: Outcome) {
-        if let Some(cause) = self.record(node, by, Some(at)) {
-            self.vertices[at].next.push(cause);
-            self.obstacles.push((outcome, cause));
-        }
+    /// Gives a vertex a record of the same node as a cause.
+    fn cause(&mut self, at: usize, position: Position) -> Option<usize> {
+        let cause = self.record(self.vertices[at].id.node(), position, Some(at))?;
+        self.vertices[at].next.push(cause);
+        Some(cause)
     }
 
-    /// The sends of `peer` that stood during the window and that the absent belief never reflected.
-    fn unreceived(&mut self, at: usize, belief: &'w Absence, peer: NodeId, sent: &Pattern) {
-        let node = self.vertices[at].id.node();
-        let Some(sends) = self.absence(peer, sent, Some(at)) else { return };
-        let from_peer =
-            belief.held.iter().filter_map(message_in).filter(|m| m.tuple.peer() == peer);
-        let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
-        let missed = sends.held.iter().filter(|send| !received.contains(&send.position));
-        for send in missed.take(MAX_IN_FLIGHT) {
-            let leaf = self.in_flight(at, peer, send);
-            self.obstacles.extend(leaf.map(|leaf| (Outcome::SentNotReceived, leaf)));
-        }
-        // A belief that went although its send stood was reset.
-        if !sends.ever_absent
-            && self.root != Some(at)
-            && let Some(reset) = self.removal(node, &belief.pattern, at)
-        {
-            self.blocked(at, node, reset, Outcome::SentNotReceived);
-        }
+    fn blame(&mut self, at: usize, position: Position, reason: Reason) {
+        let cause = self.cause(at, position);
+        self.obstacles.extend(cause.map(|cause| (reason, cause)));
     }
 
     fn kind_of(&self, pattern: &Pattern) -> Option<Kind> {

@@ -11,9 +11,9 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Derivation, Pattern, Tuple};
 use smallvec::SmallVec;
 
+use super::absences::{Reason, WhyNot};
 use super::check::Compared;
 use super::trails::Trails;
-use crate::answer::Outcome;
 use crate::queries::{Changed, Changes, Finding, State, Step};
 use crate::{
     Certified, Cluster, Evidence, Fault, KnownLie, LogCheck, LogQuery, Question, Subject, Task,
@@ -107,10 +107,9 @@ pub(super) struct Graph<'w> {
     disproved: Vec<(NodeId, Position, Trust)>,
     /// Whether the commitment logged at a position verifies.
     pub genuine: HashMap<(NodeId, Position), bool>,
-    /// What stood in the way in a why-not, the most direct first.
-    pub obstacles: Vec<(Outcome, usize)>,
-    /// Retracted inputs that may explain an absence, for [`Graph::follow_retracted`].
-    pub retracted: Vec<(usize, &'w Pattern)>,
+    /// What stood in the way in a why-not, nearest to the question first.
+    pub obstacles: Vec<(Reason, usize)>,
+    pub why_not: WhyNot<'w>,
     /// The latest time at which a search for earlier changes stopped short of the lookback.
     pub unsearched: Option<Time>,
     pub changes: Option<(NodeId, &'w Changes)>,
@@ -171,7 +170,7 @@ impl<'w> Graph<'w> {
             disproved: Vec::new(),
             genuine: HashMap::default(),
             obstacles: Vec::new(),
-            retracted: Vec::new(),
+            why_not: WhyNot::default(),
             unsearched: None,
             changes: None,
             nearest: Vec::new(),

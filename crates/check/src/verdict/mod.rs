@@ -12,6 +12,7 @@
 //! | connected | `trust`                                                                          |
 
 mod absences;
+mod addresses;
 mod bursts;
 mod check;
 mod confront;
@@ -26,6 +27,7 @@ mod waits;
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
 use inquest_roster::{NodeId, Standing};
 use inquest_rules::Pattern;
 
@@ -46,7 +48,7 @@ pub(crate) fn reach(
     graph.reserve();
     graph.start();
     graph.expand_from(0);
-    graph.follow_retracted();
+    graph.finish_absent();
     graph.follow_trails();
     graph.agree_on_cursors();
     if !graph.wanted.is_empty() {
@@ -103,31 +105,26 @@ impl<'w> Graph<'w> {
                     sends.records.iter().filter_map(|&p| self.record(*node, p, None)).collect();
                 Some(())
             }
-            Subject::WhyNot { node, pattern } => {
-                let pattern = self.resolved(*node, pattern)?;
-                self.start_absent(*node, pattern);
-                self.question_state(*node, pattern)
-            }
+            Subject::WhyNot { node, pattern } => self.start_absent(*node, pattern),
             Subject::WhyStill { node, pattern } => {
-                let pattern = self.resolved(*node, pattern)?;
-                self.start_still(*node, pattern)
+                let (pattern, others) = self.resolve(*node, pattern)?;
+                self.start_still(*node, pattern);
+                self.verify_patterns(*node, others, self.question.scope.to);
+                Some(())
             }
             Subject::History { node, pattern } => {
-                let pattern = self.resolved(*node, pattern)?;
                 self.list_changes(*node, pattern, None, CHANGES_IN_HISTORY).map(drop)
             }
-            Subject::Get { node, pattern } => self.list_held(*node, pattern),
+            Subject::Get { node, pattern } => self.list_held(&[*node], pattern),
             Subject::Find { pattern } => {
                 let (seal, from) = (self.seal, self.question.scope.from);
                 // A node that retired before the window held nothing in it. A quarantined one may
                 // be readmitted, and then it did.
                 let lived = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= from);
-                for (node, member) in self.cluster.roster().members() {
-                    if member.standing != Standing::Retired || lived(node) {
-                        self.list_held(node, pattern);
-                    }
-                }
-                Some(())
+                let members = self.cluster.roster().members();
+                let nodes =
+                    members.filter(|(node, it)| it.standing != Standing::Retired || lived(*node));
+                self.list_held(&nodes.map(|(node, _)| node).collect::<Vec<_>>(), pattern)
             }
         }
     }
@@ -138,17 +135,18 @@ impl<'w> Graph<'w> {
         pattern: &'w Pattern,
         kind: Option<ChangeKind>,
     ) -> Option<()> {
-        let pattern = self.resolved(node, pattern)?;
-        let to = self.question.scope.to;
+        let (to, in_force) = (self.question.scope.to, self.resolve(node, pattern));
         // Asked for together, so that both travel in the first request.
-        self.find(node, &Task::Query(LogQuery::interval(pattern, to, to)));
+        if let Some((keys, _)) = in_force {
+            self.find(node, &Task::Query(LogQuery::interval(keys, to, to)));
+        }
         let changes = self.list_changes(node, pattern, kind, CHANGES_BESIDE)?;
         self.root = changes.lead.and_then(|position| self.record(node, position, None));
         if let Some(root) = self.root {
             let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }
-        self.question_state(node, pattern)
+        self.question_state(node, in_force?.0)
     }
 
     fn list_changes(
@@ -170,7 +168,7 @@ impl<'w> Graph<'w> {
         if changes.more && changes.latest.is_empty() {
             self.gap(node, None, "too many changes to search; narrow the window", false);
         }
-        self.verify_list(node, pattern, changes);
+        self.verify_list(node, changes);
         self.unsearched = self.unsearched.max(changes.unsearched);
         self.changes = Some((node, changes));
         self.nearest.extend(changes.nearest.iter().map(|change| (node, change)));
@@ -178,26 +176,33 @@ impl<'w> Graph<'w> {
     }
 
     /// Checks that the listed changes are all that there were, from the oldest of them on.
-    fn verify_list(&mut self, node: NodeId, pattern: &Pattern, changes: &Changes) {
+    fn verify_list(&mut self, node: NodeId, changes: &Changes) {
         let scope = &self.question.scope;
         let from = changes.checked_from(scope);
         let oldest = changes.latest.first().map(|oldest| oldest.time);
         let claimed_from = if scope.is_instant() { oldest.unwrap_or_default() } else { scope.from };
         self.checked_from = (from > claimed_from).then_some(from);
-        let trust = self.verify_span(node, pattern, from, scope.to, None);
-        self.doubt_question(node, trust);
+        self.verify_patterns(node, &changes.keys, from);
     }
 
-    fn list_held(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
-        let pattern = self.resolved(node, pattern)?;
-        let state = self.state(node, pattern, None)?;
-        let held = state.held.iter().filter_map(|record| record.entry.event());
-        self.held.extend(held.map(|event| (node, &event.tuple)));
-        self.question_state(node, pattern)
+    fn list_held(&mut self, nodes: &[NodeId], pattern: &'w Pattern) -> Option<()> {
+        let resolved = nodes.iter().filter_map(|&node| Some((node, self.resolve(node, pattern)?)));
+        let resolved: Vec<_> = resolved.collect();
+        // Where the whole fleet is asked, a prefix that nobody has is in no message either.
+        let matches: HashSet<_> = resolved.iter().map(|(_, (pattern, _))| *pattern).collect();
+        let can_be_hidden = |prefix: &&Pattern| nodes.len() == 1 || matches.contains(prefix);
+        for &(node, (pattern, others)) in &resolved {
+            let Some(state) = self.state(node, pattern, None) else { continue };
+            let held = state.held.iter().filter_map(|record| record.entry.event());
+            self.held.extend(held.map(|event| (node, &event.tuple)));
+            self.question_state(node, pattern);
+            self.verify_patterns(node, others.iter().filter(can_be_hidden), self.question.scope.to);
+        }
+        Some(())
     }
 
     /// Checks what the node held at the end of the window, here and upstream.
-    fn question_state(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
+    pub fn question_state(&mut self, node: NodeId, pattern: &Pattern) -> Option<()> {
         let trust = self.verify_upstream(node, pattern, self.question.scope.to, self.root);
         self.doubt_question(node, trust);
         Some(())
@@ -212,20 +217,6 @@ impl<'w> Graph<'w> {
             && self.gaps.is_empty()
         {
             self.gap(node, self.root, &reason, false);
-        }
-    }
-
-    /// The pattern with an address replaced by its longest match.
-    fn resolved(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<&'w Pattern> {
-        if !pattern.address() {
-            return Some(pattern);
-        }
-        match self.query(node, LogQuery::Resolve(Box::new(pattern.clone())), None)? {
-            Finding::Resolved((pattern, unsearched)) => {
-                self.unsearched = self.unsearched.max(*unsearched);
-                Some(pattern)
-            }
-            _ => None,
         }
     }
 }

@@ -41,7 +41,9 @@ impl<'w> Graph<'w> {
         if step.is_baseless() && self.root != Some(at) {
             return;
         }
-        for (index, position) in step.local_causes().into_iter().enumerate() {
+        let causes =
+            if self.why_not.follows_every_cause { step.causes() } else { step.local_causes() };
+        for (index, position) in causes.into_iter().enumerate() {
             let cause = self.record(node, position, Some(at));
             self.vertices[at].next.extend(cause);
             if index == 0 && step.trigger() == Some(position) {

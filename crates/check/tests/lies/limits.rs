@@ -65,10 +65,12 @@ fn a_cross_product_is_cut_off() {
     assert!(is_cut_off(&inflated(1_200), "pair(_, _)", 0));
 }
 
+/// Visiting every instant would read 9 million records.
 #[test]
-fn a_window_that_reads_a_large_state_at_each_of_many_instants_is_cut_off() {
-    assert!(!is_cut_off(&inflated(20), "job(_)", 1_500));
-    assert!(is_cut_off(&inflated(4_200), "job(_)", 1_500));
+fn a_window_that_reads_a_large_state_at_each_of_many_instants_is_explained_by_its_end() {
+    let stage = inflated(4_200);
+    assert!(!is_cut_off(&stage, "job(_)", 1_500));
+    assert!(!is_cut_off(&stage, "pair(_, none)", 1_500));
 }
 
 /// `r-1` counts 300 routes, and one of them rests on a message that `r-0` never sent.

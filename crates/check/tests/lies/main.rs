@@ -8,6 +8,7 @@ mod expiry;
 mod files;
 mod limits;
 mod losses;
+mod reasons;
 mod removals;
 mod rosters;
 mod stage;

@@ -67,8 +67,8 @@ impl Node {
             records: Vec::new(),
             skew_ms: 0,
             extra_records: 0,
-            outgoing: vec![None; NODES],
-            incoming: vec![None; NODES],
+            outgoing: vec![None; cluster.roster().nodes.len()],
+            incoming: vec![None; cluster.roster().nodes.len()],
         }
     }
 }
@@ -76,6 +76,11 @@ impl Node {
 impl Stage {
     /// Nodes joined by `(one, other, cost)`.
     pub fn new(links: &[(usize, usize, u32)]) -> Self {
+        Self::of(NODES, STANDARD, links)
+    }
+
+    /// The same, with any number of nodes and any rules.
+    pub fn of(nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
         let member = |index: usize| Member {
             name: format!("r-{index}"),
             key: key(index as u8).public(),
@@ -84,18 +89,18 @@ impl Stage {
         };
         let roster = Roster {
             version: 0,
-            nodes: (0..NODES).map(member).collect(),
+            nodes: (0..nodes).map(member).collect(),
             operators: vec![Operator {
                 name: "op".into(),
                 key: operator().public(),
                 may_write: true,
             }],
-            program: STANDARD.to_owned(),
+            program: program.to_owned(),
             timing: Timing::default(),
         };
         let cluster = Cluster::new(Rosters::found(&key(200), roster).unwrap()).unwrap();
         let mut stage = Self {
-            nodes: (0..NODES).map(|node| Node::new(&cluster, node, Incarnation([1; 8]))).collect(),
+            nodes: (0..nodes).map(|node| Node::new(&cluster, node, Incarnation([1; 8]))).collect(),
             lookback_ms: cluster.roster().timing.lookback_ms,
             cluster: Arc::new(cluster),
             now: START,
@@ -291,12 +296,13 @@ impl Stage {
             stage.nodes[from].outgoing[to].as_ref().is_some_and(|(_, queue)| !queue.is_empty())
         };
         loop {
-            for node in 0..NODES {
+            for node in 0..self.nodes.len() {
                 if self.nodes[node].engine.has_pending() {
                     self.flush(node);
                 }
             }
-            let due: Vec<_> = pairs().filter(|&(from, to)| is_queued(self, from, to)).collect();
+            let due: Vec<_> =
+                pairs(self.nodes.len()).filter(|&(from, to)| is_queued(self, from, to)).collect();
             self.now = self.now.plus_ms(1);
             if due.is_empty() {
                 return;
@@ -309,7 +315,7 @@ impl Stage {
     pub fn wait(&mut self, seconds: u64) {
         for _ in 0..seconds {
             self.settle();
-            for (from, to) in pairs() {
+            for (from, to) in pairs(self.nodes.len()) {
                 if self.nodes[from].outgoing[to].is_some() {
                     self.deliver(from, to);
                 }
@@ -321,7 +327,7 @@ impl Stage {
     /// Lets time pass in silence, and ends a block at every node.
     pub fn close(&mut self, ms: u64) {
         self.now = self.now.plus_ms(ms);
-        (0..NODES).for_each(|node| self.close_block(node, self.now));
+        (0..self.nodes.len()).for_each(|node| self.close_block(node, self.now));
         self.now = self.now.plus_ms(1);
     }
 
@@ -368,7 +374,7 @@ impl Stage {
     pub fn start(&self, question: Question) -> Walk {
         let (rosters, signers) =
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
-        let rows = (0..NODES).map(|node| Row::new(self.head(node), Vec::new()));
+        let rows = (0..self.nodes.len()).map(|node| Row::new(self.head(node), Vec::new()));
         let seal = Seal::signed_by(signers, rosters, 1, self.now.minus_ms(1), rows);
 
         Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
@@ -451,6 +457,6 @@ impl Reading for Answer {
     }
 }
 
-fn pairs() -> impl Iterator<Item = (usize, usize)> {
-    (0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to)))
+fn pairs(nodes: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..nodes).flat_map(move |from| (0..nodes).map(move |to| (from, to)))
 }

@@ -1,15 +1,13 @@
 //! Which obstacles tell where a tuple got furthest, and which tables can spread through a fleet.
 
-use foldhash::HashSet;
-use inquest_roster::NodeId;
+use foldhash::{HashMap, HashSet};
+use inquest_roster::{NodeId, Position};
 
 use super::{Branch, Obstacle};
 use crate::evaluate::Reader;
-use crate::expr::Slots;
-use crate::plan::Probe;
+use crate::expr::{Env, Slots};
 use crate::rule::{Role, Rule};
-use crate::solve::{Scratch, Solver};
-use crate::{Facts, Kind, Pattern, Program, Table, TableId, Type};
+use crate::{Facts, Kind, Pattern, Program, RuleId, Table, TableId, Type};
 
 impl Program {
     /// Whether the table's tuples can rest on a chain of messages that no choice breaks and that
@@ -43,7 +41,9 @@ impl Program {
         reader: &Reader<F>,
         branches: &mut Vec<Branch>,
     ) {
-        drop_turned_away(me, reader, branches);
+        if branches.iter().any(|branch| branch.rule != branches[0].rule) {
+            self.drop_turned_away(me, pattern, reader, branches);
+        }
         for branch in branches {
             if let Obstacle::Missing(missing) = &branch.obstacle
                 && matches!(self.table_at(missing.space).kind, Kind::Input | Kind::Choice)
@@ -52,6 +52,37 @@ impl Program {
                 branch.obstacle = Obstacle::Unmet(missing.clone());
             }
         }
+    }
+
+    /// Rules often come in pairs, such as one for a local tuple and one for a remote one. A rule
+    /// that wants another value of a tuple is beside the point if a second rule has taken that
+    /// tuple up. So is one that waits for a message from the node itself.
+    fn drop_turned_away<F: Facts>(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        reader: &Reader<F>,
+        branches: &mut Vec<Branch>,
+    ) {
+        let is_from_me =
+            |it: &Branch| matches!(&it.obstacle, Obstacle::Missing(it) if it.peer() == Some(me));
+        if !branches.iter().all(is_from_me) {
+            branches.retain(|branch| !is_from_me(branch));
+        }
+        let mut refused: HashMap<RuleId, Vec<Position>> = HashMap::default();
+        for branch in branches.iter() {
+            refused.entry(branch.rule).or_insert_with(|| {
+                let atoms = self.atoms(me, pattern, branch).map(|(_, wanted)| wanted);
+                let with_values = atoms.filter(|wanted| wanted.keys_only() != *wanted);
+                let lacking = with_values.filter(|wanted| reader.list(wanted.clone()).is_empty());
+                let others = lacking.flat_map(|wanted| reader.list(wanted.keys_only()).to_vec());
+                others.map(|(position, _)| position).collect()
+            });
+        }
+        let went_on = branches.iter().filter(|branch| refused[&branch.rule].is_empty());
+        let taken: HashSet<_> = went_on.flat_map(|branch| branch.on.iter().copied()).collect();
+        refused.retain(|_, others| others.iter().any(|other| taken.contains(other)));
+        branches.retain(|branch| !refused.contains_key(&branch.rule));
     }
 
     /// Whether a branch's rule has a tuple about the pattern's subject, in whichever atom.
@@ -65,37 +96,25 @@ impl Program {
         let Some(rule) = self.rule(branch.rule) else { return false };
         let (subject, peer) = subject_and_peer(rule, self.table_at(pattern.space), branch.bound);
         let is_about = |slots| if subject == 0 { slots & peer == 0 } else { slots & subject != 0 };
-        rule.body.atoms.iter().enumerate().filter(|(_, it)| is_about(it.slots())).any(|(at, it)| {
-            let mut scratch = Scratch::default();
-            let mut solver = Solver::new(rule, me, reader, &mut scratch);
-            rule.head.assume(pattern.given(), rule.body.known, &mut solver.scratch.env);
-            solver.first(&Probe::new(it, Some(at), branch.bound)).is_some()
+        let mut about = self.atoms(me, pattern, branch).filter(|&(slots, _)| is_about(slots));
+        about.any(|(_, wanted)| !reader.list(wanted).is_empty())
+    }
+
+    /// The plain atoms of a branch's rule: their variables, and as much as the question gives.
+    fn atoms(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        branch: &Branch,
+    ) -> impl Iterator<Item = (Slots, Pattern)> {
+        let (rule, mut env) = (&self.rules[usize::from(branch.rule.0)], Env::default());
+        env.start(me, &rule.body.constants);
+        rule.head.assume(pattern.given(), rule.body.known, &mut env);
+        rule.body.atoms.iter().map(move |atom| {
+            let table = self.table_at(atom.space);
+            (atom.slots(), atom.pattern(table, atom.given(branch.bound), &env))
         })
     }
-}
-
-/// Rules often come in pairs, such as one for a local tuple and one for a remote one. A rule that
-/// wants another value of a tuple is beside the point if a second rule has taken that tuple up. So
-/// is one that waits for a message from the node itself.
-fn drop_turned_away<F: Facts>(me: NodeId, reader: &Reader<F>, branches: &mut Vec<Branch>) {
-    if branches.iter().all(|branch| branch.rule == branches[0].rule) {
-        return;
-    }
-    let is_from_me = |branch: &Branch| matches!(&branch.obstacle, Obstacle::Missing(it) if it.peer() == Some(me));
-    if !branches.iter().all(is_from_me) {
-        branches.retain(|branch| !is_from_me(branch));
-    }
-    let other_values = |branch: &Branch| match &branch.obstacle {
-        Obstacle::Missing(wanted) if wanted.keys_only() != *wanted => {
-            reader.list(wanted.keys_only()).iter().map(|(position, _)| *position).collect()
-        }
-        _ => Vec::new(),
-    };
-    let others: Vec<_> = branches.iter().map(other_values).collect();
-    let went_on = branches.iter().zip(&others).filter(|(_, others)| others.is_empty());
-    let taken: HashSet<_> = went_on.flat_map(|(branch, _)| branch.on.iter().copied()).collect();
-    let mut is_taken = others.iter().map(|others| others.iter().any(|it| taken.contains(it)));
-    branches.retain(|_| is_taken.next() != Some(true));
 }
 
 /// The variables of the head that say what a question is about, and the one that names a message's

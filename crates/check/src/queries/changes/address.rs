@@ -4,11 +4,22 @@
 use std::ops::Range;
 
 use inquest_log::{Reach, Read, Searched};
-use inquest_roster::{Position, Time};
+use inquest_roster::Position;
 use inquest_rules::Pattern;
+use itertools::Itertools;
 
-use super::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions, under_prefix, versions};
+use super::{SNAPSHOTS_FOR_ONE, recent_versions, under_prefix, versions};
 use crate::{Scope, View};
+
+#[derive(Debug)]
+pub(crate) struct Resolved {
+    /// The longest match at the end of the window, or else the last one that there was.
+    pub pattern: Pattern,
+    /// There was none, and `pattern` is the host route.
+    pub is_unmatched: bool,
+    /// The other prefixes that would have been the longest match, had the node held them.
+    pub others: Vec<Pattern>,
+}
 
 pub(super) fn is_in_key(pattern: &Pattern) -> bool {
     pattern.address() && pattern.keys_only().address()
@@ -26,25 +37,30 @@ pub(crate) fn longest_match(
     Ok(first_held(view, &pattern.covering(), before)?.cloned())
 }
 
-/// The longest match at the end of the window, or else the last one that there was, or else the
-/// host route. With the host route, also the time up to which nothing was looked for.
-pub(crate) fn resolve(
-    view: &View,
-    scope: &Scope,
-    pattern: &Pattern,
-) -> Read<(Pattern, Option<Time>)> {
+pub(crate) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Resolved> {
     let start = view.position_after(scope.from.minus_ms(1))?;
     let end = view.position_after(scope.to)?;
-    if let Some(held) = longest_match(view, pattern, end)? {
-        return Ok((held, None));
-    }
-    let (mut last, mut unsearched) = (versions(view, pattern, start..end, 1)?.0, None);
-    if last.is_empty() {
-        (last, unsearched) = recent_versions(view, pattern, start, 1, SNAPSHOTS_FOR_ALL)?;
-    }
-    let mut covering = pattern.covering();
-    let went = covering.iter().position(|it| last.iter().any(|last| it.matches_key(&last.key)));
-    Ok((covering.swap_remove(went.unwrap_or(0)), unsearched.filter(|_| went.is_none())))
+    let held = longest_match(view, pattern, end)?;
+    let mut others = down_to(pattern, held.as_ref());
+    let place = if held.is_some() {
+        Some(others.len() - 1)
+    } else {
+        let mut last = versions(view, pattern, start..end, 1)?.0;
+        if last.is_empty() {
+            last = recent_versions(view, pattern, start, 1, SNAPSHOTS_FOR_ONE)?.0;
+        }
+        others.iter().position(|it| last.iter().any(|last| it.matches_key(&last.key)))
+    };
+    Ok(Resolved {
+        pattern: others.remove(place.unwrap_or(0)),
+        is_unmatched: place.is_none(),
+        others,
+    })
+}
+
+/// The prefixes that cover an address, from the longest to `shortest`, or else to the last.
+pub(super) fn down_to(pattern: &Pattern, shortest: Option<&Pattern>) -> Vec<Pattern> {
+    pattern.covering().into_iter().take_while_inclusive(|it| Some(it) != shortest).collect()
 }
 
 /// As [`under_prefix`], leaving out what changed under a longer prefix. Most prefixes never

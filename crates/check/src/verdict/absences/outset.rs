@@ -1,0 +1,197 @@
+//! How a why-not begins and ends: what it is about, what ended that, and where else to look.
+
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Pattern, Value};
+use itertools::Itertools;
+
+use super::Reason;
+use crate::answer::Outcome;
+use crate::queries::{Finding, Outset, WhyNotFinding};
+use crate::verdict::graph::{Body, Graph, Id};
+use crate::verdict::trust::is_self_reported;
+use crate::{LogQuery, Task, WhyNotQuery};
+
+impl<'w> Graph<'w> {
+    pub(in crate::verdict) fn start_absent(&mut self, node: NodeId, asked: &Pattern) -> Option<()> {
+        let later = self.find(node, &Task::Query(LogQuery::Later(Box::new(asked.clone()))));
+        let query = WhyNotQuery::Outset(Box::new(asked.clone()));
+        let WhyNotFinding::Outset(outset) = self.why_not_query(node, query, None)? else {
+            return None;
+        };
+        self.why_not.outset = Some(outset);
+        self.why_not.follows_every_cause = !outset.can_flood;
+        match outset.held {
+            Some(held) => self.happened(node, held),
+            None => self.add_root(node, asked, outset),
+        };
+        if let (None, Some(Ok(Finding::Later(Some(change))))) = (outset.held, later) {
+            self.nearest.push((node, change));
+        }
+        self.verify_patterns(node, &outset.others, self.question.scope.from);
+        self.question_state(node, &outset.pattern)
+    }
+
+    fn add_root(&mut self, node: NodeId, asked: &Pattern, outset: &Outset) -> Option<()> {
+        let mut prefixes = self.prefixes_elsewhere(asked, outset)?.into_iter();
+        let pattern = prefixes.next().unwrap_or_else(|| outset.pattern.clone());
+        let root = self.add(Id::Absent(node, Box::new(pattern)), Body::Absence, None);
+        self.root = Some(root);
+        prefixes.for_each(|shorter| _ = self.absent_cause(root, node, &shorter));
+        Some(())
+    }
+
+    pub(super) fn happened(&mut self, node: NodeId, position: Position) -> Option<()> {
+        self.root = self.record(node, position, None);
+        self.obstacles.push((Reason::Stopped(Outcome::Happened), self.root?));
+        Some(())
+    }
+
+    /// For an address that never matched at the node, the prefixes that cover it and that some node
+    /// had an input for, longest first. None until all have been heard.
+    fn prefixes_elsewhere(&mut self, asked: &Pattern, outset: &Outset) -> Option<Vec<Pattern>> {
+        let mut places = Vec::new();
+        for &node in outset.fleet.iter().filter(|_| outset.is_unmatched) {
+            let query = WhyNotQuery::Prefixes(Box::new(asked.clone()));
+            if let Some(WhyNotFinding::Prefixes(found)) = self.why_not_query(node, query, None) {
+                places.extend(found);
+            }
+        }
+        let covering = asked.covering();
+        let prefixes = places.into_iter().sorted().dedup().map(|at: usize| covering[at].clone());
+        (!outset.is_unmatched || self.wanted.is_empty()).then(|| prefixes.collect())
+    }
+
+    /// Explains the root by what ended it, and leaves its obstacles aside.
+    pub(super) fn expand_ended(&mut self, root: usize, outset: &Outset) {
+        self.verify_absence(root, &outset.pattern, true);
+        self.vertices[root].note = outset.lost_on.as_ref().map(|on| format!("it lost on {on}"));
+        self.why_not.ending = outset.ending.and_then(|ending| self.cause(root, ending));
+    }
+
+    /// Call this once the absences are expanded. Whatever is added here because nothing else was
+    /// found waits for a graph without gaps, so that asking again only ever adds to an answer.
+    pub(in crate::verdict) fn finish_absent(&mut self) -> Option<()> {
+        let (outset, root) = (self.why_not.outset?, self.root?);
+        let node = self.vertices[root].id.node();
+        let is_undone = self.why_not.ending.is_some_and(|ending| self.weigh_ending(ending));
+        if outset.is_enough && is_undone {
+            let first = self.vertices.len();
+            self.expand_obstacles(root, node, &outset.pattern);
+            self.expand_from(first);
+        }
+        self.follow_retracted();
+        self.settle_unmet();
+        let is_stopped = |(reason, _): &(Reason, _)| matches!(reason, Reason::Stopped(outcome) if *outcome != Outcome::NeverSent);
+        if !self.wanted.is_empty() || !self.gaps.is_empty() || self.obstacles.iter().any(is_stopped)
+        {
+            return None;
+        }
+        let first = self.vertices.len();
+        match outset.ending.filter(|_| self.why_not.ending.is_none()) {
+            Some(replaced) => self.why_not.ending = self.cause(root, replaced),
+            None => self.look_elsewhere(outset),
+        }
+        self.expand_from(first);
+        if self.why_not.ending? >= first {
+            self.weigh_ending(self.why_not.ending?);
+        }
+        Some(())
+    }
+
+    /// Lists what ended the last match among the obstacles. Returns whether its cause was undone.
+    fn weigh_ending(&mut self, ending: usize) -> bool {
+        let last = self.trail_from(ending).pop().unwrap_or(ending);
+        let cause =
+            self.step_at(last).filter(|it| it.standing || is_self_reported(&it.record.entry));
+        let is_undone = cause.is_some_and(|cause| {
+            let (node, query) =
+                (self.vertices[last].id.node(), WhyNotQuery::IsLast(cause.record.position));
+            matches!(
+                self.why_not_query(node, query, Some(last)),
+                Some(WhyNotFinding::IsLast(false))
+            )
+        });
+        let forbids = cause.and_then(|cause| cause.record.entry.event()).is_some_and(|event| {
+            event.present && self.cluster.latest_program().is_negated(event.tuple.table())
+        });
+        let outcome = match self.why_not.outset.is_some_and(|outset| outset.lost_on.is_some()) {
+            true => Outcome::LostSelection,
+            false if forbids => Outcome::Filtered,
+            false => Outcome::Withdrawn,
+        };
+        let reason = match cause {
+            Some(_) if is_undone => Reason::Undone,
+            cause => Reason::Ended { outcome, by: cause.map(|_| last) },
+        };
+        self.obstacles.push((reason, ending));
+        is_undone
+    }
+
+    /// A retracted input that names another node, as a link does, is not the reason if the same
+    /// absence is shown there. A gap can hide that absence, so the input is a vertex either way,
+    /// and only its place among the obstacles depends on it.
+    fn follow_retracted(&mut self) {
+        let retracted = std::mem::take(&mut self.why_not.retracted).into_iter();
+        let (idle, telling): (Vec<_>, Vec<_>) =
+            retracted.partition(|&(at, input)| self.is_lacked_beyond(at, input));
+        self.follow_inputs(telling);
+        let obstacles = self.obstacles.len();
+        self.follow_inputs(idle);
+        self.obstacles.truncate(obstacles);
+    }
+
+    fn follow_inputs(&mut self, inputs: Vec<(usize, &Pattern)>) {
+        let first = self.vertices.len();
+        for (at, input) in inputs {
+            self.absent_cause(at, self.vertices[at].id.node(), input);
+        }
+        self.expand_from(first);
+    }
+
+    /// Whether a node that `input` names is shown to lack what the vertex `at` lacks.
+    fn is_lacked_beyond(&self, at: usize, input: &Pattern) -> bool {
+        let Id::Absent(_, absent) = &self.vertices[at].id else { return false };
+        let values = self.cluster.latest_program().pattern_values(input);
+        values.iter().flatten().any(|value| {
+            matches!(value, Value::Node(other) if self.has(&Id::Absent(*other, absent.clone())))
+        })
+    }
+
+    /// What can travel any distance was never originated only if no node had it, even one that
+    /// nothing leads to. In a connected fleet, every node has been asked already.
+    fn look_elsewhere(&mut self, outset: &Outset) {
+        let is_recursive = self.cluster.latest_program().is_recursive(outset.pattern.table());
+        if !is_recursive || self.obstacles.iter().any(|(it, _)| *it != Reason::NeverGiven) {
+            return;
+        }
+        let sources = self.obstacles.iter().map(|&(_, at)| at).filter(|&at| self.is_on_subject(at));
+        let sources = sources.filter_map(|at| match &self.vertices[at].id {
+            Id::Absent(_, input) => Some((at, input.clone())),
+            _ => None,
+        });
+        let sources: Vec<_> = sources.unique_by(|(_, input)| input.clone()).collect();
+        for ((at, input), &node) in sources.iter().cartesian_product(&outset.fleet) {
+            if self.has(&Id::Absent(node, input.clone())) {
+                continue;
+            }
+            let held = self.absence(node, input, Some(*at)).and_then(|it| it.held.first());
+            let had = held.map(|held| held.position).or_else(|| self.removal(node, input, *at));
+            if let Some(cause) = had.and_then(|had| self.record(node, had, Some(*at))) {
+                self.vertices[*at].next.push(cause);
+                self.obstacles.push((Reason::Unreachable, cause));
+            }
+        }
+    }
+
+    fn why_not_query(
+        &mut self,
+        node: NodeId,
+        query: WhyNotQuery,
+        under: Option<usize>,
+    ) -> Option<&'w WhyNotFinding> {
+        match self.query(node, query.into(), under)? {
+            Finding::WhyNot(found) => Some(found),
+            _ => None,
+        }
+    }
+}

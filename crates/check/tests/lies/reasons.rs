@@ -1,0 +1,166 @@
+//! A why-not gives the right reason, and no more than it takes.
+
+mod addresses;
+mod jobs;
+mod planted;
+mod programs;
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Scope, Subject};
+use inquest_rules::STANDARD;
+
+use crate::stage::{PREFIX, ROUTE, Stage, id};
+
+const ORIGIN: &str = "originate(10.0.0.0/8)";
+
+/// Each root cause as `node kind tuple`.
+fn causes(answer: &Answer) -> Vec<String> {
+    let describe = |id: &String| {
+        let vertex = answer.vertices.iter().find(|vertex| vertex.id == *id).unwrap();
+        format!("{} {:?} {}", vertex.node, vertex.kind, vertex.tuple)
+    };
+    answer.root_causes.iter().map(describe).collect()
+}
+
+#[track_caller]
+fn assert_reason(answer: &Answer, outcome: Outcome, first: &str) {
+    assert!(answer.is_clean(), "{answer:#?}");
+    let causes = causes(answer);
+    let found = (answer.outcome, causes.first().map(String::as_str));
+    assert_eq!(found, (Some(outcome), Some(first)), "{causes:#?}");
+}
+
+fn chain(nodes: usize) -> Vec<(usize, usize, u32)> {
+    (1..nodes).map(|node| (node - 1, node, 1)).collect()
+}
+
+/// Each node is linked to the next, and to two that are further on.
+fn mesh(nodes: usize) -> Vec<(usize, usize, u32)> {
+    let links =
+        |node: usize| [1, 5, 12].map(|on| (node, (node + on) % nodes, 1 + (node * on % 7) as u32));
+    (0..nodes).flat_map(links).collect()
+}
+
+#[test]
+fn an_outcome_does_not_change_when_the_message_arrives() {
+    let mut stage = Stage::new(&chain(2));
+    stage.put(0, ORIGIN);
+    let batch = stage.tell(0, 1);
+    stage.close(100);
+    let question = stage.question(Subject::WhyNot { node: id(1), pattern: stage.pattern(ROUTE) });
+    let early = stage.walk(question.clone()).1.answer;
+    stage.accept(1, &batch);
+    stage.wait(1);
+    let late = stage.walk(question).1.answer;
+    assert!(early.is_clean() && early.outcome == Some(Outcome::SentNotReceived));
+    assert_eq!((early.nearest.len(), late.nearest.len()), (0, 1));
+    assert_eq!(
+        Answer { nearest: Vec::new(), seal: early.seal.clone(), stats: early.stats, ..late },
+        early
+    );
+}
+
+#[test]
+fn a_relation_that_forbids_an_export_is_the_reason() {
+    let tables = "input origin(prefix: prefix). message ad(peer: node, prefix: prefix).";
+    for (relation, body, cause) in [
+        ("->", "origin(P), peer(N, \"customer\")", "r-0 Input peer(r-1, provider)"),
+        ("->", "peer(N, \"customer\"), origin(P)", "r-0 Input peer(r-1, provider)"),
+        (",", "peer(N, \"customer\"), origin(P)", "r-0 Absent peer(r-1, customer)"),
+    ] {
+        let peer = format!("input peer(peer: node {relation} relation: text).");
+        let mut stage =
+            Stage::of(3, &format!("{tables} {peer} rule tell: ad(N, P) :- {body}."), &[]);
+        stage.put(0, "peer(r-1, provider)");
+        stage.put(2, "peer(r-1, customer)");
+        stage.put(0, &format!("origin({PREFIX})"));
+        stage.wait(1);
+        assert_reason(&stage.why_not(1, &format!("ad(_, {PREFIX})")), Outcome::Filtered, cause);
+        let nowhere = stage.why_not(1, "ad(_, 11.0.0.0/8)");
+        assert!(nowhere.is_clean() && nowhere.outcome == Some(Outcome::NeverOriginated));
+        assert!(causes(&nowhere).iter().all(|cause| cause.ends_with("Absent origin(11.0.0.0/8)")));
+    }
+}
+
+#[test]
+fn a_cost_that_changed_is_why_the_old_route_is_gone() {
+    let mut stage = Stage::converged(&chain(4));
+    stage.put(1, "link(r-0, 9)");
+    stage.wait(1);
+    let old = stage.why_not(3, &format!("route({PREFIX}, r-2, 3)"));
+    assert_reason(&old, Outcome::Withdrawn, "r-1 Input link(r-0, 9)");
+
+    let never = stage.why_not(3, &format!("route({PREFIX}, r-2, 4)"));
+    assert_reason(&never, Outcome::Filtered, &format!("r-3 Absent route({PREFIX}, r-2, 4, _)"));
+    assert!(
+        never.vertices[0].note.as_ref().unwrap().contains(&format!("advert(r-2, {PREFIX}, 10"))
+    );
+}
+
+#[test]
+fn an_origin_that_nothing_leads_to_was_still_originated() {
+    let stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+    assert_reason(&stage.why_not(3, ROUTE), Outcome::Unreachable, &format!("r-0 Input {ORIGIN}"));
+}
+
+#[test]
+fn a_silent_node_on_the_way_is_no_background() {
+    let mut stage = Stage::new(&chain(5));
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(3)).then_some(reply));
+    let answer = stage.why_not(4, ROUTE);
+    assert_eq!((answer.outcome, causes(&answer)), (Some(Outcome::Unknown), Vec::new()));
+    assert!(answer.missing.iter().any(|gap| gap.node == "r-3" && gap.on_trigger_path));
+}
+
+#[test]
+fn the_other_origin_is_what_holds_a_route_up() {
+    let mut stage = Stage::converged(&chain(5));
+    stage.put(4, ORIGIN);
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let answer = stage.ask(Subject::WhyStill { node: id(1), pattern: stage.pattern(ROUTE) });
+    assert_reason(&answer, Outcome::NeverRetracted, &format!("r-4 Input {ORIGIN}"));
+}
+
+#[test]
+fn a_large_fleet_is_not_searched_for_a_withdrawal_that_still_stands() {
+    let mut stage = Stage::of(60, STANDARD, &mesh(60));
+    stage.put(0, ORIGIN);
+    stage.wait(2);
+    stage.retract(0, ORIGIN);
+    stage.wait(2);
+    for node in [7, 30, 44] {
+        let answer = stage.why_not(node, ROUTE);
+        assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
+        assert!(answer.vertices.len() < 100, "{}", answer.vertices.len());
+        assert!(answer.stats.round_trips <= 14, "{}", answer.stats.round_trips);
+    }
+
+    // Now the withdrawal has been undone, and something else keeps the route away.
+    let peers = [1, 5, 12, 48, 55, 59];
+    peers.iter().for_each(|peer| _ = stage.put(0, &format!("deny(r-{peer}, {PREFIX})")));
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    let answer = stage.why_not(30, ROUTE);
+    assert_eq!((answer.outcome, answer.root_causes.len()), (Some(Outcome::Filtered), peers.len()));
+    assert!(causes(&answer).iter().all(|cause| cause.starts_with("r-0 Input deny")));
+}
+
+#[test]
+fn what_came_during_the_window_is_not_blamed() {
+    let mut stage = Stage::new(&chain(3));
+    let from = stage.now.minus_ms(1);
+    stage.put(0, ORIGIN);
+    let batch = stage.tell(0, 1);
+    stage.accept(1, &batch);
+    stage.tell(1, 2);
+    stage.close(100);
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) });
+    question.scope = Scope { from, ..question.scope };
+    let answer = stage.walk(question).1.answer;
+    let sent = format!("r-1 InFlight advert(to r-2, {PREFIX}, 1, [r-1, r-0])");
+    assert_reason(&answer, Outcome::SentNotReceived, &sent);
+    assert_eq!(answer.root_causes.len(), 1);
+}

@@ -1,0 +1,103 @@
+//! An address means its longest match at each instant.
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Scope, Subject};
+use inquest_roster::Time;
+use inquest_rules::Pattern;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{assert_reason, causes, chain};
+use crate::stage::{Stage, id};
+
+const ADDRESS: &str = "route(10.4.1.1)";
+const WIDE: &str = "originate(10.4.0.0/16)";
+const NARROW: &str = "originate(10.4.0.0/22)";
+
+fn since(stage: &Stage, from: Time, subject: impl FnOnce(Pattern) -> Subject) -> Answer {
+    let mut question = stage.question(subject(stage.pattern(ADDRESS)));
+    question.scope = Scope { from, ..question.scope };
+    stage.walk(question).1.answer
+}
+
+/// `r-0` has the /16 and `r-4` the /22.
+fn taken_over() -> Stage {
+    let mut stage = Stage::new(&chain(5));
+    stage.put(0, WIDE);
+    stage.wait(6);
+    stage.put(4, NARROW);
+    stage.wait(6);
+    stage
+}
+
+#[test]
+fn a_filter_on_a_prefix_that_never_arrived_is_found() {
+    let mut stage = Stage::new(&chain(4));
+    stage.put(1, "deny(r-2, 172.16.0.0/12)");
+    stage.put(0, "originate(172.16.0.0/12)");
+    stage.put(2, "deny(r-3, 172.16.5.0/24)");
+    stage.wait(1);
+    let answer = stage.why_not(3, "route(172.16.5.5)");
+    assert_reason(&answer, Outcome::Filtered, "r-1 Input deny(r-2, 172.16.0.0/12)");
+    assert_eq!(stage.why_not(3, "route(172.32.5.5)").outcome, Some(Outcome::NeverOriginated));
+}
+
+#[test]
+fn a_longer_prefix_is_why_the_old_hop_is_not_used() {
+    let answer = taken_over().why_not(2, "route(10.4.1.1, r-1)");
+    assert_reason(&answer, Outcome::LostSelection, &format!("r-4 Input {NARROW}"));
+}
+
+#[test]
+fn the_withdrawal_of_a_longer_prefix_is_the_last_change() {
+    let mut stage = taken_over();
+    let from = stage.now;
+    stage.retract(4, NARROW);
+    stage.wait(6);
+    let withdrawal = format!("r-4 Retract {NARROW}");
+    for from in [from, stage.now.minus_ms(1)] {
+        let why =
+            since(&stage, from, |pattern| Subject::Why { node: id(2), pattern, change: None });
+        let burst = since(&stage, from, |pattern| Subject::Burst { node: id(2), pattern });
+        assert!(why.is_clean() && burst.is_clean());
+        assert_eq!((&causes(&why)[0], &causes(&burst)[0]), (&withdrawal, &withdrawal));
+        let effects = since(&stage, from, |it| Subject::Effects { node: id(2), pattern: Some(it) });
+        assert_eq!(effects.root, why.root);
+        let held = since(&stage, from, |pattern| Subject::Get { node: id(2), pattern });
+        assert_eq!(held.tuples, ["route(10.4.0.0/16, r-1, 2, [r-2, r-1, r-0])"]);
+        let found = since(&stage, from, |pattern| Subject::Find { pattern });
+        assert!(found.is_clean() && found.tuples.len() == 5);
+        assert!(found.tuples.iter().all(|tuple| tuple.contains("/16")));
+    }
+    assert_reason(&stage.why_not(2, "route(10.4.1.1, r-3)"), Outcome::Withdrawn, &withdrawal);
+}
+
+/// Prefixes come and go at random, and a list of those that stand says what the address saw.
+#[test]
+fn a_history_has_the_changes_of_whichever_prefix_was_longest() {
+    let prefixes = ["10.4.1.0/24", "10.4.0.0/22", "10.4.0.0/16", "10.0.0.0/8", "10.4.2.0/24"];
+    for seed in 0..8 {
+        let (mut rng, mut stage) = (ChaCha8Rng::seed_from_u64(seed), Stage::new(&chain(2)));
+        let (from, mut stands, mut seen) = (stage.now, [false; 5], Vec::new());
+        for _ in 0..24 {
+            let at = rng.random_range(0..prefixes.len());
+            let write = if stands[at] { Stage::retract } else { Stage::put };
+            write(&mut stage, 0, &format!("originate({})", prefixes[at]));
+            stage.wait(1);
+            stands[at] ^= true;
+            seen.extend((at < 4 && !stands[..at].contains(&true)).then_some(prefixes[at]));
+
+            let last = stage.why(1, ADDRESS);
+            assert!(last.is_clean(), "seed {seed}: {last:#?}");
+            assert_eq!(Vec::from_iter(seen.last().copied()), listed(&last), "seed {seed}");
+        }
+        let history = since(&stage, from, |pattern| Subject::History { node: id(1), pattern });
+        assert!(history.is_clean(), "seed {seed}");
+        assert_eq!(listed(&history), seen, "seed {seed}");
+    }
+}
+
+fn listed(answer: &Answer) -> Vec<&str> {
+    let tuples = answer.changes.iter().map(|change| &change.tuple["route(".len()..]);
+    tuples.map(|rest| rest.split([',', ')']).next().unwrap()).collect()
+}

@@ -1,0 +1,119 @@
+//! A stuck job is explained by about as much as is stuck.
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Scope, Subject};
+use inquest_roster::Time;
+use inquest_rules::STANDARD;
+
+use super::causes;
+use crate::stage::{Stage, id};
+
+/// The job `j` of `r-0`. Each task is a list of its parents, and they take the workers in turn.
+pub fn submit(stage: &mut Stage, tasks: &[Vec<usize>], first_worker: usize) {
+    for (task, parents) in tasks.iter().enumerate() {
+        stage.put(0, &format!("task(j, t{task})"));
+        parents.iter().for_each(|it| _ = stage.put(0, &format!("needs(j, t{task}, t{it})")));
+    }
+    stage.put(0, "job(j)");
+    for task in 0..tasks.len() {
+        let worker = (first_worker + task) % stage.nodes.len();
+        stage.put(0, &format!("place(j, t{task}, r-{worker}, 1)"));
+    }
+}
+
+/// Workers finish all that they may, except the task that `hangs`.
+pub fn work(stage: &mut Stage, hangs: Option<usize>) {
+    let (program, roster) =
+        (stage.cluster.latest_program().clone(), stage.cluster.roster().clone());
+    loop {
+        stage.settle();
+        let mut due = Vec::new();
+        for (node, worker) in stage.nodes.iter().enumerate() {
+            let lacks = |text: String| worker.engine.select(&stage.pattern(&text)).is_empty();
+            for (_, ready) in worker.engine.select(&stage.pattern("ready(j)")) {
+                let finish = program.show(&ready, &roster).replace("ready", "finish");
+                let task = finish.split(", ").nth(1).unwrap();
+                if hangs.is_none_or(|it| task != format!("t{it}"))
+                    && lacks(finish.clone())
+                    && lacks(format!("evict(j, {task})"))
+                    && lacks("disk_failed()".to_owned())
+                {
+                    due.push((node, finish));
+                }
+            }
+        }
+        if due.is_empty() {
+            return stage.wait(1);
+        }
+        due.into_iter().for_each(|(node, finish)| _ = stage.put(node, &finish));
+    }
+}
+
+fn shuffle(width: usize) -> Vec<Vec<usize>> {
+    let (maps, reduces) = (vec![Vec::new(); width], vec![(0..width).collect(); width]);
+    [maps, reduces, vec![(width..2 * width).collect()]].concat()
+}
+
+fn why_not_since(stage: &Stage, from: Time, text: &str) -> Answer {
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(text) });
+    question.scope = Scope { from, ..question.scope };
+    stage.walk(question).1.answer
+}
+
+#[test]
+fn a_shuffle_with_a_failed_disk_is_not_the_fleet_times_the_tasks() {
+    let mut stage = Stage::of(20, STANDARD, &[]);
+    let from = stage.now.minus_ms(1);
+    stage.put(7, "disk_failed()");
+    stage.put(13, "disk_failed()");
+    submit(&mut stage, &shuffle(60), 0);
+    work(&mut stage, None);
+    for text in ["done(j)", "partition(j, t120)"] {
+        for from in [from, stage.now.minus_ms(1)] {
+            let answer = why_not_since(&stage, from, text);
+            let mut found = causes(&answer);
+            found.sort();
+            assert!(answer.is_clean() && answer.outcome == Some(Outcome::Filtered));
+            assert_eq!(found, ["r-13 Input disk_failed()", "r-7 Input disk_failed()"]);
+            assert!(answer.vertices.len() < 600, "{text}: {}", answer.vertices.len());
+        }
+    }
+}
+
+#[test]
+fn a_long_chain_does_not_take_a_round_trip_a_hop() {
+    let mut stage = Stage::of(8, STANDARD, &[]);
+    let tasks: Vec<_> = (0..200_usize).map(|task| Vec::from_iter(task.checked_sub(1))).collect();
+    submit(&mut stage, &tasks, 1);
+    work(&mut stage, Some(0));
+    for text in ["done(j)", "partition(j, t199)"] {
+        let answer = stage.why_not(0, text);
+        assert!(answer.is_clean() && answer.outcome == Some(Outcome::NotChosen));
+        assert!(
+            matches!(&causes(&answer)[..], [only] if only.starts_with("r-1 Absent finish(j, t0"))
+        );
+        assert!(answer.vertices.len() < 8 * tasks.len(), "{text}: {}", answer.vertices.len());
+        assert!(answer.stats.round_trips < 25, "{text}: {}", answer.stats.round_trips);
+    }
+}
+
+#[test]
+fn an_eviction_that_was_made_good_is_not_blamed() {
+    for is_taken_back in [true, false] {
+        let mut stage = Stage::new(&[]);
+        submit(&mut stage, &[Vec::new(), Vec::new()], 1);
+        work(&mut stage, None);
+        stage.put(1, "evict(j, t0)");
+        stage.wait(1);
+        stage.put(2, "evict(j, t1)");
+        stage.wait(1);
+        if is_taken_back {
+            stage.retract(1, "evict(j, t0)");
+        } else {
+            stage.put(0, "place(j, t0, r-3, 2)");
+        }
+        work(&mut stage, None);
+        assert_eq!(causes(&stage.why_not(0, "done(j)")), ["r-2 Input evict(j, t1)"]);
+    }
+}
