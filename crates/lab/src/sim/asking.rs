@@ -80,6 +80,7 @@ pub(super) fn aim(
     let (node, lie) = (host.me, told.filter(|told| told.position.is_some()).choose(rng)?);
     let (first, reach) = (lie.position?, *[4, 30, 200].choose(rng)?);
     let records = logs[node.index()].within(first..first.saturating_add(reach)).iter();
+    let records = records.take_while(|record| record.time <= seal.horizon());
     let (record, event) = records.filter_map(|it| Some((it, it.entry.event()?))).choose(rng)?;
     let program = world.cluster.latest_program();
     let is_derived =

@@ -1,6 +1,6 @@
 //! One run: start, turmoil, healing, questions, judgement.
 
-use inquest_check::{Certified, Question};
+use inquest_check::{Certified, Question, Subject};
 use inquest_roster::{Hash, NodeId, Time};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -76,6 +76,7 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     run.settle(&plan, kind);
     run.ask_in_calm();
     run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
+    run.ask_about_bursts();
     Report { placement, ..run.judge(seed, kind, healed) }
 }
 
@@ -168,6 +169,30 @@ impl Run {
                 self.ask_again(&seal, self.questions.len() - 1);
             }
         }
+    }
+
+    /// Asks each question about a last change again: about its burst, or why it was late.
+    fn ask_about_bursts(&mut self) {
+        let Some(seal) = self.seal() else { return };
+        for (number, Question { subject, scope }) in self.questions.clone().into_iter().enumerate()
+        {
+            let Subject::Why { node, pattern, .. } = subject else { continue };
+            let subject = if number % 4 == 3 {
+                Subject::WhyLate { node, pattern }
+            } else {
+                Subject::Burst { node, pattern }
+            };
+            self.questions.push(Question { subject, scope });
+            let (number, some) = (self.questions.len() - 1, self.some_nodes());
+            self.ask(&seal, number, &[], true);
+            self.ask(&seal, number, &some, some.is_empty());
+            self.ask_again(&seal, number);
+        }
+    }
+
+    fn some_nodes(&mut self) -> Vec<NodeId> {
+        let share = self.rng.random_range(0.1..0.8);
+        self.world.nodes().filter(|_| self.rng.random_bool(share)).collect()
     }
 
     /// A liar may tell another story, or none. Its witnesses then answer for it.

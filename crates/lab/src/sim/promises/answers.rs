@@ -6,7 +6,7 @@ use inquest_check::Answer;
 use inquest_roster::NodeId;
 
 use super::falsehoods::{Falsehood, falsehoods};
-use super::{Finding, lies_have_names, no_false_green, past_holds_still};
+use super::{Finding, leads, lies_have_names, no_false_green, past_holds_still};
 use crate::sim::Violation;
 use crate::sim::asking::Asked;
 use crate::sim::truth::Truth;
@@ -35,6 +35,7 @@ impl<'a> Answers<'a> {
 
     pub fn violations(&self) -> Vec<Violation> {
         let mut found = self.each("no false green", no_false_green::check);
+        found.extend(self.each("no false green", leads::check));
         found.extend(self.each("lies have names", lies_have_names::in_answer));
         found.extend(self.each("the past holds still", past_holds_still::in_answer));
         found

@@ -1,13 +1,16 @@
 //! All that one answer shows and that is not so, whether or not the answer vouches for it.
 
+mod lists;
+mod vertices;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_check::answer::{Change, Kind, Outcome, Status, Vertex};
-use inquest_check::{Answer, ChangeKind, Question, Subject};
+use inquest_check::answer::{Change, Kind, Status, Vertex};
+use inquest_check::{Answer, Question};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Pattern, Tuple};
+use inquest_rules::{Pattern, Tuple};
 
-use crate::sim::truth::{Comparison, Truth, support};
+use crate::sim::truth::{Comparison, Truth};
 
 pub(super) struct Falsehood {
     pub node: NodeId,
@@ -51,7 +54,8 @@ pub(super) fn falsehoods<'a>(
     let asked = question.subject.about().0.map_or(roster.active().collect(), |node| vec![node]);
     let owners = answer.vertices.iter().filter_map(|vertex| roster.find(&vertex.node).ok());
     let mut found = Vec::new();
-    for node in owners.chain(asked).collect::<BTreeSet<_>>() {
+    let receivers = answer.in_flight.iter().filter_map(|news| roster.find(&news.to).ok());
+    for node in owners.chain(asked).chain(receivers).collect::<BTreeSet<_>>() {
         let is_sender = |&peer: &NodeId| !truth.wire.sessions(peer, node).is_empty();
         let (has_unheard_sender, is_a_gap) =
             (unheard.iter().any(is_sender), unheard.contains(&node));
@@ -96,7 +100,13 @@ impl Part<'_> {
         let is_vouched = !(self.has_unheard_sender || self.is_a_gap)
             && answer.faults.iter().all(|fault| fault.node != name)
             && own.iter().all(|vertex| vertex.status == Status::Verified);
-        for (list, what) in [("`tuples`", self.tuples()), ("`changes`", self.changes())] {
+        let lists = [
+            ("`tuples`", self.tuples()),
+            ("`changes`", self.changes()),
+            ("`bursts`", self.bursts()),
+            ("`in_flight`", self.in_flight()),
+        ];
+        for (list, what) in lists {
             what.inspect(|what| self.note(list, what.to_string(), is_vouched));
         }
         self.found
@@ -106,170 +116,6 @@ impl Part<'_> {
         let (node, subject) = (self.comparison.node, subject.to_owned());
         let is_behind_a_gap = self.has_unheard_sender || self.is_a_gap;
         self.found.push(Falsehood { node, subject, what, is_vouched, is_behind_a_gap });
-    }
-
-    fn record(&self, vertex: &Vertex, position: Position) -> Option<(String, bool)> {
-        let comparison = &self.comparison;
-        if vertex.kind == Kind::Standing {
-            return self.standing(position).map(rival);
-        }
-        if let Some(flaw) = comparison.flaw(position) {
-            return Some((flaw.to_string(), flaw.may_hinge_on_a_rival()));
-        }
-        let (event, moment) = (comparison.event(position)?, comparison.moment(position)?);
-        let before = comparison.before(position).map(|tuple| self.show(tuple));
-        let gone = (!event.present).then_some(&vertex.tuple);
-        let is_key = |shown: &&String| **shown == self.show(&event.tuple.key_only());
-        if vertex.before.iter().chain(gone).any(|it| !is_key(&it) && Some(it) != before.as_ref()) {
-            return Some(rival("shows a `before` that did not stand"));
-        }
-        let causes = vertex.causes.iter().filter_map(|id| self.by_id.get(id.as_str()));
-        for cause in causes.filter(|it| it.status == Status::Verified && it.node == vertex.node) {
-            let cited = record_of(comparison.truth, &cause.id).map(|(_, at)| at);
-            let cited = cited.filter(|cited| support(event).contains(cited));
-            let Some(renewed) = cited.and_then(|cited| comparison.renewed_at(cited, moment)) else {
-                continue;
-            };
-            // A standing leaf says only that its tuple has stood since before the lookback.
-            let is_old = comparison.run.moments[renewed].time <= self.question.scope.cutoff();
-            if !(cause.kind == Kind::Standing && is_old) {
-                return Some(rival("cites a record that had ended"));
-            }
-        }
-        self.runner_up(vertex, position).map(rival)
-    }
-
-    fn standing(&self, position: Position) -> Option<&'static str> {
-        let (run, event) = (&self.comparison.run, self.comparison.event(position)?);
-        let made = self.comparison.moment(position)?;
-        let changes = run.changes.get(event.tuple.key()).map_or(&[][..], Vec::as_slice);
-        let mut moments = changes.iter().map(|change| change.moment.max(made));
-        let stood = moments.any(|at| run.value(event.tuple.key(), at) == Some(&event.tuple));
-        (event.present && !stood).then_some("is shown as standing, and never stood")
-    }
-
-    fn runner_up(&self, vertex: &Vertex, position: Position) -> Option<&'static str> {
-        let (shown, comparison) = (&vertex.runner_up.as_ref()?.tuple, &self.comparison);
-        let candidates = comparison.candidates(position);
-        let second = candidates.iter().find(|it| it.tuple != candidates[0].tuple);
-        let Some(second) = second.filter(|second| self.show(&second.tuple) == *shown) else {
-            return Some("shows a runner-up that was not second");
-        };
-        let (truth, node) = (comparison.truth, comparison.node);
-        let is_disowned = |(since, key): &(usize, Vec<u8>)| {
-            let mut steps = comparison.run.steps.iter();
-            let receive =
-                steps.find(|(_, at)| *at == since).and_then(|(&at, _)| comparison.event(at));
-            receive.filter(|it| it.tuple.key() == key).is_some_and(|receive| {
-                let sender = truth.cluster.roster().name(receive.tuple.peer());
-                matches!(receive.cause, Cause::Receive { .. })
-                    && truth.liars.contains(&receive.tuple.peer())
-                    && !truth.liars.contains(&node)
-                    && !truth.was_sent(node, receive)
-                    && self.answer.faults.iter().all(|fault| fault.node != sender)
-            })
-        };
-        second
-            .support
-            .iter()
-            .any(is_disowned)
-            .then_some("shows a runner-up that its sender's log denies")
-    }
-
-    fn absence(&self, vertex: &Vertex) -> Option<&'static str> {
-        let (cluster, run) = (self.comparison.truth.cluster, &self.comparison.run);
-        // A liar can make a correct node's peer, and so its patterns, name a node that does not exist.
-        let pattern = match cluster.latest_program().parse_pattern(&vertex.tuple, cluster.roster())
-        {
-            Ok(pattern) => pattern,
-            Err(_) => return (!vertex.tuple.contains('#')).then_some("names no pattern"),
-        };
-        let scope = self.question.scope;
-        let (starts, mut ends) = (run.moments_at(scope.from)?, run.moments_at(scope.to)?);
-        let is_held = |moment| !run.held(&pattern, moment).is_empty();
-        if vertex.withdrawal {
-            let is_root = self.answer.root.as_ref() == Some(&vertex.id);
-            let says_held = !is_root || self.answer.outcome != Some(Outcome::NeverHeld);
-            let went = is_root
-                && self
-                    .differences(&pattern, *starts.end(), *ends.start())
-                    .any(|it| it.2.is_none());
-            return (went || !ends.any(|end| is_held(end) == says_held))
-                .then_some("is shown as never gone, but the rules say otherwise");
-        }
-        let says_held =
-            vertex.note.as_ref().is_some_and(|it| it.contains("for part of the window"));
-        let mut widest = *starts.start()..=*ends.end();
-        let mut narrowest = *starts.end()..=*ends.start();
-        let is_so = match says_held {
-            true => widest.any(is_held),
-            false if narrowest.is_empty() => !widest.all(is_held),
-            false => !narrowest.any(is_held),
-        };
-        (!is_so).then_some("is shown as absent, but the rules say otherwise")
-    }
-
-    fn tuples(&self) -> Option<&'static str> {
-        let (answer, name, run) = (self.answer, self.name(), &self.comparison.run);
-        let (pattern, mut shown): (_, Vec<_>) = match &self.question.subject {
-            Subject::Get { node, pattern } if *node == self.comparison.node => {
-                (pattern, answer.tuples.clone())
-            }
-            Subject::Find { pattern } => {
-                let own = answer.tuples.iter().zip(&answer.nodes).filter(|(_, it)| **it == name);
-                (pattern, own.map(|(tuple, _)| tuple.clone()).collect())
-            }
-            _ => return None,
-        };
-        shown.sort_unstable();
-        let is_so = run.moments_at(self.question.scope.to)?.any(|moment| {
-            let mut held: Vec<_> =
-                run.held(pattern, moment).into_iter().map(|it| self.show(it)).collect();
-            held.sort_unstable();
-            held == shown
-        });
-        (!is_so).then_some("is not what the node should have held")
-    }
-
-    fn changes(&self) -> Option<&'static str> {
-        let (answer, comparison, scope) = (self.answer, &self.comparison, self.question.scope);
-        let (Subject::Why { node, pattern, change: None } | Subject::History { node, pattern }) =
-            &self.question.subject
-        else {
-            return None;
-        };
-        let run = (*node == comparison.node).then_some(&comparison.run)?;
-        let mut moments = Vec::new();
-        for change in &answer.changes {
-            let (_, position) = record_of(comparison.truth, &change.id)?;
-            if !self.is_true(change, position)? {
-                return Some("lists a change that the rules do not give");
-            }
-            moments.push(comparison.moment(position)?);
-        }
-        let is_instant = scope.from >= scope.to;
-        let from = if is_instant { scope.cutoff() } else { scope.from.minus_ms(1) };
-        let mut start = *run.moments_at(from)?.end();
-        if is_instant || answer.more_changes || answer.change_count > moments.len() as u64 {
-            start = start.max(moments.first().copied().unwrap_or(0));
-        }
-        let mut due = self.differences(pattern, start, *run.moments_at(scope.to)?.start());
-        let is_searched = answer.searched_from.is_none();
-        (is_searched && due.any(|(moment, ..)| !moments.contains(&moment)))
-            .then_some("leaves out a change")
-    }
-
-    /// None if no disk has the record.
-    fn is_true(&self, change: &Change, position: Position) -> Option<bool> {
-        let comparison = &self.comparison;
-        let (event, moment) = (comparison.event(position)?, comparison.moment(position)?);
-        if comparison.run.moments[moment].time <= self.question.scope.cutoff() {
-            return Some(self.standing(position).is_none());
-        }
-        let before = comparison.before(position).map(|tuple| self.show(tuple));
-        let after = comparison.run.value(event.tuple.key(), moment).map(|tuple| self.show(tuple));
-        let shown_after = (change.change != ChangeKind::Disappear).then_some(&change.tuple);
-        Some(change.before == before && shown_after == after.as_ref())
     }
 
     /// The changes of value in `start + 1..=end`: the moment, the value before and the value after.

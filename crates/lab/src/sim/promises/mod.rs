@@ -2,6 +2,7 @@
 
 mod answers;
 mod falsehoods;
+mod leads;
 mod lies_have_names;
 mod no_false_green;
 mod no_silent_gaps;

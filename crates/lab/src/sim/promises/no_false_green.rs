@@ -32,7 +32,7 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     broken
 }
 
-fn is_authentic(Answers { truth, damaged, .. }: &Answers, vertex: &Vertex) -> bool {
+pub(super) fn is_authentic(Answers { truth, damaged, .. }: &Answers, vertex: &Vertex) -> bool {
     let Some((node, position)) = record_of(truth, &vertex.id) else { return true };
     let Some(record) = truth.record(node, position) else {
         // A bit may have flipped in another page of the block, in the only copy that a liar allowed.
@@ -55,17 +55,20 @@ fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
         || truth.event(node, position).is_none_or(|receive| truth.was_sent(node, receive))
 }
 
-/// The vertices that nothing cites, and all that verified ones among them lead to.
+/// The changes that the answer explains, and all that verified ones among them lead to. Behind a
+/// verified reset, it also follows what the sender could not deliver.
 fn connected(answer: &Answer) -> BTreeSet<&str> {
-    let cited: BTreeSet<_> = answer.vertices.iter().flat_map(|vertex| &vertex.causes).collect();
-    let roots = answer.vertices.iter().filter(|vertex| !cited.contains(&vertex.id));
-    let mut reached: BTreeSet<_> =
-        roots.map(|vertex| vertex.id.as_str()).chain(answer.root.as_deref()).collect();
+    let bursts = answer.bursts.iter().flatten().flat_map(|burst| [&burst.first, &burst.last]);
+    let mut reached: BTreeSet<_> = answer.root.iter().chain(bursts).map(String::as_str).collect();
     loop {
         let before = reached.len();
         for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
             if reached.contains(vertex.id.as_str()) {
-                reached.extend(vertex.causes.iter().map(String::as_str));
+                let is_behind = |it: &&Vertex| {
+                    vertex.kind == Kind::Reset && it.behind.as_ref() == Some(&vertex.id)
+                };
+                let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
+                reached.extend(vertex.causes.iter().chain(behind).map(String::as_str));
             }
         }
         if reached.len() == before {

@@ -39,7 +39,7 @@ pub(super) fn check(case: &Case, Judged { asked, answer, .. }: &Judged) -> Vec<F
 }
 
 /// A true vertex may be doubted if it is a liar's, if it needs a lost disk, or if a doubt spreads to it
-/// along an edge, or from behind a standing leaf.
+/// along an edge, to the trail of a lead, or from behind a standing leaf.
 fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
     let Some(node) = case.answers.node(&vertex.node) else { return false };
     let is_doubted = |it: &Vertex| it.status != Status::Verified;
@@ -52,7 +52,9 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
         && case.told(node).is_empty()
         && !damaged
             .any(|&it| it == node || vertex.reason.as_ref().is_some_and(|why| mentions(why, it)))
-        && !((vertex.kind == Kind::Standing || neighbours.any(is_doubted))
+        && !((vertex.kind == Kind::Standing
+            || vertex.behind.is_some()
+            || neighbours.any(is_doubted))
             && has_a_source_of_doubt(case, answer))
 }
 

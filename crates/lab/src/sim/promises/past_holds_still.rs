@@ -1,15 +1,22 @@
 //! Complete answers to one question share one digest and one status for each vertex, and seals never
 //! take anything back.
 
+use std::collections::BTreeMap;
+
+use inquest_check::answer::Vertex;
+
 use super::answers::{Answers, Judged, outline};
 use super::{Case, Finding};
 
 pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
     let differs = first.and_then(|first| {
-        let mut pairs = first.vertices.iter().zip(&answer.vertices);
+        let statuses: BTreeMap<_, _> =
+            first.vertices.iter().map(|it| (&it.id, it.status)).collect();
         let finding = if first.digest == answer.digest {
-            let (vertex, _) = pairs.find(|(one, other)| one.status != other.status)?;
+            let differs =
+                |it: &&Vertex| statuses.get(&it.id).is_some_and(|&status| status != it.status);
+            let vertex = answer.vertices.iter().find(differs)?;
             Finding::new(&vertex.id, "has another status in an earlier complete answer")
         } else {
             Finding::new("it", "has another digest than an earlier complete answer")

@@ -41,6 +41,7 @@ fn questions(stage: &Stage, script: &Script) -> Vec<Question> {
         let pattern = || program.parse_pattern(text, roster).expect("the script's patterns parse");
         for &[previous, at] in stage.instants.array_windows() {
             ask(Subject::Why { node, pattern: pattern(), change: None }, during(at, at));
+            ask(Subject::Burst { node, pattern: pattern() }, during(at, at));
             ask(Subject::WhyNot { node, pattern: pattern() }, during(at, at));
             if node == LIAR {
                 ask(Subject::Get { node, pattern: pattern() }, during(at, at));
@@ -49,6 +50,7 @@ fn questions(stage: &Stage, script: &Script) -> Vec<Question> {
         }
         let briefly = Scope { lookback_ms: SHORT_LOOKBACK_MS, ..during(ended, ended) };
         ask(Subject::Why { node, pattern: pattern(), change: None }, briefly);
+        ask(Subject::WhyLate { node, pattern: pattern() }, during(began, ended));
         ask(Subject::History { node, pattern: pattern() }, during(began, ended));
         ask(Subject::WhyStill { node, pattern: pattern() }, during(began, ended));
         ask(Subject::Effects { node, pattern: Some(pattern()) }, during(began, ended));

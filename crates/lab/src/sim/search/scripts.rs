@@ -38,7 +38,7 @@ const ORIGIN: &str = "originate(10.0.0.0/8)";
 const ROUTE: &str = "route(10.0.0.0/8)";
 const JOB: [&str; 3] = ["task(j, t)", "job(j)", "place(j, t, r-1, 1)"];
 
-pub const SCRIPTS: [Script; 6] = [
+pub const SCRIPTS: [Script; 7] = [
     Script {
         name: "cut",
         rules: "",
@@ -92,6 +92,21 @@ pub const SCRIPTS: [Script; 6] = [
             Second,
         ],
         watched: &[(1, ROUTE), (2, ROUTE)],
+    },
+    Script {
+        name: "hunt",
+        rules: "",
+        links: &[(0, 1, 1), (2, 1, 2), (3, 1, 3)],
+        prologue: &[Put(0, ORIGIN), Put(2, ORIGIN), Put(3, ORIGIN), Second],
+        moves: &[
+            Drop(0, ORIGIN),
+            Drop(2, ORIGIN),
+            Settle,
+            Put(1, "link(r-3, 4)"),
+            Drop(3, ORIGIN),
+            Second,
+        ],
+        watched: &[(1, ROUTE)],
     },
     Script {
         name: "reset",

@@ -137,6 +137,13 @@ impl<'a> Comparison<'a> {
         self.derivations(&event.tuple, moment, &self.run.state(self.rules(moment), moment))
     }
 
+    /// Whether the rules give a tuple in the state at a moment.
+    pub fn gives(&self, tuple: &Tuple, moment: usize) -> bool {
+        let candidates =
+            self.derivations(tuple, moment, &self.run.state(self.rules(moment), moment));
+        candidates.first().is_some_and(|best| best.tuple == *tuple)
+    }
+
     pub fn event(&self, position: Position) -> Option<&'a Event> {
         self.truth.event(self.node, position)
     }

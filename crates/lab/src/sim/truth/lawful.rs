@@ -34,6 +34,8 @@ pub struct LawfulRun {
     pub changes: BTreeMap<Key, Vec<Change>>,
     /// The receives of what had been sent, and was next.
     pub told: BTreeSet<Position>,
+    /// When each message was taken, by its sender and its position there.
+    pub taken: BTreeMap<(NodeId, Position), usize>,
     /// The records that are dated out of order, or outside their block.
     pub misdated: BTreeSet<Position>,
     /// The blocks that have such records, with their moments.
@@ -329,7 +331,9 @@ impl<'a> Runner<'a> {
             sessions.iter().position(|it| it.has(commitment)).filter(|_| self.hears(peer));
         let (Some(session), Some(span)) = (session, commitment.body.sent) else { return };
         let link = self.link(peer);
-        if link.cursor <= Some(Cursor { session, until: span.until }) {
+        // After a reset, a correct node takes nothing more of that session.
+        let is_open = link.cursor.is_some() || span.from == span.session;
+        if is_open && link.cursor <= Some(Cursor { session, until: span.until }) {
             link.cursor = link.cursor.max(Some(Cursor { session, until: span.from }));
             link.batch_until = Some(span.until);
             self.believe(peer);
@@ -343,9 +347,10 @@ impl<'a> Runner<'a> {
         let hold_ms = self.truth.cluster.roster().timing.hold_ms;
         let expiry = session.vouched_at(until).map(|time| time.plus_ms(hold_ms));
         let expiry = expiry.filter(|&expiry| expiry >= self.now.time);
-        let mut standing = BTreeMap::new();
+        let (mut standing, moment) = (BTreeMap::new(), self.moment());
         for (_, (message, _)) in session.messages.range(..until).filter(|_| expiry.is_some()) {
             standing.insert(message.tuple.key(), message);
+            self.run.taken.entry((peer, message.sent_at)).or_insert(moment);
         }
         standing.retain(|_, message| message.present);
         let beliefs = standing.iter().map(|(key, it)| (key.to_vec(), it.sent_at)).collect();

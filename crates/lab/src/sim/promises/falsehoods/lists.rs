@@ -1,0 +1,115 @@
+//! Whether an answer's lists are those of the lawful run.
+
+use inquest_check::answer::{Burst, Change};
+use inquest_check::{ChangeKind, Subject};
+use inquest_roster::Position;
+
+use super::{Part, record_of};
+
+/// The pause that ends a burst.
+const QUIET_MS: u64 = 5_000;
+
+impl Part<'_> {
+    pub(super) fn tuples(&self) -> Option<&'static str> {
+        let (answer, name, run) = (self.answer, self.name(), &self.comparison.run);
+        let (pattern, mut shown): (_, Vec<_>) = match &self.question.subject {
+            Subject::Get { node, pattern } if *node == self.comparison.node => {
+                (pattern, answer.tuples.clone())
+            }
+            Subject::Find { pattern } => {
+                let own = answer.tuples.iter().zip(&answer.nodes).filter(|(_, it)| **it == name);
+                (pattern, own.map(|(tuple, _)| tuple.clone()).collect())
+            }
+            _ => return None,
+        };
+        shown.sort_unstable();
+        let is_so = run.moments_at(self.question.scope.to)?.any(|moment| {
+            let mut held: Vec<_> =
+                run.held(pattern, moment).into_iter().map(|it| self.show(it)).collect();
+            held.sort_unstable();
+            held == shown
+        });
+        (!is_so).then_some("is not what the node should have held")
+    }
+
+    pub(super) fn changes(&self) -> Option<&'static str> {
+        let (answer, comparison, scope) = (self.answer, &self.comparison, self.question.scope);
+        let (Subject::Why { node, pattern, change: None }
+        | Subject::Burst { node, pattern }
+        | Subject::History { node, pattern }) = &self.question.subject
+        else {
+            return None;
+        };
+        let run = (*node == comparison.node).then_some(&comparison.run)?;
+        let mut moments = Vec::new();
+        for change in &answer.changes {
+            let (_, position) = record_of(comparison.truth, &change.id)?;
+            if !self.is_true(change, position)? {
+                return Some("lists a change that the rules do not give");
+            }
+            moments.push(comparison.moment(position)?);
+        }
+        let is_instant = scope.from >= scope.to;
+        let from = if is_instant { scope.cutoff() } else { scope.from.minus_ms(1) };
+        let mut start = *run.moments_at(from)?.end();
+        if is_instant || answer.more_changes || answer.change_count > moments.len() as u64 {
+            start = start.max(moments.first().copied().unwrap_or(0));
+        }
+        let mut due = self.differences(pattern, start, *run.moments_at(scope.to)?.start());
+        let is_searched = answer.searched_from.is_none();
+        (is_searched && due.any(|(moment, ..)| !moments.contains(&moment)))
+            .then_some("leaves out a change")
+    }
+
+    /// None if no disk has the record.
+    fn is_true(&self, change: &Change, position: Position) -> Option<bool> {
+        let comparison = &self.comparison;
+        let (event, moment) = (comparison.event(position)?, comparison.moment(position)?);
+        if comparison.run.moments[moment].time <= self.question.scope.cutoff() {
+            return Some(self.standing(position).is_none());
+        }
+        let before = comparison.before(position).map(|tuple| self.show(tuple));
+        let after = comparison.run.value(event.tuple.key(), moment).map(|tuple| self.show(tuple));
+        let shown_after = (change.change != ChangeKind::Disappear).then_some(&change.tuple);
+        Some(change.before == before && shown_after == after.as_ref())
+    }
+
+    pub(super) fn bursts(&self) -> Option<&'static str> {
+        let is_asked = self.question.subject.about().0 == Some(self.comparison.node);
+        self.answer.bursts.iter().flatten().filter(|_| is_asked).find_map(|burst| self.burst(burst))
+    }
+
+    fn burst(&self, burst: &Burst) -> Option<&'static str> {
+        let (comparison, run, scope) =
+            (&self.comparison, &self.comparison.run, self.question.scope);
+        let position = |id| record_of(comparison.truth, id).map(|(_, position)| position);
+        let (first, last) = (position(&burst.first)?, position(&burst.last)?);
+        let key = comparison.event(last)?.tuple.key();
+        let (start, end) = (comparison.moment(first)?, comparison.moment(last)?);
+        if run.moments[start].time <= scope.cutoff() {
+            return None;
+        }
+        let [before, after] = [start - 1, end].map(|at| run.value(key, at).map(|it| self.show(it)));
+        let changes = run.changes.get(key).into_iter().flatten();
+        let count = changes.filter(|change| (start..=end).contains(&change.moment)).count();
+        if (&before, &after, count as u64) != (&burst.before, &burst.after, burst.changes) {
+            return Some("lists a burst that the rules do not give");
+        }
+        let pattern = comparison.truth.cluster.latest_program().pattern_of_key(key)?;
+        let quiet_from = run.moments[start].time.minus_ms(QUIET_MS - 1).max(scope.cutoff());
+        let mut earlier = self.differences(&pattern, *run.moments_at(quiet_from)?.end(), start - 1);
+        (!burst.cut && earlier.next().is_some()).then_some("leaves out the start of a burst")
+    }
+
+    /// News that is shown on its way to this node had not been taken yet.
+    pub(super) fn in_flight(&self) -> Option<&'static str> {
+        let (truth, run) = (self.comparison.truth, &self.comparison.run);
+        let end = *run.moments_at(self.question.scope.to)?.start();
+        let has_arrived = |id| {
+            record_of(truth, id)
+                .is_some_and(|send| run.taken.get(&send).is_some_and(|&at| at <= end))
+        };
+        let mut news = self.answer.in_flight.iter().filter(|news| news.to == self.name());
+        news.any(|news| has_arrived(&news.vertex)).then_some("shows a message that had arrived")
+    }
+}
