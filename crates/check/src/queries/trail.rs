@@ -17,7 +17,7 @@ use super::changes::{MAX_VERSIONS, versions};
 use super::step::causes_of;
 use super::{Follow, Frame, LogQuery, Received};
 use crate::view::message_in;
-use crate::{Claim, View};
+use crate::{Claim, Scope, View};
 
 /// How many of a record's supports are searched for news that is on its way.
 const MAX_STANDING: usize = 16;
@@ -72,6 +72,25 @@ pub(crate) struct Trigger {
     pub undelivered: Option<(NodeId, TrailQuery)>,
 }
 
+/// Changes to one key, with the quiet time before them.
+#[derive(Debug)]
+pub(crate) struct Span {
+    pub keys: Pattern,
+    pub from: Time,
+    pub to: Time,
+}
+
+impl Span {
+    fn quiet_before(keys: Pattern, first: Time, last: Time, scope: &Scope) -> Self {
+        let from = first.minus_ms(QUIET_MS).max(scope.cutoff());
+        Self { keys, from, to: last.max(from) }
+    }
+
+    fn query(&self) -> LogQuery {
+        LogQuery::interval(&self.keys, self.from, self.to)
+    }
+}
+
 impl From<TrailQuery> for LogQuery {
     fn from(query: TrailQuery) -> Self {
         Self::Trail(query)
@@ -85,7 +104,9 @@ impl TrailQuery {
             Self::Bursts(pattern) => {
                 TrailFinding::Bursts(Bursts::read(view, &frame.scope, pattern)?)
             }
-            Self::Trigger(position) => TrailFinding::Trigger(Trigger::read(view, *position)?),
+            Self::Trigger(position) => {
+                TrailFinding::Trigger(Trigger::read(view, &frame.scope, *position)?)
+            }
             Self::Standing(position) => standing(view, *position, frame.scope.to)?,
             Self::Across { received, .. } => {
                 let send = view.cause(received.message.sent_at)?;
@@ -119,12 +140,15 @@ impl TrailQuery {
             (_, TrailFinding::Bursts(bursts)) => {
                 let ends = bursts.explained().flat_map(|burst| [burst.last, burst.first]);
                 let stands = bursts.latest.first().map(|last| Self::Standing(last.last).into());
-                ends.flat_map(trail).chain(stands.map(|query| (node, query))).collect()
+                let spans = bursts.explained().map(|burst| &burst.span).chain(&bursts.listed);
+                let others = stands.into_iter().chain(spans.map(Span::query));
+                ends.flat_map(trail).chain(others.map(|query| (node, query))).collect()
             }
-            (_, TrailFinding::Trigger(Trigger { next, onward, undelivered, .. })) => {
+            (_, TrailFinding::Trigger(Trigger { next, fold, onward, undelivered })) => {
+                let span = fold.iter().map(|fold| (node, fold.span.query()));
                 let elsewhere = onward.iter().chain(undelivered).cloned();
                 let elsewhere = elsewhere.map(|(peer, query)| (peer, query.into()));
-                next.iter().copied().flat_map(trail).chain(elsewhere).collect()
+                next.iter().copied().flat_map(trail).chain(span).chain(elsewhere).collect()
             }
             (_, TrailFinding::Stands(next)) => next.clone(),
             (Self::Across { received, is_trigger }, TrailFinding::IsTheSend(true)) => {
@@ -146,12 +170,12 @@ impl TrailQuery {
 }
 
 impl Trigger {
-    fn read(view: &View, position: Position) -> Read<Self> {
+    fn read(view: &View, scope: &Scope, position: Position) -> Read<Self> {
         if position < view.floor || (Claim::DoesNotFollow { position }).holds(view)? {
             return Ok(Self::default());
         }
         let (node, record) = (view.node(), view.log.record(position)?);
-        let fold = Fold::read(view, &record)?;
+        let fold = Fold::read(view, scope, &record)?;
         let mut undelivered = None;
         if let Some(event) = record.entry.event()
             && let Cause::Reset { .. } = event.cause

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::graph::Graph;
 use crate::TrailQuery;
-use crate::queries::TrailFinding;
+use crate::queries::{Burst, TrailFinding};
 use crate::view::message_in;
 
 /// How many records are searched for news that is on its way.
@@ -24,11 +24,21 @@ impl<'w> Graph<'w> {
             return None;
         };
         self.trails.bursts = Some(bursts);
-        for burst in bursts.explained() {
-            let ends = [burst.last, burst.first].map(|position| self.record(node, position, None));
+        for Burst { first, last, span, .. } in bursts.explained() {
+            let ends = [*last, *first].map(|position| self.record(node, position, None));
             let ends: Vec<_> = ends.into_iter().flatten().collect();
+            // Only the changes in between tie the first one to the question.
+            let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+            match ends[..] {
+                [last, first] if last != first => self.tie(first, trust),
+                _ => self.doubt_question(node, trust),
+            }
             self.starts.extend(&ends);
             self.trails.burst_ends.push(ends);
+        }
+        for span in &bursts.listed {
+            let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+            self.doubt_question(node, trust);
         }
         Some(())
     }

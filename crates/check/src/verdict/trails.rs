@@ -154,13 +154,29 @@ impl<'w> Graph<'w> {
 
     fn add_trigger(&mut self, at: usize) -> Option<usize> {
         let trigger = self.trigger_of(at)?;
-        let next = self.expanded(self.vertices[at].id.node(), trigger.next?, at)?;
+        let node = self.vertices[at].id.node();
+        let next = self.expanded(node, trigger.next?, at)?;
         if self.trails.digested.is_none_or(|digested| at >= digested) {
             self.vertices[at].trigger = Some(next);
             self.vertices[at].next.insert(0, next);
-            self.trails.folds.extend(trigger.fold.as_ref().map(|fold| (at, fold)));
+            if let Some(fold @ Fold { span, .. }) = &trigger.fold {
+                let trust = self.verify_span(node, &span.keys, span.from, span.to, Some(at));
+                self.tie(at, trust);
+                self.trails.folds.insert(at, fold);
+            }
         }
         Some(next)
+    }
+
+    /// Marks a vertex whose place on a trail rests on a span. It may be true although that is false.
+    pub fn tie(&mut self, at: usize, span: Trust) {
+        match span {
+            Trust::Verified | Trust::Unchecked => {}
+            Trust::Faulty(_) => {
+                self.vertices[at].trust.lower_to(Trust::unverified("its burst has a false step"))
+            }
+            doubt => self.vertices[at].trust.lower_to(doubt),
+        }
     }
 
     /// If a verified trail ends with a reset, follows what the sender had logged by then in place

@@ -3,8 +3,9 @@
 use inquest_log::Read;
 use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
+use itertools::Itertools;
 
-use super::record_of;
+use super::{Span, record_of};
 use crate::queries::changes::{MAX_VERSIONS, superseded, versions};
 use crate::queries::{Changed, Changes};
 use crate::{ChangeKind, Scope, View};
@@ -25,13 +26,16 @@ pub(crate) struct Bursts {
     pub latest: Vec<Burst>,
     /// Whether the window has earlier ones.
     pub more: bool,
+    /// For each key with an earlier burst, a span that holds all of its bursts.
+    pub listed: Vec<Span>,
     /// The burst that began the longest absence, if that is not the last.
     longest_absence: Option<usize>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Burst {
-    pub key: Pattern,
+    /// Over which the records of its key must be true.
+    pub span: Span,
     pub first: Position,
     pub last: Position,
     pub from: Time,
@@ -68,6 +72,9 @@ impl Bursts {
                 break;
             }
         }
+        for Burst { span, .. } in bursts.latest.iter().skip(1).rev().unique_by(|it| &it.span.keys) {
+            bursts.listed.push(Span { keys: span.keys.clone(), from: span.from, to: scope.to });
+        }
         bursts.longest_absence = bursts.longest_absence(scope.to).filter(|&index| index > 0);
         Ok(bursts)
     }
@@ -82,14 +89,15 @@ impl Bursts {
         let key = view.cause(last.position)?.entry.key();
         let key = key.and_then(|(key, _)| view.cluster.latest_program().pattern_of_key(&key));
         let is_new = |key: &Pattern| {
-            !self.latest.iter().any(|burst| burst.key == *key && burst.first <= last.position)
+            !self.latest.iter().any(|burst| burst.span.keys == *key && burst.first <= last.position)
         };
         key.filter(is_new).map(|key| Burst::read(view, scope, key, last)).transpose()
     }
 
     fn longest_absence(&self, end: Time) -> Option<usize> {
         let length = |(index, burst): (usize, &Burst)| {
-            let next = self.latest[..index].iter().rfind(|later| later.key == burst.key);
+            let next =
+                self.latest[..index].iter().rfind(|later| later.span.keys == burst.span.keys);
             let length = next.map_or(end, |next| next.from).ms_since(burst.to);
             burst.after.is_none().then_some((length, index))
         };
@@ -123,11 +131,13 @@ impl Burst {
             after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
             changes: 1,
             is_cut,
-            key,
+            span: Span::quiet_before(key, from, last.time, scope),
         };
         // A record that only renews its causes ends nothing.
         for (later, &position) in positions.iter().enumerate().skip(1).rev() {
-            let Some(record) = record_of(view, &burst.key.prefix(), position)? else { continue };
+            let Some(record) = record_of(view, &burst.span.keys.prefix(), position)? else {
+                continue;
+            };
             let Some(event) = record.entry.event() else { continue };
             let before = superseded(view, position, event)?;
             if !event.present || before.as_ref() != Some(&event.tuple) {

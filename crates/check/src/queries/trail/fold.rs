@@ -7,9 +7,9 @@ use inquest_log::{Read, Record};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Derivation, RuleId, Support, Tuple};
 
-use super::record_of;
-use crate::View;
+use super::{Span, record_of};
 use crate::view::message_in;
+use crate::{Scope, View};
 
 /// A key that held still for this long had settled, so what came next has a cause of its own.
 pub(crate) const PAUSE_MS: u64 = 1_000;
@@ -22,15 +22,15 @@ const MAX_FOLDED: usize = 1024;
 pub(crate) struct Fold {
     /// The change that ended the key's best value since it last held still.
     pub first: Position,
-    #[expect(dead_code, reason = "read once spans are verified")]
-    pub since: Time,
+    /// Over which the key's records must be true.
+    pub span: Span,
     /// The changes after that one, latest first, from the one whose trigger is skipped.
     pub skipped: Vec<Position>,
 }
 
 impl Fold {
     /// None unless a message made the record fall back, and it was not the first to do so.
-    pub(super) fn read(view: &View, record: &Record) -> Read<Option<Self>> {
+    pub(super) fn read(view: &View, scope: &Scope, record: &Record) -> Read<Option<Self>> {
         if !fell_back(view, record)? || message_in(&view.log.record(record.step)?).is_none() {
             return Ok(None);
         }
@@ -48,10 +48,17 @@ impl Fold {
             }
             skipped.push(std::mem::replace(&mut later, earlier).position);
         }
-        Ok(best.filter(|&(.., count)| count >= MIN_FOLDED).map(|(_, first, since, count)| {
-            skipped.truncate(count);
-            Self { first, since, skipped }
-        }))
+        Ok(best.filter(|&(.., count)| count >= MIN_FOLDED).and_then(
+            |(best, first, from, count)| {
+                skipped.truncate(count);
+                let keys = view.cluster.latest_program().pattern_of_key(best.key())?;
+                Some(Self {
+                    first,
+                    span: Span::quiet_before(keys, from, record.time, scope),
+                    skipped,
+                })
+            },
+        ))
     }
 }
 
