@@ -159,11 +159,11 @@ impl<'w> Graph<'w> {
         if self.trails.digested.is_none_or(|digested| at >= digested) {
             self.vertices[at].trigger = Some(next);
             self.vertices[at].next.insert(0, next);
-            if let Some(fold @ Fold { span, .. }) = &trigger.fold {
-                let trust = self.verify_span(node, &span.keys, span.from, span.to, Some(at));
-                self.tie(at, trust);
-                self.trails.folds.insert(at, fold);
-            }
+            self.trails.folds.extend(trigger.fold.as_ref().map(|fold| (at, fold)));
+        }
+        if let Some(Fold { span, .. }) = &trigger.fold {
+            let trust = self.verify_span(node, &span.keys, span.from, span.to, Some(at));
+            self.tie(at, trust);
         }
         Some(next)
     }

@@ -1,6 +1,6 @@
 //! The screen of `why` about a burst, and the leads of any explanation.
 
-use inquest_check::answer::{Asked, Burst, Retry, Status, Vertex};
+use inquest_check::answer::{Asked, Burst, Kind, Retry, Status, Vertex};
 use itertools::Itertools;
 
 use super::{LISTED, Screen, deed, words};
@@ -8,7 +8,11 @@ use super::{LISTED, Screen, deed, words};
 impl<'a> Screen<'a> {
     pub(super) fn why_burst(&mut self, root: &'a Vertex, last: &Burst, earlier: &[Burst]) {
         match last.changes {
-            1 if last.before == root.before || last.after.is_none() => self.headline(root),
+            1 if last.before == root.before
+                && (last.after.is_none() || root.kind != Kind::Disappear) =>
+            {
+                self.headline(root)
+            }
             _ => self.burst_headline(root, last),
         }
         self.causes();

@@ -6,7 +6,7 @@ use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::{Span, record_of};
-use crate::queries::changes::{MAX_VERSIONS, superseded, versions};
+use crate::queries::changes::{MAX_VERSIONS, longest_match, superseded, versions};
 use crate::queries::{Changed, Changes};
 use crate::{ChangeKind, Scope, View};
 
@@ -55,7 +55,7 @@ impl Bursts {
             for last in changes.latest.iter().rev().filter(|c| Some(c.position) <= changes.lead) {
                 let is_late = bursts.latest.is_empty() || last.time >= scope.from;
                 if is_late && let Some(burst) = bursts.ending_with(view, scope, last)? {
-                    bursts.latest.push(burst);
+                    bursts.latest.push(burst.seen_by(view, pattern)?);
                 }
             }
             let Some((oldest, burst)) = changes.latest.first().zip(bursts.latest.last()) else {
@@ -147,6 +147,20 @@ impl Burst {
             }
         }
         Ok(burst)
+    }
+
+    /// An address has its next longest match while this key has no value.
+    fn seen_by(mut self, view: &View, pattern: &Pattern) -> Read<Self> {
+        for (value, before) in [(&mut self.before, self.first), (&mut self.after, self.last + 1)] {
+            if value.is_none()
+                && pattern.address()
+                && let Some(keys) = longest_match(view, &pattern.keys_only(), before)?
+                && let [(_, held)] = &view.live(&keys, before)?[..]
+            {
+                *value = held.entry.event().map(|event| event.tuple.clone());
+            }
+        }
+        Ok(self)
     }
 }
 

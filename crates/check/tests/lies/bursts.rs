@@ -1,0 +1,278 @@
+//! Bursts, folded edges, leads and waits, and what a liar can do to them.
+
+use inquest_check::answer::{Kind, Status, Vertex, WaitKind};
+use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_log::Entry;
+
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+
+const LINE: [(usize, usize, u32); 4] = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)];
+/// `r-1` alone reaches the origin, and the others have many dead ways through one another.
+const MESH: [(usize, usize, u32); 7] =
+    [(0, 1, 1), (1, 2, 1), (1, 3, 3), (1, 4, 6), (2, 3, 1), (2, 4, 4), (3, 4, 1)];
+const ORIGIN: &str = "originate(10.0.0.0/8)";
+
+#[test]
+fn a_hunt_is_folded_and_can_be_unfolded() {
+    let mut stage = quiet(&MESH);
+    withdraw_slowly(&mut stage);
+    let answer = burst(&stage, 4, ROUTE);
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(causes(&answer), [("r-0", Kind::Retract, ORIGIN)]);
+    let [last] = answer.bursts.as_deref().unwrap() else { panic!("{answer:#?}") };
+    let stable = format!("route({PREFIX}, r-3, 4, [r-4, r-3, r-2, r-1, r-0])");
+    assert_eq!((last.before.as_ref(), &last.after), (Some(&stable), &None));
+    let root = &answer.vertices[0];
+    let folded = root.folded.as_ref().unwrap();
+    assert_eq!((&last.last, root.trigger.as_ref()), (&root.id, Some(&last.first)));
+    assert_eq!(folded.changes as u64 + 1, last.changes);
+    for id in &folded.ids {
+        let skipped = stage.why_event(4, id.split_once('@').unwrap().1.parse().unwrap());
+        assert_eq!(causes(&skipped), causes(&answer));
+    }
+}
+
+#[test]
+fn a_fold_stops_at_a_pause_so_that_a_second_cause_is_not_hidden() {
+    let mut stage = quiet(&MESH);
+    stage.put(4, "link(r-3, 2)");
+    stage.wait(2);
+    withdraw_slowly(&mut stage);
+    let answer = burst(&stage, 4, ROUTE);
+    assert_eq!(answer.bursts.as_ref().unwrap().len(), 1);
+    let both = [("r-0", Kind::Retract, ORIGIN), ("r-4", Kind::Input, "link(r-3, 2)")];
+    assert_eq!(causes(&answer), both);
+}
+
+#[test]
+fn a_route_that_came_and_went_is_gone_because_it_was_withdrawn() {
+    let mut stage = Stage::new(&MESH);
+    stage.put(0, ORIGIN);
+    stage.settle();
+    withdraw_slowly(&mut stage);
+    assert_eq!(causes(&burst(&stage, 4, ROUTE))[0], ("r-0", Kind::Retract, ORIGIN));
+}
+
+#[test]
+fn a_window_lists_its_bursts_and_explains_the_longest_absence() {
+    let mut stage = quiet(&LINE);
+    let from = stage.now;
+    for (node, input, seconds) in [(1, "link(r-0, 1)", 12), (0, ORIGIN, 6)] {
+        stage.retract(node, input);
+        stage.wait(seconds);
+        stage.put(node, input);
+        stage.wait(6);
+    }
+    let question = stage.question(Subject::Burst { node: id(3), pattern: stage.pattern(ROUTE) });
+    let answer =
+        stage.walk(Question { scope: Scope { from, ..question.scope }, ..question }).1.answer;
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(causes(&answer), [("r-0", Kind::Input, ORIGIN)]);
+    let bursts = answer.bursts.as_ref().unwrap();
+    let told = bursts.iter().map(|it| (it.after.is_some(), named(&answer, &it.causes)));
+    let (back, cut) = (causes(&answer), vec![("r-1", Kind::Retract, "link(r-0, 1)")]);
+    assert_eq!(Vec::from_iter(told), [(true, back), (false, vec![]), (true, vec![]), (false, cut)]);
+}
+
+#[test]
+fn a_key_that_is_never_quiet_is_still_answered() {
+    let mut stage = quiet(&LINE);
+    for cost in 2..42 {
+        stage.put(1, &format!("link(r-0, {cost})"));
+        stage.wait(2);
+    }
+    let answer = burst(&stage, 3, ROUTE);
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(causes(&answer)[0], ("r-1", Kind::Input, "link(r-0, 41)"));
+    let last = &answer.bursts.unwrap()[0];
+    assert_eq!((last.cut, last.changes), (true, 30));
+}
+
+#[test]
+fn behind_a_false_step_the_lead_is_what_its_sender_told_it_and_not_what_it_cites() {
+    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (2, 4, 9)]);
+    stage.put(4, "originate(11.0.0.0/8)");
+    stage.settle();
+    let framed = stage.held(2, "advert(r-4, 11.0.0.0/8)");
+    stage.retract(0, ORIGIN);
+    let withdrawal = stage.tell(0, 1);
+    stage.accept(1, &withdrawal);
+    let withdrawal = stage.tell(1, 2);
+    stage.accept(2, &withdrawal);
+    stage.log(2, Entry::Flush);
+    let sent = format!("advert(to r-3, {PREFIX}, 2, [r-2, r-1, r-0])");
+    stage.forge(2, stage.derived(2, "export", &sent, framed, &[]));
+    stage.deliver(2, 3);
+    stage.close(1_000);
+
+    let answer = burst(&stage, 3, ROUTE);
+    assert_eq!(answer.vertex(2, Kind::Send).status, Status::Faulty);
+    assert_eq!((causes(&answer), leads(&answer)), (vec![], vec![("r-0", Kind::Retract, ORIGIN)]));
+    assert_eq!(answer.vertex(0, Kind::Retract).status, Status::Unverified);
+    assert_eq!(
+        answer.vertex(1, Kind::Send).behind.as_ref(),
+        Some(&answer.vertex(2, Kind::Send).id)
+    );
+
+    // A lead that cannot be had leaves the digest as it is.
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    let without = burst(&stage, 3, ROUTE);
+    assert_eq!((leads(&without), &without.digest), (vec![], &answer.digest));
+}
+
+#[test]
+fn a_withdrawal_out_of_nothing_has_no_lead() {
+    let mut stage = quiet(&LINE);
+    let route = stage.held(2, ROUTE);
+    stage.log(2, Entry::Flush);
+    let sent = format!("advert(to r-3, {PREFIX}, 2, [r-2, r-1, r-0])");
+    stage.forge(2, stage.derived(2, "export", &sent, route, &[]));
+    stage.deliver(2, 3);
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    assert!(answer.names_a_liar());
+    assert_eq!((causes(&answer), leads(&answer)), (vec![], vec![]));
+}
+
+#[test]
+fn a_lead_is_found_behind_two_logs_that_nobody_serves() {
+    let mut stage = quiet(&LINE);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let is_served = |node| node != id(3) && node != id(2);
+    stage.meddle =
+        Box::new(move |_, request, reply| is_served(request.head.signer).then_some(reply));
+    let answer = burst(&stage, 4, ROUTE);
+    assert!(!answer.complete && answer.faults.is_empty());
+    assert_eq!((causes(&answer), leads(&answer)), (vec![], vec![("r-0", Kind::Retract, ORIGIN)]));
+}
+
+/// The liar's false changes would join the two bursts, and make the old cause look recent.
+#[test]
+fn false_changes_do_not_tie_an_old_cause_to_a_new_burst() {
+    let mut stage = quiet(&LINE);
+    stage.put(1, "link(r-0, 5)");
+    stage.wait(4);
+    let support = [stage.held(4, "advert(r-3, _)"), stage.held(4, "link(r-3)")];
+    let text = format!("route({PREFIX}, r-3, 99, [r-4, r-3, r-2, r-1, r-0])");
+    stage.log(4, Entry::Flush);
+    stage.forge(4, stage.derived(4, "learn", &text, support[0], &support));
+    stage.wait(4);
+    stage.put(4, "link(r-3, 2)");
+    stage.wait(1);
+    let answer = burst(&stage, 4, ROUTE);
+    assert!(answer.names_a_liar());
+    assert!(causes(&answer).iter().all(|(node, ..)| *node == "r-4"), "{answer:#?}");
+}
+
+#[test]
+fn a_withdrawal_that_could_not_be_delivered_is_found_behind_the_reset() {
+    let mut stage = quiet(&LINE);
+    stage.retract(0, ORIGIN);
+    stage.flush(0);
+    stage.close(1_000);
+    stage.reset(1, 0);
+    let withdrawal = stage.tell(1, 2);
+    stage.accept(2, &withdrawal);
+    stage.close(1_000);
+    let answer = burst(&stage, 2, ROUTE);
+    assert_eq!(
+        causes(&answer),
+        [("r-1", Kind::Reset, "reset(r-0)"), ("r-0", Kind::Retract, ORIGIN)]
+    );
+}
+
+#[test]
+fn a_value_that_rests_on_something_withdrawn_says_where_the_news_is() {
+    let mut stage = quiet(&LINE);
+    stage.retract(0, ORIGIN);
+    let withdrawal = stage.tell(0, 1);
+    stage.accept(1, &withdrawal);
+    stage.flush(1);
+    stage.close(200);
+    let answer = burst(&stage, 4, ROUTE);
+    assert!(answer.is_clean(), "{answer:#?}");
+    let [news] = &answer.in_flight[..] else { panic!("{answer:#?}") };
+    assert_eq!((&*news.from, &*news.to), ("r-1", "r-2"));
+    assert!(answer.vertex(1, Kind::InFlight).withdrawal);
+}
+
+#[test]
+fn a_sender_cannot_pass_off_the_time_before_it_signed_as_time_in_flight() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(0, ORIGIN);
+    stage.flush(0);
+    stage.close(3_000);
+    let offer = stage.batch(0, 1);
+    stage.close(700);
+    stage.accept(1, &offer);
+    stage.wait(1);
+    let answer = stage.ask(Subject::WhyLate { node: id(4), pattern: stage.pattern(ROUTE) });
+    assert!(answer.is_clean(), "{answer:#?}");
+    let waits = answer.waits.as_ref().unwrap().iter().take(2);
+    let waits = waits.map(|it| (&*it.node, it.peer.as_deref(), it.kind, it.ms, it.self_reported));
+    let unsent = ("r-0", Some("r-1"), WaitKind::Unsent, 3_001, false);
+    assert_eq!(
+        Vec::from_iter(waits),
+        [unsent, ("r-1", Some("r-0"), WaitKind::InFlight, 701, false)]
+    );
+}
+
+#[test]
+fn a_message_behind_a_large_step_is_queued_and_the_step_is_named() {
+    let mut stage = Stage::new(&LINE);
+    for prefix in 0..6_000 {
+        stage.put(2, &format!("originate(20.{}.{}.0/24)", prefix / 256, prefix % 256));
+    }
+    stage.flush(2);
+    stage.deliver(2, 1);
+    stage.close(1_000);
+    stage.put(0, ORIGIN);
+    let offer = stage.tell(0, 1);
+    stage.retract(1, "link(r-2, 1)");
+    stage.put(1, "link(r-2, 2)");
+    stage.close(100);
+    stage.accept(1, &offer);
+    stage.close(1_000);
+    let answer = stage.ask(Subject::WhyLate { node: id(1), pattern: stage.pattern(ROUTE) });
+    let wait = &answer.waits.unwrap()[0];
+    assert_eq!((&*wait.node, wait.kind, wait.self_reported), ("r-1", WaitKind::Queued, true));
+    assert!(wait.work.as_ref().unwrap().tuple.starts_with("link(r-2"), "{wait:?}");
+}
+
+/// The prefix has been everywhere for longer than the quiet time between bursts.
+fn quiet(links: &[(usize, usize, u32)]) -> Stage {
+    let mut stage = Stage::converged(links);
+    stage.wait(6);
+    stage
+}
+
+/// `r-4` hears of the withdrawal from its best peer first, and so tries each of the others.
+fn withdraw_slowly(stage: &mut Stage) {
+    stage.retract(0, ORIGIN);
+    for (from, to) in [(0, 1), (1, 2), (2, 3), (3, 4), (2, 4), (1, 3), (3, 4), (1, 4)] {
+        let batch = stage.tell(from, to);
+        stage.now = stage.now.plus_ms(10);
+        stage.accept(to, &batch);
+    }
+    stage.wait(1);
+}
+
+fn burst(stage: &Stage, node: usize, text: &str) -> Answer {
+    stage.ask(Subject::Burst { node: id(node), pattern: stage.pattern(text) })
+}
+
+type Named<'a> = Vec<(&'a str, Kind, &'a str)>;
+
+fn causes(answer: &Answer) -> Named<'_> {
+    named(answer, &answer.root_causes)
+}
+
+fn leads(answer: &Answer) -> Named<'_> {
+    named(answer, answer.leads.as_ref().unwrap())
+}
+
+fn named<'a>(answer: &'a Answer, ids: &[String]) -> Named<'a> {
+    let vertex = |id: &String| answer.vertices.iter().find(|vertex| vertex.id == *id).unwrap();
+    ids.iter().map(vertex).map(|it: &Vertex| (&*it.node, it.kind, &*it.tuple)).collect()
+}
