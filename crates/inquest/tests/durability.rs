@@ -55,7 +55,7 @@ fn unsealed_writes_survive_an_old_disk_when_the_witnesses_return_late() {
 fn unsealed_writes_survive_damage_to_all_copies_but_that_of_a_late_witness() {
     unsealed_writes_survive(|cluster| {
         for file in (0..3).map(|keeper| blocks_of_r0(cluster, keeper)) {
-            flip(&file, position_of_last_write(&file));
+            flip(&file, position_of_a_write(&file));
         }
     });
 }
@@ -258,8 +258,8 @@ fn blocks_of_r0(cluster: &Cluster, keeper: usize) -> PathBuf {
     cluster.data_path(&name(keeper)).join("logs/0/00000000.blocks")
 }
 
-/// A byte in the last block that has a record. Any later block is empty.
-fn position_of_last_write(file: &Path) -> u64 {
+/// A byte in the block that has the last write but one.
+fn position_of_a_write(file: &Path) -> u64 {
     let bytes = fs::read(file).unwrap();
     let slots = bytes[..32 << 10].as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot));
     let folder = inquest_store::Folder::open(file.ancestors().nth(3).unwrap()).unwrap();
@@ -267,7 +267,8 @@ fn position_of_last_write(file: &Path) -> u64 {
     let has_events = |&(number, _): &(u64, u64)| {
         log.label(number).is_some_and(|it| it.head.body.events > it.previous.events)
     };
-    (0..).zip(slots).filter(has_events).last().unwrap().1 + 200
+    let frames: Vec<_> = (0..).zip(slots).filter(has_events).collect();
+    frames[frames.len() - 2].1 + 200
 }
 
 fn flip(file: &Path, offset: u64) {

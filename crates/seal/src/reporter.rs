@@ -238,7 +238,8 @@ impl Reporter {
             .is_none_or(|reported| Some(reported) != incarnation(sealed));
         let pace = self.pace();
         let patience_ms = pace.seal_ms + 2 * pace.batch_ms() + pace.propose_ms(0);
-        self.informants = vec![from];
+        // A node that is starting cannot tell old seals from new, so no one notary may pace it.
+        self.informants = if self.anxious { self.draw(INFORMANTS) } else { vec![from] };
         if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {
             (self.carriers, self.settle_at) = (self.draw(MANY), now.plus_ms(SETTLE_MS));
             self.informants = self.carriers.iter().copied().take(INFORMANTS).collect();

@@ -218,7 +218,7 @@ impl Recovery {
             (_, Some((loss, silent)), _) => {
                 format!("its witnesses {}, which may hold {}", names(silent), risk(loss))
             }
-            (.., Some(claim)) if !claim.is_certain(false) => "its witnesses".into(),
+            (.., Some(claim)) if !claim.is_certain() => "its witnesses".into(),
             (.., None) if self.sealed.is_some() => "a copy of its log".into(),
             _ => "a seal".into(),
         }
@@ -379,8 +379,9 @@ impl Recovery {
         if head.blocks > 0 && !claim.is_settled(now) {
             return Ok(());
         }
-        let damaged = self.store.has_lost_from(head.blocks);
-        let certain = !lost && claim.is_certain(damaged);
+        // In a fleet of one, the node's own disk is all that there is to go by.
+        let is_sole_copy = sealed.holders.is_empty() && !self.store.has_lost_from(head.blocks);
+        let certain = !lost && (claim.is_certain() || is_sole_copy);
         let accepted = self.accepted.is_some_and(|loss| match loss {
             Loss::After(time) => time <= head.closed,
             Loss::Everything => true,

@@ -266,8 +266,9 @@ fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() 
         let claimed = CopyMessage::Claimed(own.blocks, Some(forged[8].label.head.clone()));
         recovery.receive(now, witness, claimed, &mut sends);
     }
-    recovery.tick(now.plus_ms(1_000), &mut sends);
-    assert_eq!(recovery.finish().unwrap().head, own);
+    recovery.tick(now.plus_ms(5_000), &mut sends);
+    assert!(sends.iter().all(|(_, message)| !matches!(message, CopyMessage::Fetch(_))));
+    assert_eq!(recovery.at_stake(), Some(inquest_proto::copies::Loss::After(own.closed)));
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub(super) struct Claim {
 /// What a witness's copy says of the claimed log.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Answer {
-    /// It has all that is sealed, and nothing beyond the claim.
+    /// It is no older than the sealed head, and has nothing beyond the claim that could be sealed.
     Sound,
     /// It lacks something that it once held, so it cannot tell what was confirmed.
     Deficient,
@@ -45,11 +45,8 @@ impl Answer {
     /// `tail` does not count as longer if it is `abandoned`.
     pub fn of(tail: Option<Head>, resume: &Resume, abandoned: bool) -> Self {
         match tail {
-            Some(_) if abandoned => Self::Deficient,
-            Some(tail) if tail.blocks > resume.head.blocks => Self::Longer,
-            Some(tail) if tail.blocks > resume.sealed.blocks || tail == resume.sealed => {
-                Self::Sound
-            }
+            Some(tail) if tail.blocks > resume.head.blocks && !abandoned => Self::Longer,
+            Some(tail) if tail.closed >= resume.sealed.closed => Self::Sound,
             _ => Self::Deficient,
         }
     }
@@ -88,13 +85,12 @@ impl Claim {
             || now.ms_since(self.since) >= LAST_WITNESS_MS
     }
 
-    /// Whether the claimed log has every confirmed write. If all have answered and no copy is sound,
-    /// the node's own disk has the last word, unless it is known to be `damaged`.
-    pub fn is_certain(&self, damaged: bool) -> bool {
+    /// Whether the witnesses show that the claimed log has every confirmed write.
+    pub fn is_certain(&self) -> bool {
         let sound = self.count(Answer::Sound);
         let all_answered = sound + self.count(Answer::Deficient) == self.named.len();
         // Nothing is confirmed before a log's first seal.
-        self.resume.sealed.blocks == 0 || sound >= 2 || (all_answered && (sound == 1 || !damaged))
+        self.resume.sealed.blocks == 0 || sound >= 2 || (all_answered && sound == 1)
     }
 
     /// The named witnesses that have not answered, or not given what they have.

@@ -3,7 +3,7 @@
 //! The owner's word is not enough for that, or a liar could have its correct keepers forget its past.
 //! Three keepers that come earlier in the owner's line must each say that they hold all of the copy.
 
-use inquest_check::Row;
+use inquest_check::{Certified, Row};
 use inquest_log::{Head, Log};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::LogStore;
@@ -70,15 +70,17 @@ fn span_of(store: &LogStore, tail: Head, row: &Row) -> Span {
     Span { owner: store.owner(), from: store.first().unwrap_or(0), head }
 }
 
-/// Goes by the seal's time, so that a wrong clock deletes nothing.
-pub(super) fn expire(store: &LogStore, released: bool, sealed: Time, scene: &Scene) {
+/// Goes by the seal's time, so that a wrong clock deletes nothing. A snapshot that is not sealed
+/// replaces no earlier one, since the owner may come back without it.
+pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, scene: &Scene) {
+    let sealed = seal.row(store.owner()).map_or(Time(0), |row| row.head.body.closed);
     let timing = scene.cluster.rosters().latest().timing;
     let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
-    let cutoff = sealed.minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
+    let cutoff = seal.time().minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
     let Some(head) = store.head().map(|head| head.body) else { return };
     let needed = match released && head.closed < cutoff {
         true => Ok(head.blocks),
-        false => Log::new(&head, store).oldest_needed(cutoff.min(head.closed)),
+        false => Log::new(&head, store).oldest_needed(cutoff.min(sealed)),
     };
     // A copy with gaps may not be able to tell. Then its next snapshot will.
     if let Ok(Err(error)) = needed.map(|needed| store.expire(needed)) {

@@ -124,7 +124,7 @@ impl Ward {
         if let Some(Err(error)) = seal.row(owner).map(|row| self.store.settle(&row.head.body)) {
             tracing::error!("{error}");
         }
-        disposal::expire(&self.store, matches!(self.duty, Duty::Released(_)), seal.time(), scene);
+        disposal::expire(&self.store, matches!(self.duty, Duty::Released(_)), seal, scene);
     }
 
     pub(super) fn is_appointed(&self, scene: &Scene) -> bool {
