@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_net::Change;
+use inquest_proto::{Input, Role};
 use inquest_roster::NodeId;
 use inquest_store::MemoryDisk;
 use rand::Rng;
@@ -44,6 +45,12 @@ impl World {
                 self.host(node).disk.flip_bit("logs");
                 self.history.damaged.insert(node);
             }
+            Action::DamageLastBlock(node) => self.damage_last_block(node),
+            Action::StartTwin(node) => self.start_twin(node),
+            Action::StopTwin(node) => self.stop_twin(node),
+            Action::StepEveryClock(skew_ms) => {
+                self.hosts.iter_mut().for_each(|host| host.shared_skew_ms = skew_ms)
+            }
             Action::StepClock(node, skew_ms) => self.host(node).skew_ms = skew_ms,
             Action::Cut { side, one_way } => self.network.cut(&side, self.nodes(), one_way),
             Action::Mend => self.network.mend(),
@@ -80,19 +87,44 @@ impl World {
     }
 
     fn stop(&mut self, node: NodeId, stop: Stop) {
+        self.stop_twin(node);
         let fresh = MemoryDisk::new(self.rng.random());
         let host = self.host(node);
         host.process = None;
         match stop {
             Stop::Kill => {}
             Stop::PowerLoss => host.disk.lose_power(),
+            Stop::DamageLastBlock => self.damage_last_block(node),
             Stop::Wipe | Stop::Restore => {
-                host.disk = host.backup.take().unwrap_or(fresh);
+                host.disk = host.backup.take().filter(|_| stop == Stop::Restore).unwrap_or(fresh);
                 host.disk.lose_power();
                 host.disk.set_full(false);
                 self.history.damaged.insert(node);
             }
         }
+    }
+
+    fn damage_last_block(&mut self, node: NodeId) {
+        self.host(node).disk.flip_last_byte(&format!("logs/{}/00000000.blocks", node.0));
+        self.history.damaged.insert(node);
+    }
+
+    fn start_twin(&mut self, node: NodeId) {
+        let host = self.host(node);
+        if let Some(copy) = host.backup.take_if(|_| host.frozen.is_none()) {
+            host.frozen = Some((host.process.take(), std::mem::replace(&mut host.disk, copy)));
+            self.history.damaged.insert(node);
+            self.start(node);
+        }
+    }
+
+    fn stop_twin(&mut self, node: NodeId) {
+        let host = self.host(node);
+        let Some(original) = host.frozen.take() else { return };
+        (host.process, host.disk) = original;
+        let roster = Input::Cluster(host.cluster.clone());
+        self.attach(node);
+        Role::ALL.into_iter().for_each(|role| self.drive(node, role, roster.clone()));
     }
 
     pub fn add_rules(&mut self, rules: &str) {

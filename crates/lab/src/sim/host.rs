@@ -21,8 +21,12 @@ pub(super) struct Host {
     pub backup: Option<MemoryDisk>,
     /// The wall clock's error.
     pub skew_ms: i64,
+    /// A further error, which every machine has.
+    pub shared_skew_ms: i64,
     pub paused_until: Time,
     pub process: Option<Process>,
+    /// The node's first process and its disk, while a twin runs in their place.
+    pub frozen: Option<(Option<Process>, MemoryDisk)>,
     pub application: Application,
     pub liar: Option<Compromise>,
 }
@@ -56,6 +60,8 @@ impl Host {
             disk: MemoryDisk::new(disk_seed),
             backup: None,
             skew_ms: 0,
+            shared_skew_ms: 0,
+            frozen: None,
             paused_until: Time(0),
             process: None,
             application: Application::new(cluster.latest_program()),
@@ -64,9 +70,9 @@ impl Host {
     }
 
     pub fn clocks(&self, truth: Time) -> Now {
-        let steady_skew_ms =
-            self.process.as_ref().map_or(self.skew_ms, |process| process.steady_skew_ms);
-        Now { steady: shifted(truth, steady_skew_ms), wall: shifted(truth, self.skew_ms) }
+        let skew_ms = self.skew_ms + self.shared_skew_ms;
+        let steady_skew_ms = self.process.as_ref().map_or(skew_ms, |it| it.steady_skew_ms);
+        Now { steady: shifted(truth, steady_skew_ms), wall: shifted(truth, skew_ms) }
     }
 
     pub fn start(&mut self, truth: Time, seed: [u8; 32]) -> io::Result<()> {
@@ -93,7 +99,7 @@ impl Host {
             &folder,
             self.clocks(truth),
         )?;
-        let (status, steady_skew_ms) = (Status::default(), self.skew_ms);
+        let (status, steady_skew_ms) = (Status::default(), self.skew_ms + self.shared_skew_ms);
         self.process = Some(Process {
             node,
             status,

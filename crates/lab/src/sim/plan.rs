@@ -1,5 +1,7 @@
 //! All that happens in one run, drawn from its seed before it starts.
 
+mod unsealed;
+
 use inquest_roster::NodeId;
 use inquest_store::DiskFault;
 use rand::Rng;
@@ -45,7 +47,14 @@ pub(super) enum Action {
     FailDisk(NodeId, u64, DiskFault),
     FillDisk(NodeId, bool),
     FlipBit(NodeId),
+    DamageLastBlock(NodeId),
+    /// Freezes the node's process, and starts another on its backup.
+    StartTwin(NodeId),
+    /// Kills that one, and wakes the first.
+    StopTwin(NodeId),
     StepClock(NodeId, i64),
+    /// Sets the error that all wall clocks share.
+    StepEveryClock(i64),
     Cut {
         side: Vec<NodeId>,
         one_way: bool,
@@ -63,6 +72,8 @@ pub(super) enum Stop {
     Wipe,
     /// The disk goes back to its backup.
     Restore,
+    /// A byte is flipped in the last block of the node's own log.
+    DamageLastBlock,
 }
 
 struct Draft<'a> {
@@ -91,6 +102,7 @@ impl Plan {
         for _ in 0..draft.rng.random_range(0..=4) {
             draft.fault();
         }
+        draft.compound_faults();
         draft.plan.timeline.sort_by_key(|(time, _)| *time);
         draft.plan
     }

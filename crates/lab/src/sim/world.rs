@@ -118,6 +118,13 @@ impl World {
         if host.process.is_some() || host.start(truth, seed).is_err() {
             return;
         }
+        self.attach(me);
+    }
+
+    /// Connects the application to the node's process, and sets that process's timers.
+    pub fn attach(&mut self, me: NodeId) {
+        let host = self.host(me);
+        host.process.iter_mut().for_each(|process| process.timers.fill(NEVER));
         let greeting = host.application.greeting();
         self.tell(me, greeting);
         Role::ALL.into_iter().for_each(|role| self.set_timer(me, role));
@@ -173,7 +180,7 @@ impl World {
         }
     }
 
-    fn drive(&mut self, node: NodeId, role: Role, input: Input) {
+    pub fn drive(&mut self, node: NodeId, role: Role, input: Input) {
         let (now, host) = (self.now, &mut self.hosts[node.index()]);
         let (clocks, is_timer, mut outputs) =
             (host.clocks(now), matches!(input, Input::Timer), Vec::new());

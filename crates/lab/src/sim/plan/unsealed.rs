@@ -1,0 +1,110 @@
+//! Faults of several steps, each aimed at writes that are confirmed or logged, and not yet sealed.
+
+use inquest_roster::{COPIES, NodeId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Action, Draft, SKEWS_MS, Stop};
+use crate::cluster::node_id;
+
+/// Long enough for the reports that are on their way to be sealed.
+const SETTLE_MS: u64 = 2_000;
+/// Long enough for a write to be confirmed.
+const WRITE_MS: u64 = 1_300;
+/// One is longer than a starting node could be expected to wait, and one shorter.
+const ABSENCES_MS: [u64; 3] = [700, 8_000, 35_000];
+
+impl Draft<'_> {
+    /// None, one or two of these faults.
+    pub(super) fn compound_faults(&mut self) {
+        let mut clock_step = None;
+        for _ in 0..*[0, 0, 1, 1, 2].choose(self.rng).expect("not empty") {
+            let (node, time) = (self.any_node(), self.any_time() / 2);
+            match self.rng.random_range(0..4) {
+                0 => self.late_witnesses(node, time),
+                1 => self.twin_beyond_partition(node, time),
+                2 if std::mem::take(&mut self.may_lose_data) => self.damage_alone(node, time),
+                _ => clock_step = Some(time),
+            }
+        }
+        if let Some(time) = clock_step {
+            self.step_every_clock(time);
+        }
+    }
+
+    /// The node and its witnesses stop. It comes back first, perhaps on a disk that lacks writes.
+    fn late_witnesses(&mut self, node: usize, time: u64) {
+        let (witnesses, stopped) = self.confirm_beyond_seal(node, time);
+        let mishaps = [Stop::Wipe, Stop::Restore, Stop::DamageLastBlock];
+        let mishap = *mishaps.choose(self.rng).expect("not empty");
+        let stop = if std::mem::take(&mut self.may_lose_data) { mishap } else { Stop::Kill };
+        self.at(stopped, Action::Stop(node_id(node), stop));
+        self.at(stopped + 1, Action::Mend);
+        self.at(stopped + 50, Action::Start(node_id(node)));
+        for witness in witnesses {
+            let absence_ms = *ABSENCES_MS.choose(self.rng).expect("not empty");
+            self.at(stopped, Action::Stop(witness, Stop::PowerLoss));
+            self.at(stopped + absence_ms, Action::Start(witness));
+        }
+    }
+
+    /// The original has its witnesses, and then a twin on an older copy has everyone else. The two
+    /// run in turn, which neither can tell from running at once.
+    fn twin_beyond_partition(&mut self, node: usize, time: u64) {
+        let (mut side, begins) = self.confirm_beyond_seal(node, time);
+        side.truncate(self.rng.random_range(1..=COPIES));
+        let ends = begins + *ABSENCES_MS.choose(self.rng).expect("not empty");
+        self.at(begins, Action::StartTwin(node_id(node)));
+        self.at(begins, Action::Mend);
+        self.at(begins, Action::Cut { side, one_way: false });
+        self.risky_write(node, begins + 1);
+        self.at(ends, Action::StopTwin(node_id(node)));
+        self.at(ends, Action::Mend);
+        // The original may have to learn that it has been replaced.
+        self.at(ends + 2 * SETTLE_MS, Action::Mend);
+    }
+
+    /// The disk damages a block while no witness can copy it.
+    fn damage_alone(&mut self, node: usize, time: u64) {
+        self.at(time, Action::Cut { side: vec![node_id(node)], one_way: false });
+        self.risky_write(node, time + 1);
+        self.at(time + WRITE_MS, Action::DamageLastBlock(node_id(node)));
+        self.risky_write(node, time + WRITE_MS + 1);
+        self.at(time + 3 * WRITE_MS, Action::Mend);
+        self.risky_write(node, time + 5 * WRITE_MS);
+        self.at(time + 6 * WRITE_MS, Action::Stop(node_id(node), Stop::Kill));
+        self.at(time + 6 * WRITE_MS, Action::Start(node_id(node)));
+    }
+
+    /// As when a time server fails, and is repaired. Not while several nodes start: a fleet that
+    /// starts with wrong clocks cannot know it.
+    fn step_every_clock(&mut self, time: u64) {
+        let skew_ms = *SKEWS_MS.choose(self.rng).expect("not empty");
+        let lasts_ms = self.rng.random_range(500..8_000);
+        let starts = self.plan.timeline.iter().filter(|(at, action)| {
+            (time..=time + lasts_ms).contains(at)
+                && matches!(action, Action::Start(_) | Action::StartTwin(_))
+        });
+        if starts.count() <= 1 {
+            self.at(time, Action::StepEveryClock(skew_ms));
+            self.at(time + lasts_ms, Action::StepEveryClock(0));
+        }
+    }
+
+    /// Cuts the node off with its witnesses, backs it up, and has it confirm a write. Gives the
+    /// witnesses, and the time when that is done.
+    fn confirm_beyond_seal(&mut self, node: usize, time: u64) -> (Vec<NodeId>, u64) {
+        let nodes = self.plan.topology.names.len();
+        let side: Vec<_> = (0..=COPIES).map(|step| node_id((node + step) % nodes)).collect();
+        let witnesses = side[1..].to_vec();
+        self.at(time, Action::Cut { side, one_way: false });
+        self.at(time + SETTLE_MS, Action::Backup(node_id(node)));
+        self.risky_write(node, time + SETTLE_MS + 1);
+        (witnesses, time + SETTLE_MS + WRITE_MS)
+    }
+
+    /// A write that nothing else makes or takes back.
+    fn risky_write(&mut self, node: usize, time: u64) {
+        self.write(time, node, format!("evict(unsealed, t{time})"), true);
+    }
+}
