@@ -13,6 +13,7 @@ from pathlib import Path
 from .checks import RECOVERY_S
 from .checks.blame import SEEN_BY_WITNESSES
 from .clients import Clients
+from .compound import CompoundFaults
 from .faults import Faults
 from .judge import judge
 from .product import Product
@@ -51,7 +52,8 @@ def _run(options: argparse.Namespace) -> int:
     try:
         product.must("lab", "up", "--liars", "5", *shape.split())
         setup = _prepare(product, options, tell=True)
-        _drive(product, setup, options, Faults(product, setup, options.seed, options.longest))
+        faults = CompoundFaults(product, setup, options.seed, options.longest)
+        _drive(product, setup, options, faults)
     finally:
         product.run("lab", "down")
     if not judge(History.read(record), options.show):

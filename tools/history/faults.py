@@ -25,12 +25,35 @@ FEWEST_TO_LOSE_ONE = 10
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
+def fake_clock(offset: Path) -> dict[str, str]:
+    """The environment for a process whose wall clock follows `set_clock`."""
+    return {
+        "LD_PRELOAD": str(FAKETIME),
+        "FAKETIME_TIMESTAMP_FILE": str(offset),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    }
+
+
+def set_clock(offset: Path, seconds: int) -> None:
+    offset.with_suffix(".new").write_text(f"{seconds:+}\n")
+    offset.with_suffix(".new").rename(offset)
+
+
+def flip_bit(path: Path, offset: int, bit: int) -> None:
+    with path.open("r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << bit
+        os.pwrite(file.fileno(), bytes([byte]), offset)
+
+
 class Faults:
     def __init__(self, product: Product, setup: Setup, seed: int, longest_s: float) -> None:
         self.product, self.setup, self.folder = product, setup, product.folder
         self.random = random.Random(f"faults {seed}")
         self.outages = [outage for outage in OUTAGES_S if outage <= longest_s]
         self.upgrades = 0
+        #: Added to the environment of each node that is started.
+        self.env: dict[str, str] = {}
         self.fault = Fault("", 0)
         self.kinds: dict[str, Callable[[list[str]], None]] = {
             "kill": self._kill,
@@ -59,7 +82,7 @@ class Faults:
         `aimed` is kept at the targets, from the pause before a fault until it has been undone.
         """
         deadline = time.time() + duration_s
-        kinds = kinds or list(self.kinds)
+        kinds = kinds or self.all_kinds()
         while True:
             for kind in self.random.sample(kinds, len(kinds)):
                 if time.time() > deadline:
@@ -67,6 +90,9 @@ class Faults:
                 aimed[:] = targets = self._targets(kind)
                 time.sleep(self.random.choice(self.outages) / 2)
                 self._make(kind, targets)
+
+    def all_kinds(self) -> list[str]:
+        return list(self.kinds)
 
     def _targets(self, kind: str) -> list[str]:
         nodes, notaries = self.nodes, [one for one in self.setup.notaries if one in self.nodes]
@@ -125,10 +151,7 @@ class Faults:
         files = sorted(path for path in self._data(nodes[0]).rglob("*") if path.is_file())
         sizes = [path.stat().st_size for path in files]
         for path in self.random.choices(files, sizes, k=10):
-            with path.open("r+b") as file:
-                offset = self.random.randrange(path.stat().st_size)
-                byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << self.random.randrange(8)
-                os.pwrite(file.fileno(), bytes([byte]), offset)
+            flip_bit(path, self.random.randrange(path.stat().st_size), self.random.randrange(8))
         self._resume(nodes)
         if self.random.random() < 0.5:
             self._kill(nodes)
@@ -217,18 +240,11 @@ class Faults:
     def _wrong_clock(self, nodes: list[str]) -> None:
         """Starts a node with a wrong clock, steps it to another, and then sets it right."""
         offset = self.folder / f"{nodes[0]}.clock"
-        env = {
-            "LD_PRELOAD": str(FAKETIME),
-            "FAKETIME_TIMESTAMP_FILE": str(offset),
-            "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        }
         self._stop(nodes)
         for step, seconds in enumerate([*self.random.sample(CLOCK_OFFSETS_S, 2), 0]):
-            offset.with_suffix(".new").write_text(f"{seconds:+}\n")
-            offset.with_suffix(".new").rename(offset)
+            set_clock(offset, seconds)
             if step == 0:
-                self.product.must("lab", "start", *nodes, env=env)
+                self.product.must("lab", "start", *nodes, env=fake_clock(offset))
                 self._go_on_as("clock")
             time.sleep(4 if seconds else 1)
 
@@ -243,7 +259,7 @@ class Faults:
 
     def _start(self, nodes: list[str]) -> None:
         self.fault.undone = time.time()
-        self.product.must("lab", "start", *nodes)
+        self.product.must("lab", "start", *nodes, env=self.env)
 
     def _stop(self, nodes: list[str]) -> None:
         self._signal(nodes, signal.SIGKILL)

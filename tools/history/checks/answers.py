@@ -77,6 +77,8 @@ def exit_codes_match(history: History) -> Findings:
     """No command crashes or hangs, and an answer's exit code says what the answer does."""
     for call in (call for call in history.calls if call.verb != SETTLE):
         expected = {0} if call.reply else {1, TOO_NEW, TOO_OLD}
+        if call.reply.get("horizon_state") == "stale":
+            expected = {TOO_NEW}
         if "complete" in call.reply and not call.through_gateway:
             kinds = {fault["kind"] for fault in call.reply["faults"]}
             clean = call.complete and not kinds and len(_verified(call)) == len(call.vertices)
