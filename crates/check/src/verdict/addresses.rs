@@ -24,10 +24,6 @@ impl<'w> Graph<'w> {
         }
     }
 
-    pub fn resolved(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<&'w Pattern> {
-        Some(self.resolve(node, pattern)?.0)
-    }
-
     /// Checks the node's index of some patterns that no vertex stands for, up to the window's end.
     pub fn verify_patterns<'p>(
         &mut self,

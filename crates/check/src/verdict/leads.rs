@@ -168,6 +168,7 @@ impl<'w> Graph<'w> {
         let (own, mut told): (Vec<_>, Vec<_>) = found.into_iter().partition(|(n, _)| *n == at.node);
         told.sort_by_key(|(_, record)| Reverse(record.time));
         let latest = told.first().map_or(at.time, |(_, record)| record.time);
+        let own = own.into_iter().filter(|(_, own)| at.time.ms_since(own.time) < PAUSE_MS);
         told.retain(|(_, record)| latest.ms_since(record.time) < PAUSE_MS);
         told.into_iter().take(MAX_FOLLOWED).chain(own).collect()
     }

@@ -33,6 +33,10 @@ impl<'w> Graph<'w> {
     pub fn follow_waits(&mut self) -> Option<()> {
         let (mut trail, mut waits) = (vec![self.root?], Vec::new());
         while let Some(&at) = trail.last().filter(|_| trail.len() <= self.vertices.len()) {
+            // What a false step cites could put the wait at any node.
+            if self.first_doubt(&[at]).is_some() {
+                break;
+            }
             // Of a send that waited for its session, that is what made it due.
             let Some(&cause) = self.vertices[at].next.last() else { break };
             let mut wait = self.wait_between(cause, at)?;

@@ -250,7 +250,7 @@ fn quiet(links: &[(usize, usize, u32)]) -> Stage {
 /// `r-4` hears of the withdrawal from its best peer first, and so tries each of the others.
 fn withdraw_slowly(stage: &mut Stage) {
     stage.retract(0, ORIGIN);
-    for (from, to) in [(0, 1), (1, 2), (2, 3), (3, 4), (2, 4), (1, 3), (3, 4), (1, 4)] {
+    for (from, to) in [(0, 1), (1, 2), (2, 3), (3, 4), (1, 3), (3, 4), (2, 4), (1, 4)] {
         let batch = stage.tell(from, to);
         stage.now = stage.now.plus_ms(10);
         stage.accept(to, &batch);

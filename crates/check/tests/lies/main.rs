@@ -2,6 +2,7 @@
 
 mod absences;
 mod before;
+mod bursts;
 mod conditions;
 mod confrontation;
 mod expiry;
