@@ -4,10 +4,11 @@
 
 use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Record, ResetReason};
 use inquest_proto::Step;
-use inquest_roster::Position;
+use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Support, Tuple};
 
-use super::stage::{LIAR, Stage};
+use super::attestations::Attestations;
+use super::stage::{LIAR, Stage, nodes};
 use crate::lies::{altered, opener};
 
 #[derive(Default)]
@@ -18,6 +19,9 @@ pub struct Edits {
     pub chances: usize,
     /// Those that it took, in words.
     pub made: Vec<String>,
+    pub attestations: Option<Attestations>,
+    /// A peer of which it logs nothing any more, although it acknowledges it.
+    denied_peer: Option<NodeId>,
     /// What it logged and kept from its engine.
     ignored: Vec<(Position, Event)>,
     /// Whether a step has lost effects, which a later step could log.
@@ -35,7 +39,13 @@ impl Edits {
     }
 
     pub fn of(chosen: &[usize]) -> Self {
-        Self { chosen: Some(chosen.to_vec()), ..Self::default() }
+        let mut edits = Self { chosen: Some(chosen.to_vec()), ..Self::default() };
+        for (attestations, what) in Attestations::ALL {
+            if edits.makes(|| what.into()) {
+                edits.attestations = Some(attestations);
+            }
+        }
+        edits
     }
 
     /// Offers one chance.
@@ -90,7 +100,16 @@ impl Stage {
             && !events.is_empty()
             && self.chance(at, "catches up, and blames this")
         {
-            self.catch_up(at, events);
+            self.catch_up(at, at, events);
+        }
+        if let Step::Choice { tuple, present: true } = *step
+            && events.is_empty()
+            && let Some(earlier) = self.last_value(tuple.key(), at)
+            && self.chance(at, "makes a choice again, which the rules now refuse")
+        {
+            events.extend(self.node(LIAR).records[earlier as usize].entry.event().cloned());
+            self.node(LIAR).engine.restore(at, &events[0]);
+            self.catch_up(at, at, events);
         }
         let (made, mut index) = (self.edits.made.len(), 0);
         while let Some(event) = events.get_mut(index) {
@@ -144,9 +163,20 @@ impl Stage {
         if span.is_some() && self.edits.held.iter().any(|held| held.commitment.signer == from) {
             return self.edits.held.push(batch);
         }
-        let Some(span) = span.filter(|span| span.count > 0) else {
-            return self.accept(LIAR, batch);
+        let Some(span) = span else { return self.accept(LIAR, batch) };
+        let acknowledge = |stage: &mut Self| {
+            let link = stage.link(LIAR, from);
+            link.incoming = Some((Cursor { session: span.session, until: span.until }, time));
+            link.owes_ack = true;
         };
+        if self.edits.denied_peer == Some(from)
+            || span.count > 0 && self.chance(at, "acknowledges a peer, and logs nothing more of it")
+        {
+            self.edits.denied_peer = Some(from);
+            return acknowledge(self);
+        } else if span.count == 0 {
+            return self.accept(LIAR, batch);
+        }
         if self.chance(at, "takes a batch late") {
             return self.edits.held.push(batch);
         }
@@ -154,9 +184,7 @@ impl Stage {
             self.link(LIAR, from).incoming.is_some_and(|(it, _)| it.session == span.session);
         let is_late = is_same_session && self.chance(at, "acknowledges a batch, and logs it late");
         if is_late || self.chance(at, "acknowledges a batch, and never logs it") {
-            let link = self.link(LIAR, from);
-            link.incoming = Some((Cursor { session: span.session, until: span.until }, time));
-            link.owes_ack = true;
+            acknowledge(self);
             return self.edits.held.extend(is_late.then_some(batch));
         }
         self.edits.denies_batch =
@@ -191,10 +219,14 @@ impl Stage {
         if acknowledges && self.chance(commitment.position, "acknowledges nothing") {
             commitment.received = None;
         }
+        if acknowledges && self.chance(commitment.position, "vouches for more than it has logged") {
+            commitment.position += 1_000;
+        }
     }
 
     /// What it can log when nothing calls for it.
     pub fn invent(&mut self) {
+        self.invent_excuses();
         let records = self.node(LIAR).records.clone();
         let at = records.len() as u64;
         for (position, event) in
@@ -233,6 +265,23 @@ impl Stage {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// A new session, or a change of the rules, as the trigger for what it has left undone.
+    fn invent_excuses(&mut self) {
+        let at = self.node(LIAR).packer.next_position();
+        for peer in nodes() {
+            let has_sends = self.node(LIAR).engine.has_sends(peer);
+            if self.edits.is_behind && has_sends && self.chance(at, "opens a new session") {
+                self.open(LIAR, peer);
+            }
+        }
+        if self.edits.is_behind && self.chance(at, "catches up, and blames new rules") {
+            let (upgrade, mut events) =
+                (self.log(LIAR, Entry::Upgrade { roster_version: 0 }), Vec::new());
+            self.catch_up(upgrade, upgrade + 1, &mut events);
+            events.into_iter().for_each(|event| self.log_event(LIAR, event));
         }
     }
 
@@ -300,13 +349,13 @@ impl Stage {
     }
 
     /// Tells the engine what it has ignored, and has it work every key out again.
-    fn catch_up(&mut self, at: Position, events: &mut Vec<Event>) {
+    fn catch_up(&mut self, trigger: Position, at: Position, events: &mut Vec<Event>) {
         let (program, ignored) =
             (self.cluster.latest_program().clone(), std::mem::take(&mut self.edits.ignored));
         let engine = &mut self.node(LIAR).engine;
         ignored.iter().for_each(|(position, event)| engine.restore(*position, event));
         let mut late = Vec::new();
-        engine.upgrade(at + events.len() as u64, program, at, &mut late);
+        engine.upgrade(at + events.len() as u64, program, trigger, &mut late);
         events.append(&mut late);
         self.edits.is_behind = false;
     }

@@ -3,6 +3,7 @@
 //!
 //! Each case is staged, questioned, and judged by the simulator's ground truth.
 
+mod attestations;
 mod edits;
 mod questions;
 mod scripts;
@@ -19,6 +20,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use self::attestations::Attestations;
 use self::edits::Edits;
 use self::scripts::{SCRIPTS, Script};
 use self::stage::{LIAR, Stage};
@@ -55,7 +57,7 @@ pub struct Instances {
 /// The most examples that are printed for one kind of violation.
 const MAX_LISTED: usize = 6;
 
-/// Tries each case with up to `most` edits. After the first edit, only the next `reach` chances count.
+/// Tries each case with up to `most` edits. After an edit to the log, only the next `reach` chances count.
 pub fn search(most: usize, reach: usize) -> Findings {
     let findings = Mutex::default();
     let clusters = SCRIPTS.each_ref().map(stage::cluster);
@@ -67,7 +69,11 @@ pub fn search(most: usize, reach: usize) -> Findings {
             let case = &cases[index as usize];
             let chances = case.judge(&clusters[case.script], &findings);
             let first = case.edits.last().map_or(0, |last| last + 1);
-            let later = (first..chances).take(if first == 0 { usize::MAX } else { reach });
+            let later = (first..chances).take(if first <= Attestations::ALL.len() {
+                usize::MAX
+            } else {
+                reach
+            });
             let longer =
                 later.map(|edit| Case { edits: [&case.edits[..], &[edit]].concat(), ..*case });
             next.lock().extend(longer.filter(|case| case.edits.len() <= most));
@@ -88,8 +94,8 @@ impl Case {
     /// Returns how many chances the liar had.
     fn judge(&self, cluster: &Arc<Cluster>, findings: &Mutex<Findings>) -> usize {
         let script = &SCRIPTS[self.script];
-        let mut stage = Stage::play(cluster, script, Edits::of(&self.edits));
-        let judged = catch_unwind(AssertUnwindSafe(|| judge(&mut stage, script)));
+        let stage = Stage::play(cluster, script, Edits::of(&self.edits));
+        let judged = catch_unwind(AssertUnwindSafe(|| judge(&stage, script)));
         let (violations, [answers, touched, named]) = judged.unwrap_or_else(|_| {
             (vec![Violation::of_the_fleet("progress", "the asker panicked")], [0; 3])
         });
@@ -114,7 +120,7 @@ impl Case {
 }
 
 /// The violations, the number of answers, and whether the liar was touched and named.
-fn judge(stage: &mut Stage, script: &Script) -> (Vec<Violation>, [u64; 3]) {
+fn judge(stage: &Stage, script: &Script) -> (Vec<Violation>, [u64; 3]) {
     let asked = questions::ask_all(stage, script);
     let read = |(me, node): (_, &stage::Node)| {
         let mut log = SealedLog::default();

@@ -3,7 +3,9 @@
 use inquest_check::{Question, Scope, Subject};
 use inquest_find::serve;
 use inquest_roster::{NodeId, Time};
+use itertools::Itertools;
 
+use super::attestations::Attestations;
 use super::scripts::Script;
 use super::stage::{LIAR, Stage};
 use crate::sim::asking::{Asked, ask_through};
@@ -11,18 +13,21 @@ use crate::sim::asking::{Asked, ask_through};
 /// Makes standing leaves of all that is a block old.
 const SHORT_LOOKBACK_MS: u64 = 1;
 
-pub fn ask_all(stage: &mut Stage, script: &Script) -> Vec<Asked> {
-    let is_silent = stage.edits.makes(|| "leaves questions to its witnesses".into());
-    let (stage, seal) = (&*stage, stage.seal());
-    let ask = |(number, question): (usize, Question)| {
-        ask_through(&stage.cluster, &seal, number, &question, true, |source, request| {
+/// A liar that edits its attestations is asked twice, and tells the truth the first time.
+pub fn ask_all(stage: &Stage, script: &Script) -> Vec<Asked> {
+    let (seal, questions) = (stage.seal(), questions(stage, script));
+    let ask = |(edit, (number, question)): (Option<Attestations>, (usize, &Question))| {
+        ask_through(&stage.cluster, &seal, number, question, true, |source, request| {
             let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
-            let answers = source != LIAR || !is_silent;
-            answers
-                .then(|| serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request))
+            let reply = serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request);
+            match edit.filter(|_| source == LIAR) {
+                Some(edit) => edit.edit(signer, reply),
+                None => Some(reply),
+            }
         })
     };
-    questions(stage, script).into_iter().enumerate().filter_map(ask).collect()
+    let tellings = [None, stage.edits.attestations].into_iter().dedup();
+    tellings.cartesian_product(questions.iter().enumerate()).filter_map(ask).collect()
 }
 
 /// Each record of the liar, and each watched tuple at each instant and over the whole script.

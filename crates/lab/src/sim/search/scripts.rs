@@ -38,7 +38,7 @@ const ORIGIN: &str = "originate(10.0.0.0/8)";
 const ROUTE: &str = "route(10.0.0.0/8)";
 const JOB: [&str; 3] = ["task(j, t)", "job(j)", "place(j, t, r-1, 1)"];
 
-pub const SCRIPTS: [Script; 7] = [
+pub const SCRIPTS: [Script; 8] = [
     Script {
         name: "cut",
         rules: "",
@@ -133,12 +133,29 @@ pub const SCRIPTS: [Script; 7] = [
         moves: &[
             Put(1, "finish(j, t, 1)"),
             Second,
+            Drop(1, "finish(j, t)"),
             Put(1, "evict(j, t)"),
+            Put(1, "finish(j, t, 1)"),
             Settle,
             Drop(0, "place(j, t)"),
             Second,
         ],
         watched: &[(1, "output(j, t)"), (0, "done(j)")],
+    },
+    Script {
+        name: "stranger",
+        rules: "",
+        links: &[],
+        prologue: &[Put(0, JOB[0]), Put(2, JOB[0]), Second],
+        moves: &[
+            Put(0, JOB[2]),
+            Settle,
+            Put(2, "place(j, t, r-1, 2)"),
+            Second,
+            Drop(0, "place(j, t)"),
+            Second,
+        ],
+        watched: &[(1, "ready(j, t)")],
     },
     Script {
         name: "coordinator",

@@ -282,7 +282,7 @@ impl Stage {
         self.step(node, &Step::Flush);
     }
 
-    fn open(&mut self, node: NodeId, peer: NodeId) {
+    pub fn open(&mut self, node: NodeId, peer: NodeId) {
         let session = self.log(node, Entry::Open { peer });
         self.node(node).engine.reopen(peer, session);
         let link = self.link(node, peer);
