@@ -271,9 +271,7 @@ impl<'w> Graph<'w> {
         if commitment.is_some_and(|held| self.cluster.key_was_replaced(held, sent.roster_version)) {
             return self.old_key(heard.peer);
         }
-        // An acknowledgement covers a whole batch, while the link's cursor ends at its last message.
-        let span = commitment.and_then(|commitment| commitment.body.sent);
-        let held = span.map(|span| Cursor { session: span.session, until: span.until });
+        let held = heard.link.map(|link| link.cursor);
         let hold_ms = self.cluster.longest_hold_ms(u32::MAX);
         let bygone = self.question.scope.cutoff().min(heard.moment.time).minus_ms(hold_ms);
         for ack in sent.acks.iter().filter(|ack| ack.signer == node && ack.body.to == heard.peer) {
