@@ -174,6 +174,9 @@ pub struct RunnerUp {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sentence: Option<String>,
     pub decided_by: String,
+    /// Always unverified: the node had this candidate, but what its peers said is not followed up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<Status>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

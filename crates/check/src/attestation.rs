@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::rule::is_quiet;
-use crate::{Cluster, Told, View, Window};
+use crate::{Cluster, Sends, Told, View, Window};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Topic {
-    Told(Window),
+    Told(Sends),
     Quiet(Window),
 }
 
@@ -58,7 +58,7 @@ pub(crate) struct Attested {
 impl Topic {
     pub fn read(&self, view: &View) -> Read<Remark> {
         Ok(match self {
-            Self::Told(window) => Remark::Told(Told::read(view, window)?),
+            Self::Told(sends) => Remark::Told(Told::read(view, sends)?),
             Self::Quiet(window) => Remark::Quiet(is_quiet(view, window)?),
         })
     }

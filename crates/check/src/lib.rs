@@ -27,7 +27,7 @@ pub use log_check::{LogCheck, MAX_TASKS_PER_LOG};
 pub use lookup::{Lookup, Reader};
 pub use queries::{Follow, Frame, LogQuery, Received, Task, TrailQuery, WhyNotQuery};
 pub use question::{ChangeKind, Question, Scope, Subject};
-pub use rule::{Later, Told, Window};
+pub use rule::{Later, Sends, Told, Window};
 pub use saved::{
     CHECKER, Checked, Content, Excerpt, Match, Proof, Rejected, check_file, save_answer,
     save_evidence,

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, Proof, Question, Refused, Task, Verdict, Verifier};
+use inquest_check::{
+    Certified, Cluster, KnownLie, Proof, Question, Refused, Task, Verdict, Verifier,
+};
 use inquest_roster::NodeId;
 
 use crate::order::Order;
@@ -58,6 +60,11 @@ impl Walk {
     /// Shares pages with other walks. They are found by hash, so this cannot change what is true.
     pub fn with_cache(self, cache: Arc<dyn Cache>) -> Self {
         Self { cache: Some(cache), ..self }
+    }
+
+    /// See [`Verifier::know`]. Conclude again if it is new.
+    pub fn know(&mut self, lie: Arc<KnownLie>) -> bool {
+        self.verifier.know(lie)
     }
 
     /// The jobs that have something to do and are not out already.

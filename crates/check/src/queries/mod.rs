@@ -37,7 +37,9 @@ pub use trail::TrailQuery;
 pub(crate) use trail::{Burst, Bursts, Fold, PAUSE_MS, TrailFinding, Trigger, Work};
 
 use crate::rule::Replay;
-use crate::{Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Told, Topic, View, Window};
+use crate::{
+    Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Sends, Told, Topic, View, Window,
+};
 
 /// How long after a window an appearance still counts as late.
 const LATE_MS: u64 = 600_000;
@@ -61,14 +63,14 @@ pub enum LogQuery {
     /// What kept a tuple from appearing during the window.
     Absence(Box<Pattern>),
     /// What a peer can have believed of this node's sends. The node may attest it.
-    Told(Box<Window>),
+    Told(Box<Sends>),
     /// The same, from its pages.
-    ProvenTold(Box<Window>),
+    ProvenTold(Box<Sends>),
     /// Whether it had sent nobody anything under some keys. The node may attest it.
     Quiet(Box<Window>),
     /// The sends that a peer must believe, given the cursor and date of the commitment that it
     /// `held`, and whether there were more by `time`.
-    Sent { keys: Box<Pattern>, held: Option<(Cursor, Time)>, time: Time },
+    Sent { keys: Box<Pattern>, held: Option<(Cursor, Time)>, time: Time, acked_by: Time },
     /// The last send or withdrawal of a key that `cursor` covers, within the lookback or else
     /// `since` a position.
     LastSent { key: Box<Key>, cursor: Cursor, since: Option<Position> },
@@ -184,13 +186,15 @@ impl LogQuery {
                 Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
             }
             Self::State(pattern) => Finding::State(Box::new(State::read(view, scope, pattern)?)),
-            Self::Told(window) => view.remark(Topic::Told((**window).clone()))?.into(),
+            Self::Told(sends) => view.remark(Topic::Told((**sends).clone()))?.into(),
             Self::Quiet(window) => view.remark(Topic::Quiet((**window).clone()))?.into(),
-            Self::ProvenTold(window) => Finding::Told(Told::read(view, window)?),
+            Self::ProvenTold(sends) => Finding::Told(Told::read(view, sends)?),
             Self::Absence(pattern) => {
                 Finding::Absence(Box::new(Absence::read(view, scope, pattern)?))
             }
-            Self::Sent { keys, held, time } => Finding::Sent(Sent::read(view, keys, *held, *time)?),
+            Self::Sent { keys, held, time, acked_by } => {
+                Finding::Sent(Sent::read(view, keys, *held, *time, *acked_by)?)
+            }
             Self::LastSent { key, cursor, since } => {
                 // A session can be older than the logs that are kept.
                 let recent = cursor.session.max(since.unwrap_or(view.floor).min(cursor.until));

@@ -35,6 +35,7 @@ impl Sent {
         pattern: &Pattern,
         held: Option<(Cursor, Time)>,
         time: Time,
+        acked_by: Time,
     ) -> Read<Self> {
         let (mut sent, closed) = (Self::default(), view.head.body.closed);
         let now = view.position_after(time.min(closed))?;
@@ -58,8 +59,7 @@ impl Sent {
             sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
             sent.acks = latest_acks(view, peer, now).collect::<Read<_>>()?;
             if let Some((cursor, _)) = held {
-                let end = view.block_by_time(time.min(closed))?.end;
-                sent.acks.extend(first_ack(view, peer, cursor, end)?);
+                sent.acks.extend(first_ack(view, peer, cursor, acked_by)?);
             }
         }
         Ok(sent)

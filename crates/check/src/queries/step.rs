@@ -85,9 +85,9 @@ impl Step {
         let event =
             self.record.entry.event().filter(|_| !self.is_copy && self.offence.is_none())?;
         let is_claim = match event.cause {
-            Cause::Rule { .. } | Cause::Receive { .. } => true,
+            Cause::Rule { .. } | Cause::Receive { .. } | Cause::Reset { .. } => true,
             Cause::Choice { .. } => event.present,
-            _ => false,
+            Cause::Input => false,
         };
         is_claim.then_some(LogQuery::Replay { position: self.record.position })
     }

@@ -11,7 +11,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Pattern, Tuple};
 
 use super::timeline::event;
-use super::{Later, Told, Window};
+use super::{Later, Sends, Told, Window, acked_by};
 use crate::view::message_in;
 use crate::{LogQuery, Scope};
 
@@ -85,9 +85,10 @@ impl Beliefs {
     }
 
     /// What to ask the peer.
-    pub fn question(&self) -> LogQuery {
+    pub fn question(&self, scope: &Scope) -> LogQuery {
         let (keys, [start, end]) = (self.keys.mirrored(self.node), self.span);
-        LogQuery::Told(Box::new(Window { keys, from: start.time, to: end.time }))
+        let window = Window { keys, from: start.time, to: end.time };
+        LogQuery::Told(Box::new(Sends { window, acked_by: acked_by(end.time, scope) }))
     }
 
     /// What to ask the node about a moment that is in doubt.

@@ -18,25 +18,21 @@ impl Replay {
         let view = lowered.as_ref().unwrap_or(view);
         let record = view.log.record(position)?;
         match record.entry.event() {
-            Some(event @ &Event { cause: Cause::Rule { trigger, replaces, .. }, .. }) => {
-                derivation(view, &record, event, trigger, replaces)
+            Some(event @ &Event { cause: Cause::Rule { trigger, .. }, .. }) => {
+                derivation(view, &record, event, trigger)
             }
             Some(event @ Event { cause: Cause::Choice { support, .. }, present: true, .. }) => {
                 choice(view, &record, event, support)
             }
-            Some(Event { cause: Cause::Receive { .. }, .. }) => receive(view, &record),
+            Some(Event { cause: Cause::Receive { .. } | Cause::Reset { .. }, .. }) => {
+                belief(view, &record)
+            }
             _ => Ok(Self::default()),
         }
     }
 }
 
-fn derivation(
-    view: &View,
-    record: &Record,
-    event: &Event,
-    trigger: Position,
-    replaces: Option<Position>,
-) -> Read<Replay> {
+fn derivation(view: &View, record: &Record, event: &Event, trigger: Position) -> Read<Replay> {
     let (position, key) = (record.position, Key::from_slice(event.tuple.key()));
     let start = match event.tuple.is_outgoing() {
         true => last_settled(view, record, &key)?,
@@ -49,9 +45,6 @@ fn derivation(
         return replayer.finish(Vec::new());
     };
     let old = replayer.live(&keys)?.next().cloned();
-    if old.as_ref().map(|old| old.position) != replaces {
-        replayer.accuse([Claim::Misreplaced { position }])?;
-    }
     let trigger = view.cause(trigger)?;
     if trigger.position < start.before {
         let flush = view.log.record(start.before - 1)?.step;
@@ -109,11 +102,12 @@ fn last_settled(view: &View, send: &Record, key: &[u8]) -> Read<Moment> {
     })
 }
 
-/// A receive must be the next message on its key, and come before the node acknowledged it.
-fn receive(view: &View, record: &Record) -> Read<Replay> {
-    let (position, before) = (record.position, record.position + 1);
+/// A receive must be the next message on its key, and come before the node acknowledged it. A reset
+/// must take away what stood.
+fn belief(view: &View, record: &Record) -> Read<Replay> {
+    let (position, before, time) = (record.position, record.position + 1, record.time);
     let mut replayer =
-        Replayer::new(view, Moment::at(record), Moment { before, time: record.time })?;
+        Replayer::new(view, Moment { before: record.step, time }, Moment { before, time })?;
     if !replayer.has_change(record)? {
         replayer.accuse([Claim::Unindexed { position, before }])?;
     }

@@ -22,5 +22,5 @@ mod told;
 pub(crate) use beliefs::{Beliefs, Moment, Strangers};
 pub(crate) use cursors::Cursors;
 pub(crate) use replay::Replay;
-pub use told::{Later, Told, Window};
-pub(crate) use told::{Progress, first_ack, is_quiet};
+pub use told::{Later, Sends, Told, Window};
+pub(crate) use told::{Progress, acked_by, first_ack, is_quiet};

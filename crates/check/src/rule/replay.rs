@@ -96,7 +96,7 @@ impl Replay {
 
     /// What the verdict will ask next.
     pub fn follow_ups(&self, node: NodeId, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
-        let told = self.beliefs.iter().map(|beliefs| (beliefs.peer, beliefs.question()));
+        let told = self.beliefs.iter().map(|beliefs| (beliefs.peer, beliefs.question(scope)));
         let quiet = self.strangers.iter().flat_map(|strangers| {
             let question = strangers.question(scope);
             strangers.peers.iter().map(move |&peer| (peer, question.clone()))
@@ -149,6 +149,9 @@ impl<'a> Replayer<'a> {
             let timeline = &mut self.timelines[index];
             changes.extend_from_slice(timeline.advance(step));
             self.due.extend(timeline.next_change().map(|next| (next.step, index)));
+            if let Some(claim) = timeline.flaw.take() {
+                self.accuse([claim])?;
+            }
         }
         self.now = changes.iter().fold(self.now, |now, change| now.max(change.position + 1));
         self.adopt_rules(self.now)?;
@@ -300,11 +303,11 @@ impl<'a> Replayer<'a> {
         let (index, span) = (self.timelines.len(), self.span());
         let mut timeline = Timeline::read(self.view, keys.clone(), &span)?;
         self.spend(1 + timeline.initial().len() + timeline.changes().len())?;
-        if let Some(claim) = timeline.misindexed.take() {
-            self.accuse([claim])?;
-        }
         if let Some(step) = self.step {
             timeline.advance(step);
+        }
+        if let Some(claim) = timeline.flaw.take() {
+            self.accuse([claim])?;
         }
         self.due.extend(timeline.next_change().map(|next| (next.step, index)));
         self.timelines.push(timeline);

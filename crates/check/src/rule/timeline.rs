@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use inquest_log::{Key, Read, Record, Version};
 use inquest_roster::Position;
-use inquest_rules::{Event, Pattern};
+use inquest_rules::{Cause, Event, Pattern};
 
 use crate::queries::all_versions;
 use crate::{Claim, View};
@@ -20,18 +20,19 @@ pub(super) struct Timeline {
     live: Vec<usize>,
     /// The keys that change in the rest of the block.
     pub soon: Vec<Key>,
-    /// The claim against an index entry that points at another key's record.
-    pub misindexed: Option<Claim>,
+    /// A claim against an index entry that points at another key's record, or against a record that
+    /// names another than the one that it replaces.
+    pub flaw: Option<Claim>,
 }
 
 impl Timeline {
     pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
-        let (mut records, mut misindexed) = (Vec::new(), None);
+        let (mut records, mut flaw) = (Vec::new(), None);
         let mut keep = |records: &mut Vec<Record>, version: Version, record: Record, before| {
             let fits = |it: &Event| it.present == version.live && *it.tuple.key() == *version.key;
             match record.entry.event().is_some_and(fits) {
                 true => records.push(record),
-                false => misindexed = Some(Claim::Misindexed { key: version.key, before }),
+                false => flaw = Some(Claim::Misindexed { key: version.key, before }),
             }
         };
         for version in view.indexed(&keys, span.start)? {
@@ -48,7 +49,7 @@ impl Timeline {
             keep(&mut records, version, record, before);
         }
         let live = (0..initial).collect();
-        Ok(Self { keys, records, initial, next: initial, live, soon, misindexed })
+        Ok(Self { keys, records, initial, next: initial, live, soon, flaw })
     }
 
     pub fn initial(&self) -> &[Record] {
@@ -67,7 +68,13 @@ impl Timeline {
     pub fn advance(&mut self, step: Position) -> &[Record] {
         let first = self.next;
         while let Some(change) = self.records.get(self.next).filter(|it| it.step <= step) {
-            match (self.place_of(event(change).tuple.key()), event(change).present) {
+            let place = self.place_of(event(change).tuple.key());
+            if let Cause::Rule { replaces, .. } = event(change).cause
+                && replaces != place.ok().map(|at| self.records[self.live[at]].position)
+            {
+                self.flaw = Some(Claim::Misreplaced { position: change.position });
+            }
+            match (place, event(change).present) {
                 (Ok(at), true) => self.live[at] = self.next,
                 (Ok(at), false) => _ = self.live.remove(at),
                 (Err(at), true) => self.live.insert(at, self.next),

@@ -5,12 +5,15 @@ use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
-use crate::View;
 use crate::queries::all_versions;
 use crate::view::message_out;
+use crate::{Scope, View};
 
-/// How many of a link's records after a send are searched for its acknowledgement.
-const MAX_ACKS_TRIED: usize = 16;
+/// For how long after a moment an acknowledgement from before it is waited for.
+const ACK_TRANSIT_MS: u64 = 2_000;
+/// How many blocks after a send are searched for its acknowledgement, and how many records in each.
+const MAX_ACK_BLOCKS: usize = 64;
+const MAX_ACKS: usize = 1024;
 
 /// Some keys and a span of time. Both ends are included.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,6 +21,13 @@ pub struct Window {
     pub keys: Pattern,
     pub from: Time,
     pub to: Time,
+}
+
+/// A window of a sender's keys, and the time by which it logged the acknowledgements that count.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sends {
+    pub window: Window,
+    pub acked_by: Time,
 }
 
 /// All that a correct receiver can have believed in a window, in its form.
@@ -54,7 +64,8 @@ pub(crate) struct Progress {
 
 impl Told {
     /// As much of the window as is sealed.
-    pub(crate) fn read(view: &View, Window { keys, from, to }: &Window) -> Read<Self> {
+    pub(crate) fn read(view: &View, sends: &Sends) -> Read<Self> {
+        let Sends { window: Window { keys, from, to }, acked_by } = sends;
         let (log, node) = (&view.log, view.node());
         let peer = keys.peer().ok_or(Unread::TooLarge)?;
         let (sealed_to, hold_ms) = (*to.min(&view.head.body.closed), hold_ms(view, *from)?);
@@ -87,7 +98,7 @@ impl Told {
             let Some(message) = message_out(node, &send) else { continue };
             let open = log.version(&LinkKey::Outgoing.of(peer), position)?;
             let session = open.map_or(position, |open| open.position);
-            let ack = first_ack(view, peer, Cursor { session, until: position }, end)?;
+            let ack = first_ack(view, peer, Cursor { session, until: position }, *acked_by)?;
             let acked = ack.map(|ack| (ack.body.position, ack.body.time));
             told.later.push(Later { message, time: send.time, session, acked });
         }
@@ -141,32 +152,36 @@ fn hold_ms(view: &View, time: Time) -> Read<u64> {
     Ok(view.cluster.rules(version).ok_or(Unread::Unsealed)?.1.hold_ms)
 }
 
-/// The first acknowledgement that goes past a cursor, and is logged before `end`.
+/// It never lies past the question's window, so that a later seal cannot change a status.
+pub(crate) fn acked_by(time: Time, scope: &Scope) -> Time {
+    time.plus_ms(ACK_TRANSIT_MS).min(scope.to).max(time)
+}
+
+/// The first acknowledgement that goes past a cursor, and is in a block that was open by a time.
 pub(crate) fn first_ack(
     view: &View,
     peer: NodeId,
-    Cursor { session, until: position }: Cursor,
-    end: Position,
+    Cursor { session, until }: Cursor,
+    by: Time,
 ) -> Read<Option<Signed<Commitment>>> {
-    if position >= end {
-        return Ok(None);
-    }
-    // One that takes longer than the next block is found by a later window.
-    let next_block = view.log.block_at(position)?.positions.end.min(end - 1);
-    let end = view.log.block_at(next_block)?.positions.end.min(end);
-    let mut acks = Vec::new();
-    for key in [LinkKey::Incoming, LinkKey::Acks] {
-        acks.extend(view.log.changes(&key.of(peer), position..end, 64 * MAX_ACKS_TRIED)?);
-    }
-    acks.sort_by_key(|ack| ack.position);
-    let last = acks.last().filter(|_| acks.len() > MAX_ACKS_TRIED);
-    for version in acks.iter().take(MAX_ACKS_TRIED).chain(last) {
-        if let Some((ack, cursor)) = ack_in(view.log.record(version.position)?.entry)
-            && cursor.session == session
-            && cursor.until > position
-        {
-            return Ok(Some(ack));
+    let (end, mut from) = (view.block_by_time(by.min(view.head.body.closed))?.end, until);
+    for _ in 0..MAX_ACK_BLOCKS {
+        if from >= end {
+            break;
         }
+        let block = from..view.log.block_at(from)?.positions.end;
+        let mut acks = view.log.changes(&LinkKey::Incoming.of(peer), block.clone(), MAX_ACKS)?;
+        acks.extend(view.log.changes(&LinkKey::Acks.of(peer), block.clone(), MAX_ACKS)?);
+        acks.sort_by_key(|ack| ack.position);
+        for version in acks {
+            if let Some((ack, acked)) = ack_in(view.log.record(version.position)?.entry)
+                && acked.session == session
+                && acked.until > until
+            {
+                return Ok(Some(ack));
+            }
+        }
+        from = block.end.max(from + 1);
     }
     Ok(None)
 }

@@ -8,7 +8,7 @@ use inquest_rules::Pattern;
 use super::graph::{Body, Graph, Trust};
 use crate::queries::{Finding, Step};
 use crate::rule::{Beliefs, Cursors, Replay};
-use crate::{LogQuery, Task, Window};
+use crate::{LogQuery, Sends, Task, Told};
 
 /// How many moments of one account are settled by signatures.
 const MAX_DOUBTS: usize = 64;
@@ -161,7 +161,8 @@ impl<'w> Graph<'w> {
         under: Option<usize>,
     ) -> (Trust, Option<Position>) {
         let (peer, [start, end]) = (beliefs.peer, beliefs.span);
-        let Some(found) = self.find(peer, &Task::Query(beliefs.question())) else {
+        let question = Task::Query(beliefs.question(&self.question.scope));
+        let Some(found) = self.find(peer, &question) else {
             return (Trust::Unchecked, None);
         };
         let is_sealed = self.seal.row(peer).is_some_and(|row| row.head.body.closed >= end.time);
@@ -171,9 +172,9 @@ impl<'w> Graph<'w> {
         };
         // An attestation can pass an account, and no more. Doubts come from the sealed log alone.
         if !doubts.is_empty()
-            && let (Ok(Finding::Told(_)), LogQuery::Told(window)) = (found, beliefs.question())
+            && let (Ok(Finding::Told(_)), Task::Query(LogQuery::Told(sends))) = (found, question)
         {
-            (doubts, waiting) = match self.proven_told(peer, window) {
+            (doubts, waiting) = match self.proven_told(peer, sends) {
                 None => {
                     // Asked for now, so that both travel in one round.
                     for &moment in doubts.iter().take(MAX_DOUBTS) {
@@ -209,12 +210,8 @@ impl<'w> Graph<'w> {
     }
 
     /// None if it has yet to be read.
-    fn proven_told(
-        &mut self,
-        peer: NodeId,
-        window: Box<Window>,
-    ) -> Option<Option<&'w crate::Told>> {
-        Some(match self.find(peer, &Task::Query(LogQuery::ProvenTold(window)))? {
+    fn proven_told(&mut self, peer: NodeId, sends: Box<Sends>) -> Option<Option<&'w Told>> {
+        Some(match self.find(peer, &Task::Query(LogQuery::ProvenTold(sends)))? {
             Ok(Finding::Told(told)) => Some(told),
             _ => None,
         })

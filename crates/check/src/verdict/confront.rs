@@ -12,7 +12,7 @@ use itertools::{EitherOrBoth, Itertools};
 
 use super::graph::{Graph, Trust};
 use crate::queries::{Finding, Receipt, Sent};
-use crate::rule::{Beliefs, Moment};
+use crate::rule::{Beliefs, Moment, acked_by};
 use crate::{Claim, FaultKind, Link, LogQuery, Task};
 
 /// How many keys of one account are settled, each by its own evidence.
@@ -68,6 +68,7 @@ impl<'w> Graph<'w> {
             keys: Box::new(account.keys.mirrored(node)),
             held: link.map(|link| (link.cursor, link.commitment.body.time)),
             time: moment.time,
+            acked_by: acked_by(moment.time, &self.question.scope),
         };
         // With no session open the peer need not be heard, unless it holds an acknowledgement.
         if link.is_none() && !matches!(self.find(peer, &Task::Query(question.clone())), Some(Ok(_)))
@@ -100,12 +101,12 @@ impl<'w> Graph<'w> {
                 let commitment = link.commitment.clone();
                 self.prove(heard.peer, [Claim::Unreached { commitment }], under);
             }
-            // What it lost may have had a withdrawal.
-            if heard.relied_on.is_some() && !self.has_lied(heard.peer) {
-                let peer = self.name(heard.peer);
-                trust.lower_to(Trust::Unverified(format!(
-                    "{peer} has lost the part of its log that would confirm its message"
-                )));
+            // What it lost may have had a withdrawal, or a better offer.
+            if !self.has_lied(heard.peer) {
+                self.gap(heard.peer, under, "it has lost sends that it had signed", false);
+                if heard.relied_on.is_some() {
+                    trust.lower_to(self.unconfirmed(heard.peer));
+                }
             }
         }
         let by_key = |a: &&Message, b: &&Message| a.tuple.key().cmp(b.tuple.key());
@@ -259,7 +260,11 @@ impl<'w> Graph<'w> {
                 return Trust::Verified;
             }
         }
-        let peer = self.name(heard.peer);
+        self.unconfirmed(heard.peer)
+    }
+
+    fn unconfirmed(&self, peer: NodeId) -> Trust {
+        let peer = self.name(peer);
         Trust::unverified(format!("{peer} could not confirm that its message still stood"))
     }
 

@@ -131,6 +131,7 @@ impl Graph<'_> {
                     tuple: self.show(&rival.tuple),
                     sentence: self.program().sentence(&rival.tuple, self.roster()),
                     decided_by: decided_by.clone(),
+                    status: Some(Status::Unverified),
                 }),
                 live: vertex.live,
                 folded: None,

@@ -1,6 +1,6 @@
 //! A correct node that lost its disk, while a peer holds what it had signed.
 
-use inquest_check::answer::{Kind, Status};
+use inquest_check::answer::{Gap, Kind, Status};
 use inquest_check::{Answer, FaultKind, Subject};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
@@ -22,11 +22,12 @@ fn before_and_after_regrowth(subject: impl Fn(&Stage) -> Subject) -> [Answer; 2]
 
 fn assert_names_the_loss([short, grown]: &[Answer; 2]) {
     for answer in [short, grown] {
-        assert!(answer.complete, "{:?}", answer.missing);
+        let is_the_loss = |gap: &Gap| gap.node == "r-0" && !gap.retry;
+        assert!(answer.missing.iter().all(is_the_loss), "{:?}", answer.missing);
         assert_eq!(answer.named(), ["r-0 unreached"]);
         assert_eq!(answer.faults[0].kind, FaultKind::LostData);
     }
-    assert_eq!(short.digest, grown.digest);
+    assert_eq!((&short.digest, &short.missing), (&grown.digest, &grown.missing));
 }
 
 #[test]

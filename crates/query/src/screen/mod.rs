@@ -215,6 +215,24 @@ impl<'a> Screen<'a> {
             (fault_label(fault), format!("{} ({})", fault.summary, place(fault.on_trigger_path)))
         });
         self.some_of(faults.collect(), "faults");
+        let known = answer.known_liars.iter().flatten().map(|lie| {
+            (
+                "KNOWN",
+                format!(
+                    "{} ({}; no record shown is disproved)",
+                    lie.summary,
+                    place(lie.on_trigger_path)
+                ),
+            )
+        });
+        self.some_of(known.collect(), "known liars");
+        if let Some(from) = &answer.checked_from {
+            let from = self.time(from, "%F %T %Z");
+            self.line(
+                "OWNWORD",
+                format!("that it had no other change before {from} is not checked"),
+            );
+        }
         let gaps = answer.missing.iter().sorted_by_key(|gap| !gap.on_trigger_path);
         let gaps = gaps.unique_by(|gap| &gap.node).map(|gap| {
             let under = gap.under.as_ref().map(|id| format!(" under {id}")).unwrap_or_default();

@@ -74,12 +74,12 @@ pub(super) fn flip(vertex: &Vertex, before: &str) -> String {
 }
 
 pub(super) fn runner_up(vertex: &Vertex) -> Option<String> {
-    let RunnerUp { tuple, sentence, decided_by } = vertex.runner_up.as_ref()?;
+    let RunnerUp { tuple, sentence, decided_by, .. } = vertex.runner_up.as_ref()?;
     let other = match (&vertex.sentence, sentence) {
         (Some(winner), Some(other)) if winner != other => contrast(winner, other),
         _ => tuple,
     };
-    Some(format!("; won on {decided_by}, runner-up {other}"))
+    Some(format!("; won on {decided_by}, runner-up {other} (as told; unchecked)"))
 }
 
 /// How a why-not ended.
