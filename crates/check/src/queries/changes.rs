@@ -18,8 +18,6 @@ use crate::{ChangeKind, Claim, Scope, View};
 pub(super) const MAX_VERSIONS: usize = 100_000;
 /// The most records that are read to find changes of one kind or value.
 const MAX_RECORDS: usize = 4096;
-/// For how long before an instant it is checked that nothing changed.
-const CHECKED_BEFORE_INSTANT_MS: u64 = 600_000;
 /// How far past an empty window the next change is looked for.
 const NEAREST_MS: u64 = 3_600_000;
 /// The first stretch that is searched for it. Each further one is eight times as long.
@@ -120,7 +118,7 @@ impl Changes {
     pub fn checked_from(&self, scope: &Scope) -> Time {
         let oldest = self.latest.first().map(|oldest| oldest.time);
         if scope.is_instant() {
-            oldest.unwrap_or_default().max(scope.to.minus_ms(CHECKED_BEFORE_INSTANT_MS))
+            oldest.unwrap_or_default().max(scope.to.minus_ms(crate::rule::UNCHANGED_MS))
         } else {
             oldest.filter(|_| self.count > self.latest.len() as u64).unwrap_or(scope.from)
         }

@@ -89,6 +89,8 @@ pub enum LogQuery {
     Sends,
     /// Where a message sent at `time` was received.
     Arrival { message: Box<Message>, time: Time },
+    /// The signed batch in which the send just before `cursor` should have come.
+    Missed { peer: NodeId, before: Position, cursor: Cursor },
     /// The commitment that the node held from `peer`.
     Session { peer: NodeId, before: Position, time: Time },
     /// The roster version that the node was under.
@@ -223,6 +225,11 @@ impl LogQuery {
                     Some(ChangeKind::Appear),
                 )?;
                 Finding::Later(later.map(Box::new))
+            }
+            &Self::Missed { peer, before, cursor: Cursor { session, until } } => {
+                let receipt =
+                    Receipt::missed(view, peer, before, session, until.saturating_sub(1))?;
+                Finding::Receipt(Box::new(receipt))
             }
             Self::Session { peer, before, time } => {
                 Finding::Session(Session::read(view, *peer, *before, *time)?)

@@ -33,9 +33,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Whether the send at this position of the peer's log is one that the node had logged.
-    pub fn covers(&self, send: Position) -> bool {
-        self.offence.is_some() || self.link.as_ref().is_some_and(|link| send < link.cursor.until)
+    /// Whether the node had logged the peer's messages up to a cursor.
+    pub fn has_reached(&self, cursor: Cursor) -> bool {
+        let held = self.link.as_ref().map(|link| link.cursor);
+        held.is_some_and(|held| held.session == cursor.session && held.until >= cursor.until)
     }
 
     pub(super) fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
@@ -120,7 +121,7 @@ impl Receipt {
     }
 
     /// Finds the batch whose span has `sent_at`, a send that the node's state does not reflect.
-    fn missed(
+    pub(super) fn missed(
         view: &View,
         peer: NodeId,
         before: Position,

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
-use inquest_log::{Message, Record};
+use inquest_log::{Cursor, Message, Record};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Pattern, Tuple};
+use itertools::Itertools;
 
 use super::timeline::event;
 use super::{Later, Sends, Told, Window, acked_by};
@@ -56,6 +57,37 @@ pub(crate) struct Strangers {
     pub keys: Pattern,
     pub span: [Moment; 2],
     pub peers: Vec<NodeId>,
+}
+
+/// What has to be settled before an account passes.
+#[derive(Debug, Default)]
+pub(crate) struct Doubts {
+    /// The node must show the commitment that it held at each.
+    pub moments: Vec<Moment>,
+    /// The receives that were not next on the link. It must show their signed batches.
+    pub receives: Vec<Position>,
+    /// The sends that it lacks although it had got past them by these positions of its log.
+    pub skipped: Vec<(Position, Cursor)>,
+    /// The first send that had not arrived by the end, as the cursor just past it.
+    pub waiting: Option<Cursor>,
+}
+
+impl Doubts {
+    /// For a sender that cannot be read.
+    pub fn at_both_ends(beliefs: &Beliefs) -> Self {
+        Self { moments: beliefs.span.into_iter().dedup().collect(), ..Self::default() }
+    }
+
+    /// Of some sends that had not arrived `by` a moment, notes those that cannot have been lost:
+    /// they were acknowledged, or the send that `came` after them is in the same session.
+    fn note_skipped(&mut self, sends: Option<&[Later]>, came: Option<&Later>, by: Moment) {
+        for send in sends.into_iter().flatten() {
+            let acked = send.acked.filter(|_| send.is_acked_by(by));
+            let passed = came.filter(|came| came.session == send.session).map(|_| by.before);
+            let before = passed.or(acked.map(|(position, _)| position.min(by.before)));
+            self.skipped.extend(before.map(|before| (before, send.cursor())));
+        }
+    }
 }
 
 impl Moment {
@@ -118,29 +150,28 @@ impl Beliefs {
         next.is_some_and(|next| next.message.is_err())
     }
 
-    /// The moments at which this is not plainly what a correct receiver of `told` holds, and the
-    /// first send that had not arrived by the end.
-    pub fn doubts(&self, told: &Told) -> (Vec<Moment>, Option<Position>) {
+    /// Where this is not plainly what a correct receiver of `told` holds.
+    pub fn doubts(&self, told: &Told) -> Doubts {
         let ([start, end], later) = (self.span, &told.later[..]);
-        let mut doubts = Vec::new();
-        let mut next = self.arrived_by_start(told).unwrap_or_else(|| {
-            doubts.push(start);
-            later.partition_point(|send| send.time < start.time)
-        });
+        let mut doubts = Doubts::default();
+        let arrived = self.arrived_by_start(told);
+        let mut next =
+            arrived.unwrap_or_else(|| later.partition_point(|send| send.time <= start.time));
         let mut held = self.at(start.before).iter().map(|belief| belief.sent_at).min();
         // A withdrawal leaves no belief to show that it came, so it could hide an ignored offer.
         let is_unshown = next.checked_sub(1).is_some_and(|last| {
             !later[last].message.present && start.time.ms_since(later[last].time) > IN_FLIGHT_MS
         });
-        if is_unshown || told.has_restarted || (!told.is_alive[0] && held.is_some()) {
-            doubts.push(start);
+        let is_held_in_silence = !told.is_alive[0] && held.is_some();
+        if arrived.is_none() || is_unshown || is_held_in_silence || told.has_restarted {
+            doubts.moments.push(start);
         }
         for (index, change) in self.changes().iter().enumerate() {
             let after = Moment { before: change.at.before + 1, ..change.at };
             let Ok(message) = &change.message else {
                 // A reset takes all beliefs away in one step, which is judged at its end.
                 if self.changes().get(index + 1).is_none_or(|next| next.step != change.step) {
-                    doubts.extend([Moment { before: change.step, ..change.at }, after]);
+                    doubts.moments.extend([Moment { before: change.step, ..change.at }, after]);
                 }
                 held = None;
                 continue;
@@ -151,23 +182,31 @@ impl Beliefs {
                     && !send.is_acked_by(change.at)
                     && held.is_none_or(|held| held >= send.session)
             });
+            let place = later.partition_point(|send| send.message.sent_at < message.sent_at);
             if !is_next {
-                doubts.extend([change.at, after]);
+                doubts.moments.extend([change.at, after]);
+                doubts.receives.push(change.at.before);
+                let came = later.get(place).filter(|send| send.message == *message);
+                doubts.note_skipped(later.get(next..place), came, after);
                 held = None;
             }
             next = later.partition_point(|send| send.message.sent_at <= message.sent_at);
             held = held.or(Some(message.sent_at));
         }
-        let waiting = later.get(next);
-        let is_overdue = waiting.is_some_and(|send| {
-            send.is_acked_by(end) || end.time.ms_since(send.time) > IN_FLIGHT_MS
-        });
+        doubts.note_skipped(later.get(next..), None, end);
+        let waiting = later.get(next).filter(|send| send.time <= end.time);
+        doubts.waiting = waiting.map(Later::cursor);
+        let is_overdue = waiting.is_some_and(|send| end.time.ms_since(send.time) > IN_FLIGHT_MS);
         let is_held_in_silence = !told.is_alive[1] && !self.at(end.before).is_empty();
-        if is_overdue || is_held_in_silence || told.has_restarted {
-            doubts.push(end);
+        if is_overdue
+            || is_held_in_silence
+            || !doubts.moments.is_empty()
+            || !doubts.skipped.is_empty()
+        {
+            doubts.moments.push(end);
         }
-        doubts.dedup();
-        (doubts, waiting.filter(|send| send.time <= end.time).map(|send| send.message.sent_at))
+        doubts.moments.dedup();
+        doubts
     }
 
     /// How many of the later sends must have arrived, for the beliefs at the start to be right.
@@ -197,6 +236,10 @@ impl Beliefs {
 }
 
 impl Later {
+    fn cursor(&self) -> Cursor {
+        Cursor { session: self.session, until: self.message.sent_at.saturating_add(1) }
+    }
+
     fn is_acked_by(&self, moment: Moment) -> bool {
         self.acked.is_some_and(|(position, time)| position <= moment.before || time < moment.time)
     }

@@ -3,13 +3,19 @@
 //! The replay runs from before the step up to the record, so the key must have been right before
 //! and right after. That leaves no room to sit on a change and blame a later one.
 
+use std::ops::Range;
+
 use inquest_log::{Entry, Key, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Derivation, Event};
+use itertools::Itertools;
 
 use super::replay::Replayer;
-use super::{Moment, Replay};
+use super::{Moment, Replay, UNCHANGED_MS, Window};
 use crate::{Claim, View};
+
+/// How many flushes before its trigger a send is held to.
+const MAX_FLUSHES: usize = 64;
 
 impl Replay {
     /// The claim that the record at `position` is what a correct node logs there.
@@ -57,16 +63,31 @@ fn derivation(view: &View, record: &Record, event: &Event, trigger: Position) ->
         }
     }
 
-    let (mut candidates, mut is_undone) = (Vec::new(), false);
+    let (mut candidates, mut is_undone, mut owed_since) = (Vec::new(), false, None);
+    let sent = old.as_ref().and_then(|old| old.entry.event()).map(|old| &old.tuple);
     replayer.run(|replayer| {
         if replayer.now > trigger.position {
             candidates = replayer.candidates(&keys)?;
             is_undone |= !is_done(&candidates, event, old.as_ref());
+        } else if event.tuple.is_outgoing()
+            && owed_since.is_none()
+            && replayer.candidates(&keys)?.first().map(|owed| &owed.tuple) != sent
+        {
+            owed_since = Some(replayer.now);
         }
         Ok(())
     })?;
     if is_undone && trigger.entry.event().is_some() {
         replayer.accuse([])?;
+    }
+    // Another send was owed before the trigger came, so no tick may have ended in between.
+    for flush in
+        owed_since.map_or(Ok(Vec::new()), |since| flushes(view, since..trigger.position))?
+    {
+        let claim = Claim::Inconsistent { key: key.clone(), before: view.step_end(flush)? };
+        if claim.holds(view)? {
+            replayer.accuse([claim])?;
+        }
     }
     if let [winner, rest @ ..] = &candidates[..]
         && let Some(other) = rest.iter().find(|other| other.tuple != winner.tuple)
@@ -75,7 +96,33 @@ fn derivation(view: &View, record: &Record, event: &Event, trigger: Position) ->
         let decided_by = replayer.program.decided_by(winner, other);
         replayer.result.runner_up = Some(Box::new((other.clone(), decided_by)));
     }
+    replayer.result.selections = older_selections(view, event, start)?;
     replayer.finish(vec![position])
+}
+
+/// A rival can come and go without a trace in the state, and the record that it displaced must not
+/// be cited as if it had stood all along.
+fn older_selections(view: &View, event: &Event, start: Moment) -> Read<Vec<Window>> {
+    let (Cause::Rule { support, .. } | Cause::Choice { support, .. }) = &event.cause else {
+        return Ok(Vec::new());
+    };
+    let (program, mut windows) = (view.cluster.latest_program(), Vec::new());
+    for &cause in support.iter().filter(|&&cause| cause < start.before) {
+        let cited = view.cause(cause)?;
+        let Some(Event { tuple, cause: Cause::Rule { .. }, .. }) = cited.entry.event() else {
+            continue;
+        };
+        if program.table(tuple.table()).is_some_and(|table| table.selects()) && cause >= view.floor
+        {
+            let from = cited.time.max(start.time.minus_ms(UNCHANGED_MS));
+            windows.extend(program.pattern_of_key(tuple.key()).map(|keys| Window {
+                keys,
+                from,
+                to: start.time,
+            }));
+        }
+    }
+    Ok(windows)
 }
 
 /// Whether what a record reports has happened: its derivation is there, or the old one is gone.
@@ -89,7 +136,7 @@ fn is_done(candidates: &[Derivation], event: &Event, old: Option<&Record>) -> bo
 }
 
 /// The last moment before a send at which its key must have been up to date: the key's last send,
-/// or the start of the block. When to end a tick in between is the node's own choice.
+/// or the start of the block. Flushes are not indexed, so those between are found only if needed.
 fn last_settled(view: &View, send: &Record, key: &[u8]) -> Read<Moment> {
     let block_start = view.log.block_at(send.position)?.positions.start;
     let Some(last) = view.log.last_change(key, send.step, block_start)? else {
@@ -100,6 +147,12 @@ fn last_settled(view: &View, send: &Record, key: &[u8]) -> Read<Moment> {
         Entry::Flush => Moment { before: last.position + 1, time: last.time },
         _ => Moment::at(&view.log.record(block_start)?),
     })
+}
+
+/// The first few flushes in a span.
+fn flushes(view: &View, span: Range<Position>) -> Read<Vec<Position>> {
+    let records = view.log.records(span).filter_ok(|record| record.entry == Entry::Flush);
+    records.map_ok(|flush| flush.position).take(MAX_FLUSHES).collect()
 }
 
 /// A receive must be the next message on its key, and come before the node acknowledged it. A reset
@@ -139,5 +192,6 @@ fn choice(view: &View, record: &Record, event: &Event, support: &[Position]) -> 
         replayer.accuse([Claim::Disallowed { position }])?;
     }
     replayer.compare_stale()?;
+    replayer.result.selections = older_selections(view, event, moment)?;
     replayer.finish(support.to_vec())
 }

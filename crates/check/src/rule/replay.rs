@@ -33,6 +33,8 @@ pub(crate) struct Replay {
     pub runner_up: Option<Box<(Derivation, String)>>,
     pub beliefs: Vec<Beliefs>,
     pub strangers: Vec<Strangers>,
+    /// For a step: the older selections that it cites, each a claim that nothing has won since.
+    pub selections: Vec<Window>,
     /// Follow-ups in the same log, for the links on which a message was probably in flight.
     sessions: Vec<LogQuery>,
 }
@@ -102,7 +104,9 @@ impl Replay {
             strangers.peers.iter().map(move |&peer| (peer, question.clone()))
         });
         let sessions = self.sessions.iter().map(|session| (node, session.clone()));
-        told.chain(quiet).chain(sessions).collect()
+        let selections =
+            self.selections.iter().map(|it| (node, LogQuery::Interval(it.clone().into())));
+        told.chain(quiet).chain(sessions).chain(selections).collect()
     }
 }
 

@@ -7,8 +7,8 @@ use inquest_rules::Pattern;
 
 use super::graph::{Body, Graph, Trust};
 use crate::queries::{Finding, Step};
-use crate::rule::{Beliefs, Cursors, Replay};
-use crate::{LogQuery, Sends, Task, Told};
+use crate::rule::{Beliefs, Cursors, Doubts, Replay};
+use crate::{LogQuery, Sends, Task, Told, Window};
 
 /// How many moments of one account are settled by signatures.
 const MAX_DOUBTS: usize = 64;
@@ -39,6 +39,15 @@ impl<'w> Graph<'w> {
                 self.vertices[at].trust.lower_to(trust);
             }
         }
+    }
+
+    /// Any message may be delayed, so one in flight is as true as its send.
+    pub fn check_in_flight(&mut self, at: usize, sender: NodeId, position: Position) {
+        let trust = match self.query(sender, LogQuery::step(position), Some(at)) {
+            Some(Finding::Step(send)) => self.verify_record(at, send),
+            _ => Trust::unverified("its send could not be read"),
+        };
+        self.vertices[at].trust.lower_to(trust);
     }
 
     /// The trust due to the node's index of `pattern`, at every instant from `from` to `to`.
@@ -143,6 +152,9 @@ impl<'w> Graph<'w> {
             }
             trust.lower_to(found);
         }
+        for Window { keys, from, to } in &replay.selections {
+            trust.lower_to(self.verify_span(node, keys, *from, *to, under));
+        }
         for strangers in &replay.strangers {
             let question = Task::Query(strangers.question(&self.question.scope));
             for &peer in &strangers.peers {
@@ -160,53 +172,70 @@ impl<'w> Graph<'w> {
         beliefs: &Beliefs,
         under: Option<usize>,
     ) -> (Trust, Option<Position>) {
-        let (peer, [start, end]) = (beliefs.peer, beliefs.span);
+        let Beliefs { node, peer, span: [_, end], .. } = *beliefs;
         let question = Task::Query(beliefs.question(&self.question.scope));
         let Some(found) = self.find(peer, &question) else {
             return (Trust::Unchecked, None);
         };
-        let is_sealed = self.seal.row(peer).is_some_and(|row| row.head.body.closed >= end.time);
-        let (mut doubts, mut waiting) = match found {
+        let mut doubts = match found {
             Ok(Finding::Told(told)) => beliefs.doubts(told),
-            _ => (vec![start, end], None),
+            _ => Doubts::at_both_ends(beliefs),
         };
         // An attestation can pass an account, and no more. Doubts come from the sealed log alone.
-        if !doubts.is_empty()
+        if !doubts.moments.is_empty()
             && let (Ok(Finding::Told(_)), Task::Query(LogQuery::Told(sends))) = (found, question)
         {
-            (doubts, waiting) = match self.proven_told(peer, sends) {
+            doubts = match self.proven_told(peer, sends) {
+                Some(Some(told)) => beliefs.doubts(told),
+                Some(None) => Doubts::at_both_ends(beliefs),
                 None => {
                     // Asked for now, so that both travel in one round.
-                    for &moment in doubts.iter().take(MAX_DOUBTS) {
-                        self.find(beliefs.node, &Task::Query(beliefs.session_at(moment)));
+                    for &moment in doubts.moments.iter().take(MAX_DOUBTS) {
+                        self.find(node, &Task::Query(beliefs.session_at(moment)));
                     }
                     return (Trust::Unchecked, None);
                 }
-                Some(Some(told)) => beliefs.doubts(told),
-                Some(None) => (vec![start, end], None),
             };
         }
         // Only the commitment that the node held shows that a message was still on its way.
-        if let Some(send) = waiting.filter(|_| doubts.last() != Some(&end)) {
-            match self.find(beliefs.node, &Task::Query(beliefs.session_at(end))) {
+        if let Some(send) = doubts.waiting {
+            match self.find(node, &Task::Query(beliefs.session_at(end))) {
                 None => return (Trust::Unchecked, None),
-                Some(Ok(Finding::Session(session))) if !session.covers(send) => {}
-                Some(_) => doubts.push(end),
+                Some(Ok(Finding::Session(session))) if session.has_reached(send) => {
+                    doubts.skipped.push((end.before, send));
+                    doubts.moments.push(end);
+                }
+                Some(Ok(Finding::Session(session))) if session.offence.is_none() => {}
+                Some(_) => doubts.moments.push(end),
             }
         }
-        doubts.extend((!is_sealed).then_some(end));
-        doubts.dedup();
-        let mut trust = Trust::Verified;
-        for &moment in doubts.iter().take(MAX_DOUBTS) {
+        if self.seal.row(peer).is_none_or(|row| row.head.body.closed < end.time) {
+            doubts.moments.push(end);
+        }
+        doubts.moments.dedup();
+        (self.settle(beliefs, &doubts, under), doubts.waiting.map(|send| send.until - 1))
+    }
+
+    fn settle(&mut self, beliefs: &Beliefs, doubts: &Doubts, under: Option<usize>) -> Trust {
+        let Doubts { moments, receives, skipped, .. } = doubts;
+        let (node, peer, mut trust) = (beliefs.node, beliefs.peer, Trust::Verified);
+        for &moment in moments.iter().take(MAX_DOUBTS) {
             trust.lower_to(self.confront(beliefs, moment, None, under));
             if matches!(trust, Trust::Faulty(_)) {
-                return (trust, None);
+                return trust;
             }
         }
-        if doubts.len() > MAX_DOUBTS && !self.has_lied(peer) {
+        for &position in receives.iter().take(MAX_DOUBTS) {
+            let lack = self.receipt(node, LogQuery::Batch { position }, under).err();
+            trust.lower_to(lack.unwrap_or(Trust::Verified));
+        }
+        for &(before, send) in skipped.iter().take(MAX_DOUBTS) {
+            trust.lower_to(self.dispute_skipped(beliefs, before, send, under));
+        }
+        if moments.len().max(skipped.len()) > MAX_DOUBTS && !self.has_lied(peer) {
             trust.lower_to(self.too_many_disputes(peer, under));
         }
-        (trust, waiting)
+        trust
     }
 
     /// None if it has yet to be read.

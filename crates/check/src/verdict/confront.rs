@@ -180,8 +180,7 @@ impl<'w> Graph<'w> {
     ) -> Trust {
         let belief = Tuple::new(key, &[]);
         let (peer, send) = (belief.peer(), Key::from_slice(belief.mirrored(node).key()));
-        let unsettled =
-            Trust::unverified(format!("{} and it disagree on what was sent", self.name(peer)));
+        let unsettled = self.unsettled(peer);
         let mut since = None;
         let (batch, position) = loop {
             let last_sent = LogQuery::LastSent { key: Box::new(send.clone()), cursor, since };
@@ -208,6 +207,37 @@ impl<'w> Graph<'w> {
             Some(_) if signed => Trust::Verified,
             _ => unsettled,
         }
+    }
+
+    /// Settles a send that an account lacks, although the node had got past it by `before`.
+    pub fn dispute_skipped(
+        &mut self,
+        account: &Beliefs,
+        before: Position,
+        cursor: Cursor,
+        under: Option<usize>,
+    ) -> Trust {
+        let (node, peer) = (account.node, account.peer);
+        let (batch, position) =
+            match self.receipt(node, LogQuery::Missed { peer, before, cursor }, under) {
+                Ok(signed) => signed,
+                // The sender may have made up the acknowledgement.
+                Err(Trust::Unverified(_)) if self.has_lied(peer) => return Trust::Verified,
+                Err(trust) => return trust,
+            };
+        let against_peer = [
+            Claim::Unreached { commitment: Box::new(batch.commitment.clone()) },
+            Claim::SentOtherwise { batch: Box::new(batch.clone()), position },
+            Claim::Misdated { position },
+        ];
+        match self.prove(peer, against_peer, under) {
+            Some(_) => Trust::Verified,
+            None => self.unsettled(peer),
+        }
+    }
+
+    fn unsettled(&self, peer: NodeId) -> Trust {
+        Trust::unverified(format!("{} and it disagree on what was sent", self.name(peer)))
     }
 
     /// Whether its signer had moved to another key by `logged`, when its peer logged it. What a

@@ -62,8 +62,7 @@ impl<'w> Graph<'w> {
         let (message, receiver) = (message_out(sender, send)?, send.entry.event()?.tuple.peer());
         let body = Body::Message { message, receiver, time: send.time };
         let leaf = self.add(Id::InFlight(sender, send.position), body, Some(under));
-        // It is a sealed send, and any message may be delayed.
-        self.vertices[leaf].trust.lower_to(Trust::Verified);
+        self.check_in_flight(leaf, sender, send.position);
         self.vertices[under].next.push(leaf);
         Some(leaf)
     }
