@@ -79,7 +79,7 @@ pub(super) fn runner_up(vertex: &Vertex) -> Option<String> {
         (Some(winner), Some(other)) if winner != other => contrast(winner, other),
         _ => tuple,
     };
-    Some(format!("; won on {decided_by}, runner-up {other} (as told; unchecked)"))
+    Some(format!("; as told by its peers, won on {decided_by}, runner-up {other}"))
 }
 
 /// How a why-not ended.
