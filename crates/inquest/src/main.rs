@@ -78,6 +78,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Huge pages double an idle node's memory. The allocator's `no_thp` only keeps it from asking for
+    // them, which changes nothing where the kernel gives them unasked.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let Cli { dir, json, command } =
         Cli::try_parse().unwrap_or_else(|error| exit::with_usage(&error));
     run(command, &Dir::new(dir), json).unwrap_or_else(|error| {

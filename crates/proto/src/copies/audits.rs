@@ -27,7 +27,7 @@ use live::LiveReplay;
 use span::{FETCH_BYTES_PER_MS, Span, SpanReplay};
 
 /// How many of a log's witnesses replay it as it grows.
-pub const LIVE_REPLAYS: usize = 3;
+pub const LIVE_REPLAYS: usize = 2;
 /// Spans that wait while the node is busy. Past this, the oldest is missed.
 const MAX_WAITING_SPANS: usize = 8;
 const SCRATCH_FOLDER: &str = "replay";

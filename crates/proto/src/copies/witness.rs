@@ -78,7 +78,7 @@ impl Witness {
         })
     }
 
-    /// Stores and acknowledges at once.
+    /// Offers are stored and acknowledged in the next tick, which is then due at once.
     pub fn receive(
         &mut self,
         now: Time,
@@ -106,7 +106,7 @@ impl Witness {
             }
             CopyMessage::Offer(_) => Some(CopyMessage::Decline),
             CopyMessage::Release => {
-                return self.with_ward(from, now, out, |ward, scene| ward.released(scene.now));
+                return self.with_ward(from, now, out, Ward::released);
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 return self.with_ward(fetch.owner, now, out, |ward, scene| {

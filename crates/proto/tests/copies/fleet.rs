@@ -252,6 +252,12 @@ impl Fleet {
         }
     }
 
+    /// Hands a message over in the next step, after those that were given before it.
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, message: CopyMessage) {
+        self.sent += 1;
+        self.flying.insert((self.now, self.sent), (from, to, message));
+    }
+
     /// When a witness gets round to a message, if ever.
     fn queue(&mut self, arrival: Time, to: NodeId, message: &mut CopyMessage) -> Option<Time> {
         let is_heavy = |block: &SignedBlock| self.load.0.contains(&block.head().closed);

@@ -1,6 +1,10 @@
 //! Lateness must not create work: a slow or full fleet makes no more copies than its budget.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use inquest_proto::copies::CopyMessage;
+use inquest_roster::NodeId;
 
 use crate::{Fleet, running};
 
@@ -97,4 +101,32 @@ fn an_owner_gets_past_a_long_line_of_witnesses_that_answer_and_never_acknowledge
         (!withheld).then_some((from, to, message))
     });
     fleet.run_until(60_000, |fleet| fleet.holders(0).iter().all(|&node| node > 30));
+}
+
+#[test]
+fn a_witness_stores_a_backlog_with_a_few_syncs() {
+    let mut fleet = running(8, 0);
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holding = held.clone();
+    fleet.meddler = Box::new(move |from, to, message| match message {
+        CopyMessage::Offer(_) if (from.0, to.0) == (0, 1) => {
+            holding.borrow_mut().push(message);
+            None
+        }
+        message => Some((from, to, message)),
+    });
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 60_000);
+    fleet.nodes[0].block_ms = 20;
+    fleet.run(1_000);
+    fleet.nodes[0].block_ms = 60_000;
+    fleet.run(100);
+
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    let (syncs, before) = (fleet.nodes[1].disk.syncs(), fleet.store(1, 0).unwrap().head().unwrap());
+    held.take().into_iter().for_each(|offer| fleet.deliver(NodeId(0), NodeId(1), offer));
+    fleet.run(20);
+    let copy = fleet.store(1, 0).unwrap();
+    assert_eq!((copy.head(), copy.whole_from()), (fleet.store(0, 0).unwrap().head(), 0));
+    assert!(copy.head().unwrap().body.blocks > before.body.blocks + 20);
+    assert_eq!(fleet.nodes[1].disk.syncs() - syncs, 3);
 }

@@ -3,7 +3,8 @@
 
 use inquest_check::answer::Status;
 use inquest_check::{Fault, FaultKind};
-use inquest_roster::{COPIES, NodeId};
+use inquest_proto::copies::LIVE_REPLAYS;
+use inquest_roster::NodeId;
 
 use super::answers::{Answers, Judged};
 use super::{Case, Finding};
@@ -74,7 +75,7 @@ fn unexposed(case: &Case, node: NodeId) -> Option<String> {
         .rosters()
         .duties()
         .witness_line(node)
-        .take(COPIES)
+        .take(LIVE_REPLAYS)
         .any(|witness| !world.is_liar(witness));
     // A failed disk may take a lie with it, and a later record then gets its position.
     let is_sealed = |told: &Told| {

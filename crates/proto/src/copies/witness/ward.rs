@@ -19,6 +19,9 @@ use duty::Duty;
 const PROBATION_BYTES: usize = 256 << 20;
 /// How often to look for that seal at first. The wait grows with the time that it takes.
 const PROBATION_SEAL_MS: u64 = 2_000;
+/// What it costs to store any number of blocks together. One alone takes one sync.
+const SYNCS_FOR_A_RUN: usize = 3;
+const MAX_WAITING_OFFERS: usize = 128;
 /// An owner that has offered nothing for this long may be gone.
 const QUIET_MS: u64 = 15_000;
 const QUIET_SEAL_MS: u64 = 6_000;
@@ -27,6 +30,7 @@ const ORPHAN_SEAL_MS: u64 = 30_000;
 pub(super) struct Ward {
     store: LogStore,
     duty: Duty,
+    offers: Vec<Offer>,
     /// When the owner last made an offer, and first in this spell of duty.
     heard: Time,
     enlisted: Time,
@@ -58,6 +62,7 @@ impl Ward {
         Self {
             store,
             duty: Duty::Unknown,
+            offers: Vec::new(),
             heard: now,
             enlisted: now,
             unanswered: 0,
@@ -77,7 +82,37 @@ impl Ward {
         }
     }
 
-    pub fn offered(&mut self, mut offer: Offer, scene: &mut Scene) {
+    /// Keeps the offer for the next call of `work`, with any others that are waiting behind it.
+    pub fn offered(&mut self, offer: Offer, scene: &mut Scene) {
+        self.offers.push(offer);
+        if self.offers.len() >= MAX_WAITING_OFFERS {
+            self.take_offers(scene);
+        }
+    }
+
+    /// A backlog that extends the copy is stored as one, so a slow disk does not fall ever further behind.
+    fn take_offers(&mut self, scene: &mut Scene) {
+        let mut offers = std::mem::take(&mut self.offers);
+        let labels = || offers.iter().filter_map(|offer| Some(&offer.block.as_ref()?.label));
+        let tail = self.store.head().map(|tail| tail.body);
+        let end = labels().try_fold(tail, |end, label| {
+            (end == Some(label.previous)).then_some(Some(label.head.body))
+        });
+        let is_run =
+            labels().count() > SYNCS_FOR_A_RUN && end.flatten() == offers.last().map(|it| it.head);
+        if is_run {
+            let newest_first =
+                offers.iter_mut().rev().filter_map(|offer| offer.block.take()).collect();
+            self.take_offer(offers.pop().expect("a run is not empty"), newest_first, scene);
+        } else {
+            for mut offer in offers {
+                let blocks = offer.block.take().into_iter().collect();
+                self.take_offer(offer, blocks, scene);
+            }
+        }
+    }
+
+    fn take_offer(&mut self, mut offer: Offer, mut blocks: Vec<SignedBlock>, scene: &mut Scene) {
         let owner = self.store.owner();
         if !matches!(self.duty, Duty::Witnessing) {
             (self.duty, self.enlisted) = (Duty::Witnessing, scene.now);
@@ -92,9 +127,11 @@ impl Ward {
         (self.insisted, self.backfills) = (offer.insists, offer.backfill);
         if !self.holds(&offer.head) {
             self.target = Some(offer.head);
-            let block = offer.block.filter(|_| self.budget.has_credit(scene.now));
+            if !self.budget.has_credit(scene.now) {
+                blocks.clear();
+            }
             let fetch = Fetch { owner, head: offer.head, down_to: 0, recovering: false };
-            self.take(fetch, block.into_iter().collect(), scene);
+            self.take(fetch, blocks, scene);
         }
         if self.target.is_some() || self.store.whole_from() > self.base {
             self.store.survey();
@@ -154,6 +191,7 @@ impl Ward {
 
     /// Copies are mended only while the disk has room. The node's own log always is.
     pub fn work(&mut self, has_room: bool, scene: &mut Scene) {
+        self.take_offers(scene);
         if self.mender.next_deadline().is_some_and(|due| scene.now >= due) {
             let own = self.store.owner() == scene.me;
             let kept = matches!(self.duty, Duty::Witnessing | Duty::Orphan(_));
@@ -171,7 +209,7 @@ impl Ward {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.mender.next_deadline()
+        if self.offers.is_empty() { self.mender.next_deadline() } else { Some(Time(0)) }
     }
 
     /// Stores what is genuine of `blocks`. Whether there was any.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_roster::{COPIES, NodeId};
 use inquest_store::SignedBlock;
 
 use super::{QUIET_MS, Ward};
@@ -27,9 +27,10 @@ pub(super) enum Duty {
 }
 
 impl Ward {
-    pub fn released(&mut self, now: Time) {
+    pub fn released(&mut self, scene: &mut Scene) {
+        self.take_offers(scene);
         if matches!(self.duty, Duty::Witnessing) {
-            self.take_duty(Duty::Released(Surplus::new(now)));
+            self.take_duty(Duty::Released(Surplus::new(scene.now)));
         }
     }
 
