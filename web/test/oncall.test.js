@@ -123,7 +123,6 @@ test("text at twice the size is neither cut off nor wider than the window", asyn
     return [getComputedStyle(document.body).fontSize, all.filter(isCut).map((it) => it.className)];
   });
   assert.deepEqual(cut, ["28px", []]);
-  await screenshot(page, "large-text");
 });
 
 test("behind a TLS proxy, downloads are the answer on the screen and a dead gateway is named", async () => {

@@ -54,7 +54,7 @@ impl From<BadQuery> for Problem {
             BadQuery::Mistaken { meant, .. } => meant.clone(),
             _ => None,
         };
-        let lacks = matches!(error, BadQuery::NoNode).then(|| "node".to_owned());
+        let lacks = matches!(error, BadQuery::NoNode(_)).then(|| "node".to_owned());
         Self { meant, lacks, ..Self::new(Cause::Usage, error, fix) }
     }
 }

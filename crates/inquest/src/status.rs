@@ -45,6 +45,9 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
         if !json {
             let note = format!("FORMER  under a key that {} no longer has:\n", fault.node);
             exit::print(&(if is_former { note } else { String::new() } + &fault_in_full(fault)));
+            if fault.kind == FaultKind::Lied && !is_former {
+                exit::print(&next_steps(&fleet, &fault.node, args.save.is_some()));
+            }
         }
         let Some(folder) = &args.save else { continue };
         let kind = if fault.kind == FaultKind::Lied { "lied" } else { "lost_data" };
@@ -65,6 +68,24 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
         exit::print("no node has a proven fault\n");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What is left to do about a proven liar.
+fn next_steps(fleet: &Fleet, liar: &str, is_saved: bool) -> String {
+    let status = fleet.nodes.iter().find(|node| node.name == liar);
+    let standing = status.map_or(Standing::Active, |node| node.standing);
+    let steps = [
+        (!is_saved, "keep the evidence: inquest faults --save proofs".to_owned()),
+        (true, format!("see what rests on its lies: inquest effects {liar}")),
+        (standing == Standing::Active, format!("throw it out: inquest roster quarantine {liar}")),
+        (
+            standing == Standing::Quarantined,
+            format!("once its machine is rebuilt: inquest roster readmit {liar}"),
+        ),
+    ];
+    let steps = steps.iter().filter(|(applies, _)| *applies);
+    let labels = std::iter::once("NEXT").chain(std::iter::repeat(""));
+    labels.zip(steps).map(|(label, (_, step))| format!("{label:<7} {step}\n")).collect()
 }
 
 fn summary(fleet: &Fleet) -> String {
@@ -111,7 +132,11 @@ fn summary(fleet: &Fleet) -> String {
         format!("LOST    {}", at_fault(FaultKind::LostData)),
         format!("BARRED  {}", names(&barred)),
     ];
-    let more = if fleet.faults.is_empty() { "" } else { "`inquest faults` gives the evidence\n" };
+    let more = if fleet.faults.is_empty() {
+        ""
+    } else {
+        "`inquest faults` says what was false, and what to do\n"
+    };
     lines.join("\n") + "\n" + more
 }
 

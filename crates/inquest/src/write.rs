@@ -25,6 +25,13 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
     let parse = |cluster: &Cluster| {
         let (program, roster) = (cluster.latest_program(), cluster.roster());
         let change = |text: &String| {
+            // A write is never guessed at.
+            if let meant @ Some(_) = program.input_for_bare(text) {
+                return Err(BadQuery::Mistaken {
+                    reason: format!("`{text}` is not a tuple"),
+                    meant,
+                });
+            }
             let tuple = if present {
                 program.parse_tuple(text, roster)
             } else {

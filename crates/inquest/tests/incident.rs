@@ -94,6 +94,10 @@ fn a_liar_is_thrown_out_and_a_rebuilt_machine_starts_with_a_clean_name() {
     });
     says(&cluster.run(&["effects", "r-2"]).exits(4), "of route, on r-3, r-4");
 
+    let faults = cluster.run(&["faults"]).ok();
+    says(&faults, "r-2 told r-3 \"10.4.0.0/16 is offered to r-3 at cost 0\"");
+    says(&faults, "inquest roster quarantine r-2");
+
     cluster.run(&["roster", "quarantine", "r-2"]).ok();
     cluster.await_tuples("r-3", ROUTE, &[NEAR]);
     says(&cluster.run(&["status"]).ok(), "LIARS   r-2\nLOST    none\nBARRED  r-2\n");
@@ -102,12 +106,26 @@ fn a_liar_is_thrown_out_and_a_rebuilt_machine_starts_with_a_clean_name() {
         get.stdout.contains("the roster excludes it").then_some(()).ok_or(get.to_string())
     });
 
+    let rest = eventually(|| match cluster.ask(&["find", ROUTE]) {
+        found if found.code == 0 => Ok(found.answer()),
+        found => Err(found.to_string()),
+    });
+    assert!(rest.nodes.contains(&"r-3".into()) && !rest.nodes.contains(&"r-2".into()));
+    cluster.run(&["changes", "route"]).ok();
+    cluster.run(&["why-not", "r-4", "route(10.77.0.0/16)"]).ok();
+    let lost = cluster.ask(&["why-not", "r-3", "route(10.4.0.0/16, r-2)"]).ok().answer();
+    assert_eq!(root_causes(&lost)[0], ("r-3", Kind::Reset, "reset(r-2)"));
+
     cluster.kill("r-2");
     std::fs::remove_dir_all(cluster.data_path("r-2")).unwrap();
     std::fs::remove_dir_all(cluster.path("orders/r-2")).unwrap();
     cluster.run(&["roster", "readmit", "r-2"]).ok();
     cluster.run(&["lab", "start", "r-2"]).ok();
     cluster.await_tuples("r-3", "advert(r-2, _)", &["advert(r-2, 10.4.0.0/16, 5, [r-2, r-0])"]);
+
+    let again = cluster.ask(&["find", ROUTE, "--at", &rest.question.to]).ok().answer();
+    assert_eq!(again.digest, rest.digest, "the readmission changed an answer about the past");
+    assert!(cluster.ask(&["find", "link(r-0)"]).ok().answer().nodes.contains(&"r-2".into()));
 
     // The old lie is still in its log, but finding it again does not count against the new key.
     cluster.run(&["audit", "r-2"]).exits(4);

@@ -48,8 +48,10 @@ pub enum BadQuery {
     Tuple { text: String, error: ParseError },
     #[error(transparent)]
     Time(#[from] BadTime),
-    #[error("give a node before the tuple; `changes` and `find` show at which to ask")]
-    NoNode,
+    #[error(
+        "give a node before the tuple; `inquest changes {0}` shows where it changed, and `inquest find {0}` who holds it"
+    )]
+    NoNode(String),
     #[error("{0}")]
     Usage(&'static str),
     /// The words are well formed, but what the logs hold shows that they cannot be what was meant.
@@ -153,7 +155,13 @@ impl Query {
     }
 
     pub(crate) fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {
-        let name = self.node.as_ref().ok_or(BadQuery::NoNode)?;
+        let name = match (&self.node, &self.tuple) {
+            (Some(name), _) => name,
+            (None, Some(tuple)) if find_node(cluster.roster(), tuple).is_err() => {
+                return Err(BadQuery::NoNode(shlex::try_quote(tuple).unwrap_or_default().into()));
+            }
+            (None, _) => return Err(BadQuery::Usage("give a node and a tuple")),
+        };
         if name.contains('(') {
             return Err(BadQuery::Usage("the node comes first, and then the tuple"));
         }

@@ -35,7 +35,7 @@ impl Typed {
             is_dated.then_some((question.subject.about().0, question.scope.to))
         };
         let mut question = read_in_cluster_time(source, &mut query, now, read, end).await?;
-        if let (Err(BadQuery::NoNode), Some(typed)) = (&question, query.tuple.clone()) {
+        if let (Err(BadQuery::NoNode(_)), Some(typed)) = (&question, query.tuple.clone()) {
             let home = match query.question(Verb::Find, &source.cluster(), now) {
                 Ok(find) => spelling::home(source, &typed, &find).await,
                 Err(mistake) => Err(mistake),

@@ -37,6 +37,15 @@ impl Program {
     /// Its table is the first derived one whose whole key is such a value. None if the text is a
     /// tuple or a table already.
     pub fn tuple_for_bare(&self, text: &str) -> Option<String> {
+        self.bare_in(Kind::Derived, text)
+    }
+
+    /// The same for an input: `originate(10.4.0.0/16)`.
+    pub fn input_for_bare(&self, text: &str) -> Option<String> {
+        self.bare_in(Kind::Input, text)
+    }
+
+    fn bare_in(&self, kind: Kind, text: &str) -> Option<String> {
         let text = trimmed(text, 0).text;
         let bare = unpasted(text);
         if bare.is_empty() || bare.contains('(') || self.table_spelled(&bare).is_some() {
@@ -44,7 +53,7 @@ impl Program {
         }
         let ty = if pasted::looks_like_prefix(&bare) { Type::Prefix } else { Type::Text };
         let is_keyed_so = |table: &&Table| {
-            table.kind == Kind::Derived && table.key_columns == 1 && table.columns[0].ty == ty
+            table.kind == kind && table.key_columns == 1 && table.columns[0].ty == ty
         };
         Some(format!("{}({text})", self.tables.iter().find(is_keyed_so)?.name))
     }

@@ -42,8 +42,8 @@ pub(super) fn unbatched(view: &View, position: Position) -> Found {
         Some(last) if last.covers(view, position, message.sent_at)? => return Ok(None),
         Some(last) => format!("it is not part of the last batch: {}", words.record(&last.record)),
     };
-    let (peer, tuple) = (words.node(peer), words.tuple(&message.tuple));
-    let deed = format!("logged {tuple} as received from {peer}, without {peer}'s signature");
+    let (peer, tuple) = (words.node(peer), words.statement(&message.tuple));
+    let deed = format!("logged that it received {tuple}, without {peer}'s signature");
     Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
 }
 

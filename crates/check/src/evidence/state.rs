@@ -63,7 +63,7 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
     };
     let deed = format!(
         "{}, relying on {}, which no longer stood",
-        words.deed(&record.entry),
+        words.assertion(&record.entry),
         words.key(&key)
     );
     let statements = [
@@ -118,7 +118,7 @@ pub(super) fn misreplaced(view: &View, position: Position) -> Found {
         return Ok(None);
     };
     let words = Words(view.cluster);
-    let deed = format!("{}, and misstates what it held until then", words.deed(&record.entry));
+    let deed = format!("{}, and misstates what it held until then", words.assertion(&record.entry));
     Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
 }
 
@@ -169,14 +169,14 @@ fn differs(
 ) -> Read<Finding> {
     let words = Words(view.cluster);
     let key = words.tuple(subject);
-    let given = owed.map(|owed| words.tuple(&owed.tuple));
-    let kept = held.and_then(|held| held.entry.event()).map(|event| words.tuple(&event.tuple));
+    let given = owed.map(|owed| words.statement(&owed.tuple));
+    let kept = held.and_then(|held| held.entry.event()).map(|event| words.statement(&event.tuple));
     let (holds, lacks) =
         if subject.is_outgoing() { ("stood by", "did not send") } else { ("held", "left out") };
     let deed = match (&given, &kept) {
         (Some(given), Some(kept)) if given == kept => format!("{holds} {kept} on false grounds"),
         (Some(given), Some(kept)) => format!("{holds} {kept}, although its own log gives {given}"),
-        (Some(given), None) => format!("{lacks} {given}, although its own log gives it"),
+        (Some(given), None) => format!("{lacks} {given}, which its own log gives"),
         (None, kept) => {
             format!(
                 "{holds} {}, although nothing in its log gives it",

@@ -3,6 +3,7 @@
 use inquest_log::{Entry, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event};
+use itertools::Itertools;
 
 use super::fault::{Finding, Found};
 use super::words::Words;
@@ -38,6 +39,7 @@ pub(super) fn does_not_follow(view: &View, position: Position) -> Found {
     let Some(event) = record.entry.event() else { return Ok(None) };
     let cited = cited_by(event);
     let mut causes = Vec::with_capacity(cited.len());
+    let mut is_groundless = false;
     let flaw = if cited.last().is_some_and(|&last| last >= position) {
         "it cites a record that does not come before it".to_owned()
     } else {
@@ -46,8 +48,13 @@ pub(super) fn does_not_follow(view: &View, position: Position) -> Found {
         }
         let cause = |position| cited.binary_search(&position).ok().map(|index| &causes[index]);
         let (program, _) = view.rules_at(position)?;
-        let follows = program.follows(view.node(), event, |at| cause(at)?.entry.event());
-        match (misplaced(view, &record, event, cause)?, follows) {
+        let follows = |event| program.follows(view.node(), event, |at| cause(at)?.entry.event());
+        // That it had no such tuple says more than that it names the wrong trigger for it.
+        let untriggered = without_trigger(event);
+        let lack = untriggered.as_ref().and_then(|event| follows(event).err());
+        is_groundless = lack.is_some();
+        match (misplaced(view, &record, event, cause)?, follows(event)) {
+            (_, Err(misstep)) if is_groundless => lack.unwrap_or(misstep).to_string(),
             (Some(flaw), _) => flaw.to_owned(),
             (None, Err(misstep)) => misstep.to_string(),
             (None, Ok(())) => return Ok(None),
@@ -58,8 +65,35 @@ pub(super) fn does_not_follow(view: &View, position: Position) -> Found {
     let mut statements = vec![words.record(&record)];
     statements.extend(shown.map(|cause| words.citation(cause)));
     statements.push(format!("the rules do not allow this: {flaw}"));
-    let deed = format!("{}, which does not follow from its causes", words.deed(&record.entry));
+    let mistake = match is_groundless {
+        true => grounds(words, event, &causes),
+        false => "and gave a false account of what set that off".to_owned(),
+    };
+    let deed = format!("{}, {mistake}", words.assertion(&record.entry));
     Ok(Some(Finding::lie(deed, statements).disproving(position)))
+}
+
+/// The same tuple on the same support, with a trigger that is no record.
+fn without_trigger(event: &Event) -> Option<Event> {
+    let mut event = event.present.then(|| event.clone())?;
+    if let Cause::Rule { trigger, replaces, .. } = &mut event.cause {
+        (*trigger, *replaces) = (Position::MAX, None);
+    }
+    Some(event)
+}
+
+/// What an event claims to rest on, which is not enough for it.
+fn grounds(words: Words, event: &Event, causes: &[Record]) -> String {
+    let support = match &event.cause {
+        Cause::Rule { support, .. } | Cause::Choice { support, .. } => &support[..],
+        _ => &[],
+    };
+    let cited = causes.iter().filter(|cause| support.contains(&cause.position));
+    let held = cited.filter_map(|cause| cause.entry.event()).filter(|cause| cause.present);
+    match held.take(MAX_CAUSES_SHOWN).map(|cause| words.sentence(&cause.tuple)).join(" and ") {
+        nothing if nothing.is_empty() => "but showed nothing that gives it".to_owned(),
+        held => format!("but what it showed does not give that: {held}"),
+    }
 }
 
 pub(super) fn stale_trigger(view: &View, position: Position, flush: Position) -> Found {
@@ -78,7 +112,7 @@ pub(super) fn stale_trigger(view: &View, position: Position, flush: Position) ->
             format!("in between, {}, which sends all that is pending", words.record(&earlier)),
         ];
         let deed =
-            format!("{}, and blames a change from an earlier tick", words.deed(&record.entry));
+            format!("{}, and blames a change from an earlier tick", words.assertion(&record.entry));
         Finding::lie(deed, statements).disproving(position)
     }))
 }

@@ -37,11 +37,13 @@ pub(super) fn sent_otherwise(view: &View, batch: &Batch, position: Position) -> 
     let peer = words.node(to);
     let (deed, said) = match first_told {
         Some(told) => {
-            let told = words.message(told, to);
-            (format!("{told} to {peer}, which its log does not show"), told)
+            let said = words.said(&told.tuple.mirrored(to), told.present);
+            let own = sent.filter(|event| event.present).map(|event| words.statement(&event.tuple));
+            let own = own.unwrap_or_else(|| "no such message".to_owned());
+            (format!("{said}, but its own log has {own}"), words.message(told, to))
         }
         None if opens => {
-            let logged = words.deed(&record.entry);
+            let logged = words.assertion(&record.entry);
             (
                 format!("logged that it {logged}, and kept that from {peer}"),
                 format!("sends {peer} nothing"),

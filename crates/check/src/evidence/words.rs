@@ -22,6 +22,40 @@ impl Words<'_> {
         self.0.latest_program().show(tuple, self.0.roster())
     }
 
+    /// The tuple in the program's own sentence, if it has one.
+    pub fn sentence(self, tuple: &Tuple) -> String {
+        let sentence = self.0.latest_program().sentence(tuple, self.0.roster());
+        sentence.map_or_else(|| self.tuple(tuple), |sentence| format!("\"{sentence}\""))
+    }
+
+    /// The same, followed by the tuple, since a sentence may leave columns out.
+    pub fn statement(self, tuple: &Tuple) -> String {
+        match (self.sentence(tuple), self.tuple(tuple)) {
+            (sentence, tuple) if sentence == tuple => tuple,
+            (sentence, tuple) => format!("{sentence} ({tuple})"),
+        }
+    }
+
+    /// What a node asserts with a record, to follow its name in a summary.
+    pub fn assertion(self, entry: &Entry) -> String {
+        match entry.event() {
+            Some(event) if matches!(event.cause, Cause::Rule { .. }) => {
+                self.said(&event.tuple, event.present)
+            }
+            _ => self.deed(entry),
+        }
+    }
+
+    /// The same for a send or a derived tuple, or for the end of one.
+    pub fn said(self, tuple: &Tuple, present: bool) -> String {
+        match (present, tuple.is_outgoing()) {
+            (true, true) => format!("told {} {}", self.node(tuple.peer()), self.statement(tuple)),
+            (true, false) => format!("claimed {}", self.statement(tuple)),
+            (false, true) => format!("withdrew {}", self.tuple(tuple)),
+            (false, false) => format!("dropped {}", self.tuple(tuple)),
+        }
+    }
+
     pub fn key(self, key: &[u8]) -> String {
         match *key {
             [0, _, high, low] => {

@@ -163,10 +163,13 @@ fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pa
     if !belief.is_message() || belief.is_outgoing() {
         return Ok(Vec::new());
     }
-    let last = roster_at(view, scope.to)?;
+    // A node takes nothing from a peer that its roster has excluded.
+    let (first, last) = (roster_at(view, scope.from)?, roster_at(view, scope.to)?);
     let peers: BTreeSet<_> = match belief.peer() {
-        None => roster_at(view, scope.from)?.active().chain(last.active()).collect(),
-        Some(peer) => last.member(peer).map(|_| peer).into_iter().collect(),
+        None => first.active().chain(last.active()).collect(),
+        Some(peer) => {
+            [peer].into_iter().filter(|&p| first.is_active(p) || last.is_active(p)).collect()
+        }
     };
     let others = peers.into_iter().filter(|&peer| peer != view.node());
     Ok(others.map(|peer| (peer, belief.with_peer(peer).mirrored(view.node()))).collect())

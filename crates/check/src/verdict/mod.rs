@@ -19,6 +19,7 @@ mod confront;
 mod graph;
 mod known;
 mod leads;
+mod members;
 mod records;
 mod render;
 mod trails;
@@ -28,7 +29,7 @@ mod waits;
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
-use inquest_roster::{NodeId, Standing};
+use inquest_roster::NodeId;
 use inquest_rules::Pattern;
 
 pub(crate) use self::check::{NO_EVIDENCE, NOT_BY_THE_RULES};
@@ -117,14 +118,8 @@ impl<'w> Graph<'w> {
             }
             Subject::Get { node, pattern } => self.list_held(&[*node], pattern),
             Subject::Find { pattern } => {
-                let (seal, from) = (self.seal, self.question.scope.from);
-                // A node that retired before the window held nothing in it. A quarantined one may
-                // be readmitted, and then it did.
-                let lived = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= from);
-                let members = self.cluster.roster().members();
-                let nodes =
-                    members.filter(|(node, it)| it.standing != Standing::Retired || lived(*node));
-                self.list_held(&nodes.map(|(node, _)| node).collect::<Vec<_>>(), pattern)
+                let nodes = self.fleet();
+                self.list_held(&nodes, pattern)
             }
         }
     }

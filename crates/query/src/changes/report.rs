@@ -158,7 +158,7 @@ impl Tally {
             }
             None => {
                 let tuple = program.show_pattern(&program.pattern_of_key(&it.key)?, roster);
-                (tuple.clone(), Asked { tuple: Some(tuple), ..why })
+                (tuple.clone(), Asked { tuple: Some(tuple), burst: true, ..why })
             }
         };
         let by = self.counts[&node].by;
