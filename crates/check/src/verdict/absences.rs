@@ -29,6 +29,8 @@ pub(super) struct WhyNot<'w> {
     ending: Option<usize>,
     /// Retracted inputs that may explain an absence, each with the vertex of that absence.
     retracted: Vec<(usize, &'w Pattern)>,
+    /// Each absence that vouches for another of the same node in place of a replay, and that one.
+    vouches_for: Vec<(usize, usize)>,
 }
 
 impl<'w> Graph<'w> {
@@ -84,6 +86,25 @@ impl<'w> Graph<'w> {
         is_faulty
     }
 
+    /// An absence that was not replayed is in doubt if one that it rests on is. Call this once no
+    /// other check is left.
+    pub fn pass_doubts_up(&mut self) {
+        let is_doubted = |graph: &Self, at: usize| graph.vertices[at].trust != Trust::Verified;
+        let mut queue: Vec<_> =
+            (0..self.vertices.len()).filter(|&at| is_doubted(self, at)).collect();
+        if queue.is_empty() {
+            return;
+        }
+        let mut above = std::mem::take(&mut self.why_not.vouches_for).into_iter().into_group_map();
+        while let Some(doubted) = queue.pop() {
+            for at in above.remove(&doubted).unwrap_or_default() {
+                let reason = "it rests on an absence that is not verified";
+                self.vertices[at].trust.lower_to(Trust::unverified(reason));
+                queue.push(at);
+            }
+        }
+    }
+
     /// Returns a note on it, if its vertices do not say all.
     fn follow_hindrance(
         &mut self,
@@ -95,6 +116,7 @@ impl<'w> Graph<'w> {
         match hindrance {
             Hindrance::Missing { pattern, is_unmet } => {
                 let cause = self.absent_cause(at, node, pattern)?;
+                self.why_not.vouches_for.extend((!absence.needs_replay).then_some((cause, at)));
                 if *is_unmet {
                     self.unmet(cause, node, pattern);
                 }

@@ -9,6 +9,7 @@ use super::graph::{Body, Graph, Id, Trust};
 impl Graph<'_> {
     /// "Connected": a true event that only a false step cites is authentic, but not a cause.
     pub fn demand_connection(&mut self) {
+        self.pass_doubts_up();
         let mut connected = vec![false; self.vertices.len()];
         let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
         while let Some(at) = queue.pop() {

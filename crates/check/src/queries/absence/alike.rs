@@ -1,9 +1,10 @@
 //! Like absences as one.
 //!
 //! A stuck job lacks thousands of tuples of one table, and most lack the same thing: a message of
-//! one kind from one peer. Each of them is enough to hold the job up, so one of each sort is
+//! one kind from one peer. Each of them is enough to hold the job up, so one of a sort is
 //! followed, and the rest are counted.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_log::Read;
@@ -16,8 +17,9 @@ use crate::{Scope, View};
 
 /// Up to this many missing tuples of one table are all followed.
 const FEW: usize = 16;
-/// The most sorts that are followed, unless they are messages, of which each peer's are one sort.
-const MAX_SORTS: usize = 64;
+/// The most sorts that are followed, the commonest first: a failed worker lacks all of its tasks.
+/// A message is followed to every peer.
+const MAX_SORTS: usize = 8;
 
 /// What stands in a tuple's way, one level down and without the details.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -39,15 +41,18 @@ pub(super) fn leave_out(
         return Ok(0);
     }
     let (all, sizes) = (missing.len(), missing.keys().counts_by(Pattern::table));
-    let mut sorts: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-    for (pattern, is_unmet) in std::mem::take(missing) {
-        let seen = sorts.entry(pattern.table()).or_default();
-        let has_room = seen.len() < MAX_SORTS || pattern.is_message();
-        if sizes[&pattern.table()] <= FEW
-            || (has_room && seen.insert(sort(view, scope, end, &pattern)?))
-        {
-            missing.insert(pattern, is_unmet);
+    for (&table, _) in sizes.iter().filter(|&(_, &size)| size > FEW) {
+        // By sort: how many there are, and the first.
+        let mut sorts = BTreeMap::new();
+        for first in missing.extract_if(.., |pattern, _| pattern.table() == table) {
+            sorts.entry(sort(view, scope, end, &first.0)?).or_insert((0, first)).0 += 1;
         }
+        let commonest =
+            sorts.into_values().sorted_by_key(|(count, first)| (Reverse(*count), first.clone()));
+        let is_followed = |(rank, (_, (first, _))): &(usize, (usize, (Pattern, bool)))| {
+            *rank < MAX_SORTS || first.is_message()
+        };
+        missing.extend(commonest.enumerate().filter(is_followed).map(|(_, (_, first))| first));
     }
     Ok(all - missing.len())
 }
