@@ -17,6 +17,7 @@ impl Graph<'_> {
                 queue.extend(&self.vertices[at].next);
             }
         }
+        self.keep_as_leads(&connected);
         for (vertex, _) in self.vertices.iter_mut().zip(connected).filter(|(_, linked)| !linked) {
             let reason = "authentic, but only steps that are not verified link it to the question";
             vertex.trust.lower_to(Trust::unverified(reason));

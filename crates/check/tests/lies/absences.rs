@@ -3,7 +3,7 @@
 use inquest_check::answer::{Kind, Outcome, Status};
 use inquest_check::{Remark, Scope, Subject};
 use inquest_log::{Entry, Message};
-use inquest_rules::{Cause, Event, Value};
+use inquest_rules::{Cause, Event, STANDARD, Value};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -170,4 +170,70 @@ fn a_belief_from_a_node_that_does_not_exist_leaves_no_gap() {
     stage.close(1_000);
     let answer = stage.ask(Subject::WhyStill { node: id(0), pattern: stage.pattern("advert(_)") });
     assert_eq!((answer.complete, answer.root_status()), (true, Status::Faulty));
+}
+
+/// `r-2` is told of a withdrawal, and logs a change that it did not cause.
+#[test]
+fn a_liar_on_the_way_leaves_a_withdrawal_as_a_lead() {
+    let links: Vec<_> = (1..40).map(|node| (node - 1, node, 1)).collect();
+    let mut stage = Stage::of(40, STANDARD, &links);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.wait(2);
+    let withdrawal = stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.deliver(0, 1);
+    let batch = stage.tell(1, 2);
+    stage.admit(2, &batch);
+    stage.forge_receive(2, &batch.messages[0]);
+    let (route, link) = (stage.held(2, ROUTE), stage.held(2, "link(r-3)"));
+    let text = format!("route({PREFIX}, r-1, 2, [r-2, r-1, r-0])");
+    stage.forge(2, stage.derived(2, "learn", &text, link, &[]));
+    stage.open(2, 3);
+    let text = format!("advert(to r-3, {PREFIX}, 2, [r-2, r-1, r-0])");
+    stage.forge(2, stage.derived(2, "export", &text, route, &[]));
+    stage.wait(2);
+    let answer = stage.why_not(5, ROUTE);
+    assert!(answer.faults.iter().all(|fault| fault.node == "r-2") && answer.names_a_liar());
+    assert!(answer.root_causes.is_empty() && answer.vertices.len() < 40);
+    assert_eq!(answer.leads, Some(vec![format!("r-0@{withdrawal}")]));
+}
+
+/// The coordinator hides a result, and another task is stuck for a true reason.
+#[test]
+fn an_obstacle_behind_a_false_absence_is_a_lead() {
+    let mut stage = Stage::new(&[]);
+    let job = ["task(j, a)", "task(j, b)", "job(j)", "place(j, a, r-1, 1)", "place(j, b, r-2, 1)"];
+    job.iter().for_each(|text| _ = stage.put(0, text));
+    let failure = stage.put(2, "disk_failed()");
+    stage.wait(1);
+    stage.put(1, "finish(j, a, 1)");
+    let batch = stage.tell(1, 0);
+    stage.admit(0, &batch);
+    stage.wait(2);
+    let answer = stage.why_not(0, "done(j)");
+    assert!(answer.names_a_liar() && answer.root_status() != Status::Verified);
+    assert_eq!((answer.outcome, &answer.root_causes), (Some(Outcome::Unknown), &Vec::new()));
+    assert_eq!(answer.leads, Some(vec![format!("r-2@{failure}")]));
+}
+
+#[test]
+fn a_longer_prefix_that_a_node_hides_is_found_for_an_address() {
+    let mut stage = Stage::converged(&LINE);
+    stage.put(0, "originate(10.4.0.0/16)");
+    let batch = stage.tell(0, 1);
+    stage.admit(1, &batch);
+    stage.forge_receive(1, &batch.messages[0]);
+    stage.wait(2);
+    assert!(stage.why(1, ROUTE).is_clean());
+    let (node, pattern) = (id(1), stage.pattern("route(10.4.1.1)"));
+    for subject in [
+        Subject::Why { node, pattern: pattern.clone(), change: None },
+        Subject::WhyNot { node, pattern: pattern.clone() },
+        Subject::WhyStill { node, pattern: pattern.clone() },
+        Subject::History { node, pattern: pattern.clone() },
+        Subject::Get { node, pattern: pattern.clone() },
+        Subject::Find { pattern },
+    ] {
+        assert_eq!(stage.ask(subject.clone()).named(), ["r-1 inconsistent"], "{subject:?}");
+    }
 }

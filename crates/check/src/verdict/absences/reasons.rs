@@ -9,6 +9,7 @@ use itertools::Itertools;
 use crate::Subject;
 use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
+use crate::verdict::trust::is_self_reported;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::verdict) enum Reason {
@@ -112,6 +113,19 @@ impl Graph<'_> {
         let is_open = !is_recursive || self.outcome() == Some(Outcome::Unknown);
         let is_absence = |&at: &usize| matches!(self.vertices[at].body, Body::Absence);
         (0..self.vertices.len()).filter(|_| is_open).filter(is_absence).collect()
+    }
+
+    /// The rules, and not a liar's word, led to each obstacle. So one that only a doubted absence
+    /// links to the question is still a lead.
+    pub(in crate::verdict) fn keep_as_leads(&mut self, connected: &[bool]) {
+        let is_lead = |&at: &usize| {
+            let is_given = self.step_at(at).is_some_and(|it| is_self_reported(&it.record.entry));
+            is_given && !connected[at] && self.vertices[at].trust == Trust::Verified
+        };
+        let trails = self.reasons().into_iter().filter_map(|(_, at)| self.trails.from.get(&at));
+        let sound = trails.filter(|trail| self.first_doubt(trail).is_none());
+        let leads: Vec<_> = sound.flatten().copied().filter(is_lead).collect();
+        self.trails.leads.extend(leads);
     }
 
     /// Call this once the absent inputs are expanded, and so have their retractions.
