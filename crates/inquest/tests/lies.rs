@@ -62,6 +62,19 @@ fn a_hidden_better_route_is_caught_although_every_witness_colludes() {
 }
 
 #[test]
+fn a_late_step_does_not_blame_the_origin_although_every_witness_colludes() {
+    let cluster = Cluster::line(6);
+    cluster.write("put", "r-0", ORIGIN);
+    cluster.await_tuples("r-2", "route(_)", &["route(10.1.0.0/16, r-1, 2, [r-2, r-1, r-0])"]);
+    collude(&cluster, "r-1", "late-step");
+    cluster.write("drop", "r-1", "link(r-0)");
+    cluster.write("drop", "r-0", ORIGIN);
+    cluster.await_tuples("r-2", "route(_)", &[]);
+    let answer = await_named(&cluster, &["why", "r-2", ROUTE, "--last"], "r-1").json();
+    assert_eq!(answer["root_causes"], serde_json::json!([]), "{answer}");
+}
+
+#[test]
 fn an_audit_names_a_rewritten_log_and_replays_the_copies() {
     let cluster = Cluster::line(5);
     cluster.write("put", "r-0", ORIGIN);
