@@ -13,8 +13,12 @@ pub(super) const ZEROS: [&str; 4] = [
 ];
 
 /// Those that only `lies` counts.
-pub(super) const ZEROS_OF_LIES: [&str; 3] =
-    ["files_rejected_offline", "questions_with_two_digests", "replayable_lies_not_in_status"];
+pub(super) const ZEROS_OF_LIES: [&str; 4] = [
+    "files_rejected_offline",
+    "questions_with_two_digests",
+    "questions_with_two_statuses",
+    "replayable_lies_not_in_status",
+];
 
 #[derive(Clone, Debug, Default)]
 pub struct Figures(Vec<(String, Value)>);

@@ -76,7 +76,10 @@ impl Bench {
         self.figures.measure("evidence_check_most_ms", most(|file| file.ms));
         let rejected = saved.iter().chain(&evidence).filter(|file| file.ms.is_infinite()).count();
         let unlisted = liars.iter().filter(|liar| self.is_overdue(liar, watched_until)).count();
-        let counts = [rejected, differing(&first, &second), unlisted];
+        let digests = differing(&first, &second, |one, other| one.digest != other.digest);
+        let statuses =
+            differing(&first, &second, |one, other| crate::sim::other_status(one, other).is_some());
+        let counts = [rejected, digests, statuses, unlisted];
         ZEROS_OF_LIES.iter().zip(counts).for_each(|(name, count)| self.figures.put(name, count));
         self.put_scores(&cases, everyday.len(), [&first, &second]);
         Ok(())
@@ -227,11 +230,14 @@ async fn files(
     Ok((saved, evidence.iter().map(|piece| offline::evidence(asker, piece)).collect()))
 }
 
-/// How many questions got two complete answers with different digests.
-fn differing(first: &[Asked], second: &[Asked]) -> usize {
-    let digest = |asked: &Asked| {
-        asked.answer.as_ref().ok().filter(|answer| answer.complete).map(|it| it.digest.clone())
-    };
-    let pairs = first.iter().zip(second).filter_map(|(one, other)| digest(one).zip(digest(other)));
-    pairs.filter(|(one, other)| one != other).count()
+/// How many questions got two complete answers that differ in some way.
+fn differing(first: &[Asked], second: &[Asked], differ: fn(&Answer, &Answer) -> bool) -> usize {
+    let pairs = complete_answers(first)
+        .zip(complete_answers(second))
+        .filter_map(|(one, other)| one.zip(other));
+    pairs.filter(|(one, other)| differ(one, other)).count()
+}
+
+fn complete_answers(all: &[Asked]) -> impl Iterator<Item = Option<&Answer>> {
+    all.iter().map(|asked| asked.answer.as_ref().ok().filter(|answer| answer.complete))
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use inquest_check::Answer;
 use inquest_check::answer::Vertex;
 
 use super::answers::{Answers, Judged, outline};
@@ -11,12 +12,8 @@ use super::{Case, Finding};
 pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
     let differs = first.and_then(|first| {
-        let statuses: BTreeMap<_, _> =
-            first.vertices.iter().map(|it| (&it.id, it.status)).collect();
         let finding = if first.digest == answer.digest {
-            let differs =
-                |it: &&Vertex| statuses.get(&it.id).is_some_and(|&status| status != it.status);
-            let vertex = answer.vertices.iter().find(differs)?;
+            let vertex = other_status(first, answer)?;
             Finding::new(&vertex.id, "has another status in an earlier complete answer")
         } else {
             Finding::new("it", "has another digest than an earlier complete answer")
@@ -25,6 +22,15 @@ pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged
         Some(finding)
     });
     Vec::from_iter(differs)
+}
+
+/// A vertex of `answer` that has another status in `first`.
+pub(crate) fn other_status<'a>(first: &Answer, answer: &'a Answer) -> Option<&'a Vertex> {
+    let statuses: BTreeMap<_, _> = first.vertices.iter().map(|it| (&it.id, it.status)).collect();
+    answer
+        .vertices
+        .iter()
+        .find(|it| statuses.get(&it.id).is_some_and(|&status| status != it.status))
 }
 
 pub(super) fn check(case: &Case) -> Vec<String> {
