@@ -69,3 +69,17 @@ near future waits for the clock instead, and a liar can only add delay.
 
 A wall clock outside its window is replaced by the floor, not clamped to the window's edge. Clamped, a
 clock that is an hour fast would run 3 s above the floor for good, and drag its peers with it.
+
+## A clock that is seconds fast
+
+The rule above believed a wall clock up to 3 s over the floor, while a peer takes a batch only 1 s ahead. So a clock
+1.5 s fast made each of that node's messages wait 0.5 s: a chain of 40 tasks took 10.6 s in place of 1.8.
+
+| option | why not |
+|---|---|
+| Let peers be dragged the whole 3 s | One liar then dates the fleet 3 s ahead, and takes half of the hold time from links that it does not touch. |
+| Ask the notaries for the time | A new message and new connections at every node, for a rare case. |
+| Believe the wall clock only within 0.5 s | A node that has only seen slow seals falls back to the floor, seconds behind, and then parks its correct peers' batches. |
+
+Kept: two readings. A node dates its own records at most 0.5 s above the floor, and judges its peers' dates by the old,
+wider rule. These were weighed on paper; only the last was built.

@@ -4,6 +4,7 @@
 //! encoding. So the network thread routes messages without decoding them.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bytes::Bytes;
 use inquest_net::Lane;
@@ -18,6 +19,8 @@ const STRETCH_MS: u64 = 5;
 /// A busy owner takes links' messages and writes only this often, since each waking finds its caches
 /// cold. The last round comes just before the tick, so the two waits together stay within a tick.
 const ROUND_MS: u64 = 25;
+/// How long a machine's last messages have to leave when the node stops.
+const LAST_WORDS: Duration = Duration::from_millis(100);
 
 pub(crate) enum Job {
     Message { from: NodeId, framed: Bytes },
@@ -39,6 +42,11 @@ pub(crate) fn drive(hub: &Hub, role: Role, machine: Box<dyn Machine>) {
         if role == Role::Owner && driver.in_round {
             next_round = driver.doze(is_done);
         }
+    }
+    driver.machine.stop(hub.clock.now(), &mut driver.outputs);
+    if !driver.outputs.is_empty() {
+        dispatch(hub, &mut driver.outputs);
+        std::thread::sleep(LAST_WORDS);
     }
 }
 

@@ -28,6 +28,9 @@ pub trait Machine: Send {
         true
     }
 
+    /// The last call before the process ends in good order.
+    fn stop(&mut self, _now: Now, _out: &mut Vec<Output>) {}
+
     /// No ordinary tick comes before this, so a driver may take links' messages and writes in rounds.
     fn next_tick(&self) -> Time {
         Time(0)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use inquest_net::{CallError, Client, Dir, Request, Response};
-use inquest_roster::{NodeId, Rosters};
+use inquest_roster::{NodeId, Roster, Rosters};
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -15,6 +15,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many nodes are sent the roster at first. Gossip takes it to the rest.
 const SEEDS: usize = 16;
 const GOSSIP_TIME: Duration = Duration::from_millis(500);
+/// How long a node that must stop for a new key gets to tell its peers, before they drop it.
+const HEAD_START: Duration = Duration::from_millis(300);
 
 pub struct Caller(Client);
 
@@ -57,9 +59,21 @@ impl Caller {
         let changed =
             before.latest().members().filter(|&(node, old)| roster.member(node) != Some(old));
         let changed: Vec<_> = changed.map(|(node, _)| node).collect();
+        let is_rotated = |&node: &NodeId| {
+            let key_in =
+                |it: &Roster| it.member(node).filter(|_| it.is_active(node)).map(|it| it.key);
+            key_in(before.latest()).zip(key_in(roster)).is_some_and(|(old, new)| old != new)
+        };
+        let (rotated, told): (Vec<_>, Vec<_>) = changed.iter().copied().partition(is_rotated);
         let others = notaries.iter().copied().filter(|node| !changed.contains(node));
         let seeds = others.clone().step_by(others.count().div_ceil(SEEDS).max(1));
-        let mut replies = self.call_each(seeds.chain(changed.iter().copied()), &adopt).await;
+        let rest = async {
+            sleep(if rotated.is_empty() { Duration::ZERO } else { HEAD_START }).await;
+            self.call_each(seeds.chain(told), &adopt).await
+        };
+        let (mut replies, first) =
+            tokio::join!(rest, self.call_each(rotated.iter().copied(), &adopt));
+        replies.extend(first);
 
         sleep(GOSSIP_TIME).await;
         let took = |replies: &[(NodeId, Result<_, _>)], node| {

@@ -1,5 +1,6 @@
 //! Clusters made as `docs/deploy.md` says, without the lab: real `inquest node` processes.
 
+mod absences;
 mod attach;
 mod clocks;
 mod evidence;

@@ -143,6 +143,12 @@ impl Site {
         process.wait().unwrap();
     }
 
+    /// Sends a signal, such as `TERM` or `STOP`.
+    pub fn signal(&self, name: &str, signal: &str) {
+        let id = self.processes[name].id().to_string();
+        assert!(Command::new("kill").args(["-s", signal, &id]).status().unwrap().success());
+    }
+
     /// Waits for the node to stop of its own accord, and gives its log.
     pub fn await_exit(&mut self, name: &str) -> String {
         let process = self.processes.get_mut(name).unwrap();

@@ -9,12 +9,12 @@ mod sender;
 mod session;
 mod window;
 
-use inquest_log::{Batch, Cursor};
-use inquest_roster::Timing;
+use inquest_log::{Batch, Commitment, Cursor};
+use inquest_roster::{Incarnation, Position, Signed, Time, Timing};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use receiver::{Fit, Receiver, check_batch};
-pub(crate) use sender::{Sender, Strain};
+pub(crate) use sender::{MAX_STALL_HOLDS, Sender, Strain};
 pub(crate) use session::Cut;
 
 /// The most messages in one span.
@@ -26,6 +26,8 @@ pub const WINDOW_MESSAGES: usize = 4 * MAX_BATCH_MESSAGES;
 /// The most that one peer may keep standing, by [`inquest_rules::Engine::weight_of_beliefs`]: about
 /// four million adverts.
 pub const MAX_STANDING_BYTES: usize = 256 << 20;
+/// The most renewals in one message, and that a receiver keeps for one link.
+pub(crate) const MAX_RENEWALS: usize = 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkMessage {
@@ -36,6 +38,22 @@ pub enum LinkMessage {
     /// "What you sent as `serial` did not fit. This is what I hold." It needs no signature,
     /// because it only makes the sender repeat itself or open a new session.
     Holding { serial: u64, held: Option<Cursor> },
+    /// "I was away, and have nothing from you that is dated `after` this." Answered by `Renewal`.
+    Renew { held: Cursor, after: Time },
+    /// Empty spans at one cursor, by date. The receiver logs one in place of a `Silent` reset.
+    Renewal(Vec<Signed<Commitment>>),
+    /// "I have restarted, and can go on with your session." From the second time on a `Knock`
+    /// follows, so that a peer which cannot read this gets a new session.
+    Resume { predecessor: Predecessor, incarnation: Incarnation },
+    /// Where that incarnation may go on from, if it may.
+    Resumable { incarnation: Incarnation, held: Option<Cursor> },
+}
+
+/// The incarnation before a restart, and how much of its log the node still has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub incarnation: Incarnation,
+    pub end: Position,
 }
 
 /// A batch, with advice that is not signed because nothing is proved by it.
@@ -57,4 +75,9 @@ pub struct Envelope {
 /// How often a quiet link carries an empty span.
 pub(crate) fn heartbeat_ms(timing: &Timing) -> u64 {
     (timing.hold_ms / 6).max(1)
+}
+
+/// How far apart renewals are dated. The first may follow a heartbeat that is a little old.
+pub(crate) fn renewal_step_ms(timing: &Timing) -> u64 {
+    heartbeat_ms(timing).saturating_mul(4)
 }

@@ -6,7 +6,7 @@ use inquest_log::{Batch, Commitment, Cursor, Message};
 use inquest_roster::{Incarnation, NodeId, Signed, Time};
 use inquest_rules::{Kind, Program};
 
-use super::{Envelope, MAX_BATCH_MESSAGES, WINDOW_MESSAGES};
+use super::{Envelope, MAX_BATCH_MESSAGES, MAX_RENEWALS, Predecessor, WINDOW_MESSAGES};
 
 /// The most batches from one peer that wait for this node's clock to reach their time.
 const MAX_PARKED_BATCHES: usize = 128;
@@ -21,12 +21,17 @@ pub(crate) struct Receiver {
     pub unacknowledged: usize,
     /// How long the latest batch had to wait for this node's clock.
     pub parks_ms: u16,
+    /// By date.
     parked: VecDeque<Box<Envelope>>,
+    /// By date. They are of use while the cursor is theirs.
+    renewals: Vec<Signed<Commitment>>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Held {
     incarnation: Incarnation,
+    /// The incarnation that has taken the session over. Only its spans count from then on.
+    successor: Option<Incarnation>,
     cursor: Cursor,
     time: Time,
 }
@@ -61,8 +66,8 @@ impl Receiver {
         let Some(held) = self.held else {
             return Some(if starts { Fit::Starts } else { Fit::Gap });
         };
-        let same =
-            held.incarnation == commitment.incarnation && held.cursor.session == span.session;
+        let same = held.successor.unwrap_or(held.incarnation) == commitment.incarnation
+            && held.cursor.session == span.session;
         let newer = commitment.body.time > held.time;
         Some(match same {
             false if starts && commitment.body.time >= held.time => Fit::Replaces,
@@ -80,9 +85,54 @@ impl Receiver {
     pub fn hold(&mut self, commitment: &Signed<Commitment>) {
         self.held = commitment.body.sent.map(|span| Held {
             incarnation: commitment.incarnation,
+            successor: None,
             cursor: Cursor { session: span.session, until: span.until },
             time: commitment.body.time,
         });
+    }
+
+    /// Lets `successor` go on with the session, if it has all the log that the cursor covers.
+    pub fn resume(&mut self, predecessor: Predecessor, successor: Incarnation) -> Option<Cursor> {
+        let held = self.held.as_mut().filter(|held| {
+            held.incarnation == predecessor.incarnation && held.cursor.until <= predecessor.end
+        })?;
+        held.successor = Some(successor);
+        Some(held.cursor)
+    }
+
+    /// Renewals can come before the batch that brings the cursor to theirs.
+    pub fn keep_renewals(&mut self, mut renewals: Vec<Signed<Commitment>>) {
+        let kept = std::mem::take(&mut self.renewals).into_iter();
+        renewals.extend(kept.filter(|kept| self.renews(kept)));
+        renewals.sort_by_key(|renewal| renewal.body.time);
+        renewals.dedup();
+        renewals.truncate(2 * MAX_RENEWALS);
+        self.renewals = renewals;
+    }
+
+    /// The latest commitment's time that the renewals at hand lead to without a gap.
+    pub fn renewed(&self, hold_ms: u64) -> Option<Time> {
+        let dates = self.renewals.iter().filter(|it| self.renews(it)).map(|it| it.body.time);
+        let follow =
+            |last: Time, next: Time| if next.ms_since(last) <= hold_ms { next } else { last };
+        Some(dates.fold(self.committed()?, follow))
+    }
+
+    /// Moves on to the latest renewal that can be logged at `time`.
+    pub fn renew(&mut self, time: Time) -> Option<Signed<Commitment>> {
+        let due = self.renewals.iter().rposition(|it| self.renews(it) && it.body.time <= time)?;
+        let renewal = self.renewals.remove(due);
+        self.held.as_mut()?.time = renewal.body.time;
+        Some(renewal)
+    }
+
+    fn renews(&self, renewal: &Signed<Commitment>) -> bool {
+        self.held.zip(renewal.body.sent).is_some_and(|(held, span)| {
+            [Some(held.incarnation), held.successor].contains(&Some(renewal.incarnation))
+                && held.cursor == Cursor { session: span.session, until: span.until }
+                && span.from == span.until
+                && renewal.body.time > held.time
+        })
     }
 
     /// The cursor to put in a commitment, after which no acknowledgement is owed.
@@ -98,6 +148,7 @@ impl Receiver {
 
     pub fn reset(&mut self) {
         (self.held, self.ack_due, self.unacknowledged) = (None, None, 0);
+        self.renewals.clear();
     }
 
     /// Keeps a batch for later, if there is room. The sender repeats one that is dropped.
@@ -105,7 +156,9 @@ impl Receiver {
         let parked: usize = self.parked.iter().map(|other| other.batch.messages.len()).sum();
         let fits = parked + envelope.batch.messages.len() <= WINDOW_MESSAGES;
         if fits && self.parked.len() < MAX_PARKED_BATCHES {
-            self.parked.push_back(envelope);
+            let dated = |envelope: &Envelope| envelope.batch.commitment.body.time;
+            let place = self.parked.partition_point(|other| dated(other) <= dated(&envelope));
+            self.parked.insert(place, envelope);
         }
     }
 

@@ -7,13 +7,13 @@ use inquest_roster::{Position, Time, Timing};
 
 use super::session::{Cut, Session};
 use super::window::Window;
-use super::{MAX_BATCH_MESSAGES, heartbeat_ms};
+use super::{MAX_BATCH_MESSAGES, Predecessor, heartbeat_ms};
 use crate::clock::WALL_LEAD_MS;
 
 /// A session is given up when it queues more than this, plus twice the node's live keys.
 const MAX_QUEUE_MESSAGES: usize = 1 << 18;
 /// Or when its peer has acknowledged nothing for this many hold times.
-const MAX_STALL_HOLDS: u64 = 2;
+pub(crate) const MAX_STALL_HOLDS: u64 = 2;
 /// The wait before a new session doubles with each one that fails, up to this many heartbeats.
 const MAX_BACKOFF_HEARTBEATS: u64 = 8;
 
@@ -38,6 +38,8 @@ enum State {
     #[default]
     Closed,
     Open(Box<Session>),
+    /// The session is an earlier incarnation's. Sends are queued until the peer answers a knock.
+    Resuming(Box<Session>, Predecessor),
     /// The session was given up. Sends are logged and not queued, until the peer answers a knock.
     Knocking,
     /// The peer is there, and gets a new session at this time.
@@ -53,10 +55,70 @@ pub(crate) enum Strain {
     Lagging,
 }
 
+impl State {
+    fn session(&mut self) -> Option<&mut Session> {
+        match self {
+            Self::Open(session) | Self::Resuming(session, _) => Some(session),
+            _ => None,
+        }
+    }
+}
+
 impl Sender {
     /// The state after a restart, when the log has a session that memory does not.
     pub fn knocking() -> Self {
         Self { state: State::Knocking, ..Self::default() }
+    }
+
+    /// The state after a short restart. The caller pushes the messages from `since` on.
+    pub fn resuming(now: Time, name: Position, since: Position, predecessor: Predecessor) -> Self {
+        let session = Session::inherited(now, name, since..predecessor.end);
+        Self { state: State::Resuming(Box::new(session), predecessor), ..Self::default() }
+    }
+
+    pub fn predecessor(&self) -> Option<Predecessor> {
+        if let State::Resuming(_, predecessor) = self.state { Some(predecessor) } else { None }
+    }
+
+    /// Takes the peer's answer to a `Resume`.
+    pub fn resume(&mut self, now: Time, held: Option<Cursor>) {
+        self.state = match (std::mem::take(&mut self.state), held) {
+            (State::Resuming(mut session, _), Some(held)) if session.covers(held) => {
+                self.fresh_from = self.serial + 1;
+                session.rewind(now, held.until);
+                State::Open(session)
+            }
+            (State::Resuming(..), _) => State::Reopening(now),
+            (other, _) => other,
+        }
+    }
+
+    /// The peer is not to blame for the time that this node was away.
+    pub fn excuse(&mut self, now: Time, away_ms: u64) {
+        if let Some(session) = self.state.session() {
+            session.progress = session.progress.plus_ms(away_ms).min(now);
+        }
+    }
+
+    /// Whether the session reaches back to `held`. A peer that has lost what it had acknowledged
+    /// gets a new one.
+    pub fn may_renew(&mut self, now: Time, timing: &Timing, held: Cursor) -> bool {
+        let State::Open(session) = &self.state else { return false };
+        let covers = session.covers(held);
+        if held.session == session.name && held.until < session.acknowledged {
+            self.state = State::Reopening(now.plus_ms(self.backoff_ms(now, timing)));
+        }
+        covers
+    }
+
+    /// The cursor of a peer that has had every span, if there has been one.
+    pub fn sent(&self) -> Option<Cursor> {
+        if let State::Open(session) = &self.state { session.sent() } else { None }
+    }
+
+    pub fn first_send_from(&self, position: Position) -> Option<Position> {
+        let State::Open(session) = &self.state else { return None };
+        session.first_send_from(position)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -89,14 +151,14 @@ impl Sender {
     }
 
     pub fn push(&mut self, now: Time, message: Message) {
-        if let State::Open(session) = &mut self.state {
+        if let Some(session) = self.state.session().filter(|it| it.name < message.sent_at) {
             session.push(now, message);
         }
     }
 
     /// Whether `cursor` acknowledges a message for the first time.
     pub fn acknowledge(&mut self, now: Time, timing: &Timing, cursor: Cursor) -> bool {
-        let State::Open(session) = &mut self.state else { return false };
+        let Some(session) = self.state.session() else { return false };
         session.covers(cursor) && session.acknowledge(now, timing, self.parked_ms, cursor.until)
     }
 
@@ -136,8 +198,8 @@ impl Sender {
     /// Ends a session that has stalled or outgrown its bounds, or that nothing needs any more.
     pub fn review(&mut self, now: Time, timing: &Timing, stands: bool, live_keys: usize) {
         let target_ms = self.target_ms(timing);
-        match &mut self.state {
-            State::Open(session) if !session.queue.is_empty() => {
+        match self.state.session() {
+            Some(session) if !session.queue.is_empty() => {
                 session.window.review(now, target_ms);
                 let stalled =
                     now.ms_since(session.progress) > timing.hold_ms.saturating_mul(MAX_STALL_HOLDS);
@@ -156,7 +218,12 @@ impl Sender {
     /// The serial of a knock, if one is due.
     pub fn knock(&mut self, now: Time, timing: &Timing, stands: bool) -> Option<u64> {
         let due = now.ms_since(self.last_sent) >= heartbeat_ms(timing) / 2;
-        (matches!(self.state, State::Knocking) && stands && due).then(|| self.stamp(now))
+        let is_needed = match &self.state {
+            State::Resuming(session, _) => stands || !session.queue.is_empty(),
+            State::Knocking => stands,
+            _ => false,
+        };
+        (is_needed && due).then(|| self.stamp(now))
     }
 
     /// When there are next messages to send, no sooner than `pace_ms` after the last, or a
@@ -170,7 +237,7 @@ impl Sender {
                     .then(|| session.resume_at.max(self.last_sent.plus_ms(pace_ms)))
             }
             State::Reopening(at) => Some(*at),
-            State::Closed | State::Knocking => None,
+            State::Closed | State::Resuming(..) | State::Knocking => None,
         }
     }
 
@@ -200,8 +267,8 @@ impl Sender {
 
     /// A span that covers nothing new, if the peer has had a first one.
     pub fn cut_nothing(&self) -> Option<Cut> {
-        let State::Open(session) = &self.state else { return None };
-        session.cut_nothing()
+        let Cursor { session, until } = self.sent()?;
+        Some(Cut { session, span: until..until, messages: Vec::new() })
     }
 
     /// Notes that a span or a knock goes out, and numbers it.

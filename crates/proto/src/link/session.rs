@@ -58,6 +58,13 @@ impl Session {
         }
     }
 
+    /// A session that an earlier incarnation may have sent up to `sends.end`. The caller pushes the
+    /// messages from `sends.start` on.
+    pub fn inherited(now: Time, name: Position, sends: Range<Position>) -> Self {
+        let session = Self::new(now, name, Window::default());
+        Self { acknowledged: sends.start.max(name), next: sends.end, signed: sends.end, ..session }
+    }
+
     pub fn push(&mut self, now: Time, message: Message) {
         if self.queue.is_empty() {
             self.progress = now;
@@ -91,9 +98,13 @@ impl Session {
         Cut { session: self.name, span, messages }
     }
 
-    pub fn cut_nothing(&self) -> Option<Cut> {
-        let (session, span) = (self.name, self.next..self.next);
-        (self.next > session).then(|| Cut { session, span, messages: Vec::new() })
+    /// The cursor of a peer that has had every span, if there has been one.
+    pub fn sent(&self) -> Option<Cursor> {
+        (self.next > self.name).then_some(Cursor { session: self.name, until: self.next })
+    }
+
+    pub fn first_send_from(&self, position: Position) -> Option<Position> {
+        self.queue.get(self.count_before(position)).map(|message| message.sent_at)
     }
 
     /// Whether `cursor` could be what the peer holds.

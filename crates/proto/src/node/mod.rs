@@ -118,6 +118,10 @@ impl<M: Machine> Machine for Conducted<M> {
         self.machine.next_deadline()
     }
 
+    fn stop(&mut self, now: Now, out: &mut Vec<Output>) {
+        self.machine.stop(now, out);
+    }
+
     fn has_room(&self) -> bool {
         self.machine.has_room()
     }

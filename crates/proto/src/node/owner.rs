@@ -86,6 +86,13 @@ impl Machine for Owner {
         stage.min(self.reporter.next_deadline().unwrap_or(NEVER))
     }
 
+    fn stop(&mut self, now: Now, out: &mut Vec<Output>) {
+        let now = self.moment(now);
+        if let Some(recorder) = self.stage.recorder() {
+            recorder.announce_absence(now, out);
+        }
+    }
+
     fn next_tick(&self) -> Time {
         if let Stage::Writing(life) = &self.stage { life.recorder.next_tick() } else { Time(0) }
     }

@@ -1,10 +1,12 @@
 //! What peers send, and when it stops counting.
 
-use inquest_log::{Batch, Entry, ResetReason};
-use inquest_roster::{NodeId, Time};
+use std::collections::BTreeSet;
+
+use inquest_log::{Batch, Commitment, Entry, ResetReason};
+use inquest_roster::{NodeId, Signed, Time};
 
 use super::{Moment, NEVER, Recorder};
-use crate::link::{Envelope, Fit, LinkMessage, check_batch, heartbeat_ms};
+use crate::link::{Envelope, Fit, LinkMessage, MAX_RENEWALS, check_batch, heartbeat_ms};
 use crate::{Message, Output, Step};
 
 /// How far a peer can drag this node's log time past its clock. A batch dated later than that
@@ -26,6 +28,7 @@ impl Recorder {
         if !self.scribe.cluster.roster().is_active(from) {
             return;
         }
+        self.wake(now);
         match message {
             LinkMessage::Batch(envelope) => self.receive_batch(now, from, envelope, out),
             LinkMessage::Knock { serial } => self.say_holding(from, serial, out),
@@ -38,10 +41,26 @@ impl Recorder {
                     self.want(deadline);
                 }
             }
+            LinkMessage::Renew { held, after } => self.renew_past(now, from, (held, after), out),
+            LinkMessage::Renewal(renewals) => self.receive_renewals(now, from, renewals),
+            LinkMessage::Resume { predecessor, incarnation } => {
+                let receiver = self.links.get_mut(&from).map(|link| &mut link.receiver);
+                let held = receiver.and_then(|it| it.resume(predecessor, incarnation));
+                let message = Message::Link(LinkMessage::Resumable { incarnation, held });
+                out.push(Output::Send { to: from, message });
+            }
+            LinkMessage::Resumable { incarnation, held } => {
+                let is_current = incarnation == self.scribe.signer.incarnation;
+                if let Some(link) = self.links.get_mut(&from).filter(|_| is_current) {
+                    link.sender.resume(now.steady, held);
+                    self.want(now.steady);
+                }
+            }
         }
     }
 
-    /// Moves log time up to `time`, logging on the way the reset of each peer whose hold time ran out.
+    /// Moves log time up to `time`, logging on the way a renewal or a reset for each hold time that
+    /// runs out.
     pub(super) fn advance(&mut self, time: Time) {
         let time = time.max(self.scribe.time).max(self.scribe.closed.plus_ms(1));
         if self.next_expiry <= time {
@@ -51,15 +70,20 @@ impl Recorder {
                 .iter()
                 .filter_map(|(&peer, link)| Some((link.receiver.committed()?, peer)));
             let believed = committed.filter(|&(_, peer)| self.scribe.engine.has_beliefs(peer));
-            let mut expiries: Vec<_> =
+            let mut expiries: BTreeSet<_> =
                 believed.map(|(at, peer)| (at.plus_ms(hold_ms), peer)).collect();
-            expiries.sort_unstable();
-            let (past, coming) = expiries.split_at(expiries.partition_point(|&(at, _)| at <= time));
-            self.next_expiry = coming.first().map_or(NEVER, |&(at, _)| at);
-            for &(expiry, peer) in past {
+            while let Some(&(expiry, peer)) = expiries.first().filter(|&&(at, _)| at <= time) {
+                expiries.pop_first();
                 self.scribe.date(expiry);
-                self.reset(peer, ResetReason::Silent);
+                match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(expiry)) {
+                    Some(renewal) => {
+                        expiries.insert((renewal.body.time.plus_ms(hold_ms), peer));
+                        self.scribe.append(Entry::Batch(Box::new(renewal)));
+                    }
+                    None => self.reset(peer, ResetReason::Silent),
+                }
             }
+            self.next_expiry = expiries.first().map_or(NEVER, |&(at, _)| at);
         }
         self.scribe.date(time);
     }
@@ -81,18 +105,21 @@ impl Recorder {
         self.want(Time(0));
     }
 
-    /// Takes the batches whose time has come.
-    pub(super) fn unpark(&mut self, now: Moment, out: &mut Vec<Output>) {
-        let horizon = now.upper_bound.plus_ms(MAX_DRAG_MS);
+    /// Takes the batches whose time has come, up to the date `latest`. Says whether there were any.
+    pub(super) fn unpark(&mut self, now: Moment, latest: Time, out: &mut Vec<Output>) -> bool {
+        let horizon = now.upper_bound.plus_ms(MAX_DRAG_MS).min(latest);
         let mut due = Vec::new();
         for (&peer, link) in &mut self.links {
             due.extend(std::iter::from_fn(|| Some((peer, link.receiver.unpark(horizon)?))));
         }
+        due.sort_by_key(|(_, envelope)| envelope.batch.commitment.body.time);
+        let any = !due.is_empty();
         for (peer, envelope) in due {
             if self.scribe.cluster.roster().is_active(peer) {
                 self.take(now, peer, *envelope, out);
             }
         }
+        any
     }
 
     pub(super) fn want_parked(&mut self, now: Moment, dated: Time) {
@@ -122,7 +149,7 @@ impl Recorder {
     }
 
     /// Until the log has moved to the latest roster, both hold times must be kept.
-    fn hold_ms(&self) -> u64 {
+    pub(super) fn hold_ms(&self) -> u64 {
         let roster = self.scribe.cluster.rosters().version(self.scribe.version);
         roster.map_or(u64::MAX, |roster| roster.timing.hold_ms).min(self.timing().hold_ms)
     }
@@ -139,22 +166,16 @@ impl Recorder {
             // The sender repeats it, by when this node will have the new roster too.
             return;
         }
-        self.counters.commitments_verified += 1;
         let dated = commitment.body.time;
-        let genuine = commitment.signer == from
-            && commitment.body.to == self.scribe.signer.node
-            && dated <= now.clock.plus_ms(MAX_AHEAD_MS)
-            && check_batch(self.scribe.engine.program(), from, &envelope.batch)
-            && commitment.verify(self.scribe.cluster.rosters()).is_ok();
-        if !genuine {
-            self.counters.batches_rejected += 1;
+        if !self.is_genuine(from, &envelope.batch, now.clock.plus_ms(MAX_AHEAD_MS)) {
             return;
         }
         let link = self.links.entry(from).or_default();
         let wait_ms = dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS));
         link.receiver.parks_ms = wait_ms.try_into().unwrap_or(u16::MAX);
         link.sender.allow_for_parking(wait_ms + u64::from(envelope.parks_ms));
-        if wait_ms > 0 || link.receiver.first_parked().is_some() {
+        let follows_parked = link.receiver.first_parked().is_some_and(|first| first <= dated);
+        if wait_ms > 0 || follows_parked || self.catch_up.is_waiting {
             link.receiver.park(envelope);
             self.want_parked(now, dated);
         } else {
@@ -162,11 +183,41 @@ impl Recorder {
         }
     }
 
+    fn receive_renewals(&mut self, now: Moment, from: NodeId, renewals: Vec<Signed<Commitment>>) {
+        let latest = now.upper_bound.plus_ms(MAX_DRAG_MS).plus_ms(self.stall_ms());
+        let mut genuine = Vec::new();
+        for commitment in renewals.into_iter().take(MAX_RENEWALS) {
+            let batch = Batch { commitment, messages: Vec::new() };
+            if batch.commitment.roster_version > self.scribe.version
+                || !self.is_genuine(from, &batch, latest)
+            {
+                break;
+            }
+            genuine.push(batch.commitment);
+        }
+        if let Some(link) = self.links.get_mut(&from).filter(|it| it.barred_until <= now.steady) {
+            link.receiver.keep_renewals(genuine);
+        }
+    }
+
+    fn is_genuine(&mut self, from: NodeId, batch: &Batch, latest: Time) -> bool {
+        let commitment = &batch.commitment;
+        let genuine = commitment.signer == from
+            && commitment.body.to == self.scribe.signer.node
+            && commitment.body.time <= latest
+            && check_batch(self.scribe.engine.program(), from, batch)
+            && commitment.verify(self.scribe.cluster.rosters()).is_ok();
+        self.counters.commitments_verified += 1;
+        self.counters.batches_rejected += u64::from(!genuine);
+        genuine
+    }
+
     /// Logs what a genuine batch brings.
     fn take(&mut self, now: Moment, from: NodeId, envelope: Envelope, out: &mut Vec<Output>) {
         let Envelope { mut batch, serial, wants_ack, is_blocked, fan_in, .. } = envelope;
         let said = batch.commitment.body;
-        self.advance(now.clock.max(said.time));
+        self.keep_time(now);
+        self.advance(said.time);
         let expiry = said.time.plus_ms(self.hold_ms());
         let timing = self.timing();
         let ack_at = now.steady.plus_ms(if is_blocked { 0 } else { heartbeat_ms(&timing) / 5 });

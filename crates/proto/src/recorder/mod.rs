@@ -6,16 +6,19 @@
 //! Checkers convict a node that breaks any of these, so they hold across pauses and restarts:
 //!
 //! - Times never decrease, are equal within a step, and lie after the last block's close.
-//! - No step is dated after a peer's hold time has run out while beliefs from it stand. A reset is
-//!   dated at the expiry, however late the node wakes up.
+//! - No step is dated after a peer's hold time has run out while beliefs from it stand. A reset or
+//!   a renewal is dated at the expiry, however late the node wakes up.
 //! - A block never splits a step or a batch, ends with no send pending, and has one program.
 //! - A span lists exactly the log's sends to that peer, and an acknowledgement is true of the log.
 
+mod catch_up;
 mod inbound;
 mod outbound;
 mod pace;
 mod packing;
+mod renewals;
 mod restore;
+mod resume;
 mod scribe;
 #[cfg(test)]
 mod tests;
@@ -31,8 +34,10 @@ use inquest_roster::{NodeId, Signer, Time, Timing};
 
 use crate::link::{MAX_STANDING_BYTES, Receiver, Sender};
 use crate::{Conduct, Counters, Invention, NEVER, Output, Status, Step};
+use catch_up::CatchUp;
 use pace::Pace;
 pub use packing::Aside;
+use renewals::Timeline;
 pub(crate) use restore::Past;
 use scribe::Scribe;
 use writes::Writes;
@@ -113,6 +118,10 @@ pub(crate) struct Recorder {
     links: BTreeMap<NodeId, Link>,
     writes: Writes,
     pace: Pace,
+    catch_up: CatchUp,
+    timeline: Timeline,
+    /// Whether sessions were kept through a restart, and their senders have not been told yet.
+    is_resuming: bool,
     /// No peer's hold time runs out before this log time.
     next_expiry: Time,
     /// When a tick is next wanted. The pace may put it off.
@@ -155,6 +164,9 @@ struct Link {
 impl Recorder {
     /// When [`Recorder::tick`] is next due, on the steady clock.
     pub fn next_deadline(&self) -> Time {
+        if self.catch_up.is_waiting {
+            return self.catch_up.next_poll;
+        }
         if let Some(until) = self.breath_until {
             return until;
         }
@@ -178,23 +190,33 @@ impl Recorder {
         out: &mut Vec<Output>,
     ) -> io::Result<()> {
         self.counters.ticks += 1;
-        self.advance(now.clock);
-        if self.scribe.version != self.scribe.cluster.roster().version {
-            self.close(now, storage)?;
-            self.upgrade();
-            self.advance(now.clock);
+        self.keep_time(now);
+        // A block ends with a flush, and a node that waits for renewals logs no send.
+        if !self.scribe.engine.has_pending() {
+            self.follow_roster(now, storage)?;
         }
+        if std::mem::take(&mut self.is_resuming) {
+            self.ask_for_renewals(NEVER, out);
+        }
+        if self.wait_for_renewals(now, out) {
+            return Ok(());
+        }
+        self.follow_roster(now, storage)?;
+        self.advance(now.clock);
+        self.take_deferred_writes(now);
         if self.breath_until.take().is_none() && self.scribe.owed() > self.limits.heavy_work {
             self.breath_until = Some(now.steady.plus_ms(BREATH_MS));
             self.pulse(now, out);
+            self.announce_absence(now, out);
             return Ok(());
         }
-        self.unpark(now, out);
+        self.unpark(now, NEVER, out);
         self.invent(now);
         self.review_sessions(now);
         self.flush(now, false);
         self.scribe.check()?;
         self.save(now, storage)?;
+        self.timeline.note(self.scribe.position(), self.scribe.time);
 
         self.pace.spend(now.steady, self.timing().tick_ms);
         (self.wanted, self.hurried) = (NEVER, false);
@@ -207,7 +229,7 @@ impl Recorder {
     /// Ends the open block. A starting node closes its first with this, and ticks only once that
     /// is sealed.
     pub fn close(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
-        self.advance(now.clock);
+        self.keep_time(now);
         let time = self.scribe.time;
         let wants_record = self.scribe.packer.here().is_some_and(|it| it.wants_record(time));
         self.flush(now, wants_record);
@@ -222,10 +244,14 @@ impl Recorder {
 
     /// Takes a longer roster chain. The log moves to it at the next tick.
     pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
+        let hold_ms = self.timing().hold_ms;
         self.scribe.signer.roster_version = cluster.roster().version;
         self.scribe.cluster = cluster;
         // The hold time may have changed.
         (self.next_expiry, self.hurried) = (Time(0), true);
+        if self.timing().hold_ms < hold_ms {
+            self.catch_up.be_patient(&self.scribe.cluster.roster().timing);
+        }
     }
 
     pub fn head(&self) -> Head {
@@ -303,6 +329,14 @@ impl Recorder {
 
     fn want_at_log_time(&mut self, now: Moment, time: Time) {
         self.want(now.steady.plus_ms(time.ms_since(now.clock)));
+    }
+
+    fn follow_roster(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        if self.scribe.version != self.scribe.cluster.roster().version {
+            self.close(now, storage)?;
+            self.upgrade();
+        }
+        Ok(())
     }
 
     /// Moves a log whose block has just closed to the latest roster.

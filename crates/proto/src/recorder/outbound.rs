@@ -58,6 +58,9 @@ impl Recorder {
     pub(super) fn send(&mut self, now: Moment, out: &mut Vec<Output>) {
         let (timing, peers) = (self.timing(), self.links.len());
         let (mut wanted, mut parked) = (NEVER, NEVER);
+        let sent_before = self.catch_up.is_unsteady(now.steady).then(|| {
+            self.links.iter().map(|(&peer, link)| (peer, link.sender.sent())).collect::<Vec<_>>()
+        });
         let (mut post, links) = self.post(now, out);
         for (&peer, link) in links {
             if !post.scribe.cluster.roster().is_active(peer) {
@@ -76,9 +79,7 @@ impl Recorder {
             {
                 post.commit(peer, link, None);
             }
-            if let Some(serial) = link.sender.knock(now.steady, &timing, stands) {
-                post.link_message(peer, LinkMessage::Knock { serial });
-            }
+            post.knock(peer, link);
             let heartbeat = link.sender.heartbeat(&timing, stands).map(|due| due.end);
             let deadlines = [link.sender.deadline(pace_ms), heartbeat, link.receiver.ack_due];
             wanted = deadlines.into_iter().flatten().fold(wanted, Time::min);
@@ -86,6 +87,11 @@ impl Recorder {
         }
         self.want(wanted);
         self.want_parked(now, parked);
+        for (peer, before) in sent_before.into_iter().flatten() {
+            if self.links[&peer].sender.sent() != before {
+                self.renew_ahead(now, peer, out);
+            }
+        }
     }
 
     /// Renews every session's hold time. This vouches only for the durable part of the log, so it
@@ -93,11 +99,19 @@ impl Recorder {
     pub(super) fn pulse(&mut self, now: Moment, out: &mut Vec<Output>) {
         let (mut post, links) = self.post(now, out);
         for (&peer, link) in links {
-            let is_active = post.scribe.cluster.roster().is_active(peer);
-            if let Some(cut) = link.sender.cut_nothing().filter(|_| is_active) {
-                post.commit(peer, link, Some(cut));
+            if !post.scribe.cluster.roster().is_active(peer) {
+                continue;
+            }
+            match link.sender.cut_nothing() {
+                Some(cut) => post.commit(peer, link, Some(cut)),
+                None => post.knock(peer, link),
             }
         }
+    }
+
+    /// No send that is logged from now on is dated before this.
+    pub(super) fn next_send_date(&self, now: Moment) -> Time {
+        self.scribe.time.max(if self.catch_up.is_waiting { now.clock } else { Time(0) })
     }
 
     fn post<'a>(
@@ -106,8 +120,9 @@ impl Recorder {
         out: &'a mut Vec<Output>,
     ) -> (Post<'a>, &'a mut BTreeMap<NodeId, Link>) {
         let fan_in = u16::try_from(self.fan_in()).unwrap_or(u16::MAX);
+        let time = self.next_send_date(now);
         let Self { scribe, counters, links, .. } = self;
-        (Post { scribe, counters, now: now.steady, fan_in, out }, links)
+        (Post { scribe, counters, now: now.steady, time, fan_in, out }, links)
     }
 
     /// Makes the next round of sends include a span to `peer`.
@@ -132,6 +147,8 @@ struct Post<'a> {
     scribe: &'a mut Scribe,
     counters: &'a mut Counters,
     now: Time,
+    /// The date of the commitments.
+    time: Time,
     fan_in: u16,
     out: &'a mut Vec<Output>,
 }
@@ -144,6 +161,20 @@ impl Post<'_> {
         true
     }
 
+    fn knock(&mut self, to: NodeId, link: &mut Link) {
+        let (timing, stands) =
+            (self.scribe.cluster.roster().timing, self.scribe.engine.has_sends(to));
+        let Some(serial) = link.sender.knock(self.now, &timing, stands) else { return };
+        if let Some(predecessor) = link.sender.predecessor() {
+            let incarnation = self.scribe.signer.incarnation;
+            self.link_message(to, LinkMessage::Resume { predecessor, incarnation });
+            if serial == 1 {
+                return;
+            }
+        }
+        self.link_message(to, LinkMessage::Knock { serial });
+    }
+
     fn commit(&mut self, to: NodeId, link: &mut Link, cut: Option<Cut>) {
         let (mut messages, mut serial) = (Vec::new(), 0);
         let sent = cut.map(|Cut { session, span, messages: cut }| {
@@ -152,7 +183,7 @@ impl Post<'_> {
             let (count, hash) = (messages.len() as u32, Message::hash_all(&messages));
             Span { session, from: span.start, until: span.end, count, hash }
         });
-        let (time, unsynced) = (self.scribe.time, self.scribe.unsynced.len() as u64);
+        let (time, unsynced) = (self.time, self.scribe.unsynced.len() as u64);
         let position = self.scribe.position() - unsynced;
         let received = if unsynced == 0 { link.receiver.acknowledge() } else { None };
         let mut commitment = Commitment { to, time, position, sent, received };

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::mpsc::{Receiver, channel};
 
-use inquest_log::{Entry, Head, Log, Packer, Read, Record, ResetReason, Unread};
-use inquest_roster::{NodeId, Time};
+use inquest_log::{Entry, Head, Log, Packer, Read, Record, Unread};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Engine, Kind, PREFETCHED_KEYS, Tuple};
 
 use super::packing::Aside;
+use super::resume::RecentPast;
 use super::scribe::Scribe;
 use super::writes::{note_of, standing};
-use super::{Identity, LIMITS, Link, Moment, Pace, Recorder, Writes};
+use super::{CatchUp, Identity, LIMITS, Link, Moment, Pace, Recorder, Writes};
 use crate::link::Sender;
 use crate::{Author, Counters};
 
@@ -30,6 +31,8 @@ pub(crate) enum Past<'a> {
 struct State {
     engine: Engine,
     links: BTreeMap<NodeId, Link>,
+    /// The last session to each peer.
+    opened: BTreeMap<NodeId, Position>,
 }
 
 /// Rebuilds the state [aside](Aside), a batch behind the reading and indexing.
@@ -42,7 +45,7 @@ struct Relay {
 const BATCH_RECORDS: usize = 1 << 15;
 
 impl Recorder {
-    /// Resets every link. The caller then [closes](Recorder::close) the incarnation's first block.
+    /// Resumes or resets every link. The caller then [closes](Recorder::close) the incarnation's first block.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<Self> {
         let latest = identity.cluster.roster().version;
         let version = match &past {
@@ -72,11 +75,21 @@ impl Recorder {
             given = state.given();
             state = State::empty(&identity, version)?;
         }
+        let timing = identity.cluster.roster().timing;
+        let recent = match &past {
+            Past::Kept { log, journal } => {
+                RecentPast::read(log, journal, now.clock, timing.hold_ms)
+            }
+            _ => None,
+        };
         let mut recorder = Self {
             scribe: Scribe::new(identity, state.engine, packer, version),
             links: state.links,
             writes: Writes::default(),
             pace: Pace::default(),
+            catch_up: CatchUp::at_start(now.steady, &timing),
+            timeline: Default::default(),
+            is_resuming: false,
             next_expiry: Time(0),
             wanted: Time(0),
             hurried: false,
@@ -93,12 +106,9 @@ impl Recorder {
             Past::Cut { operator, .. } => recorder.admit_loss(now, &given, Some(operator)),
             Past::Lost(_) => recorder.admit_loss(now, &[], None),
         }
-        recorder.advance(now.clock);
         // Nothing goes on until this block is closed, so packing it aside would only add work.
         let inline_records = replace(&mut recorder.scribe.inline_records, usize::MAX);
-        for peer in recorder.links.keys().copied().collect::<Vec<_>>() {
-            recorder.reset(peer, ResetReason::Restarted);
-        }
+        recorder.resume_links(now, &state.opened, recent);
         recorder.scribe.inline_records = inline_records;
         Ok(recorder)
     }
@@ -129,7 +139,7 @@ impl State {
         let program =
             program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
         let engine = Engine::new(program.clone(), identity.signer.node);
-        Ok(Self { engine, links: BTreeMap::new() })
+        Ok(Self { engine, links: BTreeMap::new(), opened: BTreeMap::new() })
     }
 
     /// The inputs and choices that stand, in the order in which they were given.
@@ -157,7 +167,10 @@ impl State {
             Entry::Event { event, .. } => self.engine.restore(record.position, event),
             Entry::Batch(commitment) => self.link(commitment.signer).receiver.hold(commitment),
             Entry::Reset { peer, .. } => self.link(*peer).receiver.reset(),
-            Entry::Open { peer } => self.link(*peer).sender = Sender::knocking(),
+            Entry::Open { peer } => {
+                self.link(*peer).sender = Sender::knocking();
+                self.opened.insert(*peer, record.position);
+            }
             Entry::Flush => self.engine.restore_flush(),
             Entry::Ack(_) | Entry::Upgrade { .. } | Entry::Lost => {}
         }

@@ -24,6 +24,8 @@ pub(super) struct Writes {
     unsynced: Vec<Output>,
     unconfirmed: VecDeque<(u64, Time)>,
     watches: Vec<(u64, Vec<TableId>)>,
+    /// Writes that came while log time was behind the clock.
+    deferred: Vec<Write>,
     last_taken: Time,
     /// Whether most peers lag.
     strained: bool,
@@ -33,19 +35,33 @@ pub(super) struct Writes {
 impl Recorder {
     pub fn has_room(&self) -> bool {
         !self.writes.resting
+            && !self.catch_up.is_waiting
             && self.scribe.owed() < MAX_TICK_RECORDS
             && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
     }
 
     pub fn write(&mut self, now: Moment, write: Write) -> Result<(), Refusal> {
-        let Write { id, tuples, author, urgent } = write;
-        if tuples.len() > MAX_WRITE_TUPLES {
+        if write.tuples.len() > MAX_WRITE_TUPLES {
             return Err(Refusal::TooLarge);
         }
         if self.writes.unconfirmed.len() >= MAX_UNCONFIRMED_WRITES {
             return Err(Refusal::Busy);
         }
-        self.advance(now.clock);
+        self.keep_time(now);
+        match self.catch_up.is_waiting {
+            true => self.writes.deferred.push(write),
+            false => self.log_write(now, write),
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_deferred_writes(&mut self, now: Moment) {
+        for write in std::mem::take(&mut self.writes.deferred) {
+            self.log_write(now, write);
+        }
+    }
+
+    fn log_write(&mut self, now: Moment, Write { id, tuples, author, urgent }: Write) {
         let note = author.map(note_of);
         let mut refused = Vec::new();
         for (index, (tuple, present)) in tuples.iter().enumerate() {
@@ -63,7 +79,6 @@ impl Recorder {
             self.next_close = self.next_close.min(self.last_close.plus_ms(EARLY_CLOSE_MS));
         }
         self.want(now.steady);
-        Ok(())
     }
 
     pub fn watch(&mut self, id: u64, tables: Vec<TableId>) {
@@ -82,7 +97,8 @@ impl Recorder {
 
     /// Every write whose fate is still open, for a recorder that is being dropped.
     pub fn unconfirmed(&self) -> impl Iterator<Item = u64> {
-        self.writes.unconfirmed.iter().map(|&(id, _)| id)
+        let deferred = self.writes.deferred.iter().map(|write| write.id);
+        self.writes.unconfirmed.iter().map(|&(id, _)| id).chain(deferred)
     }
 
     pub(super) fn give(

@@ -90,7 +90,10 @@ fn a_reset_is_dated_at_the_expiry_even_after_a_pause() {
     let last_commitment =
         wire.ends[1].recorder.links.values().find_map(|link| link.receiver.committed());
     wire.ends[1].paused_until = wire.now.plus_ms(30_000);
-    wire.run(33_000);
+    wire.cuts.insert((0, 1));
+    wire.run(34_000);
+    wire.cuts.clear();
+    wire.run(2_000);
     let expiry = last_commitment.unwrap().plus_ms(Timing::default().hold_ms);
     assert_eq!(wire.resets(1), [(ResetReason::Silent, expiry)]);
     assert!(wire.holds(1, &route(0)));

@@ -1,5 +1,6 @@
 //! Recorders joined by a faulty wire under a virtual clock. Witnesses and notaries play no part.
 
+mod absences;
 mod accuser;
 mod forger;
 mod links;

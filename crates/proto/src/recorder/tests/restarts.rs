@@ -7,7 +7,7 @@ use super::wire::{Wire, originations, route};
 use crate::{Auditor, Conduct, Scene};
 
 #[test]
-fn a_restart_keeps_every_record_and_resets_every_link() {
+fn a_quick_restart_keeps_every_record_and_every_link() {
     let mut wire = Wire::line(3, 0);
     wire.run(1_200);
     wire.write(0, originations(0..5), true);
@@ -16,11 +16,10 @@ fn a_restart_keeps_every_record_and_resets_every_link() {
     let before = wire.records(1);
     wire.restart(1);
     assert_eq!(wire.records(1)[..before.len()], before);
-    assert!(wire.holds(1, &route(5)) && !wire.holds(1, &route(0)));
-    assert_eq!(wire.resets(1)[0].0, ResetReason::Restarted);
+    assert!(wire.holds(1, &route(5)) && wire.holds(1, &route(0)));
     wire.run(2_500);
     assert!((0..6).all(|number| wire.holds(2, &route(number))));
-    assert_eq!(wire.resets(2)[0].0, ResetReason::Reopened);
+    assert_eq!([1, 2].map(|index| wire.resets(index)), [[], []]);
     wire.audit();
 }
 

@@ -14,7 +14,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::{Auditor, Conduct, Counters, Honest, LinkMessage, Message, Output, Tuning, Write};
+use crate::{
+    Auditor, Conduct, Counters, Honest, LinkMessage, Message, NEVER, Output, Tuning, Write,
+};
 
 const START: Time = Time(1_800_000_000_000);
 /// Few enough that short runs have snapshots.
@@ -28,6 +30,8 @@ pub struct Wire {
     pub max_delay_ms: u64,
     /// Pairs `(from, to)` between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Nodes that cannot read what release 1 could not.
+    pub outdated: BTreeSet<usize>,
     /// Of the nodes that start from now on.
     pub conduct: Arc<dyn Conduct>,
     cluster: Arc<Cluster>,
@@ -108,6 +112,7 @@ impl Wire {
             duplication,
             max_delay_ms: 1,
             cuts,
+            outdated: BTreeSet::new(),
             conduct: Arc::new(Honest),
             cluster,
             flying,
@@ -136,6 +141,26 @@ impl Wire {
         let disk = Disk { broken: false, ..self.ends.remove(index).disk };
         let end = self.start(index, disk);
         self.ends.insert(index, end);
+    }
+
+    /// Stops a node in good order, and starts it `down_ms` later. What is sent to it meanwhile is lost.
+    pub fn stop_for(&mut self, index: usize, down_ms: u64) {
+        let (now, mut out) = (self.moment(index), Vec::new());
+        self.ends[index].recorder.announce_absence(now, &mut out);
+        self.post(index, out);
+        self.kill(index);
+        self.run(down_ms);
+        self.restart(index);
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        self.ends[index].paused_until = NEVER;
+    }
+
+    /// Restarts a node without the records in its journal.
+    pub fn lose_journal(&mut self, index: usize) {
+        self.ends[index].disk.journal.clear();
+        self.restart(index);
     }
 
     /// Restarts a node as if no copy of its log were left. An accuser has kept the old pages.
@@ -283,7 +308,7 @@ impl Wire {
         End { recorder, disk, paused_until: Time(0), clock_lead_ms: 0, cost_us: 0, signer }
     }
 
-    fn moment(&self, index: usize) -> Moment {
+    pub fn moment(&self, index: usize) -> Moment {
         let clock = self.now.plus_ms(self.ends[index].clock_lead_ms);
         Moment { steady: self.now, clock, upper_bound: clock }
     }
@@ -307,6 +332,13 @@ impl Wire {
     fn post(&mut self, from: usize, outputs: Vec<Output>) {
         for output in outputs {
             let Output::Send { to, message: Message::Link(message) } = output else { continue };
+            let is_new = !matches!(
+                message,
+                LinkMessage::Batch(_) | LinkMessage::Knock { .. } | LinkMessage::Holding { .. }
+            );
+            if is_new && self.outdated.contains(&to.index()) {
+                continue;
+            }
             if self.cuts.contains(&(from, to.index())) || self.rng.random_bool(self.loss) {
                 continue;
             }

@@ -1,0 +1,146 @@
+//! A node's own absence is no reason to reset its links.
+//!
+//! No record may be dated past a hold time that has run out. So a node that was paused, busy or
+//! restarting keeps its log time where it was for a moment, and asks its peers to
+//! [renew](crate::link::LinkMessage::Renewal) their sessions over the gap. Its log then reads as if
+//! it had heard their heartbeats all along.
+//!
+//! Meanwhile it logs only batches, each at its own date. It logs no send, so it can go on
+//! vouching for its own sessions, and no node waits for one that is waiting for a third.
+
+use inquest_roster::{NodeId, Time, Timing};
+
+use super::{Moment, NEVER, Recorder};
+use crate::link::{LinkMessage, MAX_RENEWALS, heartbeat_ms, renewal_step_ms};
+use crate::{Message, Output};
+
+/// How often a node that is catching up looks at what has come, and how often it asks again.
+const POLL_MS: u64 = 10;
+const ASK_MS: u64 = 250;
+/// For this many hold times after an absence, a node takes another to be likely.
+const UNSTEADY_HOLDS: u64 = 5;
+
+/// All times are on the steady clock.
+#[derive(Debug)]
+pub(super) struct CatchUp {
+    /// When the recorder last ran.
+    awake: Time,
+    /// How much longer it may wait for peers. Only its own absence adds to this, so a peer that
+    /// renews slowly cannot hold its log back.
+    patience_ms: u64,
+    /// Whether log time is being kept behind the clock.
+    pub is_waiting: bool,
+    pub next_poll: Time,
+    next_ask: Time,
+    unsteady_until: Time,
+}
+
+impl CatchUp {
+    pub fn at_start(now: Time, timing: &Timing) -> Self {
+        Self {
+            awake: now,
+            patience_ms: max_patience_ms(timing),
+            is_waiting: false,
+            next_poll: now,
+            next_ask: now,
+            unsteady_until: Time(0),
+        }
+    }
+
+    /// Lets the node wait for renewals although it has not been away.
+    pub fn be_patient(&mut self, timing: &Timing) {
+        self.patience_ms = max_patience_ms(timing);
+    }
+
+    /// Whether the node has lately been away.
+    pub fn is_unsteady(&self, now: Time) -> bool {
+        now < self.unsteady_until
+    }
+
+    /// How long the node has been away, if that is longer than it ever sleeps.
+    fn wake(&mut self, now: Time, timing: &Timing) -> Option<u64> {
+        let gap_ms = now.ms_since(std::mem::replace(&mut self.awake, now));
+        let was_away = gap_ms > heartbeat_ms(timing).max(timing.block_ms).saturating_mul(3) / 2;
+        if was_away {
+            self.unsteady_until = now.plus_ms(timing.hold_ms.saturating_mul(UNSTEADY_HOLDS));
+        }
+        self.patience_ms = match was_away && !self.is_waiting {
+            true => max_patience_ms(timing),
+            false => self.patience_ms.saturating_sub(gap_ms.min(heartbeat_ms(timing) / 2)),
+        };
+        was_away.then_some(gap_ms)
+    }
+}
+
+fn max_patience_ms(timing: &Timing) -> u64 {
+    timing.hold_ms / 2
+}
+
+impl Recorder {
+    /// Comes first whenever the recorder runs.
+    pub(super) fn wake(&mut self, now: Moment) {
+        let timing = self.timing();
+        if let Some(away_ms) = self.catch_up.wake(now.steady, &timing) {
+            self.links.values_mut().for_each(|link| link.sender.excuse(now.steady, away_ms));
+        }
+        if !self.catch_up.is_waiting
+            && self.catch_up.patience_ms > 0
+            && self.next_expiry <= now.clock
+        {
+            let renewable_ms = renewal_step_ms(&timing).saturating_mul(MAX_RENEWALS as u64);
+            let expiry = self.first_expiry();
+            self.catch_up.is_waiting =
+                expiry <= now.clock && now.clock.ms_since(expiry) < renewable_ms;
+        }
+    }
+
+    /// Moves log time up to the clock, unless the node is waiting for renewals.
+    pub(super) fn keep_time(&mut self, now: Moment) {
+        self.wake(now);
+        self.advance(if self.catch_up.is_waiting { Time(0) } else { now.clock });
+    }
+
+    /// Takes the batches that can be logged in date order. True while the node goes on waiting.
+    pub(super) fn wait_for_renewals(&mut self, now: Moment, out: &mut Vec<Output>) -> bool {
+        if !self.catch_up.is_waiting {
+            return false;
+        }
+        while self.unpark(now, self.first_expiry().minus_ms(1), out) {}
+        if self.first_expiry() > now.clock || self.catch_up.patience_ms == 0 {
+            self.unpark(now, NEVER, out);
+            self.catch_up.is_waiting = false;
+            return false;
+        }
+        self.catch_up.next_poll = now.steady.plus_ms(POLL_MS);
+        if self.catch_up.next_ask <= now.steady {
+            self.catch_up.next_ask = now.steady.plus_ms(ASK_MS);
+            self.pulse(now, out);
+            self.ask_for_renewals(now.clock.plus_ms(2 * heartbeat_ms(&self.timing())), out);
+        }
+        true
+    }
+
+    /// Asks every peer whose hold time runs out before `until`.
+    pub(super) fn ask_for_renewals(&self, until: Time, out: &mut Vec<Output>) {
+        for (to, _) in self.expiries().filter(|&(_, expiry)| expiry < until) {
+            let receiver = &self.links[&to].receiver;
+            if let Some((held, after)) = receiver.cursor().zip(receiver.renewed(self.hold_ms())) {
+                let message = Message::Link(LinkMessage::Renew { held, after });
+                out.push(Output::Send { to, message });
+            }
+        }
+    }
+
+    fn first_expiry(&self) -> Time {
+        self.expiries().map(|(_, expiry)| expiry).min().unwrap_or(NEVER)
+    }
+
+    /// When each peer's beliefs run out, with the renewals at hand.
+    fn expiries(&self) -> impl Iterator<Item = (NodeId, Time)> {
+        let hold_ms = self.hold_ms();
+        let believed = self.links.iter().filter(|&(&peer, _)| self.scribe.engine.has_beliefs(peer));
+        believed.filter_map(move |(&peer, link)| {
+            Some((peer, link.receiver.renewed(hold_ms)?.plus_ms(hold_ms)))
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Signing renewals: empty spans for times at which this node sent, or will send, no heartbeat.
+//!
+//! A renewal says no more than a heartbeat at that time would have said. Like one, it is dated
+//! after the log reached its cursor, and at most two hold times after a send that it leaves out.
+
+use std::collections::VecDeque;
+
+use inquest_log::{Commitment, Cursor, Message, Span};
+use inquest_roster::{NodeId, Position, Time};
+
+use super::{Moment, NEVER, Recorder};
+use crate::Output;
+use crate::link::{LinkMessage, MAX_RENEWALS, MAX_STALL_HOLDS, renewal_step_ms};
+
+/// Some minutes of a busy node's ticks.
+const MAX_TIMELINE_POINTS: usize = 4_096;
+
+/// Recent ends of the log, each with a log time at which it had been reached.
+#[derive(Debug, Default)]
+pub(super) struct Timeline(VecDeque<(Position, Time)>);
+
+impl Timeline {
+    pub fn note(&mut self, end: Position, time: Time) {
+        match self.0.back_mut() {
+            Some(last) if last.0 >= end => {}
+            Some(last) if last.1 == time => last.0 = end,
+            _ => self.0.push_back((end, time)),
+        }
+        if self.0.len() > MAX_TIMELINE_POINTS {
+            self.0.pop_front();
+        }
+    }
+
+    /// A time by which the log had every record before `end`.
+    fn reached(&self, end: Position) -> Time {
+        let first = self.0.partition_point(|&(reached, _)| reached < end);
+        self.0.get(first).map_or(NEVER, |&(_, time)| time)
+    }
+}
+
+impl Recorder {
+    /// Lets peers keep what stands for a while without hearing from this node.
+    pub fn announce_absence(&mut self, now: Moment, out: &mut Vec<Output>) {
+        for peer in self.links.keys().copied().collect::<Vec<_>>() {
+            self.renew_ahead(now, peer, out);
+        }
+    }
+
+    pub(super) fn renew_ahead(&mut self, now: Moment, peer: NodeId, out: &mut Vec<Output>) {
+        let sent = self.links.get(&peer).and_then(|link| link.sender.sent());
+        if let Some(cursor) = sent.filter(|_| self.scribe.engine.has_sends(peer)) {
+            let time = self.next_send_date(now);
+            self.renew(peer, cursor, time, time.plus_ms(self.stall_ms()), out);
+        }
+    }
+
+    /// Answers a peer that holds `held`, and has no commitment dated later than `after`.
+    pub(super) fn renew_past(
+        &mut self,
+        now: Moment,
+        peer: NodeId,
+        (held, after): (Cursor, Time),
+        out: &mut Vec<Output>,
+    ) {
+        let timing = self.timing();
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        if !link.sender.may_renew(now.steady, &timing, held) {
+            let due = link.sender.deadline(0);
+            return self.want(due.unwrap_or(NEVER));
+        }
+        self.keep_time(now);
+        self.renew(peer, held, after, now.clock, out);
+    }
+
+    /// Sends renewals of `cursor` that cover as much as they may of the time from `after` to `until`.
+    fn renew(
+        &mut self,
+        to: NodeId,
+        cursor: Cursor,
+        after: Time,
+        until: Time,
+        out: &mut Vec<Output>,
+    ) {
+        let left_out = self.links[&to].sender.first_send_from(cursor.until);
+        let left_out = left_out.map_or(NEVER, |position| self.timeline.reached(position + 1));
+        let until = until.min(left_out.plus_ms(self.stall_ms()));
+        let (reached, step_ms) =
+            (self.timeline.reached(cursor.until), renewal_step_ms(&self.timing()));
+        let next = |&last: &Time| (last < until).then(|| last.plus_ms(step_ms).min(until));
+        let dates = std::iter::successors(Some(after), next).skip(1).take(MAX_RENEWALS);
+        let sign = |time: Time| {
+            let (Cursor { session, until }, hash) = (cursor, Message::hash_all(&[]));
+            let sent = Some(Span { session, from: until, until, count: 0, hash });
+            self.scribe.signer.sign(Commitment { to, time, position: until, sent, received: None })
+        };
+        let renewals: Vec<_> = dates.filter(|&date| date >= reached).map(sign).collect();
+        if !renewals.is_empty() && self.scribe.cluster.roster().is_active(to) {
+            self.counters.commitments_signed += renewals.len() as u64;
+            let message = crate::Message::Link(LinkMessage::Renewal(renewals));
+            out.push(Output::Send { to, message });
+        }
+    }
+
+    pub(super) fn stall_ms(&self) -> u64 {
+        self.timing().hold_ms.saturating_mul(MAX_STALL_HOLDS)
+    }
+}

@@ -1,0 +1,190 @@
+//! Pauses and restarts that need not reset a link, and ones that must.
+
+use inquest_log::{Cursor, Entry, ResetReason};
+use inquest_roster::{NodeId, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::wire::{Wire, originations, route};
+use crate::{LinkMessage, Message, Output};
+
+/// Every link of the line carries beliefs both ways.
+fn converged(nodes: usize, seed: u64) -> Wire {
+    let mut wire = Wire::line(nodes, seed);
+    (0..nodes)
+        .for_each(|index| wire.write(index, originations(index as u32..index as u32 + 1), true));
+    wire.run(2_500 + seed * 137 % 1_000);
+    wire
+}
+
+fn pause_all(wire: &mut Wire, ms: u64) {
+    for (index, end) in wire.ends.iter_mut().enumerate() {
+        end.paused_until = end.paused_until.max(wire.now.plus_ms(ms + 200 * index as u64));
+    }
+    wire.run(ms);
+}
+
+fn resets(wire: &Wire) -> Vec<usize> {
+    (0..wire.ends.len()).map(|index| wire.resets(index).len()).collect()
+}
+
+#[test]
+fn a_pause_of_the_whole_fleet_resets_nothing_and_sends_only_what_is_new() {
+    for pause_ms in [5_000, 8_000, 50_000] {
+        let mut wire = converged(4, 0);
+        wire.write(0, originations(10..11), true);
+        wire.run(1);
+        pause_all(&mut wire, pause_ms);
+        wire.write(0, originations(0..1), false);
+        let asked = wire.now;
+        wire.run(3_000);
+        assert_eq!(resets(&wire), [0; 4], "{pause_ms}");
+        assert!(wire.holds(3, &route(10)) && !wire.holds(3, &route(0)));
+        assert_eq!(wire.counters(0).messages_sent, 3);
+        let withdrawal =
+            wire.records(0).into_iter().find(|it| it.entry.event().is_some_and(|e| !e.present));
+        assert!(withdrawal.unwrap().time >= asked);
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_peer_that_died_in_the_pause_costs_only_its_own_link() {
+    let mut wire = converged(4, 0);
+    wire.kill(0);
+    pause_all(&mut wire, 8_000);
+    wire.run(6_000);
+    assert_eq!(resets(&wire), [0, 1, 0, 0]);
+    assert!(!wire.holds(3, &route(0)) && wire.ends[1].recorder.has_room());
+    wire.audit();
+}
+
+#[test]
+fn a_planned_restart_under_load_resets_nothing() {
+    for (seed, down_ms) in [0, 300, 2_000, 4_500, 7_000, 11_000].into_iter().enumerate() {
+        let mut wire = converged(3, seed as u64);
+        wire.max_delay_ms = 20;
+        for number in 10..150 {
+            wire.write(number as usize % 2 * 2, originations(number..number + 1), true);
+            wire.run(7);
+        }
+        wire.write(2, originations(2..3), false);
+        wire.stop_for(1, down_ms);
+        wire.run(3_000);
+        assert_eq!(resets(&wire), [0; 3], "{down_ms}");
+        assert!(
+            (10..150).all(|number| wire.holds(0, &route(number)) && wire.holds(2, &route(number)))
+        );
+        assert!(!wire.holds(0, &route(2)));
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_node_that_stops_for_good_is_forgotten_after_three_hold_times() {
+    let mut wire = converged(2, 0);
+    let stopped = wire.now;
+    wire.stop_for(0, 19_000);
+    let (reason, time) = wire.resets(1)[0];
+    assert!(reason == ResetReason::Silent && time.ms_since(stopped) <= 18_000);
+    wire.run(3_000);
+    assert!(wire.holds(1, &route(0)) && wire.holds(0, &route(1)));
+    wire.audit();
+}
+
+#[test]
+fn a_peer_that_holds_more_than_the_restarted_log_gets_a_new_session() {
+    let mut wire = converged(2, 0);
+    wire.write(0, originations(5..6), true);
+    wire.write(1, originations(6..7), true);
+    wire.run(250);
+    assert!(wire.holds(1, &route(5)) && wire.holds(0, &route(6)));
+    wire.lose_journal(0);
+    assert!(!wire.holds(0, &route(5)) && !wire.holds(0, &route(6)));
+    wire.write(0, originations(20..40), true);
+    wire.run(1_500);
+    assert!(!wire.holds(1, &route(5)) && wire.holds(1, &route(20)) && wire.holds(0, &route(6)));
+    wire.audit();
+}
+
+#[test]
+fn a_peer_that_cannot_resume_gets_a_new_session_within_a_heartbeat() {
+    let mut wire = converged(2, 0);
+    wire.outdated.insert(1);
+    wire.stop_for(0, 500);
+    wire.run(1_100);
+    assert_eq!(wire.counters(0).sessions_opened, 1);
+    wire.run(8_000);
+    assert_eq!(resets(&wire), [0, 1]);
+    assert!(wire.holds(1, &route(0)) && wire.holds(0, &route(1)));
+    wire.audit();
+}
+
+#[test]
+fn a_shorter_hold_time_resets_no_live_link() {
+    let mut wire = converged(2, 0);
+    wire.amend(|roster| roster.timing.hold_ms = 60_000);
+    wire.run(26_000);
+    wire.amend(|roster| roster.timing.hold_ms = 3_000);
+    wire.run(8_000);
+    assert_eq!(resets(&wire), [0; 2]);
+    wire.audit();
+}
+
+#[test]
+fn a_renewal_is_never_dated_before_its_cursor_or_long_after_a_withdrawal() {
+    let mut wire = converged(2, 0);
+    wire.cuts.insert((1, 0));
+    wire.write(0, originations(0..1), false);
+    wire.run(10);
+    let records = wire.records(0);
+    let is_send =
+        |entry: &Entry| entry.event().is_some_and(|e| e.tuple.is_outgoing() && !e.present);
+    let withdrawal = records.iter().find(|record| is_send(&record.entry)).unwrap();
+    let session = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap().session;
+    pause_all(&mut wire, 40_000);
+    let mut dates = |until, after| -> Vec<Time> {
+        let (now, mut out) = (wire.moment(0), Vec::new());
+        let ask = LinkMessage::Renew { held: Cursor { session, until }, after };
+        wire.ends[0].recorder.receive(now, NodeId(1), ask, &mut out);
+        let renewals = out.into_iter().flat_map(|output| match output {
+            Output::Send { message: Message::Link(LinkMessage::Renewal(all)), .. } => all,
+            _ => Vec::new(),
+        });
+        renewals.map(|renewal| renewal.body.time).collect()
+    };
+    let without = dates(withdrawal.position, withdrawal.time);
+    assert_eq!(without.last(), Some(&withdrawal.time.plus_ms(12_000)));
+    let with = dates(withdrawal.position + 1, withdrawal.time.minus_ms(30_000));
+    assert!(with[0] >= withdrawal.time);
+}
+
+#[test]
+fn any_mix_of_absences_convicts_nobody_and_converges() {
+    for seed in 0..12 {
+        let (mut wire, mut rng) = (converged(4, seed), ChaCha8Rng::seed_from_u64(seed));
+        (wire.loss, wire.duplication, wire.max_delay_ms) = (0.03, 0.05, 60);
+        for _ in 0..12 {
+            let (node, ms) = (rng.random_range(0..4), rng.random_range(0..14_000));
+            for _ in 0..10 {
+                let (number, present) = (rng.random_range(10..20), rng.random());
+                wire.write(0, originations(number..number + 1), present);
+                wire.write(3, originations(number + 10..number + 11), present);
+                wire.run(rng.random_range(0..100));
+            }
+            match rng.random_range(0..5) {
+                0 => pause_all(&mut wire, ms),
+                1 => wire.stop_for(node, ms),
+                2 => wire.restart(node),
+                3 => wire.lose_journal(node),
+                _ => wire.ends[node].paused_until = wire.now.plus_ms(ms),
+            }
+        }
+        wire.loss = 0.0;
+        wire.run(35_000);
+        for number in 0..30 {
+            assert_eq!(wire.holds(0, &route(number)), wire.holds(3, &route(number)), "seed {seed}");
+        }
+        wire.audit();
+    }
+}
