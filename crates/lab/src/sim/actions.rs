@@ -89,10 +89,13 @@ impl World {
     fn stop(&mut self, node: NodeId, stop: Stop) {
         self.stop_twin(node);
         let fresh = MemoryDisk::new(self.rng.random());
+        if stop == Stop::Terminate {
+            self.terminate(node);
+        }
         let host = self.host(node);
         host.process = None;
         match stop {
-            Stop::Kill => {}
+            Stop::Kill | Stop::Terminate => {}
             Stop::PowerLoss => host.disk.lose_power(),
             Stop::DamageLastBlock => self.damage_last_block(node),
             Stop::Wipe | Stop::Restore => {

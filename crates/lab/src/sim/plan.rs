@@ -68,6 +68,8 @@ pub(super) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stop {
     Kill,
+    /// A planned stop.
+    Terminate,
     PowerLoss,
     Wipe,
     /// The disk goes back to its backup.
@@ -186,6 +188,7 @@ impl Draft<'_> {
             draft.at(end, Action::Start(node));
         };
         match self.rng.random_range(0..15) {
+            0 if operations % 2 == 0 => outage(self, Stop::Terminate),
             0 => outage(self, Stop::Kill),
             1 => {
                 self.at(
@@ -204,6 +207,12 @@ impl Draft<'_> {
             6 => {
                 self.at(time, Action::FillDisk(node, true));
                 self.at(end, Action::FillDisk(node, false));
+            }
+            7 if operations % 2 == 0 => {
+                for node in (0..self.plan.topology.names.len()).map(node_id) {
+                    self.at(time, Action::Pause(node, lasts));
+                    self.at(end, Action::Start(node));
+                }
             }
             7 => {
                 self.at(time, Action::Pause(node, lasts));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
+use inquest_log::Batch;
 use inquest_proto::{Input, LinkMessage, Message, NEVER, Output, Phase, Role};
 use inquest_roster::{COPIES, NodeId, Time};
 use rand::Rng;
@@ -130,6 +131,16 @@ impl World {
         Role::ALL.into_iter().for_each(|role| self.set_timer(me, role));
     }
 
+    /// Lets a process that is told to stop say its last words.
+    pub fn terminate(&mut self, node: NodeId) {
+        let (now, host, mut outputs) = (self.now, &mut self.hosts[node.index()], Vec::new());
+        let clocks = host.clocks(now);
+        if let Some(process) = &mut host.process {
+            process.machine(Role::Owner).stop(clocks, &mut outputs);
+        }
+        outputs.into_iter().for_each(|output| self.act_on(node, output));
+    }
+
     pub fn tell(&mut self, node: NodeId, input: Input) {
         self.schedule(self.now, node, Happening::Input(input));
     }
@@ -248,8 +259,16 @@ impl World {
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
-        if let Message::Link(LinkMessage::Batch(envelope)) = &message {
-            self.history.wire.saw(from, to, &envelope.batch);
+        match &message {
+            Message::Link(LinkMessage::Batch(envelope)) => {
+                self.history.wire.saw(from, to, &envelope.batch)
+            }
+            Message::Link(LinkMessage::Renewal(renewals)) => {
+                for commitment in renewals.iter().cloned() {
+                    self.history.wire.saw(from, to, &Batch { commitment, messages: Vec::new() });
+                }
+            }
+            _ => {}
         }
         if !self.is_liar(from) {
             self.history.saw_message(from, to, &message);

@@ -309,7 +309,7 @@ impl<'a> Runner<'a> {
         }
         let (link, mut found) = (self.links.get(&peer), Vec::new());
         for (session, sent) in self.truth.wire.sessions(peer, self.me).iter().enumerate() {
-            for (&until, (message, signed)) in &sent.messages {
+            for (&until, (message, signed)) in sent.messages.range(sent.first..) {
                 let cursor = Cursor { session, until };
                 let is_named = event.cause == Cause::Receive { sent_at: until };
                 let is_in_batch = link.is_some_and(|link| link.batch_until > Some(until));

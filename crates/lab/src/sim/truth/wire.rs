@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_log::{Batch, Commitment, Message};
+use inquest_log::{Batch, Commitment, Message, Span};
 use inquest_roster::{Incarnation, NodeId, Position, Signed, Time};
 
 #[derive(Default)]
@@ -16,7 +16,9 @@ pub struct Wire {
 pub struct Session {
     /// The position of its `Open` record. After a lost disk, another session may have the same.
     pub start: Position,
-    incarnations: Vec<Incarnation>,
+    incarnation: Incarnation,
+    /// Where this incarnation's spans start. Earlier messages are its predecessor's.
+    pub first: Position,
     /// By `sent_at`, each with the date of the first commitment that covered it.
     pub messages: BTreeMap<Position, (Message, Time)>,
     /// The commitments, by their `until` and date.
@@ -27,19 +29,13 @@ impl Wire {
     pub fn saw(&mut self, from: NodeId, to: NodeId, Batch { commitment, messages }: &Batch) {
         let Some(span) = commitment.body.sent else { return };
         let (sessions, life) = (self.links.entry((from, to)).or_default(), commitment.incarnation);
-        let known = sessions.iter().rposition(|session| {
-            session.start == span.session
-                && (span.from != span.session || session.incarnations.contains(&life))
-        });
-        let index = known.unwrap_or_else(|| {
-            let (incarnations, messages, commitments) = Default::default();
-            sessions.push(Session { start: span.session, incarnations, messages, commitments });
+        let is_known = |it: &Session| it.start == span.session && it.incarnation == life;
+        let index = sessions.iter().rposition(is_known).unwrap_or_else(|| {
+            let resumed = sessions.iter().rfind(|it| it.start == span.session);
+            sessions.push(Session::new(&span, life, resumed));
             sessions.len() - 1
         });
         let (session, time) = (&mut sessions[index], commitment.body.time);
-        if !session.incarnations.contains(&life) {
-            session.incarnations.push(life);
-        }
         for message in messages {
             session.messages.entry(message.sent_at).or_insert_with(|| (message.clone(), time));
         }
@@ -52,6 +48,21 @@ impl Wire {
 }
 
 impl Session {
+    /// An incarnation that resumes a session takes over what came before its first span. What its
+    /// predecessor sent after that never arrived, and may be lost.
+    fn new(first: &Span, incarnation: Incarnation, resumed: Option<&Self>) -> Self {
+        let messages = resumed.iter().flat_map(|it| it.messages.range(..first.from));
+        let commitments = resumed.iter().flat_map(|it| &it.commitments);
+        let commitments = commitments.filter(|((until, _), _)| *until == first.from);
+        Self {
+            start: first.session,
+            first: first.from,
+            incarnation,
+            messages: messages.map(|(&at, message)| (at, message.clone())).collect(),
+            commitments: commitments.map(|(&key, signed)| (key, signed.clone())).collect(),
+        }
+    }
+
     pub fn has(&self, commitment: &Signed<Commitment>) -> bool {
         let Commitment { time, sent, .. } = commitment.body;
         let known = sent.and_then(|span| self.commitments.get(&(span.until, time)));
