@@ -146,7 +146,7 @@ impl Program {
         blamed
     }
 
-    fn wanted(&self, probe: &Probe, env: &Env) -> Pattern {
+    pub(crate) fn wanted(&self, probe: &Probe, env: &Env) -> Pattern {
         probe.atom.pattern(self.table_at(probe.atom.space), probe.given, env)
     }
 

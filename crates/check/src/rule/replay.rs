@@ -10,7 +10,9 @@ use std::ops::Range;
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Key, LinkKey, Read, Record, Unread};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Derivation, Facts, Kind, Pattern, Program, Support, TableId, Tuple};
+use inquest_rules::{
+    Cause, Derivation, Facts, Kind, Pattern, Program, Shortfall, Support, TableId, Tuple,
+};
 use itertools::{EitherOrBoth, Itertools};
 
 use super::timeline::{Timeline, event};
@@ -21,6 +23,9 @@ use crate::{Claim, LogQuery, Scope, View};
 
 /// The most lookups and rows that one replay may take.
 const MAX_WORK: usize = 1 << 23;
+
+/// A key that takes more than this is not worked out again while it is far from being derived.
+const COSTLY_WORK: usize = 64;
 
 /// All that one log can tell of a claim.
 #[derive(Debug, Default)]
@@ -54,6 +59,8 @@ pub(super) struct Replayer<'a> {
     due: BTreeSet<(Position, usize)>,
     /// The keys to compare with the rules before the next step.
     stale: BTreeSet<Pattern>,
+    /// The keys that are costly to work out, and far from being derived.
+    far: HashMap<Pattern, Shortfall>,
     work: usize,
     pub result: Replay,
 }
@@ -124,6 +131,7 @@ impl<'a> Replayer<'a> {
             by_table: HashMap::default(),
             due: BTreeSet::new(),
             stale: BTreeSet::new(),
+            far: HashMap::default(),
             work: 0,
             result: Replay::default(),
         })
@@ -161,8 +169,14 @@ impl<'a> Replayer<'a> {
         self.adopt_rules(self.now)?;
         for change in changes.iter().map(event) {
             let own = self.program.pattern_of_key(change.tuple.key());
-            for keys in self.program.affected(self.view.node(), change).into_iter().chain(own) {
-                self.mark_stale(keys)?;
+            own.map(|own| self.mark_stale(own)).transpose()?;
+            for keys in self.program.affected(self.view.node(), change) {
+                match self.far.get_mut(&keys) {
+                    Some(far) if far.changes > 1 && far.tables.contains(&change.tuple.table()) => {
+                        far.changes -= 1
+                    }
+                    _ => self.mark_stale(keys)?,
+                }
             }
         }
         Ok(())
@@ -198,7 +212,13 @@ impl<'a> Replayer<'a> {
 
     pub fn compare_stale(&mut self) -> Read<()> {
         while let Some(keys) = self.stale.pop_first() {
+            let (work, _) = (self.work, self.far.remove(&keys));
             let winners = self.winners(&keys)?;
+            let is_costly = self.work - work > COSTLY_WORK && self.due.len() > 1;
+            if is_costly && winners.is_empty() && keys.is_exact() {
+                let far = self.program.shortfall(self.view.node(), &keys, self)?;
+                self.far.insert(keys.clone(), far);
+            }
             let index = self.timeline(&keys)?;
             let logged = self.timelines[index].live(&keys).map(event);
             let pairs = logged.merge_join_by(&winners, |a, b| a.tuple.key().cmp(b.tuple.key()));

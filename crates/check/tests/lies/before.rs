@@ -1,7 +1,7 @@
 //! The state before a step is checked as well as the state after it.
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
-use inquest_check::{Claim, Evidence, Subject};
+use inquest_check::{Answer, Claim, Evidence, Subject};
 use inquest_log::Key;
 use inquest_rules::{Cause, Event};
 
@@ -30,4 +30,46 @@ fn a_step_taken_late_cannot_be_blamed_on_a_correct_peer() {
     assert!(proof.unwrap().is_some());
     assert!(answer.root_causes.is_empty(), "blames {:?}", answer.root_causes);
     assert_eq!(answer.named(), ["r-1 inconsistent"]);
+}
+
+/// `r-0` runs a job of many tasks by itself, and leaves the last to the caller.
+fn nearly_done(tasks: usize) -> Stage {
+    let mut stage = Stage::new(&[]);
+    (0..tasks).for_each(|task| _ = stage.put(0, &format!("task(j, t{task})")));
+    stage.put(0, "job(j)");
+    for task in 0..tasks {
+        stage.put(0, &format!("place(j, t{task}, r-0, 1)"));
+        if task + 1 < tasks {
+            stage.put(0, &format!("finish(j, t{task}, 1)"));
+        }
+    }
+    stage
+}
+
+fn history_of_the_job(stage: &Stage) -> Answer {
+    let mut question =
+        stage.question(Subject::History { node: id(0), pattern: stage.pattern("done(j)") });
+    question.scope.from = question.scope.to.minus_ms(5_000);
+    stage.walk(question).1.answer
+}
+
+/// Running the rule again for each task would be past the limit on work.
+#[test]
+fn the_whole_run_of_a_large_job_is_checked() {
+    let mut stage = nearly_done(4_000);
+    stage.put(0, "finish(j, t3999, 1)");
+    stage.close(1_000);
+    let answer = history_of_the_job(&stage);
+    assert!(answer.is_clean() && answer.changes.len() == 1, "{:?}", answer.missing);
+}
+
+#[test]
+fn a_large_job_cannot_be_done_unseen_for_a_moment() {
+    let mut stage = nearly_done(300);
+    // Without its last task the job is done, until that is given again.
+    for present in [false, true] {
+        stage.forge(0, Event { tuple: stage.tuple("task(j, t299)"), present, cause: Cause::Input });
+    }
+    stage.close(1_000);
+    assert_eq!(history_of_the_job(&stage).named(), ["r-0 inconsistent"]);
 }

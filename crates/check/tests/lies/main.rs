@@ -1,6 +1,7 @@
 //! The checker against liars who write their logs by hand.
 
 mod absences;
+mod attested;
 mod before;
 mod bursts;
 mod conditions;
