@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use foldhash::HashMap;
-use inquest_log::{Packed, Page, PageId, PageRef, Pages, Read, Unread};
+use inquest_log::{Packed, Page, PageId, PageRef, PageSet, Pages, Read, Unread};
 use inquest_roster::{Hash, NodeId};
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -18,6 +18,7 @@ const MAX_WEIGHT: usize = 1 << 30;
 const MAX_REPLY_WEIGHT: usize = 256 << 20;
 /// What a finished job keeps of one source's pages that no lookup has reached.
 const MAX_IDLE_WEIGHT: usize = 16 << 20;
+const MAX_BLOCK_BYTES: usize = 16 << 20;
 const PARALLEL_PAGES: usize = 2048;
 
 /// Several pages may share an id, so junk from one source never hides a good page from another.
@@ -25,7 +26,9 @@ pub(crate) struct Fetched {
     log: NodeId,
     pages: HashMap<PageId, SmallVec<[Held; 1]>>,
     cache: Option<Arc<dyn Cache>>,
-    /// The pages that came from the cache.
+    /// Whole blocks, from nodes that cannot pick pages for this release.
+    blocks: PageSet,
+    /// The pages that came from those, or from the cache.
     borrowed: RwLock<HashMap<PageId, Arc<Page>>>,
     weight: AtomicUsize,
     max_weight: usize,
@@ -41,8 +44,8 @@ struct Held {
 
 impl Fetched {
     pub fn new(log: NodeId, cache: Option<Arc<dyn Cache>>) -> Self {
-        let (pages, borrowed, weight, used_bytes) = Default::default();
-        Self { log, pages, cache, borrowed, weight, max_weight: MAX_WEIGHT, used_bytes }
+        let (pages, blocks, borrowed, weight, used_bytes) = Default::default();
+        Self { log, pages, cache, blocks, borrowed, weight, max_weight: MAX_WEIGHT, used_bytes }
     }
 
     /// Returns the id and hash of each page that unpacked, in order.
@@ -66,6 +69,14 @@ impl Fetched {
             }
         }
         listed
+    }
+
+    /// Pages that were read from earlier blocks are kept, even if the blocks are not.
+    pub fn add_blocks(&mut self, pages: Vec<Packed>) {
+        if self.blocks.packed_bytes() > MAX_BLOCK_BYTES {
+            self.blocks = PageSet::new();
+        }
+        pages.into_iter().for_each(|page| _ = self.blocks.insert(page));
     }
 
     pub fn cache(&self) -> Option<&Arc<dyn Cache>> {
@@ -152,7 +163,12 @@ impl Fetched {
         if let Some(page) = self.borrowed.read().get(&reference.id) {
             return Some(page.clone()).filter(is_it);
         }
-        let page = self.cached(reference.id).filter(is_it)?;
+        let from_blocks = || {
+            let page = self.blocks.page(reference).ok()?;
+            self.used_bytes.fetch_add(page.packed().bytes.len(), Ordering::Relaxed);
+            Some(page)
+        };
+        let page = self.cached(reference.id).filter(is_it).or_else(from_blocks)?;
         self.borrowed.write().insert(reference.id, page.clone());
         Some(page)
     }

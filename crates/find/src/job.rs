@@ -6,8 +6,9 @@ use foldhash::HashSet;
 use inquest_check::{
     Attestation, Evidence, Excerpt, LogCheck, Served, Task, Verdict, Verifier, View,
 };
-use inquest_log::{PageId, Unread};
+use inquest_log::{Packed, PageId, PageRef, Unread};
 use inquest_roster::{Hash, NodeId, Signed};
+use itertools::Itertools;
 
 use crate::family::Members;
 use crate::fetched::Fetched;
@@ -18,6 +19,8 @@ use crate::{Cache, Family, Reply, Request, Walk};
 const MAX_PARTIAL_REPLIES: usize = 16;
 /// A longer attestation would weigh down the proofs of other questions, so it is not shared.
 const MAX_SHARED_REMARKS: usize = 64;
+/// The most whole blocks that are asked for at a time.
+const MAX_BLOCKS: usize = 8;
 
 /// How far a reply went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,7 +162,7 @@ impl Job {
     pub fn sources(&self) -> Vec<NodeId> {
         let line = self.check.cluster().rosters().duties().witness_line(self.node());
         let named = std::iter::once(self.node()).chain(self.holders.iter().copied());
-        itertools::Itertools::unique(named.chain(line.take(3 * inquest_roster::COPIES))).collect()
+        named.chain(line.take(3 * inquest_roster::COPIES)).unique().collect()
     }
 
     /// How many pages it has been sent.
@@ -210,6 +213,27 @@ impl Job {
         } else {
             self.pages.forget_unused(source);
             Progress::None
+        }
+    }
+
+    /// The blocks that hold the pages it lacks, for a source that cannot read its requests.
+    pub fn lacking_blocks(&self) -> Vec<u64> {
+        let known = self.check.lacking().iter().filter(|&&page| page != PageRef::NONE);
+        known.map(|page| page.id.block).unique().take(MAX_BLOCKS).collect()
+    }
+
+    /// Takes every page of some blocks, which moved `bytes` in all.
+    pub fn accept_blocks(&mut self, pages: Vec<Packed>, bytes: usize) -> Progress {
+        self.round_trips += 1;
+        self.bytes += bytes as u64;
+        let (used, knew_none) = (self.pages.used_bytes(), self.lacking_blocks().is_empty());
+        self.pages.add_blocks(pages);
+        self.families.clear();
+        self.run(false);
+        match self.pages.used_bytes() > used || (knew_none && !self.lacking_blocks().is_empty()) {
+            _ if self.is_done() => Progress::Full,
+            true => Progress::Partial,
+            false => Progress::None,
         }
     }
 

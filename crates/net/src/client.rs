@@ -225,8 +225,9 @@ fn has_moved(before: Option<&Member>, after: Option<&Member>) -> bool {
 }
 
 impl Exchange {
-    pub fn is_busy(&self) -> bool {
-        self.reply == inquest_roster::encode(&Response::Refused(Refusal::Busy))
+    /// Without decoding a reply that may be long.
+    pub fn is(&self, refusal: Refusal) -> bool {
+        self.reply == inquest_roster::encode(&Response::Refused(refusal))
     }
 
     pub fn open(&self) -> Result<Response, CallError> {

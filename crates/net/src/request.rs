@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
-    Read(Box<inquest_find::Request>),
+    /// Keeps the place of the first release's request for pages, which no node reads any more.
+    Retired,
     /// The latest seal that the node can get, if it is higher than `after`. Notaries have it at
     /// hand. Gives [`Response::Seal`].
     Seal { after: Option<u64> },
@@ -39,6 +39,8 @@ pub enum Request {
     AcceptLoss { why: String },
     /// The busiest keys of a log that the node owns or witnesses. Gives [`Response::Counts`].
     Count(Box<inquest_find::CountRequest>),
+    /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
+    Read(Box<inquest_find::Request>),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -102,6 +104,15 @@ pub enum Refusal {
     Stalled,
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Refusal {
+    /// What every release says to a request that it does not know.
+    pub fn unreadable() -> Self {
+        Self::Invalid(
+            "the node cannot read this request; it may run another version of inquest".into(),
+        )
+    }
 }
 
 /// A node's own word on how it is doing.

@@ -104,6 +104,7 @@ impl Desk {
                 let author = Author { who: operator.name.clone(), why: why.clone() };
                 return self.later(loss::accept(hub.clone(), author));
             }
+            Request::Retired => Response::Refused(Refusal::unreadable()),
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
         })
     }

@@ -125,8 +125,7 @@ impl<'a> Crew<'a> {
         let Self { desk, seam, .. } = *self;
         let refuse = |call: Call, refusal| call.responder.send(&Response::Refused(refusal));
         let Ok(request) = inquest_roster::decode(&call.request) else {
-            let reason = "the node cannot read this request; it may run another version of inquest";
-            return refuse(call, Refusal::Invalid(reason.into()));
+            return refuse(call, Refusal::unreadable());
         };
         match (&request, self.patient) {
             (Request::Write { .. } | Request::Custom(_) | Request::AcceptLoss { .. }, _)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use inquest_find::{Job, Progress};
-use inquest_net::{CallError, Client, Exchange, Refusal, Request, Response};
+use inquest_net::{CallError, Client};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -19,13 +19,13 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::lane::{Lane, Size};
 use crate::latency::Latency;
 use crate::liveness::Liveness;
+use crate::read::{Served, read};
 
 /// How long a source that is up has to reply, and how long if it has let that time run out before.
 const PATIENCE: Duration = Duration::from_secs(6);
 const SHORT_PATIENCE: Duration = Duration::from_millis(100);
 /// How long one job may take in all, however much its sources drip.
 const JOB_DEADLINE: Duration = Duration::from_secs(30);
-const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// How often a waiting job looks at what has been learned about its sources.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// For how long a crowd puts off asking a second source, for a small and for a large question.
@@ -33,7 +33,7 @@ const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_se
 /// Each source that is still at work makes the next head start this many times longer.
 const HEAD_START_GROWTH: u32 = 3;
 
-type Reply = (NodeId, Result<Exchange, CallError>);
+type Reply = (NodeId, Result<Served, CallError>);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -96,7 +96,7 @@ impl Fetcher {
             if is_due && let Some(source) = sources.pop_front() {
                 let request = inquest_find::Request { can_wait: is_large, ..job.request(source) };
                 let head_start = latency.lock().call(source, request.tasks.len());
-                replies.push(read(self.client.clone(), source, request));
+                replies.push(read(self.client.clone(), source, request, job.lacking_blocks()));
                 calls.push(Call { source, started: now, head_start, is_pinged: false, late: None });
                 next_start = match self.is_absent(source, is_large) {
                     true => now,
@@ -118,9 +118,9 @@ impl Fetcher {
             let index = calls.iter().position(|call| call.source == source).expect("it was called");
             let took = calls.remove(index).started.elapsed();
             next_start = Instant::now();
-            let Ok(exchange) = reply else { continue };
+            let Ok(served) = reply else { continue };
             let (size, progress) =
-                (Size::Bytes(exchange.bytes), move |job: &mut Job| accept(job, source, &exchange));
+                (Size::Bytes(served.bytes()), move |job: &mut Job| served.give_to(job, source));
             let (accepted, progress) = lane.run(size, job, progress).await;
             job = accepted;
             forgive(&self.latency, source);
@@ -222,25 +222,4 @@ impl Drop for Late<'_> {
 
 fn forgive(latencies: &[Mutex<Latency>; 2], node: NodeId) {
     latencies.iter().for_each(|latency| _ = latency.lock().ignoring.remove(&node));
-}
-
-/// Leaves the decoding to the caller, which knows where a long reply should be decoded.
-async fn read(client: Client, source: NodeId, request: inquest_find::Request) -> Reply {
-    let request = Request::Read(Box::new(request));
-    loop {
-        match client.exchange(source, &request).await {
-            Ok(exchange) if exchange.is_busy() => tokio::time::sleep(BUSY_PAUSE).await,
-            Err(CallError::Refused(Refusal::Busy)) => tokio::time::sleep(BUSY_PAUSE).await,
-            outcome => return (source, outcome),
-        }
-    }
-}
-
-/// None for a refusal, which is no reason to ask that node last.
-fn accept(job: &mut Job, source: NodeId, exchange: &Exchange) -> Option<Progress> {
-    match exchange.open() {
-        Ok(Response::Read(reply)) => Some(job.accept(source, &reply, exchange.bytes)),
-        Err(CallError::Refused(_)) => None,
-        _ => Some(Progress::None),
-    }
 }

@@ -18,6 +18,7 @@ mod memory;
 mod pinned;
 mod present;
 mod query;
+mod read;
 pub mod screen;
 mod seals;
 mod skew;

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Follow, Frame, LogQuery, Row, Scope, Task};
 use inquest_log::Page;
-use inquest_net::{Request, Response};
+use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::NodeId;
 use tokio::time::{Instant, timeout_at};
 
@@ -46,8 +46,13 @@ impl Asker {
             takes_word: false,
             can_wait: false,
         }));
-        let Ok(Response::Read(reply)) = self.client().call(head.signer, &request).await else {
-            return None;
+        let reply = match self.client().call(head.signer, &request).await {
+            Ok(Response::Read(reply)) => reply,
+            // A node of another release is up, and serves whole blocks.
+            Err(CallError::Refused(why)) if why == Refusal::unreadable() => {
+                return Some(head.signer);
+            }
+            _ => return None,
         };
         let mut pages = reply.pages.iter().filter_map(|packed| Page::unpack(packed).ok());
         pages.any(|page| page.hash() == head.body.root).then_some(head.signer)

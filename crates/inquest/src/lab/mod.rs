@@ -85,6 +85,7 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
         crate::admin::log_to_stderr()?;
         return agent::run(dir, name);
     }
+    inquest_node::raise_open_file_limit();
     if let Command::Simulate(simulate) = command {
         return simulate.run(json);
     }

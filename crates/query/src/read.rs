@@ -1,0 +1,73 @@
+//! One request for pages, and its reply.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use inquest_find::{Job, Progress};
+use inquest_net::{CallError, Client, Exchange, Refusal, Request, Response};
+use inquest_roster::NodeId;
+
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Not yet decoded, since only the caller knows where a long reply should be.
+pub(crate) enum Served {
+    Pages(Exchange),
+    Blocks(Vec<Exchange>),
+}
+
+/// A node of another release cannot tell which pages a request needs. It is asked for `blocks`,
+/// whole, which is slow but lets a fleet be questioned while it is being upgraded.
+pub(crate) async fn read(
+    client: Client,
+    source: NodeId,
+    request: inquest_find::Request,
+    blocks: Vec<u64>,
+) -> (NodeId, Result<Served, CallError>) {
+    let owner = request.head.signer;
+    let served = match exchange(&client, source, Request::Read(Box::new(request))).await {
+        Ok(reply) if reply.is(Refusal::unreadable()) => {
+            let block = |from: u64| Request::Blocks { owner, from, until: from.saturating_add(1) };
+            let calls = blocks.into_iter().map(|number| exchange(&client, source, block(number)));
+            try_join_all(calls).await.map(Served::Blocks)
+        }
+        reply => reply.map(Served::Pages),
+    };
+    (source, served)
+}
+
+async fn exchange(client: &Client, node: NodeId, request: Request) -> Result<Exchange, CallError> {
+    loop {
+        match client.exchange(node, &request).await {
+            Ok(exchange) if exchange.is(Refusal::Busy) => tokio::time::sleep(BUSY_PAUSE).await,
+            Err(CallError::Refused(Refusal::Busy)) => tokio::time::sleep(BUSY_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Served {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Pages(exchange) => exchange.bytes,
+            Self::Blocks(exchanges) => exchanges.iter().map(|exchange| exchange.bytes).sum(),
+        }
+    }
+
+    /// None for a refusal, which is no reason to ask that node last.
+    pub fn give_to(&self, job: &mut Job, source: NodeId) -> Option<Progress> {
+        match self {
+            Self::Pages(exchange) => match exchange.open() {
+                Ok(Response::Read(reply)) => Some(job.accept(source, &reply, exchange.bytes)),
+                Err(CallError::Refused(_)) => None,
+                _ => Some(Progress::None),
+            },
+            Self::Blocks(exchanges) => {
+                let blocks = exchanges.iter().flat_map(|exchange| match exchange.open() {
+                    Ok(Response::Blocks(blocks)) => blocks,
+                    _ => Vec::new(),
+                });
+                Some(job.accept_blocks(blocks.flatten().collect(), self.bytes()))
+            }
+        }
+    }
+}
