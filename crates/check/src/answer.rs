@@ -19,6 +19,9 @@ pub struct Answer {
     pub version: u32,
     pub question: Asked,
     pub digest: String,
+    /// Set if the digest covers only so many of the vertices, from the first on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digested: Option<usize>,
     pub complete: bool,
     pub root: Option<String>,
     pub root_causes: Vec<String>,
@@ -255,8 +258,8 @@ impl Answer {
     }
 
     /// Covers the question and what was found, but not how far it is trusted.
-    /// Of the vertices, it covers the first `digested`.
-    pub(crate) fn digest(&self, digested: usize) -> Hash {
+    pub(crate) fn digest(&self) -> Hash {
+        let digested = self.digested.unwrap_or(self.vertices.len());
         let run = |run: &[Vertex]| {
             let facts = run.iter().map(|v| {
                 (&v.id, &v.time, v.kind, &v.tuple, &v.before, v.withdrawal, &v.trigger, &v.causes)

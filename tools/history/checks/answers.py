@@ -28,7 +28,7 @@ def statuses_hold_still(history: History) -> Findings:
         for answer in later:
             pairs = (first, answer), (answer, first)
             lower = [
-                b for a, b in pairs if _verified(a) - _verified(b) and _faults(b) <= _faults(a)
+                b for a, b in pairs if _fixed(a) - _verified(b) and _faults(b) <= _faults(a)
             ]
             yield f"[{first}] and [{answer}] verify different vertices" if lower else None
 
@@ -51,7 +51,7 @@ def asking_again_only_fills_in(history: History) -> Findings:
     for answer in history.answers():
         if not answer.complete and answer.question in complete:
             whole = complete[answer.question][0]
-            extra = sorted(_verified(answer) - {vertex.id for vertex in whole.vertices})
+            extra = sorted(_fixed(answer) - {vertex.id for vertex in whole.vertices})
             yield f"[{answer}] verified {extra[:3]}, which [{whole}] lacks" if extra else None
 
 
@@ -92,7 +92,9 @@ def verified_steps_follow(history: History) -> Findings:
         by_id = {vertex.id: vertex for vertex in answer.vertices}
         for vertex in answer.vertices if answer.verb == "why" else []:
             causes = [by_id[cause] for cause in vertex.causes if cause in by_id]
-            if vertex.status == "verified" and causes:
+            # A burst lists only the trigger of a fallback that has gone again.
+            is_stopgap = vertex.kind == "replace" and vertex.causes == [vertex.trigger]
+            if vertex.status == "verified" and causes and not (is_stopgap and answer.reply.get("bursts")):
                 held = _follows(vertex, causes, partial=not answer.complete)
                 yield None if held else f"[{answer}] verified {vertex} from {causes}"
 
@@ -103,12 +105,20 @@ def verified_is_connected(history: History) -> Findings:
         if not answer.vertices:
             continue
         verified = {v.id: v for v in answer.vertices if v.status == "verified"}
-        waiting = [answer.reply["root"]]
+        bursts = answer.reply.get("bursts", [])
+        waiting = [answer.reply["root"], *(b[end] for b in bursts for end in ("first", "last"))]
         while waiting:
             if vertex := verified.pop(waiting.pop(), None):
                 waiting += vertex.causes
+                if vertex.kind == "reset":
+                    waiting += [v.id for v in verified.values() if _is_undelivered(v, vertex)]
         stray = sorted({*verified, *(set(answer.reply["root_causes"]) - _verified(answer))})
         yield f"[{answer}] trusts {stray[:3]} with no verified path" if stray else None
+
+
+def _is_undelivered(send: Vertex, reset: Vertex) -> bool:
+    is_to_it = send.kind == "send" and f"(to {reset.node}," in send.tuple
+    return is_to_it and reset.tuple == f"reset({send.node})" and send.time <= reset.time
 
 
 def _follows(vertex: Vertex, causes: list[Vertex], *, partial: bool) -> bool:
@@ -140,7 +150,7 @@ def _complete_by_question(history: History) -> dict[str, list[Call]]:
 
 
 def _content(answer: Call) -> object:
-    graph = [(vertex[:5], vertex.trigger, vertex.causes) for vertex in answer.vertices]
+    graph = [(vertex[:5], vertex.trigger, vertex.causes) for vertex in _digested(answer)]
     return graph, [answer.reply[name] for name in LISTS]
 
 
@@ -148,6 +158,15 @@ def _faults(answer: Call) -> set[tuple[str, str]]:
     """An answer lists one fault for each offence of a node. Further ones show only as vertices."""
     listed = {(fault["node"], fault["summary"]) for fault in answer.reply["faults"]}
     return listed | {(v.node, v.id) for v in answer.vertices if v.status == "faulty"}
+
+
+def _digested(answer: Call) -> list[Vertex]:
+    """Leads, and withdrawals behind a reset, come after these. A later seal may add some."""
+    return answer.vertices[: answer.reply.get("digested")]
+
+
+def _fixed(answer: Call) -> set[str]:
+    return _verified(answer) & {vertex.id for vertex in _digested(answer)}
 
 
 def _verified(answer: Call) -> set[str]:

@@ -55,7 +55,7 @@ pub(super) fn upholds(saved: &Answer, proven: &Answer) -> bool {
                 && !new.reason.as_deref().is_some_and(is_contradiction))
     };
     saved.digest == proven.digest
-        && saved.digest == saved.digest(saved.vertices.len()).to_string()
+        && saved.digest == saved.digest().to_string()
         && accused(saved) == accused(proven)
         && saved.vertices.iter().zip(&proven.vertices).all(stands)
 }

@@ -63,15 +63,26 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// Call this last. A lead that another trail has verified as a cause is no lead.
+    /// Call this last, to settle the status of what lies outside the digest.
     pub fn mark_leads(&mut self) {
+        let undelivered = self.trails.undelivered.iter();
+        let stray = undelivered.filter(|&&(belief, _)| self.first_doubt(&[belief]).is_some());
+        let stray: Vec<_> = stray.map(|&(_, send)| send).collect();
+        if !stray.is_empty() {
+            self.starts.retain(|start| !stray.contains(start));
+            self.demand_connection();
+        }
         if self.trails.leads.is_empty() {
             return;
         }
+        // Another trail may have verified it as a cause, or as a choice that rests on more.
         let causes = self.root_causes(&self.cause_paths());
-        let leads = self.trails.leads.iter().copied().unique();
-        let is_faulty = |at: usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
-        self.trails.leads = leads.filter(|&at| !causes.contains(&at) && !is_faulty(at)).collect();
+        let is_lead = |&at: &usize| match self.vertices[at].trust {
+            Trust::Verified => !causes.contains(&at) && self.vertices[at].next.is_empty(),
+            Trust::Faulty(_) => false,
+            _ => true,
+        };
+        self.trails.leads = self.trails.leads.iter().copied().unique().filter(is_lead).collect();
         for &lead in &self.trails.leads {
             let reason = "a lead: authentic, but a fault or a gap lies between it and the question";
             self.vertices[lead].trust = Trust::unverified(reason);

@@ -89,7 +89,7 @@ impl Graph<'_> {
         };
         answer.stats.nodes = self.read.len();
         self.render_trails(&mut answer, &ids);
-        answer.digest = answer.digest(self.trails.digested.unwrap_or(ids.len())).to_string();
+        answer.digest = answer.digest().to_string();
         Verdict {
             answer,
             evidence: self.faults.iter().map(|(_, proof, _)| (*proof).clone()).collect(),

@@ -35,6 +35,8 @@ pub(super) struct Trails<'w> {
     /// The first vertex of each of their trails, and the vertex that it lies behind.
     pub behind: BTreeMap<usize, usize>,
     pub leads: Vec<usize>,
+    /// Each belief that went with a reset, and what its sender had logged in its place.
+    pub undelivered: Vec<(usize, usize)>,
     /// Choices, each with the earlier records of its key.
     pub retries: Vec<(usize, &'w [Record])>,
     /// For `why-late`, longest first.
@@ -193,6 +195,7 @@ impl<'w> Graph<'w> {
         let send = self.expanded(sender, send.position, reset)?;
         let trail = self.trail_from(send);
         self.starts.push(send);
+        self.trails.undelivered.push((belief, send));
         self.trails.behind.insert(send, reset);
         self.trails.from.insert(send, trail);
         Some(())

@@ -38,6 +38,7 @@ impl Graph<'_> {
         for (&at, &under) in &self.trails.behind {
             answer.vertices[at].behind = Some(ids[under].clone());
         }
+        answer.digested = self.trails.digested.filter(|&digested| digested < ids.len());
         if self.trails.digested.is_some() {
             answer.leads = Some(named(&self.trails.leads));
         }
