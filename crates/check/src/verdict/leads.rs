@@ -48,9 +48,6 @@ impl<'w> Graph<'w> {
             for (node, record) in self.reached(&at, &mut breaks) {
                 let Some(first) = self.expanded(node, record.position, at.under) else { continue };
                 let trail = self.trail_from(first);
-                if !self.wanted.is_empty() {
-                    continue;
-                }
                 self.trails.behind.entry(first).or_insert(at.under);
                 let sound = &trail[..self.first_doubt(&trail).unwrap_or(trail.len())];
                 let is_lead = |&&at: &&usize| {
@@ -99,7 +96,8 @@ impl<'w> Graph<'w> {
             !trail.iter().any(is_faulty) && node_at(doubt) == node_at(trail.len() - 1)
         });
         let last = self.step_at(*trail.last()?).filter(|step| !step.standing);
-        if is_cut && last.is_some_and(|last| message_in(&last.record).is_some()) {
+        let has_gap = self.gaps.iter().any(|gap| gap.under.as_ref() == trail.last());
+        if is_cut && has_gap && last.is_some_and(|last| message_in(&last.record).is_some()) {
             return self.break_at_sender(trail[trail.len() - 1], trail[trail.len() - 1]);
         }
         let (doubt, under) = (doubt?, trail[doubt?]);
@@ -136,11 +134,15 @@ impl<'w> Graph<'w> {
     /// logged as sent to it, and its own inputs and resets. Adds a break for a sender that is named
     /// and cannot be read.
     fn reached(&mut self, at: &Break, breaks: &mut VecDeque<Break>) -> Vec<(NodeId, &'w Record)> {
+        let wanted = self.wanted.len();
         let (senders, is_readable) = match self.optional(at.node, TrailQuery::Senders(at.time)) {
             Some(TrailFinding::Senders(senders)) => (&senders[..], true),
-            _ if self.wanted.is_empty() => (&[][..], false),
-            _ => return Vec::new(),
+            _ => (&[][..], false),
         };
+        // A vertex that is still being checked mostly turns out to be true.
+        if self.wanted.len() > wanted || self.vertices[at.under].trust == Trust::Unchecked {
+            return Vec::new();
+        }
         let mut found = Vec::new();
         for source in self.cluster.latest_program().sources(at.node, &at.key) {
             let recent = |keys: Pattern| TrailQuery::Recent { pattern: keys.into(), time: at.time };
@@ -162,7 +164,7 @@ impl<'w> Graph<'w> {
                     Some(TrailFinding::Record(send)) => {
                         found.extend(send.iter().map(|s| (peer, s)))
                     }
-                    _ if !is_readable && self.wanted.is_empty() => breaks.push_back(Break {
+                    _ if !is_readable && self.wanted.len() == wanted => breaks.push_back(Break {
                         node: peer,
                         key: sent,
                         named: at.named.clone(),
@@ -172,7 +174,7 @@ impl<'w> Graph<'w> {
                 }
             }
         }
-        if !self.wanted.is_empty() {
+        if self.wanted.len() > wanted {
             return Vec::new();
         }
         // The node's own records come last, so that it cannot crowd out what others logged.

@@ -22,6 +22,7 @@ mod leads;
 mod members;
 mod records;
 mod render;
+mod taint;
 mod trails;
 mod trust;
 mod waits;

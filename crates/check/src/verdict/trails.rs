@@ -6,15 +6,14 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
-use inquest_log::{Record, Unread};
+use inquest_log::Record;
 use inquest_roster::{NodeId, Position};
-use itertools::Itertools;
 
 use super::graph::{Body, Graph, Trust};
 use super::waits::Wait;
 use crate::queries::{Bursts, Finding, Fold, Follow, Step, TrailFinding, Trigger};
 use crate::view::message_in;
-use crate::{LogQuery, Task, TrailQuery};
+use crate::{Task, TrailQuery};
 
 /// Vertices, from a change back towards its cause.
 pub(super) type Trail = Vec<usize>;
@@ -39,6 +38,8 @@ pub(super) struct Trails<'w> {
     pub undelivered: Vec<(usize, usize)>,
     /// Choices, each with the earlier records of its key.
     pub retries: Vec<(usize, &'w [Record])>,
+    /// For `effects`: messages that are false, although their vertices are not faulty.
+    pub falsehoods: Vec<usize>,
     /// For `why-late`, longest first.
     pub waits: Vec<Wait<'w>>,
 }
@@ -57,18 +58,15 @@ impl<'w> Graph<'w> {
                 }
             }
             Follow::Triggers => _ = self.follow_waits(),
-            Follow::Effects => return self.list_unsealed(),
+            Follow::Effects => return self.finish_effects(),
             Follow::Causes => return,
         }
         self.find_in_flight();
         self.find_retries();
         self.trails.digested = Some(self.vertices.len());
-        // What follows depends on which vertices are verified.
-        if self.wanted.is_empty() {
-            self.mark_disproved();
-            starts.into_iter().for_each(|start| _ = self.follow_undelivered(start));
-            self.find_leads();
-        }
+        self.mark_disproved();
+        starts.into_iter().for_each(|start| _ = self.follow_undelivered(start));
+        self.find_leads();
     }
 
     /// The trails of a vertex: its own, and that of a withdrawal behind its reset.
@@ -129,19 +127,6 @@ impl<'w> Graph<'w> {
     /// The first vertex of a trail that is not verified, as an index into it.
     pub fn first_doubt(&self, trail: &[usize]) -> Option<usize> {
         trail.iter().position(|&at| self.vertices[at].trust != Trust::Verified)
-    }
-
-    /// Effects are followed through the sealed part of each log. The rest of the window is a gap.
-    fn list_unsealed(&mut self) {
-        let asked = self.question.subject.about().0.map(|node| (node, None));
-        let met = self.vertices.iter().enumerate().map(|(at, vertex)| (vertex.id.node(), Some(at)));
-        let nodes: Vec<_> = asked.into_iter().chain(met).unique_by(|(node, _)| *node).collect();
-        for (node, under) in nodes {
-            if self.seal.row(node).is_some_and(|row| row.head.body.closed < self.question.scope.to)
-            {
-                self.unread(node, Task::Query(LogQuery::Sends), Unread::Unsealed, under);
-            }
-        }
     }
 
     fn trigger_of(&mut self, at: usize) -> Option<&'w Trigger> {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use foldhash::HashSet;
 use inquest_check::answer::{Kind, Status, Vertex};
 use itertools::Itertools;
 
@@ -51,11 +52,24 @@ impl<'a> Screen<'a> {
         self.line("TAINTED", summary);
         self.list(&tainted);
         self.tables(tainted);
-        let lies = self.answer.vertices.iter().filter(|vertex| vertex.status == Status::Faulty);
+        // A tainted message with no tainted cause is where the falsehood enters.
+        let is_tainted: HashSet<_> = ids.iter().collect();
+        let is_lie = |vertex: &&Vertex| {
+            let is_first = || !vertex.causes.iter().any(|cause| is_tainted.contains(cause));
+            let from_it =
+                vertex.trigger.as_ref().and_then(|id| self.vertex(id)).unwrap_or(vertex).node
+                    == node;
+            let is_its = from_it && is_message(vertex);
+            vertex.status == Status::Faulty
+                || (is_its && is_tainted.contains(&vertex.id) && is_first())
+        };
+        let lies = self.answer.vertices.iter().filter(is_lie);
         let lies = lies.sorted_by_key(|lie| (lie.live != Some(true), &lie.time)).map(|lie| {
-            let said = lie.sentence.as_ref().filter(|_| lie.kind == Kind::Send && !lie.withdrawal);
-            let did = said.map_or_else(|| deed(lie), |said| format!("logged that {said}"));
-            ("FALSE", format!("{} {} {did}", self.clock(&lie.time, "%T%.3f"), lie.node))
+            let said = match &lie.sentence {
+                Some(said) if is_message(lie) && !lie.withdrawal => format!("logged: {said}"),
+                _ => deed(lie),
+            };
+            ("FALSE", format!("{} {} {said}", self.clock(&lie.time, "%T%.3f"), lie.node))
         });
         self.some_of(lies.collect(), "false steps");
         if self.answer.faults.iter().any(|fault| fault.node == node)

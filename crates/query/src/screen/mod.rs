@@ -182,7 +182,12 @@ impl<'a> Screen<'a> {
             self.line(if index == 0 { "CAUSE" } else { "" }, text);
         }
         if causes.is_empty() && !self.answer.is_clean() {
-            let liar = self.answer.faults.iter().find(|fault| fault.on_trigger_path);
+            let ends_at = |node: &str| {
+                let end = self.root().and_then(|root| self.chain(root).pop());
+                end.is_some_and(|end| end.node == node)
+            };
+            let faults = self.answer.faults.iter().filter(|fault| fault.on_trigger_path);
+            let liar = faults.min_by_key(|fault| !ends_at(fault.node.as_str()));
             let end = match liar {
                 Some(fault) if fault.kind == FaultKind::Lied => {
                     format!("passes a false step of {}", fault.node)

@@ -3,7 +3,7 @@
 use inquest_log::Record;
 use itertools::Itertools;
 
-use super::super::graph::{Body, Graph, Trust};
+use super::super::graph::{Body, Graph};
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
 use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
@@ -133,18 +133,5 @@ impl Graph<'_> {
             self_reported: wait.is_self_reported,
             work: wait.work.map(work),
         }
-    }
-
-    /// The vertices that follow from a false step, and still stand.
-    fn tainted(&self) -> Vec<usize> {
-        let is_false = |&at: &usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
-        let mut queue: Vec<_> = (0..self.vertices.len()).filter(is_false).collect();
-        let mut follows = vec![false; self.vertices.len()];
-        while let Some(at) = queue.pop() {
-            let effects = self.vertices[at].next.iter();
-            queue.extend(effects.filter(|&&next| !std::mem::replace(&mut follows[next], true)));
-        }
-        let stands = |&at: &usize| follows[at] && self.vertices[at].live == Some(true);
-        (0..self.vertices.len()).filter(stands).collect()
     }
 }

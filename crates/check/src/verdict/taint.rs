@@ -1,0 +1,88 @@
+//! `effects`: where a log's sealed part ends, and what rests on a liar's false steps.
+
+use inquest_log::Unread;
+use inquest_rules::Kind;
+use itertools::Itertools;
+
+use super::graph::{Graph, Trust};
+use crate::view::{message_in, message_out};
+use crate::{LogQuery, Subject, Task};
+
+impl Graph<'_> {
+    /// Call this once all effects are there, and before they are held to be connected.
+    pub fn finish_effects(&mut self) {
+        self.list_unsealed();
+        let mut falsehoods = self.misquoted();
+        if let Subject::Effects { pattern: None, .. } = self.question.subject {
+            falsehoods.extend(self.stale_sends().into_iter().flatten());
+        }
+        self.trails.falsehoods = falsehoods;
+    }
+
+    /// The vertices that follow from a falsehood, and still stand.
+    pub fn tainted(&self) -> Vec<usize> {
+        let is_faulty = |&at: &usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
+        let mut queue = self.trails.falsehoods.clone();
+        queue.extend((0..self.vertices.len()).filter(is_faulty));
+        let mut is_tainted = vec![false; self.vertices.len()];
+        while let Some(at) = queue.pop() {
+            if !std::mem::replace(&mut is_tainted[at], true) {
+                queue.extend(&self.vertices[at].next);
+            }
+        }
+        let stands = |&at: &usize| is_tainted[at] && self.vertices[at].live == Some(true);
+        (0..self.vertices.len()).filter(stands).collect()
+    }
+
+    /// Effects are followed through the sealed part of each log. The rest of the window is a gap.
+    fn list_unsealed(&mut self) {
+        let asked = self.question.subject.about().0.map(|node| (node, None));
+        let met = self.vertices.iter().enumerate().map(|(at, vertex)| (vertex.id.node(), Some(at)));
+        let nodes: Vec<_> = asked.into_iter().chain(met).unique_by(|(node, _)| *node).collect();
+        let end = self.question.scope.to;
+        for (node, under) in nodes {
+            if self.seal.row(node).is_some_and(|row| row.head.body.closed < end) {
+                self.unread(node, Task::Query(LogQuery::Sends), Unread::Unsealed, under);
+            }
+        }
+    }
+
+    /// The receives that are not what their sender logged. Their own checks say who lied.
+    fn misquoted(&mut self) -> Vec<usize> {
+        let differs = |&at: &usize| {
+            let pair = self.vertices[at].trigger.and_then(|send| {
+                let sent = message_out(self.vertices[send].id.node(), &self.step_at(send)?.record);
+                sent.zip(message_in(&self.step_at(at)?.record))
+            });
+            pair.is_some_and(|(sent, received)| sent != received)
+        };
+        let receives: Vec<_> = (0..self.vertices.len()).filter(differs).collect();
+        for &at in &receives {
+            self.vertices[at].trust.lower_to(Trust::unverified("it is not what its sender logged"));
+        }
+        receives
+    }
+
+    /// The sends that were true once, and that the node should have withdrawn since. Each is
+    /// checked only if its table as a whole is false.
+    fn stale_sends(&mut self) -> Option<Vec<usize>> {
+        let (node, program) = (self.question.subject.about().0?, self.cluster.latest_program());
+        let time = self.question.scope.to.min(self.seal.row(node)?.head.body.closed);
+        let mut stale = Vec::new();
+        for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
+            let send = |&at: &usize| {
+                let tuple = &self.step_at(at)?.record.entry.event()?.tuple;
+                let stands = self.vertices[at].live == Some(true) && tuple.table() == table.id;
+                Some(at).filter(|_| stands).zip(program.pattern_of_key(tuple.key()))
+            };
+            let sends: Vec<_> = self.starts.iter().filter_map(send).collect();
+            let mut is_false = |keys: &_| {
+                matches!(self.verify_span(node, keys, time, time, None), Trust::Faulty(_))
+            };
+            if !sends.is_empty() && is_false(&program.pattern(table.id, &[]).ok()?.outgoing()) {
+                stale.extend(sends.iter().filter(|(_, key)| is_false(key)).map(|(at, _)| *at));
+            }
+        }
+        Some(stale)
+    }
+}
