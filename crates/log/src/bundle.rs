@@ -91,6 +91,12 @@ impl Bundle {
         Some((*link, content))
     }
 
+    /// The content of each leaf, in no particular order.
+    pub fn leaves(&self) -> impl Iterator<Item = &[u8]> {
+        let leaves = self.pages.iter().filter(|page| page.children.is_empty());
+        leaves.map(|page| &self.content[page.rest.clone()])
+    }
+
     /// The content of the same bundle, with each leaf that `edit` gives another content for.
     pub fn edited(&self, mut edit: impl FnMut(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
         let mut bundler = Bundler::default();

@@ -1,14 +1,18 @@
 //! How often each key changed in a span, from the index alone. No record is read.
+//!
+//! This is for a node that counts in a log that it stores. It is no proof.
 
 use std::ops::Range;
 
 use foldhash::HashMap;
 use inquest_roster::Position;
-use inquest_roster::short::{Short, same};
+use inquest_roster::short::Short;
 
 use crate::filing::{Stretch, space, unfiled};
 use crate::header::Part;
-use crate::{Key, Log, Read, Unread};
+use crate::page::{Kind, WRONG_KIND};
+use crate::wire::Input;
+use crate::{Key, Log, Read, Unread, run};
 
 /// The most keys that one count keeps in memory.
 const MAX_KEYS: usize = 1 << 21;
@@ -18,6 +22,12 @@ pub struct Count {
     pub changes: u64,
     /// The position of the last of them.
     pub last: Position,
+}
+
+impl Count {
+    fn add(&mut self, more: Self) {
+        *self = Self { changes: self.changes + more.changes, last: self.last.max(more.last) };
+    }
 }
 
 impl Log<'_> {
@@ -30,29 +40,35 @@ impl Log<'_> {
         counts: impl Fn(u8, bool) -> bool,
     ) -> Read<Vec<(Key, Count)>> {
         let (keys, mut found) = (Stretch::of_prefix(prefix), HashMap::<Short, Count>::default());
-        let mut next = positions.start;
+        let (mut next, mut scratch, mut counted) = (positions.start, Vec::new(), Vec::new());
         while next < positions.end {
             let block = self.locate(next)?;
             next = block.info.positions.end;
             let Some(tree) = block.tree(Part::Own, self.pages) else { continue };
-            tree.leaves(&keys, &mut |leaf| {
-                let mut rows = tree
-                    .rows(&leaf)?
-                    .iter()
-                    .filter(|row| {
-                        space(row.key).is_some_and(|space| counts(space, row.live))
-                            && positions.contains(&row.position)
-                            && row.key.starts_with(&keys.start)
-                            && keys.has(row.key)
-                    })
-                    .peekable();
-                // The versions of one key are together and in order.
-                while let Some(first) = rows.next() {
-                    let count = found.entry(Short::from(first.key)).or_default();
-                    *count = Count { changes: count.changes + 1, last: first.position };
-                    while let Some(row) = rows.next_if(|row| same(row.key, first.key)) {
-                        *count = Count { changes: count.changes + 1, last: row.position };
+            tree.stored_leaves(&keys, |leaf| {
+                // The versions of one key are together, so each key is looked up once.
+                let mut own_space = None;
+                let entry = |key: &[u8], is_new, position, live| {
+                    if is_new {
+                        own_space = space(key).filter(|&space| {
+                            (counts(space, true) || counts(space, false))
+                                && key.starts_with(&keys.start)
+                                && keys.has(key)
+                        });
+                        counted.extend(own_space.map(|_| (Short::from(key), Count::default())));
                     }
+                    if own_space.is_some_and(|space| counts(space, live))
+                        && positions.contains(&position)
+                    {
+                        counted.last_mut()?.1.add(Count { changes: 1, last: position });
+                    }
+                    Some(())
+                };
+                let entries = leaf.strip_prefix(&[Kind::Run as u8]).ok_or(WRONG_KIND)?;
+                run::scan(Input(entries), &mut scratch, entry)
+                    .ok_or(Unread::Malformed("a run does not decode"))?;
+                for (key, count) in counted.drain(..).filter(|(_, count)| count.changes > 0) {
+                    found.entry(key).or_default().add(count);
                 }
                 if found.len() > MAX_KEYS { Err(Unread::TooLarge) } else { Ok(()) }
             })?;

@@ -257,6 +257,13 @@ impl Page {
     }
 
     /// Decodes a leaf of a run onto the end of `rows`.
+    /// The content of each leaf that is stored in this page. None for a branch that is stored alone.
+    pub(crate) fn leaves(&self) -> Option<Vec<&[u8]>> {
+        let is_leaf = self.content.first().is_some_and(|&kind| Kind::is_leaf(kind));
+        let bundled = self.bundle.as_ref().map(|bundle| bundle.leaves().collect());
+        bundled.or_else(|| is_leaf.then(|| vec![&self.content[..]]))
+    }
+
     pub(crate) fn stream_run(&self, rows: &mut Rows) -> Read<Extent> {
         let rest = self.content.strip_prefix(&[Kind::Run as u8]);
         rest.and_then(|rest| run::decode(Input(rest), rows)).ok_or(UNDECODABLE)

@@ -1,5 +1,8 @@
 //! The leaves of runs: keys in order, each with a position and a live flag.
 
+use std::cmp::Ordering;
+
+use inquest_roster::Position;
 use inquest_roster::short::{order, shared_prefix};
 
 use crate::filing::space_bit;
@@ -57,30 +60,47 @@ impl Encoder {
 }
 
 /// Appends the leaf's entries to `rows`.
-pub(crate) fn decode(mut input: Input, rows: &mut Rows) -> Option<Extent> {
+pub(crate) fn decode(input: Input, rows: &mut Rows) -> Option<Extent> {
+    let (start, full) = (rows.len(), rows.byte_len() + FULL_KEY_BYTES);
+    let (mut least, mut most, mut spaces) = (u64::MAX, 0, 0);
+    scan(input, &mut Vec::new(), |key, _, position, live| {
+        spaces |= space_bit(key);
+        (least, most) = (least.min(position), most.max(position));
+        (rows.byte_len() < full).then(|| rows.push(key, position, live, |_| {}))
+    })?;
+    let [first, last] =
+        [start, rows.len() - 1].map(|at| Separator::of_key(rows.at(at).key, rows.at(at).position));
+    Some(Extent { first, last, least, most, count: rows.len() - start, spaces })
+}
+
+/// Visits each entry of a leaf: its key, whether that differs from the one before, its position,
+/// and whether it is live. `key` is scratch space.
+#[inline(always)]
+pub(crate) fn scan(
+    mut input: Input,
+    key: &mut Vec<u8>,
+    mut visit: impl FnMut(&[u8], bool, Position, bool) -> Option<()>,
+) -> Option<()> {
     let count = input.number().filter(|count| (1..=MAX_ENTRIES).contains(count))?;
     let mut columns = input.columns()?;
-    let [shapes, suffixes, positions] = &mut columns;
-    let (start, full) = (rows.len(), rows.byte_len() + FULL_KEY_BYTES);
-    let (mut key, mut position) = (Vec::new(), 0);
-    let (mut least, mut most, mut spaces) = (u64::MAX, 0, 0);
+    let ([shapes, suffixes, positions], mut position) = (&mut columns, 0);
+    key.clear();
     for index in 0..count {
         let shared = key.len().checked_sub(shapes.number()?)?;
         let shape: usize = shapes.number()?;
         let (suffix, next) = (suffixes.take(shape >> 1)?, positions.delta(position)?);
-        let ascends = index == 0 || order(suffix, &key[shared..]).then(next.cmp(&position)).is_gt();
-        let fits = shared + suffix.len() <= u16::MAX.into() && rows.byte_len() < full;
-        if !ascends || !fits {
+        let is_unchanged = suffix.is_empty() && shared == key.len();
+        let by_key = if is_unchanged { Ordering::Equal } else { order(suffix, &key[shared..]) };
+        let ascends = index == 0 || by_key.then(next.cmp(&position)).is_gt();
+        if !ascends || shared + suffix.len() > u16::MAX.into() {
             return None;
         }
-        key.truncate(shared);
-        key.extend_from_slice(suffix);
-        (position, spaces) = (next, spaces | space_bit(&key));
-        (least, most) = (least.min(position), most.max(position));
-        rows.push(&key, position, shape & 1 == 1, |_| {});
+        if !is_unchanged {
+            key.truncate(shared);
+            key.extend_from_slice(suffix);
+        }
+        position = next;
+        visit(key, index == 0 || by_key.is_ne(), position, shape & 1 == 1)?;
     }
-    let first = Separator::of_key(rows.at(start).key, rows.at(start).position);
-    let last = Separator::of_key(&key, position);
-    let extent = Extent { first, last, least, most, count, spaces };
-    columns.iter().all(Input::is_empty).then_some(extent)
+    columns.iter().all(Input::is_empty).then_some(())
 }

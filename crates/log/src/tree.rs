@@ -129,14 +129,30 @@ impl Tree<'_> {
 
     /// Visits, in order, the leaves that can have keys of the stretch.
     pub fn leaves(&self, stretch: &Stretch, visit: &mut dyn FnMut(Leaf) -> Read<()>) -> Read<()> {
-        let is_before = |child: &Child| child.first.is_at_most(&stretch.start, 0);
-        let mut enters = |branch: &[Child], index: usize| {
-            let child = &branch[index];
-            child.spaces & stretch.spaces() != 0
-                && !branch.get(index + 1).is_some_and(is_before)
-                && (index == 0 || is_before(child) || child.first.key.starts_with(&stretch.start))
-        };
-        self.walk(&mut enters, visit)
+        self.walk(&mut |branch, index| may_have(stretch, branch, index), visit)
+    }
+
+    /// Visits the content of at least those leaves, a whole bundle at a time. This makes no page of
+    /// a piece, and holds no leaf to its separators, so what it finds proves nothing.
+    pub fn stored_leaves(
+        &self,
+        stretch: &Stretch,
+        mut visit: impl FnMut(&[u8]) -> Read<()>,
+    ) -> Read<()> {
+        let mut pending = vec![self.top.link];
+        // Links that meet again would otherwise make the walk endless.
+        for _ in 0..(self.positions.end - self.positions.start).saturating_mul(2) {
+            let Some(link) = pending.pop() else { break };
+            let page = fetch(self.pages, &link.within(self.block))?;
+            if let Some(leaves) = page.leaves() {
+                leaves.into_iter().try_for_each(&mut visit)?;
+                continue;
+            }
+            let Body::Branch(branch) = page.body()? else { return Err(WRONG_KIND) };
+            let entered = (0..branch.len()).filter(|&index| may_have(stretch, branch, index));
+            pending.extend(entered.map(|index| branch[index].link));
+        }
+        require(pending.is_empty(), "a tree has more pages than entries")
     }
 
     /// Visits leaves in order. `enters` is asked just before the way down to each child.
@@ -203,6 +219,14 @@ impl Tree<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether a child of a branch can have keys of the stretch.
+fn may_have(stretch: &Stretch, branch: &[Child], index: usize) -> bool {
+    let (child, is_before) = (&branch[index], |it: &Child| it.first.is_at_most(&stretch.start, 0));
+    child.spaces & stretch.spaces() != 0
+        && !branch.get(index + 1).is_some_and(is_before)
+        && (index == 0 || is_before(child) || child.first.key.starts_with(&stretch.start))
 }
 
 impl Leaf {

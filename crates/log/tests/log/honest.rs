@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use inquest_log::{
-    Entry, Findings, Head, IndexAudit, Log, Opened, Packer, PageSet, Read, Record, Touched, Unread,
-    decode_records, encode_records,
+    Count, Entry, Findings, Head, IndexAudit, Log, Opened, Packer, PageSet, Read, Record, Touched,
+    Unread, decode_records, encode_records,
 };
 use inquest_roster::{Incarnation, Time};
 use inquest_rules::{Cause, Event, RuleId, Tuple};
@@ -31,6 +31,15 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     let (all, limit) = (model.changes(&prefix, from..before), model.rng.random_range(0..60));
     let newest = all[all.len().saturating_sub(limit)..].to_vec();
     assert_eq!(log.changes(&prefix, from..before, limit), Ok(newest));
+    let mut counts = BTreeMap::<_, Count>::new();
+    for version in all.iter().filter(|version| !version.key.is_empty()) {
+        let count = counts.entry(version.key.clone()).or_default();
+        *count = Count { changes: count.changes + 1, last: version.position };
+    }
+    // Lookups end at a loss. A count leaves that to its caller.
+    let origin = before.checked_sub(1).map_or(0, |last| log.block_at(last).unwrap().origin);
+    let counted = log.count_changes(&prefix, from.max(origin)..before, |_, _| true).unwrap();
+    assert_eq!(BTreeMap::from_iter(counted), counts);
     let whole = inquest_log::Reach { whole_key: true, ..inquest_log::Reach::ALL };
     let all = model.changes(&key, from..before);
     assert_eq!(log.changes_within(&key, from..before, usize::MAX, whole).unwrap().versions, all);

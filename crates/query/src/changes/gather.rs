@@ -14,19 +14,20 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{ChangesQuestion, NodeCounts, Tally};
 use crate::Asker;
+use crate::liveness::Liveness;
 
 /// Counting takes as long as the window is busy. So a node is slow only beside the others: the next
 /// keeper of its log is asked whenever this, or as long as the first half took, has passed again.
 const LEAST_TURN: Duration = Duration::from_millis(300);
 /// The turn while fewer than half have replied, as when only one node is asked.
 const FIRST_TURN: Duration = Duration::from_millis(1000);
-/// After so many turns the rest are gaps.
-const TURNS: usize = 12;
+/// How long keepers that are alive are waited for. A hub may have twenty times as much to count.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQuestion) -> Tally {
     let (cluster, scope, mut tally) = (asker.cluster(), question.scope, Tally::default());
-    let (turn, turns) = watch::channel(0);
-    let mut calls = FuturesUnordered::new();
+    let (turn, turns) = watch::channel(());
+    let (mut calls, liveness) = (FuturesUnordered::new(), &Liveness::default());
     let members = cluster.roster().members();
     for (node, member) in members.filter(|(node, _)| question.node.is_none_or(|it| it == *node)) {
         let row = seal.row(node);
@@ -41,7 +42,9 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
         }
         if let Some(row) = row.filter(|_| closed >= Some(scope.from)) {
             let turns = turns.clone();
-            calls.push(async move { (node, count(asker.client(), row, question, turns).await) });
+            calls.push(async move {
+                (node, count(asker.client(), liveness, row, question, turns).await)
+            });
         }
     }
     let (started, half) = (Instant::now(), calls.len() / 2);
@@ -64,8 +67,9 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
             },
             () = sleep_until(next_turn) => {
                 // While most of a fleet is still counting, asking witnesses would only slow it.
-                let is_alone = tally.counts.len() >= half || started.elapsed() > 8 * FIRST_TURN;
-                turn.send_modify(|turn| *turn += usize::from(is_alone));
+                if tally.counts.len() >= half || started.elapsed() > PATIENCE / 2 {
+                    turn.send_replace(());
+                }
                 next_turn += length;
             }
         }
@@ -75,30 +79,45 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
 /// Asks one more keeper at each turn, and at each failure.
 async fn count(
     client: &Client,
+    liveness: &Liveness,
     row: &Row,
     question: &ChangesQuestion,
-    mut turns: watch::Receiver<usize>,
+    mut turns: watch::Receiver<()>,
 ) -> Result<NodeCounts, String> {
     let (head, keys, scope) = (row.head.clone(), question.keys.clone(), question.scope);
     let (from, to) = (scope.from, scope.to.min(head.body.closed));
     let request = &Request::Count(Box::new(CountRequest { head, keys, from, to }));
     let witnesses = row.holders.iter().take(COPIES).copied();
     let mut keepers = std::iter::once(row.head.signer).chain(witnesses);
-    let (mut calls, mut first_failure) = (FuturesUnordered::new(), None);
-    while *turns.borrow_and_update() < TURNS {
-        calls.extend(keepers.next().map(|by| async move { (by, client.call(by, request).await) }));
+    let (mut calls, mut awaited, mut first_failure) = (FuturesUnordered::new(), Vec::new(), None);
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match keepers.next() {
+            Some(by) => {
+                awaited.push(by);
+                calls.push(async move { (by, client.call(by, request).await) });
+            }
+            None if awaited.iter().all(|&by| liveness.is_away(client, by)) => break,
+            None => {}
+        }
         let failure = tokio::select! {
             reply = calls.next() => match reply {
                 None => break,
                 Some((by, Ok(Response::Counts(counts)))) if fits(&counts, question) => {
                     return Ok(NodeCounts { by, counts: *counts });
                 }
-                Some((_, Ok(_))) => "it sent a reply that makes no sense".to_owned(),
-                Some((_, Err(error))) => format!("{error:.200}", error = error.to_string()),
+                Some((by, reply)) => {
+                    awaited.retain(|&other| other != by);
+                    reply.map_or_else(|error| error.to_string(), |_| "its reply makes no sense".into())
+                }
             },
-            _ = turns.changed() => continue,
+            _ = turns.changed() => {
+                awaited.iter().for_each(|&by| client.ping(by));
+                continue;
+            }
+            () = sleep_until(deadline) => break,
         };
-        first_failure.get_or_insert(failure);
+        first_failure.get_or_insert(format!("{failure:.200}"));
     }
     Err(first_failure.unwrap_or_else(|| "neither it nor its witnesses replied in time".to_owned()))
 }

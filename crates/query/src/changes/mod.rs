@@ -183,3 +183,6 @@ impl Tally {
         leaders.filter(|(node, it)| !self.checked.contains_key(&(*node, it.key.clone()))).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

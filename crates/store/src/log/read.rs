@@ -36,7 +36,21 @@ impl Pages for InPassing<'_> {
     }
 }
 
+/// Keeps nothing.
+struct Uncached<'a>(&'a LogStore);
+
+impl Pages for Uncached<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.0.find(reference, |_| None, |_| {})
+    }
+}
+
 impl LogStore {
+    /// For one pass over much of the log, which would push everything else out of the cache.
+    pub fn uncached(&self) -> impl Pages {
+        Uncached(self)
+    }
+
     /// For a few reads that will not be repeated. Routine work would otherwise fill the cache.
     pub fn in_passing(&self) -> impl Pages {
         InPassing(self, Mutex::default())
