@@ -64,11 +64,11 @@ pub(crate) fn may_be_about_a_typo(answer: &Answer) -> bool {
         && answer.tuples.is_empty()
         && answer.changes.is_empty()
         && answer.nearest.is_empty();
-    let was_there = matches!(
-        answer.outcome,
-        Some(Outcome::Happened | Outcome::NeverRetracted | Outcome::ArrivedLate)
-    );
-    answer.question.tuple.is_some() && if answer.outcome.is_some() { !was_there } else { is_empty }
+    let is_unexplained = |outcome| {
+        use Outcome::{NeverHeld, NeverOriginated, NotOriginated, Unknown};
+        matches!(outcome, NeverOriginated | NotOriginated | NeverHeld | Unknown)
+    };
+    answer.question.tuple.is_some() && answer.outcome.map_or(is_empty, is_unexplained)
 }
 
 struct Search<'a, S> {
@@ -139,13 +139,7 @@ impl<'a, S: Source> Search<'a, S> {
             }
             _ => {}
         }
-        let is_unexplained = answer.outcome.is_none_or(|outcome| {
-            matches!(
-                outcome,
-                Outcome::NeverOriginated | Outcome::NotOriginated | Outcome::NeverHeld
-            )
-        });
-        if is_unexplained && answer.complete {
+        if answer.complete {
             notes.extend(self.covering_prefix().await);
         }
         match self.names().await? {
@@ -193,15 +187,22 @@ impl<'a, S: Source> Search<'a, S> {
             let introduces = |it: &&Table| it.kind == Kind::Input && it.columns == columns;
             let Some(list) = program.tables().iter().find(introduces) else { break };
             let Ok(all) = program.pattern(list.id, &earlier) else { break };
-            let (mut known, mut is_all) = self.names_in(holder, &all).await;
-            if earlier.is_empty() && holder.is_some() && !known.iter().any(|(n, _)| *n == typed) {
-                (known, is_all) = self.names_in(None, &all).await;
+            earlier.push(Some(Value::Text(typed.clone())));
+            let Ok(exact) = program.pattern(list.id, &earlier) else { break };
+            // Only the first name can have been given to another node.
+            let wider = holder.filter(|_| earlier.len() == 1).map(|_| None);
+            let mut found = None;
+            for place in std::iter::once(holder).chain(wider) {
+                found = self.names_in(place, &exact).await.0.pop();
+                if found.is_some() {
+                    break;
+                }
             }
-            if let Some((_, node)) = known.iter().find(|(name, _)| *name == typed) {
-                holder = Some(*node);
-                earlier.push(Some(Value::Text(typed)));
+            if let Some((_, node)) = found {
+                holder = Some(node);
                 continue;
             }
+            let (known, is_all) = self.names_in(wider.unwrap_or(holder), &all).await;
             let distance =
                 |name: &str| strsim::osa_distance(&name.to_lowercase(), &typed.to_lowercase());
             let nearest = known.into_iter().map(|(name, _)| name).min_by_key(|name| distance(name));
