@@ -1,7 +1,11 @@
 //! A node's side of `changes`: it counts in its own index, and sends only its busiest keys.
 
 use std::cmp::Reverse;
+use std::ops::Range;
+use std::panic::resume_unwind;
+use std::thread;
 
+use foldhash::HashMap;
 use inquest_log::{Count, Head, Key, LinkKey, Log, Pages, Read, Unread};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
@@ -12,6 +16,9 @@ use serde::{Deserialize, Serialize};
 pub const KEYS_PER_TABLE: usize = 100;
 /// A longer window would keep a node busy for more than some ten seconds.
 const MAX_EVENTS: u64 = 150_000_000;
+/// The fleet's answer waits for its busiest node, so that one counts on several threads.
+const EVENTS_PER_THREAD: u64 = 4_000_000;
+const MAX_THREADS: u64 = 4;
 const MAX_PATTERNS: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,10 +92,11 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
     keys.patterns.iter().for_each(|pattern| wanted[usize::from(pattern.prefix()[0])] = [true; 2]);
     wanted[usize::from(LinkKey::Incoming.prefix()[0])] = [keys.resets, false];
     let counts = |space, live| wanted[usize::from(space)][usize::from(live)];
-    let mut all = log.count_changes(&keys.common_prefix(), start..end, counts)?;
-    all.retain(|(key, _)| keys.has(key));
+    let prefix = keys.common_prefix();
+    let mut all = in_parts(start..end, |part| log.count_changes(&prefix, part, counts))?;
+    all.retain(|key, _| keys.has(key));
 
-    let changes = all.iter().map(|(_, count)| count.changes).sum();
+    let changes = all.values().map(|count| count.changes).sum();
     let (keys, tables) = (all.len() as u64, all.into_iter().into_group_map_by(|(key, _)| key[0]));
     let busiest = tables.into_values().flat_map(|table| {
         let rank = |(_, count): &(Key, Count)| Reverse((count.changes, count.last));
@@ -98,4 +106,26 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
         Ok(KeyCount { key, count: changes, last, until: log.block_at(last)?.closed.min(*to) })
     });
     Ok(Counts { busiest: busiest.collect::<Read<_>>()?, changes, keys, lost_until })
+}
+
+fn in_parts(
+    Range { start, end }: Range<Position>,
+    count: impl Fn(Range<Position>) -> Read<Vec<(Key, Count)>> + Sync,
+) -> Read<HashMap<Key, Count>> {
+    let events = end.saturating_sub(start);
+    let parts = events.div_ceil(EVENTS_PER_THREAD).clamp(1, MAX_THREADS);
+    let part =
+        |number| count(start + events * number / parts..start + events * (number + 1) / parts);
+    let counted: Vec<_> = thread::scope(|scope| {
+        let others: Vec<_> = (1..parts).map(|number| scope.spawn(move || part(number))).collect();
+        let first = part(0);
+        let others =
+            others.into_iter().map(|other| other.join().unwrap_or_else(|p| resume_unwind(p)));
+        others.chain([first]).collect()
+    });
+    let mut all = HashMap::<_, Count>::default();
+    for (key, count) in counted.into_iter().collect::<Read<Vec<_>>>()?.into_iter().flatten() {
+        all.entry(key).or_default().add(count);
+    }
+    Ok(all)
 }

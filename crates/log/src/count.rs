@@ -25,7 +25,7 @@ pub struct Count {
 }
 
 impl Count {
-    fn add(&mut self, more: Self) {
+    pub fn add(&mut self, more: Self) {
         *self = Self { changes: self.changes + more.changes, last: self.last.max(more.last) };
     }
 }

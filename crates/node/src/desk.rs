@@ -130,7 +130,7 @@ impl Desk {
             .hub
             .shelf
             .pages(request.head.signer)
-            .map(|log| inquest_find::count(&log, request))
+            .map(|log| inquest_find::count(&log.uncached(), request))
         {
             Some(Ok(counts)) => Response::Counts(Box::new(counts)),
             Some(Err(Unread::TooLarge)) => invalid("too much to count; narrow the window".into()),
