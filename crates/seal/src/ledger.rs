@@ -9,7 +9,7 @@ use inquest_log::{Abridged, Extension, Head};
 use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::pace::Pace;
+use crate::intervals::Intervals;
 use crate::{Holding, Report};
 
 /// A row lists this many holders at most, present and earlier ones together.
@@ -167,7 +167,7 @@ impl Tip {
         // The first seal after an outage passes nobody by: most heads are still on their way.
         let resumes = last.height > 0 && time.ms_since(last.time) > LATE_MS;
         let overdue =
-            if resumes { last.horizon } else { time.minus_ms(Pace::of(roster).grace_ms()) };
+            if resumes { last.horizon } else { time.minus_ms(Intervals::of(roster).grace_ms()) };
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));
         let least = active.map(|row| row.head.body.closed).filter(|&at| at >= overdue).min();
         least.unwrap_or(overdue).min(time).max(last.horizon)

@@ -12,12 +12,12 @@
 
 mod clock;
 mod committee;
+mod intervals;
 mod ledger;
 mod lots;
 mod message;
 mod notary;
 mod offers;
-mod pace;
 mod punctuality;
 mod reporter;
 mod reports;

@@ -7,9 +7,9 @@ use inquest_check::seal::{Certified, Excerpt, Header, Row, Seal};
 use inquest_log::{Extension, Head};
 use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
 
+use crate::intervals::Intervals;
 use crate::ledger::MAX_HOLDERS;
 use crate::lots::Lots;
-use crate::pace::Pace;
 use crate::{Holding, Message, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
@@ -109,7 +109,7 @@ impl Reporter {
             }
         }
         self.newest = Some(Arc::new(Report { head, extension, holding }));
-        self.send_at = Some(self.sent_at.plus_ms(self.pace().batch_ms()));
+        self.send_at = Some(self.sent_at.plus_ms(self.intervals().batch_ms()));
         self.tick(now, out);
     }
 
@@ -142,13 +142,13 @@ impl Reporter {
             // Most likely nothing is being sealed, which is no reason to change carriers.
             self.informants = self.draw(INFORMANTS);
             self.ask(now, out);
-            self.ask_by = now.plus_ms(self.pace().repeat_ms());
+            self.ask_by = now.plus_ms(self.intervals().repeat_ms());
         }
         if self.send_at.is_some_and(|at| at <= now) {
             self.send(now, out);
         }
         if self.fetch_at.is_some_and(|at| at <= now) {
-            self.fetch_at = Some(now.plus_ms(self.pace().repeat_ms()));
+            self.fetch_at = Some(now.plus_ms(self.intervals().repeat_ms()));
             let ask = Message::AskSeal { after: self.height.saturating_sub(1) };
             let notary = self.lots.pick(self.rosters.duties().notaries());
             out.extend(notary.map(|notary| ReporterOutput::Send(notary, ask)));
@@ -164,8 +164,8 @@ impl Reporter {
         self.rosters = rosters;
     }
 
-    fn pace(&self) -> Pace {
-        Pace::of(self.rosters.latest())
+    fn intervals(&self) -> Intervals {
+        Intervals::of(self.rosters.latest())
     }
 
     fn draw(&mut self, count: usize) -> Vec<NodeId> {
@@ -183,8 +183,8 @@ impl Reporter {
             u64::from(!self.anxious && self.rosters.duties().quorum() > MAX_SIGNATURES_EACH_SEAL);
         let ask = Message::AskRow { node: self.signer.node, after: self.height + skipped };
         out.extend(self.informants.iter().map(|&notary| ReporterOutput::Send(notary, ask.clone())));
-        let pace = self.pace();
-        self.ask_by = now.plus_ms((skipped + 1) * pace.seal_ms + pace.propose_ms(0));
+        let intervals = self.intervals();
+        self.ask_by = now.plus_ms((skipped + 1) * intervals.seal_ms + intervals.propose_ms(0));
     }
 
     fn send(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
@@ -203,7 +203,7 @@ impl Reporter {
         }
         self.sent_at = now;
         // Usually a newer head comes first. A node that waits for its first seal has none.
-        self.send_at = Some(now.plus_ms(self.pace().seal_ms * 3 / 2));
+        self.send_at = Some(now.plus_ms(self.intervals().seal_ms * 3 / 2));
     }
 
     fn excerpt(
@@ -236,8 +236,8 @@ impl Reporter {
         let incarnation = |head: Option<&Signed<Head>>| head.map(|head| head.incarnation);
         self.anxious = incarnation(self.newest.as_ref().map(|report| &report.head))
             .is_none_or(|reported| Some(reported) != incarnation(sealed));
-        let pace = self.pace();
-        let patience_ms = pace.seal_ms + 2 * pace.batch_ms() + pace.propose_ms(0);
+        let intervals = self.intervals();
+        let patience_ms = intervals.seal_ms + 2 * intervals.batch_ms() + intervals.propose_ms(0);
         // A node that is starting cannot tell old seals from new, so no one notary may pace it.
         self.informants = if self.anxious { self.draw(INFORMANTS) } else { vec![from] };
         if self.unsealed.front().is_some_and(|&(sent, _)| now.ms_since(sent) > patience_ms) {

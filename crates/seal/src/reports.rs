@@ -11,8 +11,8 @@ use inquest_check::seal::Table;
 use inquest_roster::{NodeId, Rosters, Time};
 
 use crate::Report;
+use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, Tip, lacks_holding, sealed_blocks};
-use crate::pace::Pace;
 
 /// Every map has one entry for a node at most.
 #[derive(Default)]
@@ -121,19 +121,19 @@ impl Reports {
     }
 
     /// Forgets what `tip` has settled. Returns a report to complain about, if any is overlooked.
-    pub fn sealed(&mut self, tip: &Tip, pace: Pace, now: Time) -> Option<Arc<Report>> {
+    pub fn sealed(&mut self, tip: &Tip, intervals: Intervals, now: Time) -> Option<Arc<Report>> {
         self.watched.retain(|_, (report, _)| tip.lacks(report));
         self.direct.retain(|_, direct| tip.lacks(&direct.newest));
         for direct in self.direct.values_mut() {
             if tip.lacks(&direct.awaited) {
                 direct.missed_seals += 1;
-                direct.forwarded &= now.ms_since(direct.since) < pace.seal_ms;
+                direct.forwarded &= now.ms_since(direct.since) < intervals.seal_ms;
             } else {
                 *direct =
                     Direct { forwarded: direct.forwarded, ..Direct::new(&direct.newest, now) };
             }
         }
-        let patience_ms = pace.seal_ms + pace.propose_ms(0);
+        let patience_ms = intervals.seal_ms + intervals.propose_ms(0);
         let overlooked = self
             .direct
             .values()

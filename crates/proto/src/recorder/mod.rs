@@ -14,8 +14,8 @@
 mod catch_up;
 mod inbound;
 mod outbound;
-mod pace;
 mod packing;
+mod rate_limit;
 mod renewals;
 mod restore;
 mod resume;
@@ -35,8 +35,8 @@ use inquest_roster::{NodeId, Signer, Time, Timing};
 use crate::link::{MAX_STANDING_BYTES, Receiver, Sender};
 use crate::{Conduct, Counters, Invention, NEVER, Output, Status, Step};
 use catch_up::CatchUp;
-use pace::Pace;
 pub use packing::Aside;
+use rate_limit::TickLimit;
 use renewals::Timeline;
 pub(crate) use restore::Past;
 use scribe::Scribe;
@@ -117,7 +117,7 @@ pub(crate) struct Recorder {
     scribe: Scribe,
     links: BTreeMap<NodeId, Link>,
     writes: Writes,
-    pace: Pace,
+    tick_limit: TickLimit,
     catch_up: CatchUp,
     timeline: Timeline,
     /// Whether sessions were kept through a restart, and their senders have not been told yet.
@@ -157,6 +157,8 @@ struct Link {
     fan_in: u16,
     /// The peer kept too much standing, and its spans are ignored until then.
     barred_until: Time,
+    /// When the peer may next ask for renewals.
+    renew_at: Time,
     /// Whether the operator has been told that it comes close.
     was_reported: bool,
 }
@@ -179,7 +181,7 @@ impl Recorder {
 
     /// When the pace next allows a tick.
     pub fn next_tick(&self) -> Time {
-        self.pace.ready_at(self.timing().tick_ms)
+        self.tick_limit.ready_at(self.timing().tick_ms)
     }
 
     /// After an error nothing more may be signed in this incarnation: drop the recorder.
@@ -218,7 +220,7 @@ impl Recorder {
         self.save(now, storage)?;
         self.timeline.note(self.scribe.position(), self.scribe.time);
 
-        self.pace.spend(now.steady, self.timing().tick_ms);
+        self.tick_limit.spend(now.steady, self.timing().tick_ms);
         (self.wanted, self.hurried) = (NEVER, false);
         self.send(now, out);
         self.report(now, out);

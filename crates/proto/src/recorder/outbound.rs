@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use inquest_log::{Batch, Commitment, Entry, Message, Span};
 use inquest_roster::{NodeId, Time};
 
-use super::pace::link_pace_ms;
+use super::rate_limit::link_pace_ms;
 use super::scribe::Scribe;
 use super::{Link, Moment, NEVER, Recorder};
 use crate::link::{Cut, Envelope, LinkMessage, heartbeat_ms};

@@ -14,6 +14,8 @@ use crate::link::{LinkMessage, MAX_RENEWALS, MAX_STALL_HOLDS, renewal_step_ms};
 
 /// Some minutes of a busy node's ticks.
 const MAX_TIMELINE_POINTS: usize = 4_096;
+/// An answer can take many signatures, so a peer gets one in this time.
+const ANSWER_MS: u64 = 100;
 
 /// Recent ends of the log, each with a log time at which it had been reached.
 #[derive(Debug, Default)]
@@ -63,11 +65,13 @@ impl Recorder {
         out: &mut Vec<Output>,
     ) {
         let timing = self.timing();
-        let Some(link) = self.links.get_mut(&peer) else { return };
+        let link = self.links.get_mut(&peer).filter(|link| link.renew_at <= now.steady);
+        let Some(link) = link else { return };
         if !link.sender.may_renew(now.steady, &timing, held) {
             let due = link.sender.deadline(0);
             return self.want(due.unwrap_or(NEVER));
         }
+        link.renew_at = now.steady.plus_ms(ANSWER_MS);
         self.keep_time(now);
         self.renew(peer, held, after, now.clock, out);
     }

@@ -12,7 +12,7 @@ use super::packing::Aside;
 use super::resume::RecentPast;
 use super::scribe::Scribe;
 use super::writes::{note_of, standing};
-use super::{CatchUp, Identity, LIMITS, Link, Moment, Pace, Recorder, Writes};
+use super::{CatchUp, Identity, LIMITS, Link, Moment, Recorder, TickLimit, Writes};
 use crate::link::Sender;
 use crate::{Author, Counters};
 
@@ -86,7 +86,7 @@ impl Recorder {
             scribe: Scribe::new(identity, state.engine, packer, version),
             links: state.links,
             writes: Writes::default(),
-            pace: Pace::default(),
+            tick_limit: TickLimit::default(),
             catch_up: CatchUp::at_start(now.steady, &timing),
             timeline: Default::default(),
             is_resuming: false,

@@ -100,7 +100,7 @@ impl Notary {
         if self.now.steady < self.catch_up_at || !self.wants_catch_up() {
             return;
         }
-        let mut wait_ms = 2 * self.height.pace.hedge_ms();
+        let mut wait_ms = 2 * self.height.intervals.hedge_ms();
         if self.doubts_tip() {
             // Only liars would claim to be ahead of a false tip.
             self.ahead.clear();
@@ -109,7 +109,7 @@ impl Notary {
             // Waiting for a seat: only the present notaries may know of the handover.
             self.ahead.extend(self.lots.pick(&self.height.committee.notaries));
             self.suspect_behind();
-            wait_ms = self.height.pace.repeat_ms();
+            wait_ms = self.height.intervals.repeat_ms();
         }
         self.catch_up_at = self.now.steady.plus_ms(wait_ms);
         let ahead: Vec<_> = std::mem::take(&mut self.ahead).into_iter().collect();

@@ -36,7 +36,7 @@ impl Notary {
         let (asked, wait_ms): (Vec<_>, _) = match &self.waking {
             Some(waking) => {
                 let unheard = notaries.iter().filter(|&&notary| !waking.has_heard(notary));
-                (unheard.collect(), self.height.pace.repeat_ms())
+                (unheard.collect(), self.height.intervals.repeat_ms())
             }
             None => {
                 let count = notaries.len().div_ceil(TURNS_FOR_ALL_CLOCKS);

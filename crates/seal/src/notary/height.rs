@@ -8,8 +8,8 @@ use inquest_check::seal::Phase;
 use inquest_roster::{Hash, NodeId, Rosters, Time};
 
 use crate::committee::Committee;
+use crate::intervals::Intervals;
 use crate::ledger::{Draft, Tip, hash_changes};
-use crate::pace::Pace;
 use crate::saved::Entry;
 use crate::tally::Tally;
 use crate::tendermint::Tendermint;
@@ -19,7 +19,7 @@ pub(super) struct Height {
     pub number: u64,
     pub roster_version: u32,
     pub committee: Committee,
-    pub pace: Pace,
+    pub intervals: Intervals,
     pub round: Round,
     /// Never less than the round's number.
     pub wished: u32,
@@ -74,13 +74,14 @@ impl Height {
         let roster_version = tip.header().next_roster_version;
         let known = rosters.version(roster_version).zip(rosters.duties_at(roster_version));
         let (roster, duties) = known.expect("a tip's versions are checked before it is taken");
-        let (committee, pace) = (Committee::after(tip.seal(), roster, duties), Pace::of(roster));
+        let (committee, intervals) =
+            (Committee::after(tip.seal(), roster, duties), Intervals::of(roster));
         Self {
             number: tip.header().height + 1,
             roster_version,
-            round: Round::new(&committee, pace, 0, now),
+            round: Round::new(&committee, intervals, 0, now),
             committee,
-            pace,
+            intervals,
             wished: 0,
             lock: None,
             decision: None,
@@ -106,7 +107,7 @@ impl Height {
         // A notary wishes for one round more than a quorum has.
         let round = self.wished.saturating_sub(1).max(self.locked_round().unwrap_or(0));
         self.wished = self.wished.max(round);
-        self.round = Round::new(&self.committee, self.pace, round, now);
+        self.round = Round::new(&self.committee, self.intervals, round, now);
     }
 
     pub fn entries(&self) -> Vec<Entry> {
@@ -151,16 +152,17 @@ impl Height {
 }
 
 impl Round {
-    pub fn new(committee: &Committee, pace: Pace, number: u32, now: Time) -> Self {
+    pub fn new(committee: &Committee, intervals: Intervals, number: u32, now: Time) -> Self {
         let leader = committee.leader(number);
-        let due_ms = if number == 0 { pace.seal_ms } else { pace.gather_ms() };
-        let length_ms = if number == 0 { pace.stale_ms() } else { due_ms + pace.decide_ms(number) };
+        let due_ms = if number == 0 { intervals.seal_ms } else { intervals.gather_ms() };
+        let length_ms =
+            if number == 0 { intervals.stale_ms() } else { due_ms + intervals.decide_ms(number) };
         Self {
             number,
             leader,
             relays: committee.relays(leader),
             began: now,
-            give_up_at: now.plus_ms(due_ms + pace.propose_ms(number)),
+            give_up_at: now.plus_ms(due_ms + intervals.propose_ms(number)),
             ends_at: now.plus_ms(length_ms),
             propose_at: None,
             proposal: None,

@@ -41,23 +41,23 @@ impl Notary {
             if self.offers.is_full() && self.check_offers().contains(&from) {
                 return;
             }
-            let (pace, round) = (self.height.pace, &mut self.height.round);
-            if starting && pace.hurries() {
+            let (intervals, round) = (self.height.intervals, &mut self.height.round);
+            if starting && intervals.hurries() {
                 // That node records nothing until it is sealed.
-                let soon = self.now.steady.max(round.began).plus_ms(2 * pace.gather_ms());
+                let soon = self.now.steady.max(round.began).plus_ms(2 * intervals.gather_ms());
                 round.propose_at = round.propose_at.map(|at| at.min(soon));
             }
         }
     }
 
     pub(super) fn plan_proposal(&mut self) {
-        let (pace, round) = (self.height.pace, &self.height.round);
+        let (intervals, round) = (self.height.intervals, &self.height.round);
         if round.leader != self.me() {
             return;
         }
-        let due = self.tip.header().time.plus_ms(pace.seal_ms);
+        let due = self.tip.header().time.plus_ms(intervals.seal_ms);
         let wait_ms = if round.number == 0 { due.ms_since(self.cluster_time()) } else { 0 };
-        let wait_ms = wait_ms.clamp(pace.gather_ms(), pace.seal_ms);
+        let wait_ms = wait_ms.clamp(intervals.gather_ms(), intervals.seal_ms);
         self.height.round.propose_at = Some(self.now.steady.plus_ms(wait_ms));
     }
 

@@ -70,8 +70,8 @@ impl Notary {
         if self.now.steady < self.give_up_at() {
             return;
         }
-        let Height { wished, round, pace, .. } = &mut self.height;
-        round.give_up_at = self.now.steady.plus_ms(pace.repeat_ms());
+        let Height { wished, round, intervals, .. } = &mut self.height;
+        round.give_up_at = self.now.steady.plus_ms(intervals.repeat_ms());
         if *wished > round.number {
             self.tell_wish();
             self.suspect_behind();
@@ -81,8 +81,8 @@ impl Notary {
     }
 
     pub(super) fn enter(&mut self, number: u32) {
-        let Height { committee, pace, .. } = &self.height;
-        self.height.round = Round::new(committee, *pace, number, self.now.steady);
+        let Height { committee, intervals, .. } = &self.height;
+        self.height.round = Round::new(committee, *intervals, number, self.now.steady);
         self.height.fetches.clear();
         self.height.wants.clear();
         self.wish(number);
@@ -144,14 +144,16 @@ impl Notary {
 
     /// Goes by the seals' own times, so that delays and backdating cannot add up.
     fn time_leader(&mut self, before: &Header) {
-        let (now, pace, header) = (self.cluster_time(), self.height.pace, self.tip.header());
+        let (now, intervals, header) =
+            (self.cluster_time(), self.height.intervals, self.tip.header());
         let (round, allowance_ms) = (&mut self.height.round, self.slow_disks.allowance_ms);
         let now = now.minus_ms(allowance_ms);
         round.ends_at = round.ends_at.minus_ms(now.ms_since(header.time));
         round.give_up_at = round.give_up_at.min(round.ends_at);
         match header.round {
             0 => self.punctuality.sealed(
-                now.ms_since(before.time) > pace.seal_ms + pace.propose_ms(0) + allowance_ms,
+                now.ms_since(before.time)
+                    > intervals.seal_ms + intervals.propose_ms(0) + allowance_ms,
             ),
             _ => self.punctuality.leader_changed(),
         }

@@ -74,7 +74,7 @@ impl Notary {
         for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
             self.on_ask_row(from, node, after);
         }
-        let overlooked = self.reports.sealed(&self.tip, self.height.pace, self.now.steady);
+        let overlooked = self.reports.sealed(&self.tip, self.height.intervals, self.now.steady);
         for (node, report) in self.reports.take_premature() {
             self.on_report(node, report);
         }
@@ -89,7 +89,7 @@ impl Notary {
     }
 
     fn forward_soon(&mut self) {
-        self.forward_at = Some(self.forwarded_at.plus_ms(self.height.pace.batch_ms()));
+        self.forward_at = Some(self.forwarded_at.plus_ms(self.height.intervals.batch_ms()));
     }
 
     fn pass_on(&mut self, reports: Vec<Arc<Report>>) {

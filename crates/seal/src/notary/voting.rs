@@ -50,8 +50,8 @@ impl Notary {
             return self.give_up();
         }
         let (now, cluster_time) = (self.now.steady, self.cluster_time());
-        let Height { round, pace, .. } = &mut self.height;
-        round.give_up_at = now.plus_ms(pace.decide_ms(round.number)).min(round.ends_at);
+        let Height { round, intervals, .. } = &mut self.height;
+        round.give_up_at = now.plus_ms(intervals.decide_ms(round.number)).min(round.ends_at);
         round.proposal = Some((proposal, now, cluster_time));
     }
 
@@ -153,7 +153,7 @@ impl Notary {
     fn is_time_to_judge(&mut self) -> bool {
         let (now, me) = (self.now.steady, self.me());
         let (gather_ms, seats) =
-            (self.height.pace.gather_ms(), self.height.committee.notaries.len());
+            (self.height.intervals.gather_ms(), self.height.committee.notaries.len());
         let round = &mut self.height.round;
         let has_followers = round.relays.len() + 1 < seats && round.relays.contains(&me);
         let soonest = now.plus_ms(if has_followers { RELAY_FIRST_MS } else { 0 });
@@ -183,15 +183,15 @@ impl Notary {
 
     /// This notary's own view: the time is off, or the leader has left something out.
     fn objects_to(&mut self, header: &Header, came: Time, cluster_time: Time) -> bool {
-        let pace = self.height.pace;
-        let tolerance_ms = pace.tolerance_ms(header.round);
+        let intervals = self.height.intervals;
+        let tolerance_ms = intervals.tolerance_ms(header.round);
         // If the last seal was dated ahead, seal time creeps until the clocks catch up.
         let latest = cluster_time.plus_ms(tolerance_ms).max(self.tip.header().time.plus_ms(1));
         if !(cluster_time.minus_ms(tolerance_ms)..=latest).contains(&header.time) {
             self.doubt_clocks();
             return true;
         }
-        let told_by = came.minus_ms(pace.propose_ms(0));
+        let told_by = came.minus_ms(intervals.propose_ms(0));
         let leaves_out =
             |(_, draft): &(_, Draft)| self.reports.left_out_of(&draft.table, &self.tip, told_by);
         self.height.checked.as_ref().is_some_and(leaves_out) || self.shirks_handover(header)

@@ -144,6 +144,7 @@ fn a_renewal_is_never_dated_before_its_cursor_or_long_after_a_withdrawal() {
     let session = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap().session;
     pause_all(&mut wire, 40_000);
     let mut dates = |until, after| -> Vec<Time> {
+        wire.now = wire.now.plus_ms(100);
         let (now, mut out) = (wire.moment(0), Vec::new());
         let ask = LinkMessage::Renew { held: Cursor { session, until }, after };
         wire.ends[0].recorder.receive(now, NodeId(1), ask, &mut out);

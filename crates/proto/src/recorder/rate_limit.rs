@@ -12,12 +12,12 @@ const BATCH_SPACING_US: u64 = 250;
 /// A token bucket that gains a tick each `tick_ms`: an idle node answers at once, and a busy one
 /// pays for a sync and a round of signatures only once in that time.
 #[derive(Debug, Default)]
-pub(super) struct Pace {
+pub(super) struct TickLimit {
     /// When the bucket is full again.
     full_at: Time,
 }
 
-impl Pace {
+impl TickLimit {
     pub fn ready_at(&self, tick_ms: u64) -> Time {
         self.full_at.minus_ms((BURST_TICKS - 1).saturating_mul(tick_ms))
     }
@@ -39,7 +39,7 @@ mod tests {
 
     #[test]
     fn ticks_are_immediate_when_idle_and_stretch_under_load() {
-        let (mut pace, mut now) = (Pace::default(), Time(10_000));
+        let (mut pace, mut now) = (TickLimit::default(), Time(10_000));
         let mut waits = Vec::new();
         for _ in 0..BURST_TICKS + 3 {
             waits.push(pace.ready_at(50).ms_since(now));

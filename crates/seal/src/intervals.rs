@@ -3,7 +3,7 @@
 use inquest_roster::Roster;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Pace {
+pub(crate) struct Intervals {
     pub seal_ms: u64,
     block_ms: u64,
     nodes: u64,
@@ -14,7 +14,7 @@ const SMALL_FLEET: u64 = 256;
 /// After this round, timeouts stop growing.
 const SLOWEST_ROUND: u32 = 32;
 
-impl Pace {
+impl Intervals {
     pub fn of(roster: &Roster) -> Self {
         let timing = roster.timing;
         let nodes = roster.nodes.len() as u64;
