@@ -104,6 +104,22 @@ fn an_origin_that_nothing_leads_to_was_still_originated() {
 }
 
 #[test]
+fn a_cut_link_is_the_reason_only_for_a_prefix_that_exists() {
+    let mut stage = Stage::new(&chain(5));
+    stage.retract(3, "link(r-2, 1)");
+    stage.retract(2, "link(r-3, 1)");
+    stage.put(0, ORIGIN);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.put(0, "deny(r-1, 11.0.0.0/8)");
+    stage.wait(1);
+    for exists in [ROUTE, "route(11.0.0.0/8)"] {
+        assert_reason(&stage.why_not(4, exists), Outcome::Withdrawn, "r-3 Retract link(r-2, 1)");
+    }
+    let answer = stage.why_not(4, "route(12.0.0.0/8)");
+    assert_reason(&answer, Outcome::NeverOriginated, "r-4 Absent originate(12.0.0.0/8)");
+}
+
+#[test]
 fn a_silent_node_on_the_way_is_no_background() {
     let mut stage = Stage::new(&chain(5));
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(3)).then_some(reply));

@@ -158,29 +158,53 @@ impl<'w> Graph<'w> {
     }
 
     /// What can travel any distance was never originated only if no node had it, even one that
-    /// nothing leads to. In a connected fleet, every node has been asked already.
+    /// nothing leads to. And a cut link is the reason only if some node did. In a connected fleet,
+    /// every node has been asked already.
     fn look_elsewhere(&mut self, outset: &Outset) {
-        let is_recursive = self.cluster.latest_program().is_recursive(outset.pattern.table());
-        if !is_recursive || self.obstacles.iter().any(|(it, _)| *it != Reason::NeverGiven) {
-            return;
-        }
-        let sources = self.obstacles.iter().map(|&(_, at)| at).filter(|&at| self.is_on_subject(at));
-        let sources = sources.filter_map(|at| match &self.vertices[at].id {
-            Id::Absent(_, input) => Some((at, input.clone())),
+        let obstacles = self.obstacles.iter().copied();
+        let (absent, cuts): (Vec<_>, Vec<_>) = obstacles.partition(|it| it.0 == Reason::NeverGiven);
+        let sources = absent.iter().filter_map(|&(_, at)| match &self.vertices[at].id {
+            Id::Absent(_, input) if self.is_on_subject(at) => Some((at, input.clone())),
             _ => None,
         });
         let sources: Vec<_> = sources.unique_by(|(_, input)| input.clone()).collect();
+        if sources.is_empty()
+            || !self.cluster.latest_program().is_recursive(outset.pattern.table())
+            || cuts.iter().any(|&(it, at)| it != Reason::Withdrawn || self.is_on_subject(at))
+            || cuts.iter().any(|&(_, at)| self.is_held_beyond(at, &outset.pattern))
+            || !self.wanted.is_empty()
+        {
+            return;
+        }
+        let mut found = Vec::new();
         for ((at, input), &node) in sources.iter().cartesian_product(&outset.fleet) {
-            if self.has(&Id::Absent(node, input.clone())) {
-                continue;
-            }
-            let held = self.absence(node, input, Some(*at)).and_then(|it| it.held.first());
-            let had = held.map(|held| held.position).or_else(|| self.removal(node, input, *at));
-            if let Some(cause) = had.and_then(|had| self.record(node, had, Some(*at))) {
-                self.vertices[*at].next.push(cause);
-                self.obstacles.push((Reason::Unreachable, cause));
+            if !self.has(&Id::Absent(node, input.clone())) {
+                let held = self.absence(node, input, Some(*at)).and_then(|it| it.held.first());
+                let had = held.map(|it| it.position).or_else(|| self.removal(node, input, *at));
+                found.extend(had.map(|had| (*at, node, had)));
             }
         }
+        if found.is_empty() && self.gaps.is_empty() {
+            self.obstacles = absent;
+        }
+        for (at, node, had) in found.into_iter().filter(|_| cuts.is_empty()) {
+            let Some(cause) = self.record(node, had, Some(at)) else { continue };
+            self.vertices[at].next.push(cause);
+            self.obstacles.push((Reason::Unreachable, cause));
+        }
+    }
+
+    /// Whether a node that the record `at` names held one of the pattern's keys.
+    fn is_held_beyond(&mut self, at: usize, pattern: &Pattern) -> bool {
+        let event = self.step_at(at).and_then(|step| step.record.entry.event());
+        let values = event.map(|event| self.cluster.latest_program().values(&event.tuple));
+        values.into_iter().flatten().any(|value| match value {
+            Some(Value::Node(other)) if self.cluster.roster().member(other).is_some() => {
+                let keys = pattern.keys_only();
+                self.absence(other, &keys, Some(at)).is_some_and(|it| !it.held.is_empty())
+            }
+            _ => false,
+        })
     }
 
     fn why_not_query(
