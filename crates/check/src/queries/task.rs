@@ -45,15 +45,18 @@ pub(crate) type Found = Result<Arc<Finding>, Unread>;
 
 impl Frame {
     /// Runs up to about `limit` of `tasks` and what they lead to in the same log, for the sake of
-    /// the pages and statements that they read.
-    pub fn rehearse(&self, mut view: View, tasks: Vec<Task>, limit: usize) {
+    /// the pages and statements that they read. Returns those that lead to another log.
+    pub fn rehearse(&self, mut view: View, tasks: Vec<Task>, limit: usize) -> Vec<Task> {
+        let mut exits = Vec::new();
         if !tasks.iter().any(Task::needs_focus) || self.focus(&mut view).is_ok() {
             let (mut seen, mut done) = (tasks.iter().cloned().collect(), 0);
-            self.explore(&view, tasks, &mut seen, |_, _, _| {
+            self.explore(&view, tasks, &mut seen, |task, _, leads| {
+                exits.extend(leads.iter().any(|(node, _)| *node != view.node()).then_some(task));
                 done += 1;
                 done < limit
             });
         }
+        exits
     }
 
     /// Sets where the view's standing causes end.
