@@ -266,14 +266,13 @@ impl Recovery {
     fn claimed(&mut self, from: NodeId, blocks: u64, tail: Option<Signed<Head>>) {
         let tail = self.genuine(tail);
         let head = tail.as_ref().map(|tail| tail.body);
-        let Some(claim) =
-            self.claim.as_mut().filter(|it| !it.is_final && it.resume.head.blocks == blocks)
+        let Some(claim) = self.claim.as_mut().filter(|it| !it.is_final && it.asks(from) == blocks)
         else {
             return;
         };
         let abandoned = head.is_some_and(|head| self.abandoned.contains(&head.root));
         claim.answered(from, Answer::of(head, &claim.resume, abandoned));
-        if head.is_some_and(|head| head.blocks > blocks) {
+        if head.is_some_and(|head| head.blocks > claim.resume.head.blocks) {
             self.shown(from, tail);
         }
     }

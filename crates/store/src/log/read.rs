@@ -118,7 +118,7 @@ impl LogStore {
     }
 
     /// How far this copy can take a log that has `blocks` already: its last head before any gap from
-    /// there on. None if that is no further, and the disk has lost a block that may have been.
+    /// there on. None if the disk is known to have lost a block that may have taken it further.
     pub fn reach_from(&self, blocks: u64) -> Option<Signed<Head>> {
         let tail = self.head()?;
         let (mut end, mut start) = (tail.body.blocks, self.whole_from());
@@ -130,8 +130,9 @@ impl LogStore {
             end = if last + 1 == start { end } else { last + 1 };
             start = self.run_start(last + 1);
         }
-        let head = if end == tail.body.blocks { tail } else { self.label(end - 1)?.head };
-        (end > blocks || !self.has_lost_from(blocks)).then_some(head)
+        let is_tail = end == tail.body.blocks;
+        let head = if is_tail { tail } else { self.label(end - 1)?.head };
+        (is_tail && end > blocks || !self.has_lost_from(blocks)).then_some(head)
     }
 
     /// The first stored block.

@@ -28,6 +28,9 @@ pub(super) struct Claim {
     /// Those that had answered before the claim was made.
     awake: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, Answer>,
+    /// Those that have stored the claim and shown more. That may lie beyond a gap in their copies,
+    /// and then they never acknowledged it. So they are asked how far they go from the sealed head.
+    probed: BTreeSet<NodeId>,
 }
 
 /// What a witness's copy says of the claimed log.
@@ -54,15 +57,8 @@ impl Answer {
 
 impl Claim {
     pub fn new(resume: Resume, now: Time, named: Vec<NodeId>, awake: BTreeSet<NodeId>) -> Self {
-        Self {
-            resume,
-            since: now,
-            unstored: None,
-            is_final: false,
-            named,
-            awake,
-            answers: BTreeMap::new(),
-        }
+        let (answers, probed) = Default::default();
+        Self { resume, since: now, unstored: None, is_final: false, named, awake, answers, probed }
     }
 
     /// A deficient witness is asked again, since it may get its copy back.
@@ -70,12 +66,21 @@ impl Claim {
         let named = self.named.iter().filter(|node| self.answers.get(node) != Some(&Answer::Sound));
         let others = self.awake.iter().filter(|node| !self.answers.contains_key(node));
         let asked: BTreeSet<_> = named.chain(others).collect();
-        let claim = CopyMessage::Claim(self.resume.head.blocks);
-        out.extend(asked.into_iter().map(|&node| (node, claim.clone())));
+        out.extend(asked.into_iter().map(|&node| (node, CopyMessage::Claim(self.asks(node)))));
+    }
+
+    /// The number of blocks that `node` is asked about.
+    pub fn asks(&self, node: NodeId) -> u64 {
+        if self.probed.contains(&node) {
+            self.resume.sealed.blocks
+        } else {
+            self.resume.head.blocks
+        }
     }
 
     pub fn answered(&mut self, from: NodeId, answer: Answer) {
         self.answers.insert(from, answer);
+        self.probed.extend((answer == Answer::Longer).then_some(from));
     }
 
     /// Whether there is no point in waiting for more answers than are needed.
