@@ -105,6 +105,15 @@ impl<'a> View<'a> {
         remembered(&self.memo.positions, time, || self.log.position_after(time))
     }
 
+    /// Where a search back from `end` stops so as to cover all after `time`. If the whole log was lost
+    /// in between, that is 0: lookups stop at the loss, and nobody has the pages before it.
+    pub(crate) fn search_start(&self, time: Time, end: Time) -> Read<Position> {
+        match self.log.loss_before(end)? {
+            Some(lost_until) if time <= lost_until => Ok(0),
+            _ => self.position_after(time),
+        }
+    }
+
     /// The positions of the first block that closes at or after `time`.
     pub fn block_by_time(&self, time: Time) -> Read<Range<Position>> {
         remembered(&self.memo.blocks, time, || Ok(self.log.block_by_time(time)?.positions))

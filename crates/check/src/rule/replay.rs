@@ -78,11 +78,11 @@ impl Replay {
         let Window { ref keys, from, to } = *window;
         let end = Moment { before: view.position_after(to)?, time: to };
         let Some(last) = end.before.checked_sub(1) else { return Ok(Self::default()) };
-        let mut start = Moment { before: view.position_after(from.minus_ms(1))?, time: from };
+        let mut start = Moment { before: view.search_start(from.minus_ms(1), to)?, time: from };
         // What came before a total loss is a gap, which the question lists.
         let origin = view.log.block_at(last)?.origin;
-        if origin > start.before {
-            start = Moment::at(&view.log.record(origin)?);
+        if origin > 0 && origin >= start.before {
+            start = Moment { before: origin + 1, time: view.log.record(origin)?.time };
         }
         let keys = keys.keys_only();
         let mut replayer = Replayer::new(view, start, end)?;

@@ -113,7 +113,7 @@ impl Burst {
         for _ in 0..MAX_STRETCHES {
             let (first, quiet) = (positions[positions.len() - 1], from.minus_ms(QUIET_MS));
             let start =
-                if first < view.floor { first } else { view.position_after(quiet.max(limit))? };
+                if first < view.floor { first } else { view.search_start(quiet.max(limit), from)? };
             let (earlier, _) = versions(view, &key, start.max(view.floor)..first, MAX_VERSIONS)?;
             let Some(earliest) = earlier.first() else {
                 is_cut = quiet < limit && first >= view.floor;

@@ -84,7 +84,8 @@ fn previous(view: &View, record: &Record) -> Read<Option<Record>> {
     let earlier = match event.cause {
         Cause::Rule { replaces: Some(earlier), .. } => Some(earlier).filter(|&at| at < position),
         _ => {
-            let since = view.position_after(record.time.minus_ms(PAUSE_MS))?.max(view.floor);
+            let since =
+                view.search_start(record.time.minus_ms(PAUSE_MS), record.time)?.max(view.floor);
             view.log.last_change(key, position, since.min(position))?.map(|last| last.position)
         }
     };
