@@ -149,11 +149,13 @@ fn an_operator_gives_up_unsealed_writes_and_the_node_keeps_its_other_inputs() {
     (0..4).for_each(|node| cluster.kill(&name(node)));
     restore(&cluster, 0);
     start(&cluster, (4..NODES).chain([0]));
+    let awaited = cluster.ask(&["status"]).json()["waiting"]["r-0"].to_string();
     let accepted = cluster.run(&["accept-loss", "r-0", "--why", "their rack burnt"]);
     cluster.write("put", "r-0", WRITES[1]);
     cluster.await_tuples("r-0", "originate(_)", &WRITES[..2]);
     assert_loss_shows(&cluster, WRITES[2], "it lost its log from");
 
+    assert!(awaited.contains("waiting for its witnesses"), "{awaited}");
     assert!(accepted.ok().stdout.contains("which may hold writes that it confirmed after"));
     assert!(cluster.run(&["why", "r-0", SEALED]).stdout.contains("their rack burnt"));
     cluster.await_tuples("r-4", "route(10.0.0.0/16)", &["route(10.0.0.0/16, r-0, 1, [r-4, r-0])"]);
@@ -187,7 +189,8 @@ fn assert_loss_shows(cluster: &Cluster, lost: &str, reason: &str) {
 /// A star around the last node, and a link from r-0 to r-4.
 fn with_a_sealed_write(nodes: usize) -> Cluster {
     let star: String = (0..nodes - 1).map(|node| format!("r-{node} r-{}\n", nodes - 1)).collect();
-    let cluster = Cluster::with_links(&(star + if nodes > 5 { "r-0 r-4\n" } else { "" }));
+    let mut cluster = Cluster::with_links(&(star + if nodes > 5 { "r-0 r-4\n" } else { "" }));
+    cluster.end_turn();
     assert_eq!(cluster.witnesses("r-0"), ["r-1", "r-2", "r-3"]);
     cluster.write("put", "r-0", SEALED);
     cluster.await_tuples("r-0", "originate(_)", &[SEALED]);

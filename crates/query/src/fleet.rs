@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
 use inquest_check::{Certified, Cluster, Evidence};
-use inquest_net::{Request, Response};
+use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How long the rest are waited for, once more than a third have replied.
 const GRACE: Duration = Duration::from_millis(150);
 const MAX_PAGES_OF_EVIDENCE: usize = 256;
+/// How many overdue nodes are asked why, and how much of each reason is kept.
+const MAX_WAITING: usize = 32;
+const MAX_REASON_CHARS: usize = 300;
 const STALE_MS: u64 = 10_000;
 const SKEWED_MS: u64 = 1_000;
 
@@ -37,6 +41,8 @@ pub struct Fleet {
     pub events: u64,
     /// The active nodes that the horizon has moved on without.
     pub overdue: Vec<String>,
+    /// Why the first few of those are not recording, on their own word.
+    pub waiting: BTreeMap<String, String>,
     /// The nodes that sealed something more than 10 s late in the last hour.
     pub late: Vec<String>,
     /// The nodes whose clocks are a second or more from the asker's.
@@ -83,11 +89,11 @@ impl Asker {
     pub async fn status(&self) -> Result<Fleet, AskError> {
         let sealed = async {
             let seal = self.seal().await?;
-            Ok::<_, AskError>((self.unserved(&seal).await, seal))
+            Ok::<_, AskError>((tokio::join!(self.unserved(&seal), self.waiting(&seal)), seal))
         };
         let (sealed, (offered, faults_complete), skews) =
             tokio::join!(sealed, self.offered_evidence(), self.clock_skews());
-        let ((unserved, seal), cluster) = (sealed?, self.cluster());
+        let (((unserved, waiting), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
         for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode)
@@ -125,6 +131,7 @@ impl Asker {
                 .filter(|&n| seal.is_overdue(n))
                 .map(|n| roster.name(n))
                 .collect(),
+            waiting,
             late: late.map(|row| roster.name(row.head.signer)).collect(),
             not_serving: unserved.into_iter().map(|node| roster.name(node)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
@@ -135,6 +142,23 @@ impl Asker {
             former_evidence,
             nodes,
         })
+    }
+
+    async fn waiting(&self, seal: &Certified) -> BTreeMap<String, String> {
+        let cluster = self.cluster();
+        let (roster, deadline) = (cluster.roster(), Instant::now() + 2 * GRACE);
+        let ask =
+            async |node| match timeout_at(deadline, self.client().call(node, &Request::LogTime))
+                .await
+            {
+                Ok(Err(CallError::Refused(Refusal::NotRecording(why)))) => {
+                    let printable = why.chars().filter(|it| !it.is_control());
+                    Some((roster.name(node), printable.take(MAX_REASON_CHARS).collect()))
+                }
+                _ => None,
+            };
+        let overdue = roster.active().filter(|&node| seal.is_overdue(node)).take(MAX_WAITING);
+        join_all(overdue.map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn offered_evidence(&self) -> (Vec<Evidence>, bool) {

@@ -25,7 +25,7 @@ static TURN: Mutex<()> = Mutex::new(());
 /// A running cluster. Dropping it stops the nodes and deletes the folder.
 pub struct Cluster {
     folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    turn: Option<MutexGuard<'static, ()>>,
 }
 
 /// A finished command.
@@ -80,8 +80,8 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
 impl Cluster {
     /// A folder with no cluster in it yet.
     pub fn empty() -> Self {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        Self { folder: tempfile::tempdir().unwrap(), _turn }
+        let turn = Some(TURN.lock().unwrap_or_else(PoisonError::into_inner));
+        Self { folder: tempfile::tempdir().unwrap(), turn }
     }
 
     /// `inquest lab up ARGS`.
@@ -101,6 +101,11 @@ impl Cluster {
     /// `r-0` to `r-1` to `r-2` and so on, at cost 1.
     pub fn line(nodes: usize) -> Self {
         Self::with_links(&(1..nodes).map(|n| format!("r-{} r-{n}\n", n - 1)).collect::<String>())
+    }
+
+    /// Lets the next test start, since this one mostly waits.
+    pub fn end_turn(&mut self) {
+        self.turn = None;
     }
 
     pub fn dir(&self) -> &Path {

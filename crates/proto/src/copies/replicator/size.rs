@@ -1,4 +1,4 @@
-//! Tells the operator of a block that no witness can take.
+//! Tells the operator of a block that no witness can take, or can be given.
 
 use inquest_log::MAX_CONTENT_BYTES;
 use inquest_store::SignedBlock;
@@ -6,9 +6,12 @@ use inquest_store::SignedBlock;
 use super::Replicator;
 
 impl Replicator {
-    /// Why nothing more can be confirmed, whatever the witnesses do.
+    /// Why nothing more can be confirmed, whatever the witnesses in reach do.
     pub fn obstacle(&self) -> Option<String> {
-        self.oversize.clone()
+        let is_needed = |&number: &u64| number >= self.base && self.copies() < self.wanted();
+        let damaged = self.store.last_damaged().filter(is_needed);
+        let text = damaged.map(|it| format!("block {it} is damaged, and no copy is in reach"));
+        self.oversize.clone().or(text)
     }
 
     /// In place of [`MAX_COPIED_BYTES`](super::MAX_COPIED_BYTES), which is too much for a test.
