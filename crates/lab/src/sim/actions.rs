@@ -46,6 +46,7 @@ impl World {
                 self.history.damaged.insert(node);
             }
             Action::DamageLastBlock(node) => self.damage_last_block(node),
+            Action::RemoveReserve(node) => self.host(node).reserve_bytes = 0,
             Action::StartTwin(node) => self.start_twin(node),
             Action::StopTwin(node) => self.stop_twin(node),
             Action::StepEveryClock(skew_ms) => {

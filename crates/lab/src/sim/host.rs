@@ -17,6 +17,7 @@ pub(super) struct Host {
     /// The roster chain as far as this node has it.
     pub cluster: Arc<Cluster>,
     pub snapshot_floor: Option<u64>,
+    pub reserve_bytes: usize,
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
     /// The wall clock's error.
@@ -57,6 +58,7 @@ impl Host {
             key,
             cluster: cluster.clone(),
             snapshot_floor: None,
+            reserve_bytes: Tuning::default().reserve_bytes,
             disk: MemoryDisk::new(disk_seed),
             backup: None,
             skew_ms: 0,
@@ -93,7 +95,11 @@ impl Host {
             lives.push(liar);
         }
         let folder = self.disk.folder();
-        let tuning = Tuning { snapshot_floor: self.snapshot_floor, ..Tuning::default() };
+        let tuning = Tuning {
+            snapshot_floor: self.snapshot_floor,
+            reserve_bytes: self.reserve_bytes,
+            ..Tuning::default()
+        };
         let node = Node::start(
             Config { me, key, cluster, seed, conduct, tuning },
             &folder,

@@ -48,6 +48,8 @@ pub(super) enum Action {
     FillDisk(NodeId, bool),
     FlipBit(NodeId),
     DamageLastBlock(NodeId),
+    /// From its next start, the node keeps no block in memory, as if it had a long backlog.
+    RemoveReserve(NodeId),
     /// Freezes the node's process, and starts another on its backup.
     StartTwin(NodeId),
     /// Kills that one, and wakes the first.
@@ -86,7 +88,8 @@ struct Draft<'a> {
 }
 
 impl Plan {
-    pub fn draw(rng: &mut ChaCha8Rng) -> Self {
+    /// With `compound`, the same plan may gain faults of several steps.
+    pub fn draw(rng: &mut ChaCha8Rng, compound: bool) -> Self {
         let nodes = match rng.random_range(0..100) {
             0..85 => rng.random_range(5..=9),
             85..98 => rng.random_range(10..=16),
@@ -104,7 +107,9 @@ impl Plan {
         for _ in 0..draft.rng.random_range(0..=4) {
             draft.fault();
         }
-        draft.compound_faults();
+        if compound {
+            draft.compound_faults();
+        }
         draft.plan.timeline.sort_by_key(|(time, _)| *time);
         draft.plan
     }

@@ -39,7 +39,8 @@ struct Run {
 }
 
 pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
-    let plan = Plan::draw(&mut seeded(seed, "plan", 0));
+    // A run about one kind of lie keeps to simple faults, under which the lie is told more often.
+    let plan = Plan::draw(&mut seeded(seed, "plan", 0), only.is_none());
     let mut world = setup::world(seed, &plan);
     let (kind, placement) =
         setup::compromise(&mut world, &plan, only, &mut seeded(seed, "liars", 0)).unzip();

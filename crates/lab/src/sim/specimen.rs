@@ -64,7 +64,7 @@ impl Target {
 
 impl Specimen {
     pub fn grow() -> Self {
-        let plan = Plan::draw(&mut seeded(SEED, "plan", 0));
+        let plan = Plan::draw(&mut seeded(SEED, "plan", 0), false);
         let mut world = setup::world(SEED, &plan);
         setup::compromise(&mut world, &plan, Some(Kind::Random), &mut seeded(SEED, "liars", 0));
         world.history.samples = Some(Default::default());

@@ -55,7 +55,8 @@ impl Life {
         let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
-        let replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
+        let mut replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
+        replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
         let mut keeper = Keeper { replicator, signer, outbox, journal, spare, now: now.steady };
 

@@ -85,6 +85,8 @@ pub struct Tuning {
     pub inline_records: usize,
     /// The memory that a witness's replays may keep between them.
     pub replay_bytes: usize,
+    /// The memory for blocks that no witness has yet, in case the disk damages one.
+    pub reserve_bytes: usize,
     /// What the node's own state may take, with the step that is adding to it.
     pub state_bytes: usize,
 }
@@ -97,6 +99,7 @@ impl Default for Tuning {
             aside: |job| job(),
             inline_records: 8_192,
             replay_bytes: 1 << 30,
+            reserve_bytes: 16 << 20,
             state_bytes: 1 << 31,
         }
     }

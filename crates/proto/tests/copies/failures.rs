@@ -167,7 +167,7 @@ fn a_block_that_is_damaged_before_it_is_copied_is_mended_from_memory() {
 #[test]
 fn nothing_is_confirmed_on_top_of_a_block_that_nobody_has() {
     let (mut fleet, damaged) = damaged_while_alone();
-    fleet.replicator(0, |replicator| replicator.drop_reserve());
+    fleet.replicator(0, |replicator| replicator.reset_reserve(0));
     (1..5).for_each(|node| fleet.start(node));
     fleet.run_until(30_000, |fleet| fleet.is_current(0));
     assert_eq!(fleet.nodes[0].resumed.unwrap().head.blocks, damaged);
@@ -372,6 +372,12 @@ fn nothing_promised_is_lost_in_a_storm_of_faults() {
     let seeds = std::env::var("INQUEST_STORMS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     (first.parse().unwrap()..end.parse().unwrap()).for_each(storm);
+}
+
+/// The witnesses are left with another incarnation's blocks, above a gap.
+#[test]
+fn blocks_that_no_witness_could_have_acknowledged_are_not_waited_for() {
+    [30, 272, 298].into_iter().for_each(storm);
 }
 
 fn storm(seed: u64) {

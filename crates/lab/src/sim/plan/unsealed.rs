@@ -66,6 +66,12 @@ impl Draft<'_> {
 
     /// The disk damages a block while no witness can copy it.
     fn damage_alone(&mut self, node: usize, time: u64) {
+        if self.rng.random_bool(0.7) {
+            self.at(time, Action::RemoveReserve(node_id(node)));
+            self.at(time, Action::Stop(node_id(node), Stop::Kill));
+            self.at(time, Action::Start(node_id(node)));
+        }
+        let time = time + SETTLE_MS;
         self.at(time, Action::Cut { side: vec![node_id(node)], one_way: false });
         self.risky_write(node, time + 1);
         self.at(time + WRITE_MS, Action::DamageLastBlock(node_id(node)));

@@ -5,19 +5,23 @@ use std::collections::VecDeque;
 use inquest_store::SignedBlock;
 
 use super::Replicator;
+use crate::Tuning;
 
-/// About a minute of the standard load.
-const MAX_RESERVE_BYTES: usize = 16 << 20;
-
-#[derive(Default)]
 pub(super) struct Reserve {
     blocks: VecDeque<SignedBlock>,
     bytes: usize,
+    max_bytes: usize,
+}
+
+impl Default for Reserve {
+    fn default() -> Self {
+        Self { blocks: VecDeque::new(), bytes: 0, max_bytes: Tuning::default().reserve_bytes }
+    }
 }
 
 impl Reserve {
     pub fn keep(&mut self, block: &SignedBlock) {
-        if self.bytes + block.packed_bytes() <= MAX_RESERVE_BYTES {
+        if self.bytes + block.packed_bytes() <= self.max_bytes {
             self.bytes += block.packed_bytes();
             self.blocks.push_back(block.clone());
         }
@@ -36,9 +40,9 @@ impl Reserve {
 }
 
 impl Replicator {
-    /// Forgets the blocks in memory, as if there had been no room. For tests, which cannot fill it.
-    pub fn drop_reserve(&mut self) {
-        self.reserve.release(u64::MAX);
+    /// Forgets the blocks in memory, and keeps at most this much from now on.
+    pub fn reset_reserve(&mut self, max_bytes: usize) {
+        self.reserve = Reserve { max_bytes, ..Reserve::default() };
     }
 
     /// A block that the disk has damaged before it was copied, once witnesses are in reach again.
