@@ -69,6 +69,27 @@ impl Replicator {
         self.promise.saved.as_ref()
     }
 
-    /// Only a seal saves a block.
-    pub(super) fn save(&mut self) {}
+    /// Saves what the named witnesses hold, ahead of its seal.
+    pub(super) fn save(&mut self) {
+        // Until one of its blocks is sealed, an earlier incarnation can still displace this one.
+        let Some(copied) = self.copied.as_ref().filter(|_| self.promise.saved.is_some()) else {
+            return;
+        };
+        if self.promise.sealed.len() < copied.holders.len() {
+            return;
+        }
+        let held_by = |node: NodeId| {
+            let seat = self.seats.iter().find(|seat| seat.node == node);
+            seat.filter(|seat| !seat.is_claimed(&self.sealed)).map_or(0, Seat::held)
+        };
+        let named = self.promise.named().filter(|&node| self.rosters.latest().is_active(node));
+        let blocks = named.map(held_by).fold(copied.head.body.blocks, u64::min);
+        if blocks == copied.head.body.blocks {
+            self.promise.keep(copied.head.body);
+        } else if blocks > self.promise.blocks()
+            && let Some(label) = self.store.label(blocks - 1)
+        {
+            self.promise.keep(label.head.body);
+        }
+    }
 }
