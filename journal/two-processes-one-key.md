@@ -40,3 +40,5 @@ A lying witness can report a claim that nobody made, and so send writes the slow
 
 If all three named witnesses change within one seal, while a twin that has not seen that seal is given a later tail by a
 liar and can reach none of the new three, nobody holds its claim. Closing that needs notaries to know about incarnations.
+
+That last guess was wrong, and the 30 s were a hole of their own: see [never-give-up-on-a-timer.md](never-give-up-on-a-timer.md).
