@@ -19,6 +19,9 @@ use crate::{LogQuery, Scope};
 /// A message that has not arrived after this long is no offence, but its receiver must then show
 /// the commitment that it held.
 const IN_FLIGHT_MS: u64 = 500;
+/// A sender is asked about whole periods of this length, and the second before, in which a block may
+/// have started. The steps of one node on one key then mostly share its answer.
+const SHARED_MS: u64 = 1_000;
 /// A silent peer is asked about this much time at once, so that many steps share its answer.
 const QUIET_MS: u64 = 16_000;
 
@@ -80,8 +83,18 @@ impl Doubts {
 
     /// Of some sends that had not arrived `by` a moment, notes those that cannot have been lost:
     /// they were acknowledged, or the send that `came` after them is in the same session.
-    fn note_skipped(&mut self, sends: Option<&[Later]>, came: Option<&Later>, by: Moment) {
+    fn note_skipped(
+        &mut self,
+        sends: Option<&[Later]>,
+        came: Option<&Later>,
+        [start, by]: [Moment; 2],
+    ) {
         for send in sends.into_iter().flatten() {
+            // A reset before the span may have taken it away again.
+            if send.is_acked_by(start) {
+                self.moments.push(start);
+                continue;
+            }
             let acked = send.acked.filter(|_| send.is_acked_by(by));
             let passed = came.filter(|came| came.session == send.session).map(|_| by.before);
             let before = passed.or(acked.map(|(position, _)| position.min(by.before)));
@@ -119,8 +132,11 @@ impl Beliefs {
     /// What to ask the peer.
     pub fn question(&self, scope: &Scope) -> LogQuery {
         let (keys, [start, end]) = (self.keys.mirrored(self.node), self.span);
-        let window = Window { keys, from: start.time, to: end.time };
-        LogQuery::Told(Box::new(Sends { window, acked_by: acked_by(end.time, scope) }))
+        let cell = Time(end.time.0 / SHARED_MS * SHARED_MS);
+        let from = Time(start.time.min(cell.minus_ms(1_000)).0 / SHARED_MS * SHARED_MS);
+        let to = cell.plus_ms(SHARED_MS - 1).min(scope.to).max(end.time);
+        let (window, acked_by) = (Window { keys, from, to }, acked_by(to, scope));
+        LogQuery::Told(Box::new(Sends { window, acked_by }))
     }
 
     /// What to ask the node about a moment that is in doubt.
@@ -160,9 +176,12 @@ impl Beliefs {
         let mut held = self.at(start.before).iter().map(|belief| belief.sent_at).min();
         // A withdrawal leaves no belief to show that it came, so it could hide an ignored offer.
         let is_unshown = next.checked_sub(1).is_some_and(|last| {
-            !later[last].message.present && start.time.ms_since(later[last].time) > IN_FLIGHT_MS
+            let last = &later[last];
+            !last.message.present
+                && !last.is_acked_by(start)
+                && start.time.ms_since(last.time) > IN_FLIGHT_MS
         });
-        let is_held_in_silence = !told.is_alive[0] && held.is_some();
+        let is_held_in_silence = held.is_some_and(|held| told.is_expired(held, start.time));
         if arrived.is_none() || is_unshown || is_held_in_silence || told.has_restarted {
             doubts.moments.push(start);
         }
@@ -187,17 +206,18 @@ impl Beliefs {
                 doubts.moments.extend([change.at, after]);
                 doubts.receives.push(change.at.before);
                 let came = later.get(place).filter(|send| send.message == *message);
-                doubts.note_skipped(later.get(next..place), came, after);
+                doubts.note_skipped(later.get(next..place), came, [start, after]);
                 held = None;
             }
             next = later.partition_point(|send| send.message.sent_at <= message.sent_at);
             held = held.or(Some(message.sent_at));
         }
-        doubts.note_skipped(later.get(next..), None, end);
+        doubts.note_skipped(later.get(next..), None, [start, end]);
         let waiting = later.get(next).filter(|send| send.time <= end.time);
         doubts.waiting = waiting.map(Later::cursor);
         let is_overdue = waiting.is_some_and(|send| end.time.ms_since(send.time) > IN_FLIGHT_MS);
-        let is_held_in_silence = !told.is_alive[1] && !self.at(end.before).is_empty();
+        let is_held_in_silence =
+            self.at(end.before).iter().any(|it| told.is_expired(it.sent_at, end.time));
         if is_overdue
             || is_held_in_silence
             || !doubts.moments.is_empty()
@@ -205,6 +225,7 @@ impl Beliefs {
         {
             doubts.moments.push(end);
         }
+        doubts.moments.sort_unstable();
         doubts.moments.dedup();
         doubts
     }

@@ -37,8 +37,9 @@ pub struct Told {
     pub settled: Vec<Message>,
     /// The sends and withdrawals since, in order.
     pub later: Vec<Later>,
-    /// At the start and at the end: whether the session was new or acknowledged within the hold time.
-    pub is_alive: [bool; 2],
+    /// The session at the start and perhaps at the end, each with the time until which it can have
+    /// been held: a hold time after it was last acknowledged, or else opened.
+    pub alive: Vec<(Position, Time)>,
     /// The sender restarted, and so may have lost some of what it sent.
     pub has_restarted: bool,
 }
@@ -93,22 +94,33 @@ impl Told {
         for (_, send) in view.live(keys, settled_until)? {
             told.settled.extend(message_out(node, &send).filter(|_| send.position >= session));
         }
+        let mut ack: Option<Signed<Commitment>> = None;
         for Version { position, .. } in later {
             let send = log.record(position)?;
             let Some(message) = message_out(node, &send) else { continue };
             let open = log.version(&LinkKey::Outgoing.of(peer), position)?;
             let session = open.map_or(position, |open| open.position);
-            let ack = first_ack(view, peer, Cursor { session, until: position }, *acked_by)?;
-            let acked = ack.map(|ack| (ack.body.position, ack.body.time));
+            let received = ack.as_ref().and_then(|ack| ack.body.received);
+            if received.is_none_or(|it| it.session != session || it.until <= position) {
+                ack = first_ack(view, peer, Cursor { session, until: position }, *acked_by)?;
+            }
+            let acked = ack.as_ref().map(|ack| (ack.body.position, ack.body.time));
             told.later.push(Later { message, time: send.time, session, acked });
         }
-        let is_alive_at_end = first.is_some_and(|first| to.ms_since(first.time) <= hold_ms)
-            || alive(end, *to)?.is_some();
-        told.is_alive = [first.is_some(), is_alive_at_end];
+        let lasts = |it: Progress| (it.cursor.session, it.time.plus_ms(hold_ms));
+        told.alive.extend(first.map(lasts));
+        if told.alive.first().is_none_or(|(_, until)| until < to) {
+            told.alive.extend(view.progress(peer, end)?.map(lasts));
+        }
         let since = first.map_or(start, |first| first.position.min(start)).saturating_sub(1);
         told.has_restarted = since < end
             && log.block_at(since)?.incarnation != log.block_by_time(sealed_to)?.incarnation;
         Ok(told)
+    }
+
+    /// Whether a belief in the send at `held` can have outlasted its link by `time`.
+    pub(crate) fn is_expired(&self, held: Position, time: Time) -> bool {
+        !self.alive.iter().any(|&(session, until)| session <= held && time <= until)
     }
 }
 

@@ -54,6 +54,9 @@ impl<'w> Graph<'w> {
             (Some(link), _) if !self.is_genuine(node, link) => {
                 return self.convict(node, &Claim::BadBatch { position: link.position }, under);
             }
+            (Some(link), _) if link.commitment.body.time > moment.time => {
+                return Trust::unverified("it is dated before a commitment that it held");
+            }
             (None, Some(belief)) => {
                 let (key, before) = (Key::from_slice(belief.tuple.key()), session.step_end);
                 let kept = Claim::KeptAfterReset { key: key.clone(), before };

@@ -31,7 +31,7 @@ impl Attestations {
     fn edit_remark(self, remark: &mut Remark) {
         match (self, remark) {
             (Self::NothingSent, Remark::Told(told)) => {
-                *told = Told { is_alive: told.is_alive, ..Told::default() }
+                *told = Told { alive: told.alive.clone(), ..Told::default() }
             }
             (Self::NoNews, Remark::Told(told)) => told.later.clear(),
             (Self::AllAcknowledged, Remark::Told(told)) => {
