@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::answer::{Change, Kind, Status, Vertex};
 use inquest_check::{Answer, Question};
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Pattern, Tuple};
+use itertools::Itertools;
 
 use crate::sim::truth::{Comparison, Truth};
 
@@ -53,6 +54,11 @@ pub(super) fn falsehoods<'a>(
     }
     let asked = question.subject.about().0.map_or(roster.active().collect(), |node| vec![node]);
     let owners = answer.vertices.iter().filter_map(|vertex| roster.find(&vertex.node).ok());
+    let until = answer
+        .question
+        .to
+        .parse()
+        .map_or(question.scope.to, |to: jiff::Timestamp| Time(to.as_millisecond() as u64));
     let mut found = Vec::new();
     let receivers = answer.in_flight.iter().filter_map(|news| roster.find(&news.to).ok());
     for node in owners.chain(asked).chain(receivers).collect::<BTreeSet<_>>() {
@@ -64,10 +70,10 @@ pub(super) fn falsehoods<'a>(
             Part { question, answer, by_id, comparison, has_unheard_sender, is_a_gap, found }
                 .judge()
         };
-        let comparisons = truth.comparisons(node, shown.entry(node).or_default(), &unheard);
-        let weight =
-            |all: &Vec<Falsehood>| (all.iter().filter(|it| it.is_vouched).count(), all.len());
-        found.extend(comparisons.into_iter().map(judge).min_by_key(weight).unwrap_or_default());
+        let weight = |all: &[Falsehood]| (all.iter().filter(|it| it.is_vouched).count(), all.len());
+        let comparisons = truth.comparisons(node, shown.entry(node).or_default(), &unheard, until);
+        let judged = comparisons.map(judge).take_while_inclusive(|all| !all.is_empty());
+        found.extend(judged.min_by_key(|all| weight(all)).unwrap_or_default());
     }
     found
 }

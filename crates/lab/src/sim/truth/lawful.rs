@@ -17,6 +17,8 @@ use super::rules::{Derivation, Key, Rules, State};
 /// Where a liar's log leaves a choice of runs that all agree with the correct nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Reading {
+    /// Whether a message that it never logged arrived as soon as it was signed, or as late as it can have.
+    pub is_prompt: bool,
     /// Inputs, choices, batches and resets that count as never taken, since its index denies them.
     pub denied: BTreeSet<Position>,
     /// Whether it believes what other liars signed for it, and not what it logged.
@@ -210,6 +212,9 @@ impl<'a> Runner<'a> {
                 self.told_unlogged(peer, Cursor { until, ..cursor }, Time(0));
             }
         }
+        if self.reading.is_prompt {
+            self.take_unlogged(time);
+        }
         let is_due = |ack: &mut &Signed<Commitment>| {
             ack.incarnation == block.incarnation
                 && (ack.body.position <= position || ack.body.time < time)
@@ -231,6 +236,27 @@ impl<'a> Runner<'a> {
             self.begin(expiry.plus_ms(1));
             self.believe(peer);
             self.derive();
+        }
+    }
+
+    /// Takes each message that is next on its link, was signed by `time`, and has no record.
+    fn take_unlogged(&mut self, time: Time) {
+        let cursors = self.links.iter().filter_map(|(&peer, link)| Some((peer, link.cursor?)));
+        for (peer, cursor) in cursors.collect::<Vec<_>>() {
+            let session = &self.truth.wire.sessions(peer, self.me)[cursor.session];
+            for (&sent_at, &(_, signed)) in session.messages.range(cursor.until..) {
+                let mut events = self.truth.logs[self.me.index()]
+                    .records
+                    .iter()
+                    .filter_map(|it| it.entry.event());
+                if signed > time
+                    || events
+                        .any(|it| it.cause == Cause::Receive { sent_at } && it.tuple.peer() == peer)
+                {
+                    break;
+                }
+                self.told_unlogged(peer, Cursor { until: sent_at + 1, ..cursor }, signed);
+            }
         }
     }
 

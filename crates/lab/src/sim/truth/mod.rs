@@ -15,8 +15,9 @@ use std::rc::Rc;
 
 use inquest_check::Cluster;
 use inquest_log::{Commitment, Entry, Record};
-use inquest_roster::{NodeId, Position, Signed};
+use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Event, Kind, TableId};
+use itertools::iproduct;
 
 pub(super) use self::flaws::{Comparison, support};
 use self::lawful::{LawfulRun, Reading};
@@ -85,28 +86,35 @@ impl<'a> Truth<'a> {
         node: NodeId,
         shown: &BTreeSet<Position>,
         unheard: &BTreeSet<NodeId>,
-    ) -> Vec<Comparison<'a>> {
+        until: Time,
+    ) -> impl Iterator<Item = Comparison<'a>> + use<'a> {
         let mut readings = BTreeSet::from([Reading::default()]);
         if self.liars.contains(&node) {
-            for denied in [BTreeSet::new(), self.deniable(node, shown)] {
-                for hears_liars in [false, self.liars.len() > 1] {
-                    let unheard = if denied.is_empty() { BTreeSet::new() } else { unheard.clone() };
-                    readings.insert(Reading { denied: denied.clone(), hears_liars, unheard });
-                }
-            }
+            let denied = self.deniable(node, shown);
+            let cut_off = &denied | &self.unheeded(node, until);
+            let ways = iproduct!(
+                [BTreeSet::new(), denied, cut_off],
+                [false, self.liars.len() > 1],
+                [false, true]
+            );
+            readings.extend(ways.map(|(denied, hears_liars, is_prompt)| {
+                let unheard = if denied.is_empty() { BTreeSet::new() } else { unheard.clone() };
+                Reading { is_prompt, denied, hears_liars, unheard }
+            }));
         }
-        let compare = |reading: Reading| {
-            let mut runs = self.runs.borrow_mut();
-            let run = runs.entry((node, reading));
-            let run = run.or_insert_with_key(|(_, it)| Rc::new(LawfulRun::of(self, node, it)));
-            Comparison { truth: self, node, run: run.clone() }
-        };
-        readings.into_iter().map(compare).collect()
+        readings.into_iter().map(move |reading| self.compare(node, reading))
     }
 
-    /// The node's log beside the run that takes it at its word wherever it may.
+    /// The node's log beside the run that follows that log as far as it can.
     pub fn comparison(&'a self, node: NodeId) -> Comparison<'a> {
-        self.comparisons(node, &BTreeSet::new(), &BTreeSet::new()).swap_remove(0)
+        self.compare(node, Reading::default())
+    }
+
+    fn compare(&'a self, node: NodeId, reading: Reading) -> Comparison<'a> {
+        let mut runs = self.runs.borrow_mut();
+        let run = runs.entry((node, reading));
+        let run = run.or_insert_with_key(|(_, it)| Rc::new(LawfulRun::of(self, node, it)));
+        Comparison { truth: self, node, run: run.clone() }
     }
 
     /// Prints every log.
@@ -133,14 +141,45 @@ impl<'a> Truth<'a> {
         }
     }
 
-    /// The steps that the node's index denies and that are its own word. A receive is not, unless
-    /// its whole batch is denied or its sender is a liar.
+    /// The steps that the node's index denies. A receive among them still counts if its batch does.
     fn deniable(&self, node: NodeId, shown: &BTreeSet<Position>) -> BTreeSet<Position> {
         let log = &self.logs[node.index()];
         let admitted: BTreeSet<_> =
             shown.iter().filter_map(|&at| Some(log.record(at)?.step)).collect();
         let unindexed = log.unindexed.difference(&admitted).filter_map(|&at| log.record(at));
         unindexed.filter(|record| record.entry.opens_step()).map(|it| it.position).collect()
+    }
+
+    /// The end of each session that the node had reset by `until`, from the first batch of which its
+    /// index lacks a message. Unless it acknowledged those, the link might as well have been down.
+    fn unheeded(&self, node: NodeId, until: Time) -> BTreeSet<Position> {
+        let (log, mut ends, mut all) = (&self.logs[node.index()], BTreeMap::new(), BTreeSet::new());
+        let mut owed = None;
+        for record in log.records.iter().filter(|it| it.entry.opens_step() && it.time <= until) {
+            let is_receive =
+                record.entry.event().is_some_and(|it| matches!(it.cause, Cause::Receive { .. }));
+            match &mut owed {
+                Some((_, _, count)) if is_receive && !log.unindexed.contains(&record.position) => {
+                    *count -= 1
+                }
+                Some((peer, batch, 1..)) => _ = ends.entry(*peer).or_insert_with(|| vec![*batch]),
+                _ => {}
+            }
+            match &record.entry {
+                Entry::Batch(said) => {
+                    let count = said.body.sent.map_or(0, |span| i64::from(span.count));
+                    owed = Some((said.signer, record.position, count));
+                    ends.entry(said.signer)
+                        .and_modify(|end: &mut Vec<_>| end.push(record.position));
+                }
+                Entry::Reset { peer, .. } => {
+                    all.extend(ends.remove(peer).into_iter().flatten());
+                    owed = None;
+                }
+                _ => {}
+            }
+        }
+        all
     }
 
     /// The node's commitments in the logs of its correct peers.
