@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use inquest_check::answer::{Status, Vertex};
-use inquest_rules::{Cause, Tuple, Value};
+use inquest_check::answer::{Kind, Status, Vertex};
+use inquest_rules::{Cause, Value};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -38,7 +38,7 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     broken
 }
 
-/// A correct node's lead must have set off, by true steps alone, something that reached the break in the
+/// A correct node's lead must lie, by true steps alone, behind something that reached the break in the
 /// trail, and that is about the prefix or the job that was asked about.
 fn is_framed(
     answers: &Answers,
@@ -47,44 +47,42 @@ fn is_framed(
     lead: &Vertex,
 ) -> bool {
     let (truth, answer) = (answers.truth, judged.answer);
-    let is_sound = |vertex: &&Vertex| {
-        judged.falsehoods.iter().all(|it| it.subject != vertex.id || it.is_behind_a_gap)
+    let event = |id: &str| record_of(truth, id).and_then(|(node, at)| truth.event(node, at));
+    let is_sound =
+        |id: &str| judged.falsehoods.iter().all(|it| it.subject != id || it.is_behind_a_gap);
+    let program = truth.cluster.latest_program();
+    let asked = match &judged.asked.question.subject.about().1 {
+        Some(pattern) => topic(program.pattern_values(pattern)),
+        None => {
+            answer.root.as_deref().and_then(event).and_then(|it| topic(program.values(&it.tuple)))
+        }
     };
-    // A vertex under the digest gets no new edge, so a lead's trail may go on in the log alone.
-    let trigger_of = |vertex: &Vertex| {
-        let logged = record_of(truth, &vertex.id).and_then(|(node, position)| {
-            match truth.event(node, position)?.cause {
-                Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } => Some(trigger),
-                _ => None,
-            }
-        });
-        let logged = logged.map(|trigger| format!("{}@{trigger}", vertex.node));
-        by_id.get(&vertex.trigger.clone().or(logged)?).copied()
-    };
-    let reaches_lead = |first: &&Vertex| {
-        let trail = std::iter::successors(Some(*first), |it| trigger_of(it));
-        trail.take(by_id.len()).take_while(is_sound).any(|vertex| vertex.id == lead.id)
-    };
-    let asked = by_id
-        .get(&answer.root.clone().unwrap_or_default())
-        .and_then(|root| record_of(truth, &root.id));
-    let asked =
-        asked.and_then(|(node, position)| topic(answers, &truth.event(node, position)?.tuple));
-    let is_relevant = |first: &Vertex| {
-        let Some(event) = record_of(truth, &first.id).and_then(|(node, at)| truth.event(node, at))
-        else {
-            return true;
-        };
-        let topic = topic(answers, &event.tuple);
+    let is_relevant = |id: &&String| {
+        let topic = event(id).and_then(|event| topic(program.values(&event.tuple)));
         asked.is_none() || topic.is_none() || topic == asked
     };
+    // The rules say what an absence depends on, so a liar has no say in those edges.
+    let behind = answer.vertices.iter().filter(|it| it.behind.is_some()).map(|it| &it.id);
+    let obstacles =
+        answer.vertices.iter().filter(|it| it.kind == Kind::Absent).flat_map(|it| &it.causes);
+    let reaches_lead = |first: &String| {
+        let trail = std::iter::successors(Some(first.clone()), |id| {
+            // A vertex under the digest gets no new edge, so a trail may go on in the log alone.
+            let vertex = by_id.get(id)?;
+            vertex.trigger.clone().or_else(|| match event(id)?.cause {
+                Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } => {
+                    Some(format!("{}@{trigger}", vertex.node))
+                }
+                _ => None,
+            })
+        });
+        trail.take(by_id.len()).take_while(|id| is_sound(id)).any(|id| id == lead.id)
+    };
     let is_correct = answers.node(&lead.node).is_some_and(|node| !truth.liars.contains(&node));
-    let firsts = answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
-    is_correct && !firsts.filter(reaches_lead).any(is_relevant)
+    is_correct && !behind.chain(obstacles).filter(is_relevant).any(reaches_lead)
 }
 
 /// The prefix or the job that a tuple is about.
-fn topic(answers: &Answers, tuple: &Tuple) -> Option<Value> {
-    let mut values = answers.truth.cluster.latest_program().values(tuple).into_iter().flatten();
-    values.find(|value| matches!(value, Value::Prefix(_) | Value::Text(_)))
+fn topic(values: Vec<Option<Value>>) -> Option<Value> {
+    values.into_iter().flatten().find(|value| matches!(value, Value::Prefix(_) | Value::Text(_)))
 }
