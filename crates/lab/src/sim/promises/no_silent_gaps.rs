@@ -54,6 +54,7 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
             .any(|&it| it == node || vertex.reason.as_ref().is_some_and(|why| mentions(why, it)))
         && !((vertex.kind == Kind::Standing
             || vertex.behind.is_some()
+            || answer.leads.iter().flatten().any(|lead| *lead == vertex.id)
             || neighbours.any(is_doubted))
             && has_a_source_of_doubt(case, answer))
 }

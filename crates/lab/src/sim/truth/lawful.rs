@@ -446,7 +446,9 @@ impl<'a> Runner<'a> {
             Some(fact) => self.state.insert(key.to_vec(), fact),
             None => self.state.remove(key),
         };
-        if before.is_some() || tuple.is_some() {
+        // A node may log that it takes back an input that it does not have.
+        let is_own = self.rules().kind(Tuple::new(key, &[]).table()) == Some(Kind::Input);
+        if before.is_some() || tuple.is_some() || is_own {
             self.changed.insert(Tuple::new(key, &[]).table());
             let changes = self.run.changes.entry(key.to_vec()).or_default();
             changes.push(Change { moment, tuple, derivation });

@@ -55,6 +55,8 @@ impl Part<'_> {
         let Some(second) = second.filter(|second| self.show(&second.tuple) == *shown) else {
             return Some("shows a runner-up that was not second");
         };
+        // One that is marked says only what the node had been told.
+        vertex.runner_up.as_ref().filter(|it| it.status != Some(Status::Unverified))?;
         let (truth, node) = (comparison.truth, comparison.node);
         let is_disowned = |(since, key): &(usize, Vec<u8>)| {
             let mut steps = comparison.run.steps.iter();
