@@ -1,9 +1,10 @@
 //! A lead is authentic and never a verified cause, and a liar cannot point one at a correct node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_rules::{Cause, Value};
+use inquest_rules::{Cause, Event, Value};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -66,20 +67,36 @@ fn is_framed(
     let obstacles =
         answer.vertices.iter().filter(|it| it.kind == Kind::Absent).flat_map(|it| &it.causes);
     let reaches_lead = |first: &String| {
-        let trail = std::iter::successors(Some(first.clone()), |id| {
-            // A vertex under the digest gets no new edge, so a trail may go on in the log alone.
-            let vertex = by_id.get(id)?;
-            vertex.trigger.clone().or_else(|| match event(id)?.cause {
-                Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } => {
-                    Some(format!("{}@{trigger}", vertex.node))
-                }
-                _ => None,
-            })
-        });
-        trail.take(by_id.len()).take_while(|id| is_sound(id)).any(|id| id == lead.id)
+        let (mut open, mut seen) = (vec![first.clone()], BTreeSet::new());
+        while let Some(id) = open.pop() {
+            if let Some(vertex) =
+                by_id.get(&id).filter(|_| is_sound(&id) && seen.insert(id.clone()))
+            {
+                open.extend(triggers(answers, answer, vertex));
+            }
+        }
+        seen.contains(&lead.id)
     };
     let is_correct = answers.node(&lead.node).is_some_and(|node| !truth.liars.contains(&node));
     is_correct && !behind.chain(obstacles).filter(is_relevant).any(reaches_lead)
+}
+
+/// A vertex under the digest gets no new edge, so a trail may go on in the log alone: by the logged
+/// trigger, or by a fold to an earlier change of the same key.
+fn triggers(Answers { truth, .. }: &Answers, answer: &Answer, vertex: &Vertex) -> Vec<String> {
+    let mut found = Vec::from_iter(vertex.trigger.clone());
+    let Some((node, position)) = record_of(truth, &vertex.id) else { return found };
+    let Some(event) = truth.event(node, position) else { return found };
+    if let Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } = event.cause {
+        let is_earlier = |(at, earlier)| {
+            let is_same_key = |it: &Event| it.tuple.key() == event.tuple.key();
+            at == node && earlier < position && truth.event(at, earlier).is_some_and(is_same_key)
+        };
+        let ids = answer.vertices.iter().map(|it| &it.id);
+        found.extend(ids.filter(|id| record_of(truth, id).is_some_and(is_earlier)).cloned());
+        found.push(format!("{}@{trigger}", vertex.node));
+    }
+    found
 }
 
 /// The prefix or the job that a tuple is about.

@@ -97,9 +97,11 @@ impl<'a> Truth<'a> {
                 [false, self.liars.len() > 1],
                 [false, true]
             );
-            readings.extend(ways.map(|(denied, hears_liars, is_prompt)| {
-                let unheard = if denied.is_empty() { BTreeSet::new() } else { unheard.clone() };
-                Reading { is_prompt, denied, hears_liars, unheard }
+            readings.extend(ways.map(|(denied, hears_liars, is_prompt)| Reading {
+                is_prompt,
+                denied,
+                hears_liars,
+                unheard: unheard.clone(),
             }));
         }
         readings.into_iter().map(move |reading| self.compare(node, reading))
