@@ -76,3 +76,5 @@ A second sweep of 10,000 (`--seed 14000000`, at `648e790`) had two false greens,
 |---|---|---|
 | 14003972 | With its sender out of reach, a belief counted as standing because it came in the latest batch. That batch went on to withdraw it, and the liar hid the withdrawal. | Fixed: it must be the batch's last word on its key. |
 | 14006764 | The liar hid a withdrawal, and its sender then lost it with its disk. Neither index has it. | Open. The liar's own batch records show it, but a quick look does not read links. A sender's restart should send the step to the thorough look, which should then read the batches that the sender no longer has. |
+
+The judges described here were later found too weak to fail, and were replaced: see [lawful-run.md](lawful-run.md).

@@ -1,0 +1,96 @@
+# Judging answers by a lawful run
+
+## The problem
+
+Release 1 passed 10,000 seeds, and yet one liar with a true index could get a clean answer that blamed a correct node.
+Reading the judges showed why they could not see it:
+
+- The truth called the checker's own `Program::follows` and the engine, and looked only at the state after a step.
+- It never judged an absence at a liar, a `before`, a runner-up or a list of changes.
+- Any gap or fault in an answer waived "lies have names" for all of it, and "touched" included "named", so the two columns were always equal.
+- Each false alarm had been met with an excuse. There were seven.
+
+## What replaced it
+
+For each node, the truth now builds the whole run that it would have had under the rules, with its own evaluator. A vertex
+is true if that run makes the same change at the same step, from the same causes. Lists and absences are read off the same run.
+
+Three choices mattered.
+
+**Beliefs come from the wire, not from senders' logs.** The first truth read each sender's sealed log, so a sender that lost
+its tail left no truth at all. That was the hole of seed 14006764. The simulator sees every signed batch go out, and keeps them.
+
+**The truth is checked on correct nodes.** Every record of every correct node must equal the lawful run, in every run. This
+found the truth's own first mistake within 200 seeds (a batch that was signed again later counted as expired), and it tests
+the engine against a second evaluator for free. It also tells a false alarm from a find: the truth cannot be wrong about
+liars in a way that leaves correct nodes right, except where liars have freedom.
+
+**That freedom is a short list of runs, and no excuse.** The aim is that *some* lawful run has the verified trail. A search
+over all runs is out of reach, so the truth tries up to twelve, and holds each answer to one of them:
+
+| the liar's freedom | the two ends tried |
+|---|---|
+| an input, a batch or a reset that it keeps out of its index | it happened, or it did not |
+| a batch that it logged without its messages, in a session that it later reset and never acknowledged | it arrived, or the link was down |
+| a message that it never logged | it arrived as late as its acknowledgements allow, or as soon as it was signed |
+| what another liar told it | what it logged, or what that liar signed |
+
+I started with the first and the last, and was too strict three times. A liar that logs no flush could have logged one. A
+reset that is followed by no acknowledgement is a link that stayed down. An input may be taken back twice. Each showed as
+a handful of cases in the search, and was settled by writing down the honest run that looks the same.
+
+## Red at release 1
+
+The judges and liars of `e518fa7`, on the product at `61cdbc7`. `--seed 0 --runs 2000`: 598 runs broke a promise, and
+none of the 307 without a liar. `--edits 1`: 201 of 574 cases. A run or a case can count in several rows.
+
+| what was shown with no mark | runs | cases |
+|---|---|---|
+| a record that replaces a value that did not stand | 315 | 42 |
+| a listed change that the rules do not give | 219 | 77 |
+| a record in a step that did not change its key (the late step) | 162 | 14 |
+| a list that leaves out a change | 91 | 109 |
+| a receive that was never sent, or had arrived before | 72 | 17 |
+| a false `before` on a vertex | 28 | |
+| a runner-up that its sender's log denies | 28 | |
+| a false absence | 20 | 65 |
+| a value that the rules do not give | 18 | 1 |
+| a false "it never went away" | 14 | 11 |
+| a false `get` | 12 | 8 |
+| a step on something that did not stand | 12 | 3 |
+| a misdated record | 4 | |
+| a cause that had ended | 3 | 8 |
+| **otherwise** | | |
+| something false, marked, with nobody named | 34 | 19 |
+| a status that differs between askings | 15 | |
+| a gap or a doubt with no cause | 6 | |
+
+No correct node was accused. Some of the six gaps were probably the judge's own fault: it then aimed questions at records
+past the horizon. The later, laxer runs of the table above would also pass a few of the cases.
+
+Every new liar was red within 24 seeds. But the old ones were too: `false-send`, `false-receipt` and `stale-belief` gave
+98 of the 315 runs in the first row. The liars had never been the weak part. The judges were.
+
+## Seeds and the search
+
+The search was the better tool by far. Its 574 cases took 6 s on four cores, against 130 s for 500 seeds, and found nearly
+every kind that the seeds did, in logs of 30 records with the edit printed in words. What only seeds found needs a lost
+disk, a wrong clock, two things within 2 ms, or a liar that answers differently each time.
+
+I expected pairs of edits to be where the finds were. Single edits found all of these in the first checker with one rule (`5b2af23`), which left 68 cases of the 201:
+
+| the liar | what the checker missed |
+|---|---|
+| points `replaces` at an older record with the same value | The flip looked like a renewal, so `why` explained an earlier change. |
+| leaves a send out of one flush | A send's key was held to the rules after its step, and not at the last flush. |
+| repeats a true old receive, or logs one after acknowledging it | Beliefs were compared, and were equal. Nobody asked whether the receive was next. |
+| logs a batch without its message | It passed as in flight on the cheap path, and was convicted on the full one. |
+| ignores an offer and its withdrawal | A later send cited the old route, which was right again. Before and after one step cannot see that. |
+| never logs a tuple that should have come and gone | `why-not --gone` looked at the end of the window alone. |
+| hides one change of a burst, or forges one inside a fold | Bursts and folds were read from the index alone. |
+| alters a receive under an absence | An absence that was verified by other absences stayed verified when those were faulty. |
+| resets a link, and goes on acknowledging the session | The sender never resends, so the belief is gone for good. |
+| acknowledges a peer, and logs nothing of it | The peers to ask came from the liar's own index. |
+
+Seeds added: a sender that lost the withdrawal was named for lost data, and the liar then passed; a message in flight was
+verified with no check of its send; and a withdrawal signed 2 ms before a step was taken to have arrived, which hid an offer.
