@@ -3,9 +3,12 @@
 mod common;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use common::{Cluster, all_verified, eventually, root_causes, shared_data};
+use common::{Cluster, all_verified, eventually, inquest, root_causes, shared_data};
 use inquest_check::answer::Kind;
+use rustix::process::Signal;
+use serde_json::json;
 
 const CHAIN: &str = r#"{"workflow": {"specification": {"tasks": [
     {"id": "extract", "parents": []},
@@ -59,6 +62,46 @@ fn a_restarted_coordinator_still_retries_a_lost_task() {
         let moved = matches!(&held[..], [tuple] if !tuple.contains(&first));
         if moved { Ok(()) } else { Err(format!("{held:?} has left {first}")) }
     });
+
+    // The answer about the new output points to the attempt that failed.
+    let why = cluster.run(&["why", "r-0", "partition(etl, extract)"]).ok();
+    let failed = format!("place(etl, extract, {first}, ");
+    let (_, rest) = why.stdout.split_once(&failed).unwrap_or_else(|| panic!("{why}"));
+    let command = rest.split_once(": inquest ").unwrap().1.lines().next().unwrap();
+    let command = shlex::split(command).unwrap();
+    let answer = cluster.ask(&Vec::from_iter(command.iter().map(String::as_str))).ok().answer();
+    assert_eq!(root_causes(&answer)[0], (&*first, Kind::Input, "evict(etl, extract)"));
+}
+
+#[test]
+fn a_paused_worker_is_the_longest_wait_of_a_job() {
+    let cluster = Cluster::up(&["--nodes", "7"]);
+    let task = |n: usize| {
+        let (parents, worker) =
+            (Vec::from_iter(n.checked_sub(1)), if n == 6 { 6 } else { 1 + n % 5 });
+        let parents: Vec<_> = parents.iter().map(|parent| format!("t{parent}")).collect();
+        json!({"id": format!("t{n}"), "parents": parents, "worker": format!("r-{worker}")})
+    };
+    let chain =
+        json!({"workflow": {"specification": {"tasks": Vec::from_iter((0..12).map(task))}}});
+    let file = cluster.file("chain.json", chain.to_string());
+    cluster.signal("r-6", Signal::STOP);
+    std::thread::scope(|scope| {
+        let dir = cluster.dir();
+        scope.spawn(|| {
+            inquest(dir, &["lab", "submit", "r-0", &file, "--job", "j", "--no-retry"]).ok()
+        });
+        std::thread::sleep(Duration::from_secs(4));
+        cluster.signal("r-6", Signal::CONT);
+    });
+    let at = cluster.await_tuples("r-0", "done(j)", &["done(j)"]);
+
+    let late = cluster.ask(&["why-late", "r-0", "done(j)", "--at", &at]).ok().answer();
+    let longest = &late.waits.as_ref().unwrap()[0];
+    assert!(longest.node == "r-6" || longest.peer.as_deref() == Some("r-6"), "{:?}", late.waits);
+    let why = cluster.run(&["why", "r-0", "done(j)", "--at", &at]).ok();
+    assert!(why.stdout.contains("steps over") && why.stdout.contains("a wait of"), "{why}");
+    eprintln!("{why}{}", cluster.run(&["why-late", "r-0", "done(j)", "--at", &at]));
 }
 
 #[test]

@@ -84,9 +84,7 @@ pub(super) fn arrival(
         view.log.changes(key, start.min(end)..end, MAX_VERSIONS)?
     };
     for version in candidates {
-        // A liar may have signed another value than it logged, and that has effects too.
-        let received = message_in(&view.cause(version.position)?);
-        if received.is_some_and(|it| (it.sent_at, it.tuple.key()) == (message.sent_at, key)) {
+        if message_in(&view.cause(version.position)?).as_ref() == Some(message) {
             return Ok(Some(version.position));
         }
     }

@@ -39,8 +39,9 @@ pub enum TrailQuery {
     NextSend { key: Box<Key>, after: Position, time: Time },
     /// The last change to a pattern in the quiet time up to `time`, as far as the log is sealed.
     Recent { pattern: Box<Pattern>, time: Time },
-    /// The peers from which the node had a session at `time`, or shortly before.
-    Senders(Time),
+    /// The peers from which the node had a session at `time`, or shortly before. If only the node
+    /// itself has dated a `record`, the close of that record's block counts instead.
+    Senders { time: Time, record: Option<Position> },
     /// What the node logged from `since` up to a position.
     Work { since: Time, before: Position },
     /// The last few records of a record's key before it.
@@ -55,7 +56,7 @@ pub(crate) enum TrailFinding {
     Stands(Vec<(NodeId, LogQuery)>),
     IsTheSend(bool),
     Record(Option<Record>),
-    Senders(Vec<NodeId>),
+    Senders(Vec<NodeId>, Time),
     Work(Option<Work>),
     /// Oldest first.
     Earlier(Vec<Record>),
@@ -122,12 +123,14 @@ impl TrailQuery {
                 let record = last.map(|last| record_of(view, &last.key, last.position));
                 TrailFinding::Record(record.transpose()?.flatten())
             }
-            Self::Senders(time) => {
+            Self::Senders { time, record } => {
+                let block = record.map(|position| view.log.block_at(position)).transpose()?;
+                let time = &block.map_or(*time, |block| block.closed);
                 let mut links = view.log.state(&LinkKey::Incoming.prefix(), sealed(*time)?)?;
                 let earlier = sealed(time.minus_ms(QUIET_MS))?;
                 links.extend(view.log.state(&LinkKey::Incoming.prefix(), earlier)?);
                 let peers = links.iter().map(|link| Tuple::new(&link.key, &[]).peer());
-                TrailFinding::Senders(peers.sorted().dedup().collect())
+                TrailFinding::Senders(peers.sorted().dedup().collect(), *time)
             }
             Self::Work { since, before } => TrailFinding::Work(Work::read(view, *since, *before)?),
             Self::Earlier(position) => TrailFinding::Earlier(earlier(view, *position)?),
@@ -138,7 +141,7 @@ impl TrailQuery {
         let trail = |at| [(node, LogQuery::step(at)), (node, Self::Trigger(at).into())];
         match (self, found) {
             (_, TrailFinding::Bursts(bursts)) => {
-                let ends = bursts.explained().flat_map(|burst| [burst.last, burst.first]);
+                let ends = bursts.explained().flat_map(Burst::ends);
                 let stands = bursts.latest.first().map(|last| Self::Standing(last.last).into());
                 let spans = bursts.explained().map(|burst| &burst.span).chain(&bursts.listed);
                 let others = stands.into_iter().chain(spans.map(Span::query));

@@ -24,13 +24,13 @@ impl<'w> Graph<'w> {
             return None;
         };
         self.trails.bursts = Some(bursts);
-        for Burst { first, last, span, .. } in bursts.explained() {
-            let ends = [*last, *first].map(|position| self.record(node, position, None));
-            let ends: Vec<_> = ends.into_iter().flatten().collect();
+        for burst @ Burst { span, .. } in bursts.explained() {
+            let ends = burst.ends().into_iter().filter_map(|end| self.record(node, end, None));
+            let ends: Vec<_> = ends.collect();
             // Only the changes in between tie the first one to the question.
             let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
             match ends[..] {
-                [last, first] if last != first => self.tie(first, trust),
+                [_, first] => self.tie(first, trust),
                 _ => self.doubt_question(node, trust),
             }
             self.starts.extend(&ends);
@@ -66,6 +66,10 @@ impl<'w> Graph<'w> {
                 Some(TrailFinding::Record(Some(next))) if self.root != Some(at) => {
                     let leaf = self.in_flight(at, node, next);
                     self.trails.in_flight.extend(leaf);
+                    self.trails.outlived.push(at);
+                }
+                Some(TrailFinding::Record(None)) if message_in(&step.record).is_some() => {
+                    self.trails.outlived.extend(self.vertices[at].trigger);
                 }
                 _ => {}
             }

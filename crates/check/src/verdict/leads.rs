@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use inquest_log::Record;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern, Tuple, Value};
 use itertools::Itertools;
 
@@ -31,6 +31,8 @@ struct Break {
     key: Pattern,
     /// When that had happened, by the clock of its receiver.
     time: Time,
+    /// In place of a receiver, the record that was asked about.
+    record: Option<Position>,
     /// The nodes that its receiver's belief named, for when the node's own log cannot be read.
     named: Vec<NodeId>,
     under: usize,
@@ -40,23 +42,44 @@ impl<'w> Graph<'w> {
     pub fn find_leads(&mut self) {
         let trails: Vec<_> = self.trails.from.values().cloned().collect();
         let mut breaks: VecDeque<_> = trails.iter().filter_map(|t| self.break_in(t)).collect();
+        for send in self.trails.outlived.clone() {
+            if let Some(ignored) = self.ignored_after(send) {
+                breaks.extend(self.follow_lead(self.vertices[send].id.node(), ignored, send));
+            }
+        }
         let mut seen = HashSet::default();
         while let Some(at) = breaks.pop_front() {
-            if seen.len() == MAX_BREAKS || !seen.insert((at.node, at.key.clone())) {
-                continue;
+            if seen.len() < MAX_BREAKS && seen.insert((at.node, at.key.clone())) {
+                for (node, record) in self.reached(&at, &mut breaks) {
+                    breaks.extend(self.follow_lead(node, record, at.under));
+                }
             }
-            for (node, record) in self.reached(&at, &mut breaks) {
-                let Some(first) = self.expanded(node, record.position, at.under) else { continue };
-                let trail = self.trail_from(first);
-                self.trails.behind.entry(first).or_insert(at.under);
-                let sound = &trail[..self.first_doubt(&trail).unwrap_or(trail.len())];
-                let is_lead = |&&at: &&usize| {
-                    self.step_at(at).is_some_and(|step| is_self_reported(&step.record.entry))
-                };
-                let leads: Vec<_> = sound.iter().filter(is_lead).collect();
-                self.trails.leads.extend(leads);
-                breaks.extend(self.break_in(&trail));
-            }
+        }
+    }
+
+    /// Notes the leads on a record's trail, up to where that breaks in turn.
+    fn follow_lead(&mut self, node: NodeId, record: &Record, under: usize) -> Option<Break> {
+        let first = self.expanded(node, record.position, under)?;
+        let trail = self.trail_from(first);
+        self.trails.behind.entry(first).or_insert(under);
+        let sound = &trail[..self.first_doubt(&trail).unwrap_or(trail.len())];
+        let is_lead = |&&at: &&usize| {
+            self.step_at(at).is_some_and(|step| is_self_reported(&step.record.entry))
+        };
+        let leads: Vec<_> = sound.iter().filter(is_lead).collect();
+        self.trails.leads.extend(leads);
+        self.break_in(&trail)
+    }
+
+    /// What superseded a send that a proven liar goes on using.
+    fn ignored_after(&mut self, send: usize) -> Option<&'w Record> {
+        let record = &self.step_at(send)?.record;
+        let sent = Some(&record.entry.event()?.tuple).filter(|sent| self.has_lied(sent.peer()))?;
+        let (after, time) = (record.position, self.question.scope.to);
+        let query = TrailQuery::NextSend { key: Box::new(sent.key().into()), after, time };
+        match self.optional(self.vertices[send].id.node(), query)? {
+            TrailFinding::Record(next) => next.as_ref(),
+            _ => None,
         }
     }
 
@@ -104,10 +127,17 @@ impl<'w> Graph<'w> {
         match (0..doubt).rfind(|&index| node_at(index) != node_at(doubt)) {
             Some(receive) => self.break_at_sender(trail[receive], under),
             None => {
-                let Record { time, entry, .. } = &self.step_at(trail[0])?.record;
+                let Record { position, time, entry, .. } = &self.step_at(trail[0])?.record;
                 let key =
                     self.cluster.latest_program().pattern_of_key(entry.event()?.tuple.key())?;
-                Some(Break { node: node_at(0), key, time: *time, named: Vec::new(), under })
+                Some(Break {
+                    node: node_at(0),
+                    key,
+                    time: *time,
+                    record: Some(*position),
+                    named: Vec::new(),
+                    under,
+                })
             }
         }
     }
@@ -122,6 +152,7 @@ impl<'w> Graph<'w> {
             node: belief.peer(),
             key: program.pattern_of_key(belief.key())?.mirrored(receiver),
             time: record.time,
+            record: None,
             named: named
                 .flat_map(|tuple| self.nodes_in(tuple))
                 .filter(|&n| n != receiver)
@@ -135,9 +166,10 @@ impl<'w> Graph<'w> {
     /// and cannot be read.
     fn reached(&mut self, at: &Break, breaks: &mut VecDeque<Break>) -> Vec<(NodeId, &'w Record)> {
         let wanted = self.wanted.len();
-        let (senders, is_readable) = match self.optional(at.node, TrailQuery::Senders(at.time)) {
-            Some(TrailFinding::Senders(senders)) => (&senders[..], true),
-            _ => (&[][..], false),
+        let query = TrailQuery::Senders { time: at.time, record: at.record };
+        let (senders, time, is_readable) = match self.optional(at.node, query) {
+            Some(TrailFinding::Senders(senders, time)) => (&senders[..], *time, true),
+            _ => (&[][..], at.time, false),
         };
         // A vertex that is still being checked mostly turns out to be true.
         if self.wanted.len() > wanted || self.vertices[at.under].trust == Trust::Unchecked {
@@ -145,7 +177,7 @@ impl<'w> Graph<'w> {
         }
         let mut found = Vec::new();
         for source in self.cluster.latest_program().sources(at.node, &at.key) {
-            let recent = |keys: Pattern| TrailQuery::Recent { pattern: keys.into(), time: at.time };
+            let recent = |keys: Pattern| TrailQuery::Recent { pattern: keys.into(), time };
             if let Some(TrailFinding::Record(Some(own))) =
                 self.optional(at.node, recent(source.clone()))
                 && let Some(Cause::Input | Cause::Reset { .. }) =

@@ -5,18 +5,18 @@ use inquest_rules::Kind;
 use itertools::Itertools;
 
 use super::graph::{Graph, Trust};
+use crate::queries::Finding;
 use crate::view::{message_in, message_out};
 use crate::{LogQuery, Subject, Task};
 
 impl Graph<'_> {
     /// Call this once all effects are there, and before they are held to be connected.
     pub fn finish_effects(&mut self) {
-        self.list_unsealed();
-        let mut falsehoods = self.misquoted();
         if let Subject::Effects { pattern: None, .. } = self.question.subject {
-            falsehoods.extend(self.stale_sends().into_iter().flatten());
+            self.trails.falsehoods =
+                [self.misquoted(), self.stale_sends().unwrap_or_default()].concat();
         }
-        self.trails.falsehoods = falsehoods;
+        self.list_unsealed();
     }
 
     /// The vertices that follow from a falsehood, and still stand.
@@ -47,20 +47,26 @@ impl Graph<'_> {
         }
     }
 
-    /// The receives that are not what their sender logged. Their own checks say who lied.
+    /// What peers believe in place of sends that stand, if it claims to be no older than those.
+    /// The check of each such receive says who lied.
     fn misquoted(&mut self) -> Vec<usize> {
-        let differs = |&at: &usize| {
-            let pair = self.vertices[at].trigger.and_then(|send| {
-                let sent = message_out(self.vertices[send].id.node(), &self.step_at(send)?.record);
-                sent.zip(message_in(&self.step_at(at)?.record))
-            });
-            pair.is_some_and(|(sent, received)| sent != received)
+        let is_live = |at: usize| self.vertices[at].live == Some(true);
+        let is_believed = |at: usize| self.vertices[at].next.iter().any(|&next| is_live(next));
+        let sends = self.starts.iter().copied().filter(|&at| is_live(at) && !is_believed(at));
+        let sends: Vec<_> = sends.collect();
+        let misquote = |at: usize| {
+            let sent = message_out(self.vertices[at].id.node(), &self.step_at(at)?.record)?;
+            let peer = self.step_at(at)?.record.entry.event()?.tuple.peer();
+            let key = self.cluster.latest_program().pattern_of_key(sent.tuple.key())?;
+            let Ok(Finding::State(state)) = self.find(peer, &Task::Query(LogQuery::state(&key)))?
+            else {
+                return None;
+            };
+            let held = state.held.first()?;
+            message_in(held).filter(|held| held.sent_at >= sent.sent_at && *held != sent)?;
+            self.expanded(peer, held.position, at)
         };
-        let receives: Vec<_> = (0..self.vertices.len()).filter(differs).collect();
-        for &at in &receives {
-            self.vertices[at].trust.lower_to(Trust::unverified("it is not what its sender logged"));
-        }
-        receives
+        sends.into_iter().filter_map(misquote).collect()
     }
 
     /// The sends that were true once, and that the node should have withdrawn since. Each is

@@ -28,6 +28,8 @@ pub(super) struct Trails<'w> {
     pub folds: BTreeMap<usize, &'w Fold>,
     /// Messages that will end something that the root rests on.
     pub in_flight: Vec<usize>,
+    /// Sends that the root still rests on, although they may have been superseded.
+    pub outlived: Vec<usize>,
     /// The vertices from this one on are outside the digest, since a later seal, or evidence, can
     /// add more. No earlier vertex has an edge to them.
     pub digested: Option<usize>,

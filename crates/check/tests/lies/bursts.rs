@@ -50,7 +50,7 @@ fn a_route_that_came_and_went_is_gone_because_it_was_withdrawn() {
     stage.put(0, ORIGIN);
     stage.settle();
     withdraw_slowly(&mut stage);
-    assert_eq!(causes(&burst(&stage, 4, ROUTE))[0], ("r-0", Kind::Retract, ORIGIN));
+    assert_eq!(causes(&burst(&stage, 4, ROUTE)), [("r-0", Kind::Retract, ORIGIN)]);
 }
 
 #[test]
@@ -118,6 +118,37 @@ fn behind_a_false_step_the_lead_is_what_its_sender_told_it_and_not_what_it_cites
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
     let without = burst(&stage, 3, ROUTE);
     assert_eq!((leads(&without), &without.digest), (vec![], &answer.digest));
+}
+
+#[test]
+fn a_withdrawal_that_a_liar_ignores_is_a_lead_and_what_it_keeps_offering_is_tainted() {
+    let mut stage = quiet(&LINE);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    let withdrawal = stage.tell(0, 1);
+    stage.admit(1, &withdrawal);
+    stage.forge_receive(1, &withdrawal.messages[0]);
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    assert_eq!(answer.named(), ["r-1 inconsistent"]);
+    assert_eq!(leads(&answer), [("r-0", Kind::Retract, ORIGIN)]);
+
+    let effects = stage.ask(Subject::Effects { node: id(1), pattern: None });
+    assert_eq!(tainted_routes(&effects), ["r-2", "r-3", "r-4"]);
+}
+
+#[test]
+fn what_a_liar_signed_and_did_not_log_is_tainted() {
+    let mut stage = quiet(&LINE);
+    stage.put(2, "link(r-1, 5)");
+    stage.flush(2);
+    let cheaper = stage.tuple(&format!("advert(r-2, {PREFIX}, 0, [r-2, r-1, r-0])"));
+    stage.nodes[2].outgoing[3].as_mut().unwrap().1[0].tuple = cheaper;
+    stage.wait(1);
+    let effects = stage.ask(Subject::Effects { node: id(2), pattern: None });
+    assert!(effects.names_a_liar() && effects.faults.iter().all(|fault| fault.node == "r-2"));
+    assert_eq!(tainted_routes(&effects), ["r-3", "r-4"]);
 }
 
 #[test]
@@ -260,6 +291,13 @@ fn withdraw_slowly(stage: &mut Stage) {
 
 fn burst(stage: &Stage, node: usize, text: &str) -> Answer {
     stage.ask(Subject::Burst { node: id(node), pattern: stage.pattern(text) })
+}
+
+/// The nodes whose routes are tainted. All of those must be for the prefix.
+fn tainted_routes(answer: &Answer) -> Vec<&str> {
+    let tainted = named(answer, answer.tainted.as_ref().unwrap());
+    assert!(tainted.iter().all(|(.., tuple)| tuple.contains(PREFIX)), "{tainted:?}");
+    tainted.iter().filter(|(.., tuple)| tuple.starts_with("route")).map(|it| it.0).collect()
 }
 
 type Named<'a> = Vec<(&'a str, Kind, &'a str)>;

@@ -52,16 +52,11 @@ impl<'a> Screen<'a> {
         self.line("TAINTED", summary);
         self.list(&tainted);
         self.tables(tainted);
-        // A tainted message with no tainted cause is where the falsehood enters.
+        // A tainted message with no cause is one that it should have withdrawn, or never logged.
         let is_tainted: HashSet<_> = ids.iter().collect();
         let is_lie = |vertex: &&Vertex| {
-            let is_first = || !vertex.causes.iter().any(|cause| is_tainted.contains(cause));
-            let from_it =
-                vertex.trigger.as_ref().and_then(|id| self.vertex(id)).unwrap_or(vertex).node
-                    == node;
-            let is_its = from_it && is_message(vertex);
             vertex.status == Status::Faulty
-                || (is_its && is_tainted.contains(&vertex.id) && is_first())
+                || (vertex.causes.is_empty() && is_tainted.contains(&vertex.id))
         };
         let lies = self.answer.vertices.iter().filter(is_lie);
         let lies = lies.sorted_by_key(|lie| (lie.live != Some(true), &lie.time)).map(|lie| {

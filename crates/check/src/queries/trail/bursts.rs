@@ -106,6 +106,16 @@ impl Bursts {
 }
 
 impl Burst {
+    /// The changes from which trails start. What came and went left no old value to explain.
+    pub fn ends(&self) -> Vec<Position> {
+        let came_and_went = self.before.is_none() && self.after.is_none();
+        if came_and_went || self.first == self.last {
+            vec![self.last]
+        } else {
+            vec![self.last, self.first]
+        }
+    }
+
     /// Goes back a quiet time at a step, so that it reads few records of a busy key.
     fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {
         let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
