@@ -92,7 +92,9 @@ fn a_liar_is_thrown_out_and_a_rebuilt_machine_starts_with_a_clean_name() {
         let named = why.code == 4 && faults.json()["faults"][0]["node"] == "r-2";
         named.then_some(()).ok_or(format!("{why}{faults}"))
     });
-    says(&cluster.run(&["effects", "r-2"]).exits(4), "of route, on r-3, r-4");
+    let effects = cluster.run(&["effects", "r-2"]).exits(4);
+    assert!(effects.stdout.starts_with("TAINTED "), "{effects}");
+    says(&effects, "of route, on r-3, r-4");
 
     let faults = cluster.run(&["faults"]).ok();
     says(&faults, "r-2 told r-3 \"10.4.0.0/16 is offered to r-3 at cost 0\"");
@@ -115,6 +117,9 @@ fn a_liar_is_thrown_out_and_a_rebuilt_machine_starts_with_a_clean_name() {
     cluster.run(&["why-not", "r-4", "route(10.77.0.0/16)"]).ok();
     let lost = cluster.ask(&["why-not", "r-3", "route(10.4.0.0/16, r-2)"]).ok().answer();
     assert_eq!(root_causes(&lost)[0], ("r-3", Kind::Reset, "reset(r-2)"));
+    let effects = cluster.ask(&["effects", "r-2"]).exits(4).answer();
+    assert!(effects.vertices.iter().any(|vertex| vertex.node == "r-4"));
+    assert!(effects.missing.iter().all(|gap| gap.node == "r-2") && !effects.complete);
 
     cluster.kill("r-2");
     std::fs::remove_dir_all(cluster.data_path("r-2")).unwrap();

@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use common::{Cluster, all_verified, eventually, inquest, root_causes, shared_data};
+use common::{Cluster, all_verified, eventually, root_causes, shared_data};
 use inquest_check::answer::Kind;
 use rustix::process::Signal;
 use serde_json::json;
@@ -77,23 +77,17 @@ fn a_restarted_coordinator_still_retries_a_lost_task() {
 fn a_paused_worker_is_the_longest_wait_of_a_job() {
     let cluster = Cluster::up(&["--nodes", "7"]);
     let task = |n: usize| {
-        let (parents, worker) =
-            (Vec::from_iter(n.checked_sub(1)), if n == 6 { 6 } else { 1 + n % 5 });
-        let parents: Vec<_> = parents.iter().map(|parent| format!("t{parent}")).collect();
-        json!({"id": format!("t{n}"), "parents": parents, "worker": format!("r-{worker}")})
+        let parents = Vec::from_iter(n.checked_sub(1).map(|parent| format!("t{parent}")));
+        let worker = format!("r-{}", if n == 6 { 6 } else { 1 + n % 5 });
+        json!({"id": format!("t{n}"), "parents": parents, "worker": worker, "runtimeInSeconds": 250})
     };
-    let chain =
-        json!({"workflow": {"specification": {"tasks": Vec::from_iter((0..12).map(task))}}});
-    let file = cluster.file("chain.json", chain.to_string());
+    let tasks = Vec::from_iter((0..12).map(task));
+    let file = cluster
+        .file("j.json", json!({"workflow": {"specification": {"tasks": tasks}}}).to_string());
+    cluster.run(&["lab", "submit", "r-0", &file, "--job", "j", "--no-retry", "--no-wait"]).ok();
     cluster.signal("r-6", Signal::STOP);
-    std::thread::scope(|scope| {
-        let dir = cluster.dir();
-        scope.spawn(|| {
-            inquest(dir, &["lab", "submit", "r-0", &file, "--job", "j", "--no-retry"]).ok()
-        });
-        std::thread::sleep(Duration::from_secs(4));
-        cluster.signal("r-6", Signal::CONT);
-    });
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.signal("r-6", Signal::CONT);
     let at = cluster.await_tuples("r-0", "done(j)", &["done(j)"]);
 
     let late = cluster.ask(&["why-late", "r-0", "done(j)", "--at", &at]).ok().answer();
@@ -101,7 +95,6 @@ fn a_paused_worker_is_the_longest_wait_of_a_job() {
     assert!(longest.node == "r-6" || longest.peer.as_deref() == Some("r-6"), "{:?}", late.waits);
     let why = cluster.run(&["why", "r-0", "done(j)", "--at", &at]).ok();
     assert!(why.stdout.contains("steps over") && why.stdout.contains("a wait of"), "{why}");
-    eprintln!("{why}{}", cluster.run(&["why-late", "r-0", "done(j)", "--at", &at]));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Kind, Pattern};
 
 use super::changes::{MAX_VERSIONS, versions};
+use super::{Follow, Frame};
 use crate::view::message_in;
 use crate::{Scope, View};
 
@@ -23,7 +24,7 @@ impl Effects {
     pub(super) fn of(view: &View, scope: &Scope, position: Position) -> Read<Self> {
         let record = view.cause(position)?;
         let Some(event) = record.entry.event() else { return Ok(Self::default()) };
-        let end = sealed_after(view, scope.to)?;
+        let end = view.position_after(scope.to)?;
         let start = (position + 1).max(view.floor);
         let (program, _) = view.rules_at(start - 1)?;
         let Some(own) = program.pattern_of_key(event.tuple.key()) else {
@@ -50,8 +51,8 @@ impl Effects {
     }
 
     pub(super) fn sends(view: &View, scope: &Scope) -> Read<Self> {
-        let start = sealed_after(view, scope.from)?;
-        let end = sealed_after(view, scope.to)?;
+        let start = view.position_after(scope.from)?;
+        let end = view.position_after(scope.to)?;
         let program = view.cluster.latest_program();
         let mut records = Vec::new();
         for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
@@ -103,9 +104,11 @@ pub(crate) fn all_versions(
     }
 }
 
-/// The first position dated after `time`, or the end of a log that is not sealed so far.
-fn sealed_after(view: &View, time: Time) -> Read<Position> {
-    view.position_after(time.min(view.head.body.closed))
+/// The window of a question. Effects are followed as far as each log is sealed, and the verdict
+/// lists the rest as a gap.
+pub(super) fn sealed_part(view: &View, Frame { scope, follow }: &Frame) -> Scope {
+    let end = if *follow == Follow::Effects { view.head.body.closed } else { scope.to };
+    Scope { from: scope.from.min(end), to: scope.to.min(end), ..*scope }
 }
 
 fn cites(cause: &Cause, position: Position) -> bool {

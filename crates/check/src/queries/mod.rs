@@ -166,7 +166,10 @@ impl LogQuery {
     }
 
     pub(crate) fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
-        let scope = &frame.scope;
+        let scope = &match self {
+            Self::Arrival { .. } => frame.scope,
+            _ => effects::sealed_part(view, frame),
+        };
         if self.spans_the_window()
             && let Some(loss) = Loss::during(view, scope.from, scope.to)?
         {

@@ -160,10 +160,9 @@ impl Beliefs {
         &self.records[self.records.partition_point(|it| it.at.before < self.span[0].before)..]
     }
 
-    /// Whether the node's next word on these keys after a position is that it reset the link.
+    /// Whether a reset of the link takes these keys away, later in the span than a position.
     pub fn is_reset_after(&self, before: Position) -> bool {
-        let next = self.changes().iter().find(|change| change.at.before >= before);
-        next.is_some_and(|next| next.message.is_err())
+        self.changes().iter().any(|change| change.at.before >= before && change.message.is_err())
     }
 
     /// Where this is not plainly what a correct receiver of `told` holds.
