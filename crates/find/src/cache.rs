@@ -12,6 +12,9 @@ pub trait Cache: Send + Sync {
 
     fn keep_page(&self, log: NodeId, page: Arc<Page>);
 
+    /// False if it was asked the same lately.
+    fn is_new(&self, what: Hash) -> bool;
+
     /// What the owner of the log with this root attested when it was given the task.
     fn attestation(&self, root: Hash, task: &Task) -> Option<Arc<Signed<Attestation>>>;
 

@@ -12,8 +12,8 @@ use itertools::Itertools;
 
 use crate::family::Members;
 use crate::fetched::Fetched;
-use crate::serve::{MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
-use crate::{Cache, Family, Reply, Request, Walk};
+use crate::serve::{MAX_HOPS, MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
+use crate::{Cache, Family, Hop, Reply, Request, Walk};
 
 /// How often [`Walk::run`] asks a source that keeps giving a little.
 const MAX_PARTIAL_REPLIES: usize = 16;
@@ -49,6 +49,11 @@ pub struct Job {
     /// What prefetching found: steps in this log, and peers that have more of a family.
     pub(crate) steps: Vec<Task>,
     pub(crate) relatives: Vec<(NodeId, Family)>,
+    /// The sends here whose pages are to be prefetched, and those elsewhere that a reply has named.
+    pub(crate) hops: Vec<Hop>,
+    pub(crate) next_hops: Vec<Hop>,
+    /// The tasks that came from outside this log, but for confirmations.
+    pub(crate) entries: HashSet<Task>,
     /// How many of its findings the walk has counted.
     pub(crate) counted: usize,
     /// The longest chain of requests that led here.
@@ -71,6 +76,9 @@ impl Job {
             prefetched: Vec::new(),
             steps: Vec::new(),
             relatives: Vec::new(),
+            hops: Vec::new(),
+            next_hops: Vec::new(),
+            entries: HashSet::default(),
             counted: 0,
             round_trips: 0,
             bytes: 0,
@@ -88,7 +96,7 @@ impl Job {
     }
 
     pub fn is_done(&self) -> bool {
-        self.check.is_done() && self.families.is_empty()
+        self.check.is_done() && self.families.is_empty() && self.hops.is_empty()
     }
 
     /// Runs what can be run on the pages at hand.
@@ -119,6 +127,11 @@ impl Job {
             cache.keep_attestation(self.check.pending().to_vec(), attestation);
         }
         is_taken
+    }
+
+    /// Whether it only fetches pages in case they are needed. If that fails, nothing is lost.
+    fn is_only_a_guess(&self) -> bool {
+        self.check.is_done() && self.families.is_empty()
     }
 
     pub(crate) fn prefetch(&mut self, family: Family) {
@@ -178,6 +191,7 @@ impl Job {
             frame: self.check.frame(),
             tasks,
             families: self.families.clone(),
+            hops: self.hops.clone(),
             have,
             takes_word: self.takes_word,
             can_wait: false,
@@ -189,6 +203,8 @@ impl Job {
         self.round_trips += 1;
         self.bytes += bytes as u64;
         let (used, finished) = (self.pages.used_bytes(), self.check.finished());
+        self.hops.clear();
+        self.next_hops.extend(reply.hops.iter().take(MAX_HOPS).cloned());
         let listed = self.pages.add(source, &reply.pages);
         let heard = reply.word.as_ref().is_some_and(|word| self.take_attestation(word));
         self.run(false);
@@ -229,6 +245,7 @@ impl Job {
         let (used, knew_none) = (self.pages.used_bytes(), self.lacking_blocks().is_empty());
         self.pages.add_blocks(pages);
         self.families.clear();
+        self.hops.clear();
         self.run(false);
         match self.pages.used_bytes() > used || (knew_none && !self.lacking_blocks().is_empty()) {
             _ if self.is_done() => Progress::Full,
@@ -239,6 +256,10 @@ impl Job {
 
     /// Leaves all that cannot be read from the pages at hand as a gap, now and later in this walk.
     pub fn give_up(&mut self, reason: String) {
+        self.hops.clear();
+        if self.is_only_a_guess() {
+            return;
+        }
         self.check.give_up(reason);
         // A page that another walk brings later would be in the proof, and fill this gap offline.
         self.pages.leave_cache();

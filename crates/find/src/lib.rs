@@ -11,6 +11,7 @@ mod family;
 mod fetched;
 mod job;
 mod order;
+mod path;
 mod serve;
 mod walk;
 
@@ -18,5 +19,6 @@ pub use cache::Cache;
 pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};
 pub use family::Family;
 pub use job::{Job, Progress};
+pub use path::Hop;
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};
 pub use walk::Walk;

@@ -1,7 +1,7 @@
 //! When a walk runs each follow-up.
 //!
-//! A short walk runs them all at once. A long one meets the same nodes at hop after hop, so it
-//! finds the far end of its chain first, and then asks each peer once.
+//! A walk meets the same nodes at hop after hop. So it finds the far end of its trail first, and
+//! then asks each peer once for all that it has to confirm.
 
 use std::collections::BTreeSet;
 
@@ -12,9 +12,7 @@ use inquest_rules::{Pattern, TableId, Value};
 use crate::Family;
 use crate::serve::MAX_FAMILIES;
 
-/// After this many sequential round trips, a walk is long.
-const LONG_ROUND_TRIPS: u32 = 3;
-/// After this many, it prefetches families of messages.
+/// After this many sequential round trips, a walk prefetches families of messages.
 const DEEP_ROUND_TRIPS: u32 = 10;
 
 type FollowUp = (NodeId, LogQuery);
@@ -39,7 +37,7 @@ impl Order {
     pub fn sort(&mut self, found: Vec<FollowUp>, round_trips: u32, verifier: &Verifier) -> Next {
         let mut next = Next::default();
         for (node, query) in found {
-            if round_trips >= LONG_ROUND_TRIPS && query.only_confirms() {
+            if query.only_confirms() {
                 self.held.push((node, query));
                 continue;
             }

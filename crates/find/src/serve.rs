@@ -12,8 +12,8 @@ use inquest_roster::{Signed, Signer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::Family;
 use crate::family::Members;
+use crate::{Family, Hop};
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
@@ -22,6 +22,9 @@ pub const MAX_REQUEST_TASKS: usize = 100_000;
 
 /// The most families that one request is served.
 pub(crate) const MAX_FAMILIES: usize = 4;
+/// The most hops in one request or reply, and how many tasks are searched for them.
+pub(crate) const MAX_HOPS: usize = 16;
+const MAX_EXITS: usize = 64;
 /// The most remarks in one reply.
 const MAX_REMARKS: usize = 30_000;
 
@@ -33,6 +36,8 @@ pub struct Request {
     pub tasks: Vec<Task>,
     /// Families of messages to send the steps of, in case they are needed.
     pub families: Vec<Family>,
+    /// Sends of this log, likewise.
+    pub hops: Vec<Hop>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
     /// Whether the owner may give its word in place of proofs.
@@ -51,6 +56,8 @@ pub struct Reply {
     pub word: Option<Signed<Attestation>>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
+    /// Where the walk is likely to go next.
+    pub hops: Vec<Hop>,
 }
 
 /// The pages that the request's tasks read, and those of all that they lead to in the same log.
@@ -66,7 +73,7 @@ pub fn serve_until(
     request: &Request,
     is_enough: &(dyn Fn(usize) -> bool + Sync),
 ) -> Reply {
-    let Request { head, frame, tasks, families, have, takes_word, .. } = request;
+    let Request { head, frame, tasks, families, hops, have, takes_word, .. } = request;
     let bytes = AtomicUsize::new(0);
     let pages = &Limited { pages, bytes: &bytes, is_enough };
     let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
@@ -79,14 +86,19 @@ pub fn serve_until(
         let queries = Members::read(&view, family).map(|members| members.queries);
         tasks.extend(queries.into_iter().flatten().map(Task::Query));
     }
+    // What is read only to make guesses is not sent.
+    let aside = View::new(cluster, head, pages);
+    tasks.extend(hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten());
     tasks.truncate(MAX_REQUEST_TASKS);
-    frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
+    let exits = frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
+    let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, task));
+    let hops = exits.flatten().take(MAX_HOPS).collect();
 
     let (mut pages, _) = touched.listed.into_inner();
     pages.sort_unstable_by_key(|page| page.reference());
     let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
     let pages = pages.iter().map(|page| page.packed().clone()).collect();
-    let mut reply = Reply { pages, ..Reply::default() };
+    let mut reply = Reply { pages, hops, ..Reply::default() };
     reply.word = speaker.word(signer, MAX_REMARKS);
     if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use inquest_check::{
     Certified, Cluster, KnownLie, Proof, Question, Refused, Task, Verdict, Verifier,
 };
-use inquest_roster::NodeId;
+use inquest_roster::{Hash, NodeId};
 
 use crate::order::Order;
-use crate::{Cache, Family, Job};
+use crate::{Cache, Family, Hop, Job};
+
+/// Liars can name any path, so one walk prefetches no more than this.
+const MAX_PREFETCHED_HOPS: usize = 4_096;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -20,6 +23,7 @@ pub struct Walk {
     jobs: BTreeMap<NodeId, Job>,
     waiting: BTreeMap<NodeId, Waiting>,
     order: Order,
+    hops: foldhash::HashSet<Hash>,
     out: foldhash::HashSet<NodeId>,
     round_trips: u32,
     findings: usize,
@@ -32,6 +36,7 @@ pub struct Walk {
 struct Waiting {
     tasks: Vec<Task>,
     families: Vec<Family>,
+    hops: Vec<Hop>,
     /// The round trips that led to it.
     round_trips: u32,
 }
@@ -53,6 +58,7 @@ impl Walk {
             findings: 0,
             bytes: 0,
             order: Order::default(),
+            hops: <_>::default(),
             cache: None,
         })
     }
@@ -94,10 +100,13 @@ impl Walk {
     fn ready_jobs(&mut self) -> Vec<Job> {
         let ready = self.waiting.extract_if(.., |node, _| !self.out.contains(node));
         let mut jobs = Vec::new();
-        for (node, Waiting { tasks, families, round_trips }) in ready {
+        for (node, Waiting { tasks, families, hops, round_trips }) in ready {
             let opened = || Job::new(&self.verifier, node, self.cache.clone());
             let Some(mut job) = self.jobs.remove(&node).or_else(opened) else { continue };
+            let is_entry = |task: &&Task| !matches!(task, Task::Query(it) if it.only_confirms());
+            job.entries.extend(tasks.iter().filter(is_entry).cloned());
             self.verifier.assign(&mut job.check, tasks);
+            job.hops.extend(hops.into_iter().filter(|_| job.check.unheard().is_none()));
             families.into_iter().for_each(|family| job.prefetch(family));
             if job.is_done() {
                 self.jobs.insert(node, job);
@@ -125,11 +134,29 @@ impl Walk {
         for (node, family) in next.families.into_iter().chain(job.relatives.drain(..)) {
             self.waiting_for(node, round_trips).families.push(family);
         }
+        for hop in std::mem::take(&mut job.next_hops) {
+            self.prefetch_along(&hop, round_trips);
+        }
         for step in std::mem::take(&mut job.steps) {
             self.queue(job.node(), step, round_trips);
         }
         self.refused = self.refused.or(self.verifier.date_event(&job.check).err());
         self.jobs.insert(job.node(), job);
+    }
+
+    /// The first hop is asked for anyway. Pages that an earlier walk has prefetched are at hand.
+    fn prefetch_along(&mut self, first: &Hop, round_trips: u32) {
+        for (index, (sender, hop)) in first.along().enumerate() {
+            let Some(row) = self.verifier.seal().row(sender) else { return };
+            let scope = self.verifier.question().scope;
+            let id = Hash::of_value("hop", &(row.head.body.root, scope, hop.identity()));
+            let is_new = self.hops.len() < MAX_PREFETCHED_HOPS
+                && self.hops.insert(id)
+                && self.cache.as_ref().is_none_or(|cache| cache.is_new(id));
+            if is_new && index > 0 {
+                self.waiting_for(sender, round_trips).hops.push(hop);
+            }
+        }
     }
 
     /// Set once a question about one record has turned out to be past retention.
@@ -176,6 +203,13 @@ impl Walk {
             work(&mut jobs);
             jobs.into_iter().for_each(|job| self.finish(job));
         }
+    }
+
+    /// See [`Proof::check_knowing`].
+    pub fn hints(&self) -> Vec<(NodeId, Task)> {
+        let entries =
+            |job: &Job| Vec::from_iter(job.entries.iter().map(|it| (job.node(), it.clone())));
+        self.jobs.values().flat_map(entries).collect()
     }
 
     /// All that it takes to repeat this walk offline.

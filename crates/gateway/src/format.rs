@@ -5,9 +5,9 @@ use std::sync::Arc;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use inquest_check::answer::Stats;
-use inquest_check::{Answer, Proof, Seal, save_evidence};
+use inquest_check::{Answer, Proof, Seal, Task, save_evidence};
 use inquest_query::{Inquiry, Noted, export, screen};
-use inquest_roster::{Hash, Standing, encode};
+use inquest_roster::{Hash, NodeId, Standing, encode};
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub(crate) enum Format {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Proven {
     pub proof: Proof,
+    /// See [`Proof::check_knowing`].
+    pub hints: Vec<(NodeId, Task)>,
     /// What the gateway's walk cost, on its own word.
     pub stats: Stats,
 }
@@ -153,7 +155,7 @@ pub(crate) fn proven(inquiry: &Inquiry, known_seal: Option<Hash>) -> Vec<u8> {
             (proof.seal.header.clone(), Default::default(), Default::default());
         proof.seal = Seal { header, certificate, table }.into();
     }
-    encode(&Proven { proof, stats: inquiry.answer.stats })
+    encode(&Proven { proof, hints: inquiry.hints(), stats: inquiry.answer.stats })
 }
 
 pub(crate) fn json(value: &impl Serialize) -> Response {

@@ -131,7 +131,7 @@ impl Remote {
         reply: Bytes,
         known: Option<Certified>,
     ) -> Result<(Answer, Proof), RemoteError> {
-        let Proven { mut proof, stats } = decode(&reply).map_err(|_| self.garbled())?;
+        let Proven { mut proof, hints, stats } = decode(&reply).map_err(|_| self.garbled())?;
         if let Some(known) = known.as_ref().filter(|known| known.seal().header == proof.seal.header)
         {
             proof.seal = known.seal().clone();
@@ -145,7 +145,7 @@ impl Remote {
         }
         let last = self.seal.clone();
         let check = move || {
-            let checked = proof.check_knowing(&cluster, known);
+            let checked = proof.check_knowing(&cluster, known, hints);
             let (Verdict { mut answer, .. }, seal) = checked.map_err(RemoteError::Rejected)?;
             *last.lock() = Some(seal);
             (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);

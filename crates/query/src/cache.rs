@@ -17,6 +17,7 @@ const PER_ENCODED_BYTE: u64 = 4;
 pub(crate) struct Shared {
     pages: Cache<(NodeId, PageId), Arc<Page>, ByMemory>,
     attestations: Cache<(Hash, Task), Weighed, ByMemory>,
+    seen: Cache<Hash, ()>,
 }
 
 type Weighed = (Arc<Signed<Attestation>>, u64);
@@ -40,6 +41,7 @@ impl Default for Shared {
     fn default() -> Self {
         Self {
             pages: Cache::with_weighter(EXPECTED_ITEMS, PAGE_BYTES, ByMemory),
+            seen: Cache::new(EXPECTED_ITEMS),
             attestations: Cache::with_weighter(EXPECTED_ITEMS, ATTESTATION_BYTES, ByMemory),
         }
     }
@@ -52,6 +54,10 @@ impl inquest_find::Cache for Shared {
 
     fn keep_page(&self, log: NodeId, page: Arc<Page>) {
         self.pages.insert((log, page.id()), page);
+    }
+
+    fn is_new(&self, what: Hash) -> bool {
+        self.seen.get(&what).is_none().then(|| self.seen.insert(what, ())).is_some()
     }
 
     fn attestation(&self, root: Hash, task: &Task) -> Option<Arc<Signed<Attestation>>> {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-const INLINE_ALLOWANCE: Duration = Duration::from_millis(30);
+const INLINE_ALLOWANCE: Duration = Duration::from_millis(200);
 /// Work on more than this does not run on an async thread.
 const INLINE_FINDINGS: usize = 2_000;
 const INLINE_PAGES: usize = 2_000;
@@ -95,7 +95,7 @@ impl Lane {
             lane.0.microseconds.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
             (state, result)
         };
-        if size.is_small() && Duration::from_micros(used) < INLINE_ALLOWANCE {
+        if size.is_small() && Duration::from_micros(used) < INLINE_ALLOWANCE && !self.is_large() {
             return run();
         }
         let (done, outcome) = tokio::sync::oneshot::channel();

@@ -42,6 +42,7 @@ impl Asker {
             frame: Frame { scope, follow: Follow::Causes },
             tasks: vec![Task::Query(LogQuery::Version(closed))],
             families: Vec::new(),
+            hops: Vec::new(),
             have: Vec::new(),
             takes_word: false,
             can_wait: false,

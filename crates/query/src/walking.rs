@@ -5,10 +5,11 @@ use std::panic::resume_unwind;
 use std::sync::{Arc, OnceLock};
 
 use inquest_check::{
-    Answer, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Verdict,
+    Answer, Certified, Cluster, Evidence, Proof, Question, Refused, Subject, Task, Verdict,
 };
 use inquest_find::{Job, Walk};
 use inquest_net::Client;
+use inquest_roster::NodeId;
 use tokio::task::JoinSet;
 
 use crate::cache;
@@ -145,8 +146,16 @@ impl Walker {
 
 impl Inquiry {
     pub fn proof(&self) -> Proof {
-        let (walk, _) = self.held.0.as_ref().expect("only dropping takes the walk");
-        self.proof.get_or_init(|| walk.proof()).clone()
+        self.proof.get_or_init(|| self.walk().proof()).clone()
+    }
+
+    /// What speeds up the check of its proof.
+    pub fn hints(&self) -> Vec<(NodeId, Task)> {
+        self.walk().hints()
+    }
+
+    fn walk(&self) -> &Walk {
+        &self.held.0.as_ref().expect("only dropping takes the walk").0
     }
 }
 

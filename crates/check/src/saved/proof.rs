@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::{Rejected, release1};
 use crate::seal::Uncertified;
 use crate::{
-    Attestation, Certified, Cluster, Evidence, KnownLie, LogCheck, Question, Seal, Task, Verdict,
-    Verifier,
+    Attestation, Certified, Cluster, Evidence, KnownLie, LogCheck, Question, Seal, Subject, Task,
+    Verdict, Verifier,
 };
 
 /// The most memory that the pages of one log may take once unpacked.
@@ -92,14 +92,18 @@ impl Proof {
 
     /// Answers the question from the pages in the proof, trusting nothing but `cluster`.
     pub fn check(&self, cluster: &Cluster) -> Result<Verdict, Rejected> {
-        Ok(self.check_knowing(cluster, None)?.0)
+        Ok(self.check_knowing(cluster, None, Vec::new())?.0)
     }
 
     /// The same, without certifying its seal again if that is `known`. Also returns the seal.
+    ///
+    /// `hints` are tasks that the verdict is said to need. All logs can then be checked at once, and
+    /// not hop by hop. Wrong ones only waste time.
     pub fn check_knowing(
         &self,
         cluster: &Cluster,
         known: Option<Certified>,
+        mut hints: Vec<(NodeId, Task)>,
     ) -> Result<(Verdict, Certified), Rejected> {
         if self.cluster != cluster.rosters().cluster() {
             return Err(Rejected::OtherCluster);
@@ -115,6 +119,10 @@ impl Proof {
         let mut verifier = Verifier::new(Arc::new(then), seal.clone(), self.question.clone())?;
         let is_small = self.logs.values().map(Bytes::len).sum::<usize>() < PARALLEL_BYTES;
         let mut logs = BTreeMap::<NodeId, Offline>::new();
+        // A question about one record has no window until that record has been read.
+        let is_dated = !matches!(self.question.subject, Subject::Event { .. });
+        hints.retain(|(node, _)| is_dated && self.logs.contains_key(node));
+        self.run(&mut verifier, &mut logs, hints, is_small)?;
         let verdict = loop {
             match verifier.conclude(logs.values().map(|log| &log.check)) {
                 Ok(verdict) => break verdict,

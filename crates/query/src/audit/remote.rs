@@ -82,6 +82,7 @@ impl Remote {
             frame,
             tasks,
             families: Vec::new(),
+            hops: Vec::new(),
             have: Vec::new(),
             takes_word: false,
             can_wait: true,

@@ -20,6 +20,7 @@ use crate::bench::{Bench, region};
 use crate::cluster::node_id;
 use crate::load::routes::flapping_links;
 use crate::oracle::{Oracle, Route};
+use crate::orders::{Order, Report};
 use crate::topology::Link;
 
 /// The most nodes that are asked about one incident.
@@ -200,6 +201,7 @@ impl Bench {
         let mut after: Vec<_> = all.plots.iter().map(due).collect();
         let (_, settled) = self.sight(&mut after.iter_mut().flatten().collect::<Vec<_>>()).await?;
 
+        let covered = self.covered(all).await?;
         let (faithful, mut incidents, mut spoiled) = (self.truth.carriers(), Vec::new(), 0);
         for (index, (plot, after)) in all.plots.iter().zip(&after).enumerate() {
             let mut incident = plot.incident();
@@ -210,13 +212,26 @@ impl Bench {
                 if is_spoiled && (before.held == after.held || !is_hit) {
                     spoiled += 1;
                 } else if ![before, after].iter().any(|it| all.has_other_cause(index, &it.held)) {
-                    self.add_questions(&mut incident, &all.oracle, before, after);
+                    let is_covered = covered.contains(&plot.prefix);
+                    self.add_questions(&mut incident, &all.oracle, [before, after], is_covered);
                 }
             }
             incidents.push(incident);
         }
         let watched: usize = after.iter().map(Vec::len).sum();
         Ok((incidents, settled, 100.0 * f64::from(spoiled) / watched as f64))
+    }
+
+    /// The prefixes under a shorter one that some liar has announced. Their addresses keep a route.
+    async fn covered(&mut self, all: &Plots) -> Result<Vec<IpNet>> {
+        let shorter = |prefix: &IpNet| std::iter::successors(prefix.supernet(), IpNet::supernet);
+        let mut prefixes: Vec<_> = all.plots.iter().map(|plot| plot.prefix).collect();
+        let (node, order) =
+            (self.any_correct(), Order::Routes(prefixes.iter().flat_map(shorter).collect()));
+        if let Report::Routes(_, held) = self.lab.order(node, &order).await? {
+            prefixes.retain(|prefix| shorter(prefix).any(|it| held.contains_key(&it)));
+        }
+        Ok(prefixes)
     }
 
     /// Puts the links back as they were, for whatever runs on the cluster next.
@@ -238,8 +253,8 @@ impl Bench {
         &mut self,
         incident: &mut Incident,
         oracle: &Oracle,
-        before: &Sighting,
-        after: &Sighting,
+        [before, after]: [&Sighting; 2],
+        is_covered: bool,
     ) {
         let (node, prefix) = (self.lab.name(after.node), after.prefix);
         let named = match self.rng.random() {
@@ -250,6 +265,7 @@ impl Bench {
         let root_tuple = agreed.map(|route| oracle.show(prefix, route));
         incident.whys.push(Ask { root_tuple, ..Ask::new(node.clone(), format!("route({named})")) });
         let missed = match (&before.held, &after.held) {
+            (Some(_), None) if is_covered => format!("route({prefix})"),
             (Some(_), None) => format!("route({named})"),
             (Some(old), Some(new)) if (old.next_hop, old.cost) != (new.next_hop, new.cost) => {
                 format!("route({named}, {}, {})", self.lab.name(node_id(old.next_hop)), old.cost)
