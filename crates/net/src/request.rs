@@ -41,6 +41,10 @@ pub enum Request {
     Count(Box<inquest_find::CountRequest>),
     /// Pages of a log that the node owns or witnesses. Gives [`Response::Read`].
     Read(Box<inquest_find::Request>),
+    /// The nodes that this one can prove to have lied. Gives [`Response::Liars`].
+    Liars,
+    /// Its evidence that one node lied. Gives [`Response::Faults`].
+    LiesOf(NodeId),
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -69,6 +73,8 @@ pub enum Response {
         awaited: String,
     },
     Counts(Box<inquest_find::Counts>),
+    /// Each with the number of pieces of evidence.
+    Liars(Vec<(NodeId, u8)>),
 }
 
 /// An input or a choice, as the tuple's table says, given or taken back.

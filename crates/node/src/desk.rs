@@ -10,6 +10,7 @@ use inquest_net::{Change, Refusal, Request, Responder, Response, Written};
 use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, Signer};
 use inquest_store::LogStore;
+use itertools::Itertools;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -86,6 +87,25 @@ impl Desk {
             Request::Faults { skip } => {
                 let (evidence, total) = hub.faults.list(*skip, REPLY_BYTES);
                 Response::Faults { evidence, total }
+            }
+            Request::Liars => {
+                let counts = hub
+                    .faults
+                    .current(inquest_check::FaultKind::Lied, &self.cluster())
+                    .into_iter()
+                    .counts_by(|id| id.node);
+                Response::Liars(
+                    counts.into_iter().map(|(node, count)| (node, count as u8)).collect(),
+                )
+            }
+            Request::LiesOf(liar) => {
+                let ids = hub
+                    .faults
+                    .current(inquest_check::FaultKind::Lied, &self.cluster())
+                    .into_iter()
+                    .filter(|id| id.node == *liar);
+                let evidence: Vec<_> = ids.filter_map(|id| Some(hub.faults.load(&id)?.0)).collect();
+                Response::Faults { total: evidence.len() as u64, evidence }
             }
             Request::Accuse(evidence) => done(gossip::keep(hub, evidence)),
             Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),

@@ -16,7 +16,7 @@ const MAX_PIECES: usize = 3;
 /// Names a fault, whichever witness found it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FaultId {
-    node: NodeId,
+    pub node: NodeId,
     /// Tells a readmitted machine's faults from those of the one before it.
     key_since: u32,
     kind: FaultKind,
@@ -60,11 +60,20 @@ impl Faults {
 
     /// How many active nodes have a fault of this kind under the key that they have now.
     pub fn nodes_with(&self, kind: FaultKind, cluster: &Cluster) -> usize {
-        let current = self.ids().into_iter().filter(|id| {
-            let latest = key_since(id.node, cluster.roster().version, cluster);
-            (id.kind, id.key_since) == (kind, latest) && cluster.roster().is_active(id.node)
-        });
-        current.map(|id| id.node).collect::<foldhash::HashSet<_>>().len()
+        let nodes = self.current(kind, cluster).into_iter().map(|id| id.node);
+        nodes
+            .filter(|&node| cluster.roster().is_active(node))
+            .collect::<foldhash::HashSet<_>>()
+            .len()
+    }
+
+    /// The faults of a kind that are under their nodes' present keys.
+    pub fn current(&self, kind: FaultKind, cluster: &Cluster) -> Vec<FaultId> {
+        let latest = |node| key_since(node, cluster.roster().version, cluster);
+        self.ids()
+            .into_iter()
+            .filter(|id| (id.kind, id.key_since) == (kind, latest(id.node)))
+            .collect()
     }
 
     pub fn wants(&self, id: &FaultId) -> bool {
