@@ -19,7 +19,7 @@ have to meet.
 
 | rule | wait of a write, median / 99th percentile | what a starting node needs |
 |---|---|---|
-| Confirm only at the seal | 937 / 998 ms, of 46 | Any one copy of the sealed log. |
+| Confirm only at the seal (commit `19e1991`) | 937 / 998 ms, of 46 | Any one copy of the sealed log. |
 | **Confirm at three witnesses, and start only on two sound answers** | 5 / 39 ms, of 300 | Two of its three witnesses, or an operator. |
 
 Urgent writes one at a time, on 16 real processes at 200 events a node a second, debug build, four cores of a shared VM.
