@@ -117,7 +117,10 @@ impl TrailQuery {
                 TrailFinding::Record(next_change(view, key, *after, sealed(*time)?)?)
             }
             Self::Recent { pattern, time } => {
-                let positions = sealed(time.minus_ms(QUIET_MS))?.max(view.floor)..sealed(*time)?;
+                let closed = view.head.body.closed;
+                let start =
+                    view.search_start(time.minus_ms(QUIET_MS).min(closed), closed.min(*time))?;
+                let positions = start.max(view.floor)..sealed(*time)?;
                 let limit = if pattern.is_exact() { 1 } else { MAX_VERSIONS };
                 let last = versions(view, pattern, positions, limit)?.0.pop();
                 let record = last.map(|last| record_of(view, &last.key, last.position));
