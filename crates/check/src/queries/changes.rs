@@ -10,7 +10,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
 pub(crate) use self::address::Resolved;
-pub(super) use self::address::{longest_match, resolve};
+pub(super) use self::address::{longest_match, resolve, resolve_within};
 use super::{Loss, first_that_holds};
 use crate::{ChangeKind, Claim, Scope, View};
 

@@ -27,6 +27,8 @@ pub(super) struct WhyNot<'w> {
     pub follows_every_cause: bool,
     /// The vertex of the record that ended the last match.
     ending: Option<usize>,
+    /// That of the first change of its burst.
+    began: Option<usize>,
     /// Retracted inputs that may explain an absence, each with the vertex of that absence.
     retracted: Vec<(usize, &'w Pattern)>,
     /// Each absence that vouches for another of the same node in place of a replay, and that one.

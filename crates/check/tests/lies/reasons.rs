@@ -163,6 +163,26 @@ fn a_large_fleet_is_not_searched_for_a_withdrawal_that_still_stands() {
     assert!(causes(&answer).iter().all(|cause| cause.starts_with("r-0 Input deny")));
 }
 
+/// `r-2` falls back on a dead path through `r-3`, which a flap of their link then ends.
+#[test]
+fn a_flap_at_the_end_of_a_chase_does_not_hide_the_withdrawal() {
+    let mut stage = Stage::of(40, STANDARD, &[chain(40), vec![(0, 3, 2)]].concat());
+    stage.put(0, ORIGIN);
+    stage.wait(6);
+    stage.retract(0, ORIGIN);
+    for (from, to) in [(0, 1), (1, 2)] {
+        stage.flush(from);
+        stage.deliver(from, to);
+    }
+    stage.retract(2, "link(r-3, 1)");
+    stage.wait(1);
+    stage.put(2, "link(r-3, 1)");
+    stage.wait(1);
+    let answer = stage.why_not(2, ROUTE);
+    assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
+    assert!(answer.root_causes.len() == 1 && answer.vertices.len() < 20);
+}
+
 #[test]
 fn what_came_during_the_window_is_not_blamed() {
     let mut stage = Stage::new(&chain(3));

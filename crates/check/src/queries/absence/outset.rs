@@ -11,9 +11,10 @@ use super::sweep::Instant;
 use super::{held_during, is_given, quiet_blocks, removal, roster_at, trail};
 use crate::queries::LogQuery;
 use crate::queries::changes::{
-    Resolved, SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, longest_match, recent_versions, resolve,
+    Resolved, SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, longest_match, recent_versions, resolve_within,
     under_prefix, versions,
 };
+use crate::queries::trail::QUIET_MS;
 use crate::view::tuples_matching;
 use crate::{Scope, View};
 
@@ -21,6 +22,8 @@ use crate::{Scope, View};
 const SMALL_FLEET: usize = 32;
 /// How many of a key's changes are searched for the one that ended a value.
 const MAX_CHANGES: usize = 4096;
+/// The most quiet times by which a burst is followed back.
+const MAX_STRETCHES: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WhyNotQuery {
@@ -53,7 +56,10 @@ pub(crate) struct Outset {
     pub can_flood: bool,
     /// The record that ended the last match.
     pub ending: Option<Position>,
-    /// Whether that explains the absence by itself, for as long as its cause stands.
+    /// If that was the last of a burst of changes, the first of them. Anything can set off the last,
+    /// while a node tries one dead path after another.
+    pub began: Option<Position>,
+    /// Whether these explain the absence by themselves, for as long as a cause stands.
     pub is_enough: bool,
     /// If so, and a match lost a selection at the end of the window: on what.
     pub lost_on: Option<String>,
@@ -95,7 +101,8 @@ impl WhyNotFinding {
             _ if outset.is_unmatched => return Vec::new(),
             (Some(held), _) => trail(held).into(),
             (None, Some(ending)) if outset.is_enough => {
-                [&trail(ending)[..], &[interval(scope.from)]].concat()
+                let ends = outset.began.into_iter().chain([ending]);
+                ends.flat_map(trail).chain([interval(scope.from)]).collect()
             }
             (None, _) => vec![LogQuery::Absence(pattern()), LogQuery::Removal(pattern())],
         };
@@ -111,7 +118,7 @@ impl WhyNotFinding {
 impl Outset {
     fn read(view: &View, scope: &Scope, asked: &Pattern) -> Read<Self> {
         let Resolved { pattern, is_unmatched, others } = match asked.address() {
-            true => resolve(view, scope, asked)?,
+            true => resolve_within(view, scope, asked, SNAPSHOTS_FOR_ONE)?,
             false => Resolved { pattern: asked.clone(), is_unmatched: false, others: Vec::new() },
         };
         let fleet: Vec<_> = roster_at(view, scope.to)?.active().collect();
@@ -122,6 +129,7 @@ impl Outset {
             is_unmatched,
             others,
             ending: None,
+            began: None,
             is_enough: false,
             lost_on: None,
             fleet,
@@ -151,6 +159,8 @@ impl Outset {
         }
         if can_flood && self.ending.is_none() {
             self.ending = removal(view, scope, &self.pattern)?.position;
+            let began = self.ending.map(|last| first_of_burst(view, &self.pattern, last));
+            self.began = began.transpose()?.flatten();
         }
         self.is_enough = self.ending.is_some() && (can_flood || has_other_key);
         Ok(())
@@ -203,6 +213,20 @@ fn end_of_value(view: &View, asked: &Pattern, end: Position) -> Read<Option<Posi
         }
     }
     Ok(None)
+}
+
+/// None if `last` is the first, or if nothing stood before the burst.
+fn first_of_burst(view: &View, pattern: &Pattern, last: Position) -> Read<Option<Position>> {
+    let mut first = last;
+    for _ in 0..MAX_STRETCHES {
+        let time = view.cause(first)?.time;
+        let start = view.search_start(time.minus_ms(QUIET_MS), time)?.max(view.floor);
+        match versions(view, pattern, start..first, MAX_CHANGES)?.0.first() {
+            Some(earlier) => first = earlier.position,
+            None => break,
+        }
+    }
+    Ok((first != last && !view.indexed(pattern, first)?.is_empty()).then_some(first))
 }
 
 /// Whether some prefix that covers the address has a match, although the longest has none.

@@ -8,7 +8,7 @@ use inquest_roster::Position;
 use inquest_rules::Pattern;
 use itertools::Itertools;
 
-use super::{SNAPSHOTS_FOR_ONE, recent_versions, under_prefix, versions};
+use super::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions, under_prefix, versions};
 use crate::{Scope, View};
 
 #[derive(Debug)]
@@ -38,6 +38,16 @@ pub(crate) fn longest_match(
 }
 
 pub(crate) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Resolved> {
+    resolve_within(view, scope, pattern, SNAPSHOTS_FOR_ALL)
+}
+
+/// The same, looking back by so many `snapshots` if nothing matches.
+pub(crate) fn resolve_within(
+    view: &View,
+    scope: &Scope,
+    pattern: &Pattern,
+    snapshots: usize,
+) -> Read<Resolved> {
     let start = view.position_after(scope.from.minus_ms(1))?;
     let end = view.position_after(scope.to)?;
     let held = longest_match(view, pattern, end)?;
@@ -47,7 +57,7 @@ pub(crate) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Res
     } else {
         let mut last = versions(view, pattern, start..end, 1)?.0;
         if last.is_empty() {
-            last = recent_versions(view, pattern, start, 1, SNAPSHOTS_FOR_ONE)?.0;
+            last = recent_versions(view, pattern, start, 1, snapshots)?.0;
         }
         others.iter().position(|it| last.iter().any(|last| it.matches_key(&last.key)))
     };

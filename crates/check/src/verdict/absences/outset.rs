@@ -66,6 +66,7 @@ impl<'w> Graph<'w> {
         self.verify_absence(root, &outset.pattern, true);
         self.vertices[root].note = outset.lost_on.as_ref().map(|on| format!("it lost on {on}"));
         self.why_not.ending = outset.ending.and_then(|ending| self.cause(root, ending));
+        self.why_not.began = outset.began.and_then(|first| self.cause(root, first));
     }
 
     /// Call this once the absences are expanded. Whatever is added here because nothing else was
@@ -73,7 +74,12 @@ impl<'w> Graph<'w> {
     pub(in crate::verdict) fn finish_absent(&mut self) -> Option<()> {
         let (outset, root) = (self.why_not.outset?, self.root?);
         let node = self.vertices[root].id.node();
-        let is_undone = self.why_not.ending.is_some_and(|ending| self.weigh_ending(ending));
+        let ends = [(outset.began, self.why_not.began), (outset.ending, self.why_not.ending)];
+        let mut is_undone = true;
+        for (position, end) in ends {
+            // One that could not be read may yet stand.
+            is_undone &= end.map_or(position.is_none(), |end| self.weigh_ending(end));
+        }
         if outset.is_enough && is_undone {
             let first = self.vertices.len();
             self.expand_obstacles(root, node, &outset.pattern);
@@ -103,17 +109,20 @@ impl<'w> Graph<'w> {
         let last = self.trail_from(ending).pop().unwrap_or(ending);
         let cause =
             self.step_at(last).filter(|it| it.standing || is_self_reported(&it.record.entry));
-        let is_undone = cause.is_some_and(|cause| {
-            let (node, query) =
-                (self.vertices[last].id.node(), WhyNotQuery::IsLast(cause.record.position));
-            matches!(
-                self.why_not_query(node, query, Some(last)),
-                Some(WhyNotFinding::IsLast(false))
-            )
-        });
-        let forbids = cause.and_then(|cause| cause.record.entry.event()).is_some_and(|event| {
-            event.present && self.cluster.latest_program().is_negated(event.tuple.table())
-        });
+        let given = cause.and_then(|cause| cause.record.entry.event()).filter(|it| it.present);
+        let forbids =
+            given.is_some_and(|it| self.cluster.latest_program().is_negated(it.tuple.table()));
+        // A burst can begin with a better offer, which took nothing away.
+        let took_nothing = self.why_not.began == Some(ending) && given.is_some() && !forbids;
+        let is_undone = took_nothing
+            || cause.is_some_and(|cause| {
+                let (node, query) =
+                    (self.vertices[last].id.node(), WhyNotQuery::IsLast(cause.record.position));
+                matches!(
+                    self.why_not_query(node, query, Some(last)),
+                    Some(WhyNotFinding::IsLast(false))
+                )
+            });
         let outcome = match self.why_not.outset.is_some_and(|outset| outset.lost_on.is_some()) {
             true => Outcome::LostSelection,
             false if forbids => Outcome::Filtered,

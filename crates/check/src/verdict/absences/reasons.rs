@@ -75,17 +75,19 @@ impl Graph<'_> {
     /// The vertices that are the reasons for the absence, the most direct first.
     pub(in crate::verdict) fn reasons(&self) -> Vec<(Outcome, usize)> {
         let subject = self.subject();
-        let ending = self.obstacles.iter().find_map(|(reason, _)| match reason {
+        let endings = self.obstacles.iter().filter_map(|(reason, _)| match reason {
             Reason::Ended { by, .. } => *by,
             _ => None,
         });
+        let endings: Vec<_> = endings.collect();
         let ranked = self.obstacles.iter().filter_map(|&(reason, at)| {
-            let (rank, outcome) = self.rank(reason, at, ending, &subject)?;
+            let (rank, outcome) = self.rank(reason, at, &endings, &subject)?;
             let is_aside = match reason {
                 Reason::Withdrawn | Reason::Holds => !self.mentions(at, &subject),
+                Reason::Ended { by: Some(by), .. } => !self.mentions(by, &subject),
                 _ => reason == Reason::NotChosen,
             };
-            let order = (rank, ending != Some(at), is_aside, reason == Reason::NotChosen);
+            let order = (rank, !endings.contains(&at), is_aside, reason == Reason::NotChosen);
             Some((order, reason, outcome, at))
         });
         let ranked: Vec<_> = ranked.sorted_by_key(|&(order, ..)| order).collect();
@@ -148,7 +150,7 @@ impl Graph<'_> {
         &self,
         reason: Reason,
         at: usize,
-        ending: Option<usize>,
+        endings: &[usize],
         subject: &[Value],
     ) -> Option<(Rank, Outcome)> {
         let not_given =
@@ -163,7 +165,7 @@ impl Graph<'_> {
                 (if is_final { Rank::Ended } else { Rank::EndedOnce }, outcome)
             }
             Reason::Undone => (Rank::Undone, Outcome::Withdrawn),
-            Reason::Withdrawn if ending == Some(at) => (Rank::Ended, Outcome::Withdrawn),
+            Reason::Withdrawn if endings.contains(&at) => (Rank::Ended, Outcome::Withdrawn),
             Reason::Withdrawn => (Rank::Lacking, Outcome::Withdrawn),
             Reason::NotChosen => (Rank::Lacking, Outcome::NotChosen),
             Reason::Holds => (Rank::Lacking, Outcome::NeverRetracted),
