@@ -26,7 +26,7 @@ An empty span says "no send to you lies between these two equal positions, and m
 is true of any time after the log got there, past or future. And the chain of spans never looked at the incarnation.
 So the checker, the evidence and the auditor did not change by a line.
 
-## What went wrong on paper
+## Wrong guesses
 
 - First plan: ordinary heartbeats, with every node's log time creeping forward in lockstep. Then a node waits for a
   neighbour that is waiting for a dead node, all run out of patience together, and one dead node resets the fleet. Now
@@ -35,6 +35,9 @@ So the checker, the evidence and the auditor did not change by a line.
   heartbeats 5.9 s old. Only the node's own absence refills it.
 - A renewal dated on the receiver's word would let it get a statement about a position that the log had not reached, and
   convict the sender. The sender keeps its own timeline of positions.
+- Commit 07cd772 answered an absent peer with empty spans for up to two hold times past a send that they left out. That is
+  the documented bound for a peer that stops acknowledging, but on a quiet link such a peer really had one hold time, and
+  could now ask for three. The answer now carries each message at its own date. Spans signed ahead of a stop cannot do that.
 - Parking renewals with batches would have blocked the restarted node's first batch behind one dated 4 s ahead. They are
   kept apart, and logged only at an expiry, so most never reach the log.
 - A marker file for a clean stop is the simplest proof that no tail was lost, but release 1 writes none. Comparing the
@@ -43,6 +46,8 @@ So the checker, the evidence and the auditor did not change by a line.
 ## Figures
 
 Debug builds. The pause above: no reset and no new event, and nobody overdue 2 s after waking (34 million events before it).
+
+A chain of 40 tasks between two workers, with one's clock 0, 1.5 and 2.9 s fast: 1.8, 10.1 and 38.1 s in release 1, and 1.8 s each now.
 
 Rolling restarts of 12 nodes with 38 links, by SIGTERM, one node every 2 to 3.5 s. On one machine: 2,400 steady prefixes,
 about 2,200 events a node a second of churn on others, and 144 of the steady routes watched. On VMs: the standard load.
@@ -60,3 +65,6 @@ The 38 are one for each link, at the end that still ran release 1. We did not fi
 A node that is silent for longer than the hold time without warning is reset by its peers, and sends its whole table
 again. That is failure detection at work. With disks held to 20 operations a second at full load, 26 links were reset in
 three minutes, 15 of them at one node, whose log suggests two stalls of over 12 s.
+
+With 3 of 20 nodes paused for 8 s (25,000 prefixes, one core), release 1 reset 24 links and logged 10.9 million events; this
+resets 11 and logs 7.9 million, since the paused nodes keep what they were told. In both, nobody was overdue after 20 s.

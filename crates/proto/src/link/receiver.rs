@@ -118,6 +118,21 @@ impl Receiver {
         Some(dates.fold(self.committed()?, follow))
     }
 
+    /// The cursor and time that the renewals and the parked batches lead to without a gap.
+    pub fn in_prospect(&self, hold_ms: u64) -> Option<(Cursor, Time)> {
+        let follow = |(cursor, last): (Cursor, Time), next: &Commitment| match next.sent {
+            Some(span)
+                if cursor == Cursor { session: span.session, until: span.from }
+                    && next.time.ms_since(last) <= hold_ms =>
+            {
+                (Cursor { until: span.until, ..cursor }, next.time.max(last))
+            }
+            _ => (cursor, last),
+        };
+        let parked = self.parked.iter().map(|envelope| &envelope.batch.commitment.body);
+        Some(parked.fold((self.cursor()?, self.renewed(hold_ms)?), follow))
+    }
+
     /// Moves on to the latest renewal that can be logged at `time`.
     pub fn renew(&mut self, time: Time) -> Option<Signed<Commitment>> {
         let due = self.renewals.iter().rposition(|it| self.renews(it) && it.body.time <= time)?;

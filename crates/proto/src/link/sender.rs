@@ -116,6 +116,14 @@ impl Sender {
         if let State::Open(session) = &self.state { session.sent() } else { None }
     }
 
+    /// Makes the next span start at `position`, which the session covers.
+    pub fn rewind(&mut self, now: Time, position: Position) {
+        if let State::Open(session) = &mut self.state {
+            self.fresh_from = self.serial + 1;
+            session.rewind(now, position);
+        }
+    }
+
     pub fn first_send_from(&self, position: Position) -> Option<Position> {
         let State::Open(session) = &self.state else { return None };
         session.first_send_from(position)

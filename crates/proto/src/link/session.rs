@@ -76,12 +76,12 @@ impl Session {
         self.queue.push_back(message);
     }
 
-    /// The next span, which is empty if the window is full. The log is durable up to `end`.
+    /// The next span, which is empty if the window is full. It ends by `end`, which is durable.
     pub fn cut(&mut self, now: Time, end: Position) -> Cut {
         let (first, (_, room)) = (self.count_before(self.next), self.unsent_and_room());
         let mut bytes = 0;
         let fits = |message: &&Message| {
-            let fits = bytes < MAX_BATCH_BYTES;
+            let fits = bytes < MAX_BATCH_BYTES && message.sent_at < end;
             bytes += message.tuple.key().len() + message.tuple.value().len();
             fits
         };
@@ -89,7 +89,8 @@ impl Session {
         let mut messages = Vec::with_capacity(unsent.len());
         messages.extend(unsent.take_while(fits).cloned());
         let in_flight = first + messages.len();
-        let until = self.queue.get(in_flight).map_or(end, |message| message.sent_at);
+        let until = self.queue.get(in_flight).map_or(end, |message| end.min(message.sent_at));
+        let until = until.max(self.next);
         let span = std::mem::replace(&mut self.next, until)..until;
         (self.signed, self.owes_span) = (self.signed.max(until), false);
         if !messages.is_empty() {

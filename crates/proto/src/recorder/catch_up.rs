@@ -122,9 +122,10 @@ impl Recorder {
 
     /// Asks every peer whose hold time runs out before `until`.
     pub(super) fn ask_for_renewals(&self, until: Time, out: &mut Vec<Output>) {
-        for (to, _) in self.expiries().filter(|&(_, expiry)| expiry < until) {
-            let receiver = &self.links[&to].receiver;
-            if let Some((held, after)) = receiver.cursor().zip(receiver.renewed(self.hold_ms())) {
+        let hold_ms = self.hold_ms();
+        for (to, _) in self.expiries() {
+            let prospect = self.links[&to].receiver.in_prospect(hold_ms);
+            if let Some((held, after)) = prospect.filter(|(_, at)| at.plus_ms(hold_ms) < until) {
                 let message = Message::Link(LinkMessage::Renew { held, after });
                 out.push(Output::Send { to, message });
             }

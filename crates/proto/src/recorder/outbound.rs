@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use inquest_log::{Batch, Commitment, Entry, Message, Span};
-use inquest_roster::{NodeId, Time};
+use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Span};
+use inquest_roster::{NodeId, Position, Time};
 
 use super::rate_limit::link_pace_ms;
 use super::scribe::Scribe;
@@ -109,6 +109,21 @@ impl Recorder {
         }
     }
 
+    /// Sends a span as of a past `date`. It vouches for no more of the log than it covers.
+    pub(super) fn send_backdated(
+        &mut self,
+        now: Moment,
+        to: NodeId,
+        cut: Cut,
+        date: Time,
+        out: &mut Vec<Output>,
+    ) {
+        let (mut post, links) = self.post(now, out);
+        let position = cut.span.end;
+        post.time = date;
+        post.sign(to, links.entry(to).or_default(), Some(cut), position, None);
+    }
+
     /// No send that is logged from now on is dated before this.
     pub(super) fn next_send_date(&self, now: Moment) -> Time {
         self.scribe.time.max(if self.catch_up.is_waiting { now.clock } else { Time(0) })
@@ -176,6 +191,19 @@ impl Post<'_> {
     }
 
     fn commit(&mut self, to: NodeId, link: &mut Link, cut: Option<Cut>) {
+        let unsynced = self.scribe.unsynced.len() as u64;
+        let received = if unsynced == 0 { link.receiver.acknowledge() } else { None };
+        self.sign(to, link, cut, self.scribe.position() - unsynced, received);
+    }
+
+    fn sign(
+        &mut self,
+        to: NodeId,
+        link: &mut Link,
+        cut: Option<Cut>,
+        position: Position,
+        received: Option<Cursor>,
+    ) {
         let (mut messages, mut serial) = (Vec::new(), 0);
         let sent = cut.map(|Cut { session, span, messages: cut }| {
             (messages, serial) = (cut, link.sender.stamp(self.now));
@@ -183,10 +211,7 @@ impl Post<'_> {
             let (count, hash) = (messages.len() as u32, Message::hash_all(&messages));
             Span { session, from: span.start, until: span.end, count, hash }
         });
-        let (time, unsynced) = (self.time, self.scribe.unsynced.len() as u64);
-        let position = self.scribe.position() - unsynced;
-        let received = if unsynced == 0 { link.receiver.acknowledge() } else { None };
-        let mut commitment = Commitment { to, time, position, sent, received };
+        let mut commitment = Commitment { to, time: self.time, position, sent, received };
         self.scribe.seam(|conduct, scene, _| conduct.commitment(scene, &mut commitment));
         self.counters.commitments_signed += 1;
         self.counters.messages_sent += messages.len() as u64;

@@ -33,6 +33,12 @@ impl Timeline {
         }
     }
 
+    /// A position that the log had reached by `time`.
+    fn end_at(&self, time: Time) -> Position {
+        let later = self.0.partition_point(|&(_, reached)| reached <= time);
+        later.checked_sub(1).map_or(0, |last| self.0[last].0)
+    }
+
     /// A time by which the log had every record before `end`.
     fn reached(&self, end: Position) -> Time {
         let first = self.0.partition_point(|&(reached, _)| reached < end);
@@ -52,11 +58,13 @@ impl Recorder {
         let sent = self.links.get(&peer).and_then(|link| link.sender.sent());
         if let Some(cursor) = sent.filter(|_| self.scribe.engine.has_sends(peer)) {
             let time = self.next_send_date(now);
-            self.renew(peer, cursor, time, time.plus_ms(self.stall_ms()), out);
+            let until = time.plus_ms(self.stall_ms()).min(self.last_date(peer, cursor.until));
+            self.renew(peer, cursor, self.dates(cursor, time, until), out);
         }
     }
 
-    /// Answers a peer that holds `held`, and has no commitment dated later than `after`.
+    /// Answers a peer that holds `held`, and has no commitment dated later than `after`. It gets
+    /// the spans that it would have had meanwhile, each message in the first one dated after its send.
     pub(super) fn renew_past(
         &mut self,
         now: Moment,
@@ -73,31 +81,47 @@ impl Recorder {
         }
         link.renew_at = now.steady.plus_ms(ANSWER_MS);
         self.keep_time(now);
-        self.renew(peer, held, after, now.clock, out);
+        let dates = self.dates(held, after, now.clock);
+        if self.links[&peer].sender.first_send_from(held.until).is_none() {
+            return self.renew(peer, held, dates, out);
+        }
+        self.links.entry(peer).or_default().sender.rewind(now.steady, held.until);
+        for date in dates {
+            let end = self.timeline.end_at(date);
+            let Some(cut) = self.links.entry(peer).or_default().sender.cut(now.steady, end) else {
+                break;
+            };
+            if date > self.last_date(peer, cut.span.end) {
+                self.links.entry(peer).or_default().sender.rewind(now.steady, cut.span.start);
+                break;
+            }
+            self.send_backdated(now, peer, cut, date, out);
+        }
+        self.want(now.steady);
     }
 
-    /// Sends renewals of `cursor` that cover as much as they may of the time from `after` to `until`.
-    fn renew(
-        &mut self,
-        to: NodeId,
-        cursor: Cursor,
-        after: Time,
-        until: Time,
-        out: &mut Vec<Output>,
-    ) {
-        let left_out = self.links[&to].sender.first_send_from(cursor.until);
-        let left_out = left_out.map_or(NEVER, |position| self.timeline.reached(position + 1));
-        let until = until.min(left_out.plus_ms(self.stall_ms()));
+    /// Dates for spans from `cursor` on that leave no gap of a hold time from `after` to `until`.
+    fn dates(&self, cursor: Cursor, after: Time, until: Time) -> Vec<Time> {
         let (reached, step_ms) =
             (self.timeline.reached(cursor.until), renewal_step_ms(&self.timing()));
         let next = |&last: &Time| (last < until).then(|| last.plus_ms(step_ms).min(until));
         let dates = std::iter::successors(Some(after), next).skip(1).take(MAX_RENEWALS);
+        dates.filter(|&date| date >= reached).collect()
+    }
+
+    /// The latest date for a span to `peer` that ends at `end`.
+    fn last_date(&self, peer: NodeId, end: Position) -> Time {
+        let left_out = self.links[&peer].sender.first_send_from(end);
+        left_out.map_or(NEVER, |at| self.timeline.reached(at + 1).plus_ms(self.stall_ms()))
+    }
+
+    fn renew(&mut self, to: NodeId, cursor: Cursor, dates: Vec<Time>, out: &mut Vec<Output>) {
         let sign = |time: Time| {
             let (Cursor { session, until }, hash) = (cursor, Message::hash_all(&[]));
             let sent = Some(Span { session, from: until, until, count: 0, hash });
             self.scribe.signer.sign(Commitment { to, time, position: until, sent, received: None })
         };
-        let renewals: Vec<_> = dates.filter(|&date| date >= reached).map(sign).collect();
+        let renewals: Vec<_> = dates.into_iter().map(sign).collect();
         if !renewals.is_empty() && self.scribe.cluster.roster().is_active(to) {
             self.counters.commitments_signed += renewals.len() as u64;
             let message = crate::Message::Link(LinkMessage::Renewal(renewals));

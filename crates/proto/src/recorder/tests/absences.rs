@@ -1,7 +1,7 @@
 //! Pauses and restarts that need not reset a link, and ones that must.
 
-use inquest_log::{Cursor, Entry, ResetReason};
-use inquest_roster::{NodeId, Time};
+use inquest_log::{Commitment, Cursor, Entry, ResetReason};
+use inquest_roster::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -132,32 +132,49 @@ fn a_shorter_hold_time_resets_no_live_link() {
 }
 
 #[test]
-fn a_renewal_is_never_dated_before_its_cursor_or_long_after_a_withdrawal() {
+fn a_peer_that_claims_an_absence_gets_no_span_that_hides_a_withdrawal_or_predates_it() {
     let mut wire = converged(2, 0);
+    let held = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap();
     wire.cuts.insert((1, 0));
     wire.write(0, originations(0..1), false);
     wire.run(10);
-    let records = wire.records(0);
     let is_send =
         |entry: &Entry| entry.event().is_some_and(|e| e.tuple.is_outgoing() && !e.present);
-    let withdrawal = records.iter().find(|record| is_send(&record.entry)).unwrap();
-    let session = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap().session;
+    let withdrawal = wire.records(0).into_iter().find(|record| is_send(&record.entry)).unwrap();
     pause_all(&mut wire, 40_000);
-    let mut dates = |until, after| -> Vec<Time> {
+    for until in [held.until, withdrawal.position + 1] {
         wire.now = wire.now.plus_ms(100);
         let (now, mut out) = (wire.moment(0), Vec::new());
-        let ask = LinkMessage::Renew { held: Cursor { session, until }, after };
+        let after = withdrawal.time.minus_ms(30_000);
+        let ask = LinkMessage::Renew { held: Cursor { until, ..held }, after };
         wire.ends[0].recorder.receive(now, NodeId(1), ask, &mut out);
-        let renewals = out.into_iter().flat_map(|output| match output {
+        let signed = out.into_iter().flat_map(|output| match output {
             Output::Send { message: Message::Link(LinkMessage::Renewal(all)), .. } => all,
+            Output::Send { message: Message::Link(LinkMessage::Batch(one)), .. } => {
+                vec![one.batch.commitment]
+            }
             _ => Vec::new(),
         });
-        renewals.map(|renewal| renewal.body.time).collect()
-    };
-    let without = dates(withdrawal.position, withdrawal.time);
-    assert_eq!(without.last(), Some(&withdrawal.time.plus_ms(12_000)));
-    let with = dates(withdrawal.position + 1, withdrawal.time.minus_ms(30_000));
-    assert!(with[0] >= withdrawal.time);
+        let signed: Vec<_> = signed.map(|it| it.body).collect();
+        assert_eq!(signed.last().unwrap().time, wire.now);
+        for Commitment { time, position, sent, .. } in signed {
+            let covers = sent.unwrap().until > withdrawal.position;
+            assert_eq!((covers, position > withdrawal.position), (time >= withdrawal.time, covers));
+        }
+    }
+}
+
+#[test]
+fn messages_that_a_long_pause_kept_from_a_peer_reach_it_without_a_reset() {
+    let mut wire = converged(2, 0);
+    wire.cuts.insert((0, 1));
+    wire.write(0, originations(10..500), true);
+    wire.run(100);
+    pause_all(&mut wire, 45_000);
+    wire.cuts.clear();
+    wire.run(3_000);
+    assert!(resets(&wire) == [0; 2] && wire.holds(1, &route(499)));
+    wire.audit();
 }
 
 #[test]
