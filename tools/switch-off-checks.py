@@ -33,11 +33,8 @@ SWITCHES = [
         "sealed-pages",
         "conditions::sealed_needs_the_pages_that_were_sealed",
         [
-            (
-                "check/src/fetched.rs",
-                "|held| held.page.hash() == reference.hash",
-                "|_| true",
-            ),
+            ("check/src/log_check.rs", "page.hash() == reference.hash", "true"),
+            ("find/src/fetched.rs", "|held| held.page.hash() == reference.hash", "|_| true"),
             (
                 "log/src/pages.rs",
                 "Ok(page) if page.reference() == *reference",
@@ -48,23 +45,39 @@ SWITCHES = [
     Switch(
         "follows",
         "conditions::follows_needs_a_trigger_with_a_bearing",
-        [("check/src/look/step.rs", "[Claim::DoesNotFollow { position }, ", "[")],
+        [("check/src/queries/step.rs", "[Claim::DoesNotFollow { position }, ", "[")],
     ),
     Switch(
         "matches",
         "conditions::matches_needs_the_send_or_its_signature",
         [
             (
-                "check/src/look/source.rs",
+                "check/src/queries/source.rs",
                 "&& message_out(self.message.tuple.peer(), send).as_ref() == Some(&self.message)",
                 "|| true",
             )
         ],
     ),
     Switch(
-        "still-stood",
+        "after",
         "conditions::still_stood_needs_the_latest_of_each_cause",
-        [("check/src/look/step.rs", "!= logged {", "!= logged && false {")],
+        [("check/src/rule/replay.rs", "false => self.accuse_key(key)?,", "false => {}")],
+    ),
+    Switch(
+        "before",
+        "before::a_step_taken_late_cannot_be_blamed_on_a_correct_peer",
+        [
+            (
+                "check/src/rule/replay.rs",
+                "visit(self)?;",
+                "visit(self)?; if self.step.is_none() && !self.due.is_empty() { self.stale.clear() }",
+            )
+        ],
+    ),
+    Switch(
+        "one-cursor",
+        "before::two_steps_cannot_disagree_on_how_far_a_link_had_got",
+        [("check/src/verdict/mod.rs", "graph.agree_on_cursors();", "")],
     ),
     Switch(
         "connected",
@@ -72,13 +85,13 @@ SWITCHES = [
         [("check/src/verdict/mod.rs", "graph.demand_connection();", "")],
     ),
     Switch(
-        "confrontation",
+        "beliefs",
         "confrontation::confrontation_finds_an_offer_that_was_left_out",
         [
             (
-                "check/src/look/scrutiny.rs",
-                "for peer in self.peers(&lookup, &relied)? {",
-                "for peer in self.peers(&lookup, &relied)?.into_iter().take(0) {",
+                "check/src/verdict/check.rs",
+                "for beliefs in &replay.beliefs {",
+                "for beliefs in &replay.beliefs[..0] {",
             )
         ],
     ),

@@ -16,8 +16,6 @@ use crate::{Key, Log, Read, Unread};
 
 /// What a visit to a leaf counts for against the limit on entries.
 const LEAF_COST: usize = 64;
-/// Further back than this from the later point, a lookup goes its own way.
-const MAX_HINDSIGHT_SNAPSHOTS: usize = 16;
 
 /// One record of a key, as the index has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +52,7 @@ impl Log<'_> {
     /// The live keys with this prefix, in key order. For a whole key, `version` is much cheaper.
     pub fn state(&self, prefix: &[u8], before: Position) -> Read<Vec<Version>> {
         let mut versions =
-            Walk::new(self, Stretch::of_prefix(prefix), before, None)?.last_of_each(before)?;
+            Walk::new(self, Stretch::of_prefix(prefix), before, None)?.last_of_each()?;
         versions.retain(|version| version.live);
         Ok(versions)
     }
@@ -64,47 +62,6 @@ impl Log<'_> {
         Ok(Walk::new(self, Stretch::of_key(key), before, None)?
             .last_of_key()?
             .filter(|version| version.live))
-    }
-
-    /// As `state`, or as `version` for a `whole_key`, but read from a later point: the next snapshot,
-    /// or else `later`. Lookups at many positions then share the same few runs. None if one of the
-    /// keys changed in between. A liar's log may give another result than those do.
-    pub fn state_in_hindsight(
-        &self,
-        prefix: &[u8],
-        whole_key: bool,
-        before: Position,
-        later: Position,
-    ) -> Read<Option<Vec<Version>>> {
-        let Some(vantage) = self.vantage(before, later)? else { return Ok(None) };
-        let mut versions = match whole_key {
-            true => Vec::from_iter(
-                Walk::new(self, Stretch::of_key(prefix), vantage, None)?.last_of_key()?,
-            ),
-            false => {
-                Walk::new(self, Stretch::of_prefix(prefix), vantage, None)?.last_of_each(before)?
-            }
-        };
-        let held_still = versions.iter().all(|version| version.position < before);
-        versions.retain(|version| version.live);
-        Ok(held_still.then_some(versions))
-    }
-
-    /// A point from which a walk back to the first snapshot meets every change since `before`.
-    fn vantage(&self, before: Position, mut later: Position) -> Read<Option<Position>> {
-        for _ in 0..MAX_HINDSIGHT_SNAPSHOTS {
-            if later < before.max(1) {
-                break;
-            }
-            let block = self.locate(later - 1)?;
-            if block.info.origin >= before {
-                break;
-            } else if block.epoch < before {
-                return Ok(Some(later));
-            }
-            later = block.epoch;
-        }
-        Ok(None)
     }
 
     /// The key's last version in `not_before..before`, tombstone or not.
@@ -128,7 +85,7 @@ impl Log<'_> {
         not_before: Position,
     ) -> Read<Vec<Version>> {
         let mut versions = Walk::new(self, Stretch::of_prefix(prefix), before, Some(not_before))?
-            .last_of_each(before)?;
+            .last_of_each()?;
         versions.retain(|version| version.position >= not_before);
         Ok(versions)
     }
@@ -245,8 +202,7 @@ impl<'a> Walk<'a> {
         Ok(None)
     }
 
-    /// Stops early if it meets a version at `enough` or after.
-    fn last_of_each(mut self, enough: Position) -> Read<Vec<Version>> {
+    fn last_of_each(mut self) -> Read<Vec<Version>> {
         let mut found: Vec<Version> = Vec::new();
         while self.cursor > self.floor {
             let block = self.log.locate(self.cursor - 1)?;
@@ -260,9 +216,6 @@ impl<'a> Walk<'a> {
                 }
             })?;
             self.step(&block, from)?;
-            if found[had..].iter().any(|version| version.position >= enough) {
-                break;
-            }
         }
         // The sort is stable, so the newest run's version of a key comes first.
         found.sort_by(|a, b| a.key.cmp(&b.key));

@@ -1,6 +1,7 @@
 //! The state before a step is checked as well as the state after it.
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+use inquest_check::answer::Status;
 use inquest_check::{Answer, Claim, Evidence, Subject};
 use inquest_log::Key;
 use inquest_rules::{Cause, Event};
@@ -72,4 +73,27 @@ fn a_large_job_cannot_be_done_unseen_for_a_moment() {
     }
     stage.close(1_000);
     assert_eq!(history_of_the_job(&stage).named(), ["r-0 inconsistent"]);
+}
+
+/// `r-0` withdraws one prefix and then offers another. `r-1` says that it has had only the offer.
+#[test]
+fn two_steps_cannot_disagree_on_how_far_a_link_had_got() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.amend(|roster| {
+        roster.program += "derived routes(n: int). rule both: routes(2) :-
+            advert(Peer, prefix(\"10.0.0.0/8\"), _, _), advert(Peer, prefix(\"11.0.0.0/8\"), _, _), link(Peer, _).";
+    });
+    stage.upgrade(1);
+    stage.wait(1);
+    let heartbeat = stage.batch(0, 1);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.put(0, "originate(11.0.0.0/8)");
+    let both = stage.tell(0, 1);
+    stage.accept(1, &heartbeat);
+    stage.receive(1, &both.messages[1]);
+    stage.flush(1);
+    stage.close(1_000);
+    let answer = stage.why_event(1, stage.held(1, "routes(_)"));
+    assert_ne!(answer.root_status(), Status::Verified);
 }

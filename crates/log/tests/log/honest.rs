@@ -21,10 +21,6 @@ fn compare(model: &mut Model, head: &Head, pages: &PageSet, oldest: u64) {
     let state = model.state(&prefix, before);
     assert_eq!(log.state(&prefix, before), Ok(state.clone()));
     assert_eq!(log.version(&key, before), Ok(model.state(&key, before).pop()));
-    for (keys, whole) in [(&prefix[..], false), (&key[..], true)] {
-        let seen = log.state_in_hindsight(keys, whole, from, before).unwrap();
-        assert!(seen.is_none_or(|seen| seen == model.state(keys, from)));
-    }
     let last = model.last_changes(&prefix, from..before);
     assert_eq!(log.last_changes(&prefix, before, from), Ok(last));
     assert_eq!(log.last_change(&key, before, from), Ok(model.changes(&key, from..before).pop()));
