@@ -37,7 +37,8 @@ pub enum TrailQuery {
     Across { received: Box<Received>, is_trigger: bool },
     /// The record that superseded a send by `time`, as far as the log is sealed.
     NextSend { key: Box<Key>, after: Position, time: Time },
-    /// The last change to a pattern in the quiet time up to `time`, as far as the log is sealed.
+    /// The last change to a pattern in the quiet time up to `time`, as far as the log is sealed,
+    /// and the first since the pattern paused.
     Recent { pattern: Box<Pattern>, time: Time },
     /// The peers from which the node had a session at `time`, or shortly before. If only the node
     /// itself has dated a `record`, the close of that record's block counts instead.
@@ -59,7 +60,7 @@ pub(crate) enum TrailFinding {
     Senders(Vec<NodeId>, Time),
     Work(Option<Work>),
     /// Oldest first.
-    Earlier(Vec<Record>),
+    Records(Vec<Record>),
 }
 
 #[derive(Debug, Default)]
@@ -116,27 +117,18 @@ impl TrailQuery {
             Self::NextSend { key, after, time } => {
                 TrailFinding::Record(next_change(view, key, *after, sealed(*time)?)?)
             }
-            Self::Recent { pattern, time } => {
-                let closed = view.head.body.closed;
-                let start =
-                    view.search_start(time.minus_ms(QUIET_MS).min(closed), closed.min(*time))?;
-                let positions = start.max(view.floor)..sealed(*time)?;
-                let limit = if pattern.is_exact() { 1 } else { MAX_VERSIONS };
-                let last = versions(view, pattern, positions, limit)?.0.pop();
-                let record = last.map(|last| record_of(view, &last.key, last.position));
-                TrailFinding::Record(record.transpose()?.flatten())
-            }
+            Self::Recent { pattern, time } => TrailFinding::Records(recent(view, pattern, *time)?),
             Self::Senders { time, record } => {
                 let block = record.map(|position| view.log.block_at(position)).transpose()?;
-                let time = &block.map_or(*time, |block| block.closed);
+                let time = &block.map_or(*time, |block| block.closed.min(frame.scope.to));
                 let mut links = view.log.state(&LinkKey::Incoming.prefix(), sealed(*time)?)?;
-                let earlier = sealed(time.minus_ms(QUIET_MS))?;
+                let earlier = quiet_start(view, *time, QUIET_MS)?;
                 links.extend(view.log.state(&LinkKey::Incoming.prefix(), earlier)?);
                 let peers = links.iter().map(|link| Tuple::new(&link.key, &[]).peer());
                 TrailFinding::Senders(peers.sorted().dedup().collect(), *time)
             }
             Self::Work { since, before } => TrailFinding::Work(Work::read(view, *since, *before)?),
-            Self::Earlier(position) => TrailFinding::Earlier(earlier(view, *position)?),
+            Self::Earlier(position) => TrailFinding::Records(earlier(view, *position)?),
         })
     }
 
@@ -251,6 +243,33 @@ fn standing(view: &View, position: Position, time: Time) -> Read<TrailFinding> {
             Vec::from_iter(onward.map(|(sender, query)| (sender, query.into())))
         }
     }))
+}
+
+fn recent(view: &View, pattern: &Pattern, time: Time) -> Read<Vec<Record>> {
+    let start = quiet_start(view, time, QUIET_MS)?.max(view.floor);
+    let end = view.position_after(time.min(view.head.body.closed))?;
+    let (changes, _) = versions(view, pattern, start..end, MAX_VERSIONS)?;
+    let Some(last) = changes.last() else { return Ok(Vec::new()) };
+    let mut first = last;
+    loop {
+        let pause = quiet_start(view, view.log.record(first.position)?.time, PAUSE_MS)?;
+        match changes.iter().find(|change| change.position >= pause) {
+            Some(earlier) if earlier.position < first.position => first = earlier,
+            _ => break,
+        }
+    }
+    [first, last]
+        .iter()
+        .dedup()
+        .map(|it| record_of(view, &it.key, it.position))
+        .flatten_ok()
+        .collect()
+}
+
+/// Where the last `ms` before `time` start, as far as the log is sealed and has not been lost.
+fn quiet_start(view: &View, time: Time, ms: u64) -> Read<Position> {
+    let closed = view.head.body.closed;
+    view.search_start(time.minus_ms(ms).min(closed), time.min(closed))
 }
 
 fn earlier(view: &View, position: Position) -> Read<Vec<Record>> {

@@ -88,7 +88,7 @@ impl<'w> Graph<'w> {
         let choices: Vec<_> = near.filter(is_choice).unique().take(MAX_CHOICES).collect();
         for at in choices {
             let query = TrailQuery::Earlier(self.step_at(at)?.record.position);
-            if let Some(TrailFinding::Earlier(earlier)) =
+            if let Some(TrailFinding::Records(earlier)) =
                 self.optional(self.vertices[at].id.node(), query)
                 && !earlier.is_empty()
             {

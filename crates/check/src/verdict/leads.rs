@@ -4,7 +4,6 @@
 //! message that it signed depends on, and its senders' own logs say what they had just told it on
 //! those keys. A lead is authentic, but nothing shows that it was the cause.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
@@ -14,6 +13,7 @@ use inquest_rules::{Cause, Pattern, Tuple, Value};
 use itertools::Itertools;
 
 use super::graph::{Graph, Trust};
+use super::trails::Trail;
 use super::trust::is_self_reported;
 use crate::TrailQuery;
 use crate::queries::{PAUSE_MS, TrailFinding};
@@ -21,8 +21,8 @@ use crate::view::message_in;
 
 /// How many nodes one answer looks behind.
 const MAX_BREAKS: usize = 12;
-/// How many of the latest changes that reached such a node are followed.
-const MAX_FOLLOWED: usize = 3;
+/// How many trails it follows there in all.
+const MAX_TRAILS: usize = 64;
 
 /// Where a trail can no longer be trusted.
 struct Break {
@@ -42,23 +42,33 @@ impl<'w> Graph<'w> {
     pub fn find_leads(&mut self) {
         let trails: Vec<_> = self.trails.from.values().cloned().collect();
         let mut breaks: VecDeque<_> = trails.iter().filter_map(|t| self.break_in(t)).collect();
+        let mut starts = VecDeque::from(std::mem::take(&mut self.trails.late));
         for send in self.trails.outlived.clone() {
-            if let Some(ignored) = self.ignored_after(send) {
-                breaks.extend(self.follow_lead(self.vertices[send].id.node(), ignored, send));
-            }
+            let node = self.vertices[send].id.node();
+            starts.extend(self.ignored_after(send).map(|ignored| (node, ignored, send)));
         }
-        let mut seen = HashSet::default();
-        while let Some(at) = breaks.pop_front() {
-            if seen.len() < MAX_BREAKS && seen.insert((at.node, at.key.clone())) {
-                for (node, record) in self.reached(&at, &mut breaks) {
-                    breaks.extend(self.follow_lead(node, record, at.under));
-                }
+        let (mut followed, mut seen) = (HashSet::default(), HashSet::default());
+        loop {
+            while let Some((node, record, under)) = starts.pop_front() {
+                let is_new =
+                    followed.len() < MAX_TRAILS && followed.insert((node, record.position));
+                let trail = is_new.then(|| self.follow_lead(node, record, under));
+                let Some(trail) = trail.flatten() else { continue };
+                breaks.extend(self.break_in(&trail));
+                starts.extend(
+                    self.undelivered(&trail).map(|(belief, node, send)| (node, send, belief)),
+                );
+            }
+            let Some(at) = breaks.pop_front().filter(|_| seen.len() < MAX_BREAKS) else { return };
+            if seen.insert((at.node, at.key.clone(), at.record)) {
+                let reached = self.reached(&at, &mut breaks).into_iter();
+                starts.extend(reached.map(|(node, record)| (node, record, at.under)));
             }
         }
     }
 
     /// Notes the leads on a record's trail, up to where that breaks in turn.
-    fn follow_lead(&mut self, node: NodeId, record: &Record, under: usize) -> Option<Break> {
+    fn follow_lead(&mut self, node: NodeId, record: &Record, under: usize) -> Option<Trail> {
         let first = self.expanded(node, record.position, under)?;
         let trail = self.trail_from(first);
         self.trails.behind.entry(first).or_insert(under);
@@ -68,7 +78,7 @@ impl<'w> Graph<'w> {
         };
         let leads: Vec<_> = sound.iter().filter(is_lead).collect();
         self.trails.leads.extend(leads);
-        self.break_in(&trail)
+        Some(trail)
     }
 
     /// What superseded a send that a proven liar goes on using.
@@ -161,7 +171,7 @@ impl<'w> Graph<'w> {
         })
     }
 
-    /// The latest changes that reached the node on the keys that the rules read: what its senders
+    /// The first and last news that reached the node on the keys that the rules read: what its senders
     /// logged as sent to it, and its own inputs and resets. Adds a break for a sender that is named
     /// and cannot be read.
     fn reached(&mut self, at: &Break, breaks: &mut VecDeque<Break>) -> Vec<(NodeId, &'w Record)> {
@@ -175,15 +185,17 @@ impl<'w> Graph<'w> {
         if self.wanted.len() > wanted || self.vertices[at.under].trust == Trust::Unchecked {
             return Vec::new();
         }
-        let mut found = Vec::new();
+        let (mut told, mut own) = (Vec::new(), Vec::new());
         for source in self.cluster.latest_program().sources(at.node, &at.key) {
             let recent = |keys: Pattern| TrailQuery::Recent { pattern: keys.into(), time };
-            if let Some(TrailFinding::Record(Some(own))) =
+            if let Some(TrailFinding::Records(logged)) =
                 self.optional(at.node, recent(source.clone()))
-                && let Some(Cause::Input | Cause::Reset { .. }) =
-                    own.entry.event().map(|e| &e.cause)
             {
-                found.push((at.node, own));
+                own.extend(logged.last().filter(|last| {
+                    let cause = last.entry.event().map(|event| &event.cause);
+                    matches!(cause, Some(Cause::Input | Cause::Reset { .. }))
+                        && at.time.ms_since(last.time) < PAUSE_MS
+                }));
             }
             let peers = match source.peer() {
                 Some(peer) => vec![peer],
@@ -193,8 +205,8 @@ impl<'w> Graph<'w> {
             for peer in peers.into_iter().unique().filter(|&peer| peer != at.node) {
                 let sent = source.mirrored(at.node);
                 match self.optional(peer, recent(sent.clone())) {
-                    Some(TrailFinding::Record(send)) => {
-                        found.extend(send.iter().map(|s| (peer, s)))
+                    Some(TrailFinding::Records(sends)) => {
+                        told.extend(sends.first().map(|_| (peer, sends)))
                     }
                     _ if !is_readable && self.wanted.len() == wanted => breaks.push_back(Break {
                         node: peer,
@@ -209,13 +221,14 @@ impl<'w> Graph<'w> {
         if self.wanted.len() > wanted {
             return Vec::new();
         }
-        // The node's own records come last, so that it cannot crowd out what others logged.
-        let (own, mut told): (Vec<_>, Vec<_>) = found.into_iter().partition(|(n, _)| *n == at.node);
-        told.sort_by_key(|(_, record)| Reverse(record.time));
-        let latest = told.first().map_or(at.time, |(_, record)| record.time);
-        let own = own.into_iter().filter(|(_, own)| at.time.ms_since(own.time) < PAUSE_MS);
-        told.retain(|(_, record)| latest.ms_since(record.time) < PAUSE_MS);
-        told.into_iter().take(MAX_FOLLOWED).chain(own).collect()
+        // The first news has the shortest trail, and the last may have another cause.
+        let latest = told.iter().map(|(_, sends)| sends[sends.len() - 1].time).max();
+        told.retain(|(_, sends)| latest < Some(sends[sends.len() - 1].time.plus_ms(PAUSE_MS)));
+        let sends =
+            told.into_iter().flat_map(|(peer, sends)| sends.iter().map(move |it| (peer, it)));
+        let ends = sends.minmax_by_key(|(_, send)| send.time).into_option();
+        let ends = ends.into_iter().flat_map(<[_; 2]>::from);
+        ends.chain(own.into_iter().map(|record| (at.node, record))).collect()
     }
 
     fn nodes_in(&self, tuple: &Tuple) -> Vec<NodeId> {

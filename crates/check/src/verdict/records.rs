@@ -89,7 +89,7 @@ impl<'w> Graph<'w> {
     }
 
     /// "Matches": the vertex of the send that a receive logs.
-    fn send_of(
+    pub fn send_of(
         &mut self,
         at: usize,
         node: NodeId,

@@ -13,16 +13,16 @@ impl Graph<'_> {
     /// Call this once all effects are there, and before they are held to be connected.
     pub fn finish_effects(&mut self) {
         if let Subject::Effects { pattern: None, .. } = self.question.subject {
-            self.trails.falsehoods =
-                [self.misquoted(), self.stale_sends().unwrap_or_default()].concat();
+            self.add_misquoted();
+            self.trails.stale = self.stale_sends().unwrap_or_default();
         }
         self.list_unsealed();
     }
 
-    /// The vertices that follow from a falsehood, and still stand.
+    /// The vertices that follow from a false step or a stale send, and still stand.
     pub fn tainted(&self) -> Vec<usize> {
         let is_faulty = |&at: &usize| matches!(self.vertices[at].trust, Trust::Faulty(_));
-        let mut queue = self.trails.falsehoods.clone();
+        let mut queue = self.trails.stale.clone();
         queue.extend((0..self.vertices.len()).filter(is_faulty));
         let mut is_tainted = vec![false; self.vertices.len()];
         while let Some(at) = queue.pop() {
@@ -47,14 +47,14 @@ impl Graph<'_> {
         }
     }
 
-    /// What peers believe in place of sends that stand, if it claims to be no older than those.
-    /// The check of each such receive says who lied.
-    fn misquoted(&mut self) -> Vec<usize> {
+    /// Adds what peers believe in place of sends that stand, if it claims to be no older than
+    /// those. Signatures settle which end lied.
+    fn add_misquoted(&mut self) {
         let is_live = |at: usize| self.vertices[at].live == Some(true);
         let is_believed = |at: usize| self.vertices[at].next.iter().any(|&next| is_live(next));
         let sends = self.starts.iter().copied().filter(|&at| is_live(at) && !is_believed(at));
         let sends: Vec<_> = sends.collect();
-        let misquote = |at: usize| {
+        let mut misquote = |at: usize| {
             let sent = message_out(self.vertices[at].id.node(), &self.step_at(at)?.record)?;
             let peer = self.step_at(at)?.record.entry.event()?.tuple.peer();
             let key = self.cluster.latest_program().pattern_of_key(sent.tuple.key())?;
@@ -63,10 +63,14 @@ impl Graph<'_> {
                 return None;
             };
             let held = state.held.first()?;
-            message_in(held).filter(|held| held.sent_at >= sent.sent_at && *held != sent)?;
-            self.expanded(peer, held.position, at)
+            let said = message_in(held).filter(|it| it.sent_at >= sent.sent_at && *it != sent)?;
+            let receive = self.expanded(peer, held.position, at)?;
+            let send = self.send_of(receive, peer, self.step_at(receive)?, said)?;
+            self.vertices[receive].trigger = Some(send);
+            self.vertices[send].next.push(receive);
+            Some(())
         };
-        sends.into_iter().filter_map(misquote).collect()
+        sends.into_iter().for_each(|send| _ = misquote(send));
     }
 
     /// The sends that were true once, and that the node should have withdrawn since. Each is

@@ -38,10 +38,12 @@ pub(super) struct Trails<'w> {
     pub leads: Vec<usize>,
     /// Each belief that went with a reset, and what its sender had logged in its place.
     pub undelivered: Vec<(usize, usize)>,
+    /// Such sends that were sealed late, each with its sender and the reset.
+    pub late: Vec<(NodeId, &'w Record, usize)>,
     /// Choices, each with the earlier records of its key.
     pub retries: Vec<(usize, &'w [Record])>,
-    /// For `effects`: messages that are false, although their vertices are not faulty.
-    pub falsehoods: Vec<usize>,
+    /// For `effects`: sends that were true once, and that their node should have withdrawn.
+    pub stale: Vec<usize>,
     /// For `why-late`, longest first.
     pub waits: Vec<Wait<'w>>,
 }
@@ -168,17 +170,27 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// If a verified trail ends with a reset, follows what the sender had logged by then in place
-    /// of the message that the reset took away.
-    fn follow_undelivered(&mut self, start: usize) -> Option<()> {
-        let trail = self.trails.from.get(&start)?;
-        let &[.., belief, reset] = &trail[..] else { return None };
+    /// If a verified trail ends with a reset: the belief that it took away, and what the sender
+    /// had logged by then in its place.
+    pub fn undelivered(&mut self, trail: &[usize]) -> Option<(usize, NodeId, &'w Record)> {
+        let &[.., belief, reset] = trail else { return None };
         if self.first_doubt(trail).is_some() || self.step_at(reset)?.record.entry.event().is_some()
         {
             return None;
         }
         let (sender, query) = self.trigger_of(belief)?.undelivered.clone()?;
         let TrailFinding::Record(Some(send)) = self.optional(sender, query)? else { return None };
+        Some((belief, sender, send))
+    }
+
+    /// What its sender sealed late is only a lead, since earlier answers were complete without it.
+    fn follow_undelivered(&mut self, start: usize) -> Option<()> {
+        let trail = self.trails.from.get(&start)?.clone();
+        let ((belief, sender, send), reset) = (self.undelivered(&trail)?, *trail.last()?);
+        if self.seal.row(sender)?.was_late(send.time, send.time) {
+            self.trails.late.push((sender, send, reset));
+            return None;
+        }
         let send = self.expanded(sender, send.position, reset)?;
         let trail = self.trail_from(send);
         self.starts.push(send);

@@ -101,7 +101,7 @@ impl<'w> Graph<'w> {
         let record = &self.step_at(receive)?.record;
         let (node, query) =
             (self.vertices[receive].id.node(), TrailQuery::Earlier(record.position));
-        let TrailFinding::Earlier(earlier) = self.trail_query(node, query, Some(receive))? else {
+        let TrailFinding::Records(earlier) = self.trail_query(node, query, Some(receive))? else {
             return None;
         };
         let [.., held, lost] = &earlier[..] else { return None };

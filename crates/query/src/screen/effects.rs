@@ -52,7 +52,7 @@ impl<'a> Screen<'a> {
         self.line("TAINTED", summary);
         self.list(&tainted);
         self.tables(tainted);
-        // A tainted message with no cause is one that it should have withdrawn, or never logged.
+        // A tainted message with no cause is one that it should have withdrawn.
         let is_tainted: HashSet<_> = ids.iter().collect();
         let is_lie = |vertex: &&Vertex| {
             vertex.status == Status::Faulty

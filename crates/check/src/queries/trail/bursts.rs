@@ -176,6 +176,6 @@ impl Burst {
 
 fn has_changes(view: &View, window: &Scope, key: &Pattern) -> Read<bool> {
     let positions =
-        view.position_after(window.from.minus_ms(1))?..view.position_after(window.to)?;
+        view.search_start(window.from.minus_ms(1), window.to)?..view.position_after(window.to)?;
     Ok(!versions(view, key, positions, 1)?.0.is_empty())
 }

@@ -23,12 +23,13 @@ pub(crate) struct Work {
 impl Work {
     /// None unless the node was busy from `since` until it logged the record at `before`.
     pub(super) fn read(view: &View, since: Time, before: Position) -> Read<Option<Self>> {
-        let mut start = view.position_after(since.minus_ms(1))?.min(before);
+        let (until, origin) = (view.log.record(before)?.time, view.log.block_at(before)?.origin);
+        let mut start = view.search_start(since.minus_ms(1), until)?.max(origin).min(before);
         // All records of a step have the time at which it began, however long it took.
-        if start > view.floor {
+        if start > view.floor.max(origin) {
             start = view.log.record(start - 1)?.step.clamp(view.floor, start);
         }
-        let (records, waited_ms) = (before - start, view.log.record(before)?.time.ms_since(since));
+        let (records, waited_ms) = (before - start, until.ms_since(since));
         if records < MIN_RECORDS.max(BUSY_RATE.saturating_mul(waited_ms)) {
             return Ok(None);
         }
