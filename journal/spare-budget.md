@@ -59,3 +59,19 @@ neighbours. Signals do that, so it does not depend on the machine's speed.
 
 After 24 s of that, `61cdbc7` had 7 to 9 copies of each log, and the new owner had 4. With a period of 2 s, `61cdbc7` passed
 too: it already excused its own pauses.
+
+## Real machines
+
+260 nodes with 13 liars ran on 20 virtual machines of 4 cores, at 12,000 to 13,000 events a second. That took 70% of the CPU
+before replays were drawn, and 81 to 88% with them. The machines differed in speed, so three were always full.
+[recording-figures.md](../docs/recording-figures.md#recovery) has the results. They changed two things.
+
+- **Replay was not last in line.** At niceness 10, thirteen replay threads on one machine took a quarter to a third of its CPU while
+  owners waited. A minute after the partition, one to three nodes were still overdue most of the time. Niceness 19, set on the
+  running fleet, ended that within seconds. We had feared that replay would then starve. It took all that was left over.
+- **One log got a seventh copy**, just after the partition healed. Two of its witnesses still seemed silent, so they did not count
+  against the budget when a spare lagged. Now only a missing witness can be replaced on those terms, and not a slow one. That is
+  our reading of the cause; the run was not repeated.
+
+A node that seemed stuck after the full disk was the liar that withholds its log. It had given its witnesses nothing, and rightly
+waited for an operator.

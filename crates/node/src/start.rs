@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// An audit can catch up after a burst, while a recorder that waits for a core delays its peers.
-const AUDITOR_NICENESS: i32 = 10;
+const AUDITOR_NICENESS: i32 = 19;
 /// How long the last replies have to leave when the node stops.
 const FAREWELL: Duration = Duration::from_millis(50);
 

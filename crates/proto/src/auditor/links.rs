@@ -7,7 +7,7 @@ use inquest_log::{BlockInfo, Commitment, Cursor, Entry, Key, Message, Record, Sp
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Engine, Facts, Kind};
 
-use super::Court;
+use super::Prover;
 
 const MAX_UNVERIFIED: usize = 1_024;
 
@@ -53,7 +53,7 @@ impl Links {
     }
 
     /// Takes the record that opens a step.
-    pub fn step(&mut self, opener: &Record, court: &mut Court) {
+    pub fn step(&mut self, opener: &Record, prover: &mut Prover) {
         let position = opener.position;
         if let Some(event) = opener.entry.event()
             && let Cause::Receive { sent_at } = event.cause
@@ -65,58 +65,58 @@ impl Links {
                         size_of::<Message>() + tuple.key().len() + tuple.value().len();
                     self.messages.push(Message { tuple, present, sent_at });
                 }
-                _ => court.hear([Claim::Unbatched { position }]),
+                _ => prover.try_claims([Claim::Unbatched { position }]),
             }
             return;
         }
-        self.end_batch(court);
+        self.end_batch(prover);
         if let Entry::Batch(commitment) = &opener.entry {
             let genuine =
-                commitment.body.to == court.view.node() && commitment.body.time <= opener.time;
+                commitment.body.to == prover.view.node() && commitment.body.time <= opener.time;
             let Some(span) = commitment.body.sent.filter(|_| genuine) else {
-                court.hear([Claim::BadBatch { position }]);
+                prover.try_claims([Claim::BadBatch { position }]);
                 self.batch = commitment.body.sent.map(|span| (position, commitment.signer, span));
                 return self.restore(opener);
             };
             self.unverified.push((position, (**commitment).clone()));
             if self.unverified.len() >= MAX_UNVERIFIED {
-                self.verify(court);
+                self.verify(prover);
             }
             let continues = match self.sessions.get(&commitment.signer) {
                 Some((cursor, _)) => *cursor == Cursor { session: span.session, until: span.from },
                 None => span.from == span.session,
             };
             if !continues {
-                court.hear([Claim::BrokenChain { position }]);
+                prover.try_claims([Claim::BrokenChain { position }]);
             }
             self.batch = Some((position, commitment.signer, span));
         }
         self.restore(opener);
     }
 
-    pub fn end_block(&mut self, court: &mut Court) {
-        self.end_batch(court);
-        self.verify(court);
+    pub fn end_block(&mut self, prover: &mut Prover) {
+        self.end_batch(prover);
+        self.verify(prover);
     }
 
-    fn verify(&mut self, court: &mut Court) {
-        let rosters = court.view.cluster.rosters();
+    fn verify(&mut self, prover: &mut Prover) {
+        let rosters = prover.view.cluster.rosters();
         if Signed::verify_all(self.unverified.iter().map(|(_, it)| it), rosters).is_err() {
             for &(position, _) in self.unverified.iter().filter(|it| it.1.verify(rosters).is_err())
             {
-                court.hear([Claim::BadBatch { position }]);
+                prover.try_claims([Claim::BadBatch { position }]);
             }
         }
         self.unverified.clear();
     }
 
-    fn end_batch(&mut self, court: &mut Court) {
+    fn end_batch(&mut self, prover: &mut Prover) {
         let Some((position, peer, span)) = self.batch.take() else { return };
         let whole = self.messages.len() == span.count as usize
             && Message::all_within(&self.messages, peer, &span)
             && Message::hash_all(&self.messages) == span.hash;
         if !whole {
-            court.hear([Claim::BadBatch { position }]);
+            prover.try_claims([Claim::BadBatch { position }]);
         }
         self.messages.clear();
         self.message_bytes = 0;
@@ -128,7 +128,7 @@ impl Links {
         time: Time,
         before: Position,
         engine: &mut Engine,
-        court: &mut Court,
+        prover: &mut Prover,
     ) {
         if time <= self.first_expiry {
             return;
@@ -140,7 +140,7 @@ impl Links {
                 self.first_expiry = self.first_expiry.min(expiry);
             } else if engine.has_beliefs(peer) {
                 let belief = std::iter::once_with(|| a_belief(engine, peer)).flatten();
-                court.hear(belief.map(|key| Claim::Overheld { key, before }));
+                prover.try_claims(belief.map(|key| Claim::Overheld { key, before }));
             }
         }
     }

@@ -129,7 +129,7 @@ impl Auditor {
         view.floor = block.info.positions.start;
         if view.cluster.program(block.info.roster_version).is_none() {
             let claim = Claim::Malformed(Lookup::Rules { position: view.floor });
-            Court { view, auditor: self, found, tested: 0 }.hear([claim]);
+            Prover { view, auditor: self, found, tested: 0 }.try_claims([claim]);
             return Err(Unread::Unsealed);
         }
         let replay = match self.replay.take() {
@@ -138,7 +138,7 @@ impl Auditor {
         };
         self.is_outgrown = matches!(replay, Err(Unread::TooLarge));
         let mut replay = replay?;
-        let outcome = replay.block(block, &mut Court { view, auditor: self, found, tested: 0 });
+        let outcome = replay.block(block, &mut Prover { view, auditor: self, found, tested: 0 });
         self.is_outgrown = outcome == Err(Unread::TooLarge) && !replay.is_astray();
         outcome?;
         let blocks = block.info.number + 1;
@@ -157,16 +157,16 @@ pub(crate) fn flaw(view: &View, number: u64) -> Read<Option<Evidence>> {
 }
 
 /// Where the suspicions about one block are tested.
-struct Court<'a> {
+struct Prover<'a> {
     view: &'a View<'a>,
     auditor: &'a mut Auditor,
     found: &'a mut Vec<Evidence>,
     tested: usize,
 }
 
-impl Court<'_> {
+impl Prover<'_> {
     /// Takes the claims that could explain one departure, likeliest first, until one holds.
-    fn hear(&mut self, claims: impl IntoIterator<Item = Claim>) {
+    fn try_claims(&mut self, claims: impl IntoIterator<Item = Claim>) {
         let proven = &mut self.auditor.proven;
         let limit = if proven.is_empty() { MAX_CLAIMS_PER_BLOCK } else { MAX_CLAIMS_ONCE_PROVEN };
         for claim in claims.into_iter().take(limit.saturating_sub(self.tested)) {

@@ -7,7 +7,7 @@ use inquest_log::{BlockInfo, Entry, Findings, IndexAudit, Opened, Read, Record, 
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
 
-use super::Court;
+use super::Prover;
 use super::diagnose::{self, Departure};
 use super::links::Links;
 
@@ -78,26 +78,26 @@ impl Replay {
     }
 
     /// After an error the state is of no use.
-    pub fn block(&mut self, block: &Opened, court: &mut Court) -> Read<()> {
+    pub fn block(&mut self, block: &Opened, prover: &mut Prover) -> Read<()> {
         let (Self { steps, index }, info) = (self, &block.info);
-        let program = program(court.view, info.roster_version)?;
-        steps.links.start_block(court.view, info);
+        let program = program(prover.view, info.roster_version)?;
+        steps.links.start_block(prover.view, info);
         steps.last_flush = None;
         steps.earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
         if info.positions.is_empty() {
             steps.adopt_program(&program);
         }
         let Findings { flaw, discrepancy } =
-            index.check(block, |records| steps.take(records, info, &program, court))?;
-        steps.end_step(court)?;
-        steps.links.end_block(court);
+            index.check(block, |records| steps.take(records, info, &program, prover))?;
+        steps.end_step(prover)?;
+        steps.links.end_block(prover);
         if let Some(probe) = flaw {
-            court.hear([Claim::Malformed(Lookup::Page(probe))]);
+            prover.try_claims([Claim::Malformed(Lookup::Page(probe))]);
         }
         if let Some(discrepancy) = discrepancy {
-            court.hear(diagnose::index(discrepancy));
+            prover.try_claims(diagnose::index(discrepancy));
         }
-        steps.end_block(info, court)
+        steps.end_block(info, prover)
     }
 }
 
@@ -131,7 +131,7 @@ impl Steps {
         records: &[Record],
         info: &BlockInfo,
         program: &Arc<Program>,
-        court: &mut Court,
+        prover: &mut Prover,
     ) -> Read<()> {
         for records in records.chunks(2 * PREFETCHED_KEYS) {
             let openers = records.iter().filter(|record| record.entry.opens_step());
@@ -141,10 +141,10 @@ impl Steps {
                     self.adopt_program(program);
                 }
                 if self.open.is_none() || record.entry.opens_step() {
-                    self.end_step(court)?;
-                    self.start_step(record, info, program, court)?;
+                    self.end_step(prover)?;
+                    self.start_step(record, info, program, prover)?;
                 }
-                self.compare(record, court);
+                self.compare(record, prover);
             }
         }
         self.check_weight()
@@ -155,20 +155,20 @@ impl Steps {
         opener: &Record,
         info: &BlockInfo,
         program: &Arc<Program>,
-        court: &mut Court,
+        prover: &mut Prover,
     ) -> Read<()> {
         let (at, time) = (opener.position, opener.time);
         let misdated = !(self.earliest..=info.closed).contains(&time);
         if misdated {
-            court.hear([Claim::Misdated { position: at }]);
+            prover.try_claims([Claim::Misdated { position: at }]);
         }
         self.earliest = time;
         if matches!(opener.entry, Entry::Lost) {
-            court.hear([Claim::Lost { position: at }]);
+            prover.try_claims([Claim::Lost { position: at }]);
         } else {
-            self.links.check_holds(time, at, &mut self.engine, court);
+            self.links.check_holds(time, at, &mut self.engine, prover);
         }
-        self.links.step(opener, court);
+        self.links.step(opener, prover);
 
         let (engine, out) = (&mut self.engine, &mut self.expected);
         out.clear();
@@ -180,7 +180,7 @@ impl Steps {
             Entry::Open { peer } => engine.reopen(*peer, at),
             Entry::Flush => engine.flush(at + 1, out),
             Entry::Upgrade { .. } => engine.upgrade(at + 1, program.clone(), at, out),
-            Entry::Lost => *engine = Engine::new(program.clone(), court.view.node()),
+            Entry::Lost => *engine = Engine::new(program.clone(), prover.view.node()),
             Entry::Batch(_) | Entry::Ack(_) => {}
         }
         if engine.is_over_budget() {
@@ -193,11 +193,11 @@ impl Steps {
     }
 
     #[inline]
-    fn compare(&mut self, record: &Record, court: &mut Court) {
+    fn compare(&mut self, record: &Record, prover: &mut Prover) {
         let Some(step) = &mut self.open else { return };
         step.end = record.position + 1;
         if record.time != self.earliest && !std::mem::replace(&mut step.misdated, true) {
-            court.hear([Claim::Misdated { position: record.position }]);
+            prover.try_claims([Claim::Misdated { position: record.position }]);
         }
         let Some(event) = record.entry.event() else { return };
         if self.departed.is_empty() && self.expected.get(step.agreed) == Some(event) {
@@ -208,14 +208,16 @@ impl Steps {
     }
 
     #[inline]
-    fn end_step(&mut self, court: &mut Court) -> Read<()> {
+    fn end_step(&mut self, prover: &mut Prover) -> Read<()> {
         let Some(Step { flushes, agreed, end, .. }) = self.open.take() else { return Ok(()) };
         let at = end - (agreed + self.departed.len()) as u64;
         if agreed < self.expected.len() || !self.departed.is_empty() {
             let (logged, expected) =
                 (&std::mem::take(&mut self.departed), &self.expected[agreed..]);
-            court.hear(Departure { logged, expected, end, last_flush: self.last_flush }.claims());
-            self.adopt(agreed, logged, end, flushes, court.view)?;
+            prover.try_claims(
+                Departure { logged, expected, end, last_flush: self.last_flush }.claims(),
+            );
+            self.adopt(agreed, logged, end, flushes, prover.view)?;
         }
         if flushes {
             self.last_flush = Some(at - 1);
@@ -224,7 +226,7 @@ impl Steps {
     }
 
     /// A block ends with no send pending, and with no belief past its hold time.
-    fn end_block(&mut self, info: &BlockInfo, court: &mut Court) -> Read<()> {
+    fn end_block(&mut self, info: &BlockInfo, prover: &mut Prover) -> Read<()> {
         let end = info.positions.end;
         self.expected.clear();
         self.expected.shrink_to(MAX_UNDONE_KEYS);
@@ -237,11 +239,11 @@ impl Steps {
         }
         if !self.expected.is_empty() {
             let expected = &self.expected;
-            court.hear(Departure { logged: &[], expected, end, last_flush: None }.claims());
-            self.adopt(0, &[], end, true, court.view)?;
+            prover.try_claims(Departure { logged: &[], expected, end, last_flush: None }.claims());
+            self.adopt(0, &[], end, true, prover.view)?;
         }
         // With a later head, the claim is about the next record, which is later still.
-        self.links.check_holds(info.closed, end, &mut self.engine, court);
+        self.links.check_holds(info.closed, end, &mut self.engine, prover);
         Ok(())
     }
 

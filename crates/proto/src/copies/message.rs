@@ -43,7 +43,7 @@ pub enum CopyMessage {
     /// "I keep it, and my copy ends here."
     Adopted(NodeId, Option<Head>),
     /// The next block of a log whose owner is gone. It may have been confirmed and never sealed.
-    Bequest(Box<SignedBlock>),
+    Handover(Box<SignedBlock>),
     /// "Do you keep all this? Then I can delete my copy." Answered only if so.
     AskSpan(Span),
     Vouched(Span),
@@ -115,7 +115,11 @@ impl CopyMessage {
         }
         matches!(
             self,
-            Self::Offer(_) | Self::Release | Self::Fetched(..) | Self::Sample(_) | Self::Bequest(_)
+            Self::Offer(_)
+                | Self::Release
+                | Self::Fetched(..)
+                | Self::Sample(_)
+                | Self::Handover(_)
         )
     }
 }

@@ -1,10 +1,10 @@
 //! The owner's side of copying: stores each block, offers it, and says when it is safe.
 
+mod candidate;
 mod challenge;
 mod overload;
 mod promise;
 mod reserve;
-mod seat;
 mod size;
 mod spares;
 
@@ -15,11 +15,11 @@ use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
+use candidate::Candidate;
 use challenge::CHALLENGE_EVERY_MS;
 use overload::Brake;
 use promise::Promise;
 use reserve::Reserve;
-use seat::Seat;
 use spares::Shortage;
 
 /// How often a slow witness is reminded, and the search for a spare is widened.
@@ -47,7 +47,7 @@ pub struct Replicator {
     base: u64,
     next_rebase: u64,
     /// The start of the line, as far as it has been needed.
-    seats: Vec<Seat>,
+    candidates: Vec<Candidate>,
     line_length: usize,
     copied: Option<Copied>,
     /// The blocks of this incarnation's first head.
@@ -82,7 +82,7 @@ impl Replicator {
             sealed: resume.sealed,
             base: resume.base,
             next_rebase: 0,
-            seats: Vec::new(),
+            candidates: Vec::new(),
             line_length: 0,
             copied: None,
             first: resume.head.blocks + 1,
@@ -122,14 +122,14 @@ impl Replicator {
             return Ok(());
         }
         if self.next_review.is_none() {
-            self.seats.iter_mut().for_each(|seat| seat.answered(now));
+            self.candidates.iter_mut().for_each(|candidate| candidate.answered(now));
         }
-        self.staff(now, out);
+        self.enlist_and_release(now, out);
         let arrival = now.plus_ms(block.packed_bytes() as u64 / SLOWEST_BYTES_PER_MS);
         let offer = self.offer(now, Some(block));
-        for seat in self.seats.iter_mut().filter(|seat| seat.is_enlisted()) {
-            seat.offered(arrival, self.head.blocks);
-            out.push((seat.node, offer.clone()));
+        for candidate in self.candidates.iter_mut().filter(|candidate| candidate.is_enlisted()) {
+            candidate.offered(arrival, self.head.blocks);
+            out.push((candidate.node, offer.clone()));
         }
         self.next_review.get_or_insert(now.plus_ms(REVIEW_MS));
         self.confirm();
@@ -143,7 +143,7 @@ impl Replicator {
 
     /// How many witnesses are keeping up.
     pub fn copies(&self) -> usize {
-        self.seats.iter().filter(|seat| seat.counts()).count()
+        self.candidates.iter().filter(|candidate| candidate.counts()).count()
     }
 
     /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the
@@ -170,7 +170,7 @@ impl Replicator {
         if ours.is_some() && head.blocks >= self.first {
             self.promise.keep(*head);
         }
-        self.seats.iter_mut().for_each(|seat| seat.sealed(now, head));
+        self.candidates.iter_mut().for_each(|candidate| candidate.sealed(now, head));
         if head.blocks >= self.next_rebase {
             self.next_rebase = head.blocks + REBASE_BLOCKS;
             if let Ok(snapshot) = Log::new(head, &self.store.in_passing()).snapshot_before(head.end)
@@ -182,25 +182,27 @@ impl Replicator {
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, out: &mut Outbox) {
-        let Some(rank) = self.seats.iter().position(|seat| seat.node == from) else { return };
-        self.seats[rank].heard();
+        let Some(rank) = self.candidates.iter().position(|candidate| candidate.node == from) else {
+            return;
+        };
+        self.candidates[rank].heard();
         match message {
             CopyMessage::Holding(holding) => {
                 let wanted = (self.needed_from(), self.head.blocks);
                 let holding = self.is_ours(&holding).then_some(holding);
-                self.seats[rank].acknowledged(now, holding, wanted, self.brake.patience_ms());
+                self.candidates[rank].acknowledged(now, holding, wanted, self.brake.patience_ms());
                 self.confirm();
             }
             CopyMessage::Tail(_) => {
-                self.seats[rank].answered(now);
-                self.staff(now, out);
+                self.candidates[rank].answered(now);
+                self.enlist_and_release(now, out);
             }
-            CopyMessage::Decline => self.seats[rank].declined(now),
+            CopyMessage::Decline => self.candidates[rank].declined(now),
             CopyMessage::Sample(packed) => {
                 let page = packed.and_then(|packed| Page::unpack(&packed).ok());
                 let genuine =
                     page.filter(|page| self.store.in_passing().page(&page.reference()).is_ok());
-                self.seats[rank].sampled(genuine.map(|page| page.id()));
+                self.candidates[rank].sampled(genuine.map(|page| page.id()));
             }
             _ => {}
         }
@@ -219,15 +221,17 @@ impl Replicator {
         self.next_review = Some(now.plus_ms(REVIEW_MS));
         self.brake.reviewed(late_ms);
         let patience_ms = self.brake.patience_ms();
-        self.seats.iter_mut().for_each(|seat| seat.review(now, late_ms, patience_ms));
+        self.candidates
+            .iter_mut()
+            .for_each(|candidate| candidate.review(now, late_ms, patience_ms));
         self.note_shortage(now);
         self.cope_with_lag(now, out);
-        self.staff(now, out);
+        self.enlist_and_release(now, out);
         if self.spares_from(now).is_some() {
-            if self.seats.len() == self.line_length {
-                self.seats.iter_mut().for_each(|seat| seat.forgive(now));
+            if self.candidates.len() == self.line_length {
+                self.candidates.iter_mut().for_each(|candidate| candidate.forgive(now));
             }
-            self.seat_up_to(self.seats.len() + self.seats.len().min(MAX_WIDENING));
+            self.consider_up_to(self.candidates.len() + self.candidates.len().min(MAX_WIDENING));
         }
         self.remind_and_ask(now, out);
         self.challenge(now, out);
@@ -237,16 +241,16 @@ impl Replicator {
     fn remind_and_ask(&mut self, now: Time, out: &mut Outbox) {
         let (reminder, spares_from) = (self.offer(now, None), self.spares_from(now));
         let mut short = self.wanted();
-        for (rank, seat) in self.seats.iter_mut().enumerate() {
-            if seat.needs_reminder(now, self.head.blocks) {
-                out.push((seat.node, reminder.clone()));
+        for (rank, candidate) in self.candidates.iter_mut().enumerate() {
+            if candidate.needs_reminder(now, self.head.blocks) {
+                out.push((candidate.node, reminder.clone()));
             }
-            let may_serve = seat.has_copy(now) || spares_from.is_some_and(|from| rank >= from);
-            let is_candidate = short > 0 && may_serve && !seat.is_enlisted();
-            if seat.needs_ping(now) || is_candidate && seat.needs_asking(now, rank) {
-                out.push((seat.node, CopyMessage::AskTail));
+            let may_serve = candidate.has_copy(now) || spares_from.is_some_and(|from| rank >= from);
+            let is_candidate = short > 0 && may_serve && !candidate.is_enlisted();
+            if candidate.needs_ping(now) || is_candidate && candidate.needs_asking(now, rank) {
+                out.push((candidate.node, CopyMessage::AskTail));
             }
-            short = short.saturating_sub(usize::from(seat.counts()));
+            short = short.saturating_sub(usize::from(candidate.counts()));
         }
     }
 
@@ -256,15 +260,17 @@ impl Replicator {
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
         let line: Vec<_> = rosters.duties().witness_line(self.store.owner()).collect();
-        let mut old = std::mem::take(&mut self.seats);
-        let in_use =
-            |node: &NodeId| old.iter().any(|seat| seat.node == *node && seat.is_enlisted());
-        let seated = line.iter().rposition(in_use).map_or(0, |last| last + 1).max(COPIES);
-        for (rank, &node) in line.iter().enumerate().take(seated) {
-            let kept = old.iter().position(|seat| seat.node == node);
-            let mut seat = kept.map_or_else(|| Seat::new(node), |index| old.swap_remove(index));
-            seat.set_usual(rank < COPIES);
-            self.seats.push(seat);
+        let mut old = std::mem::take(&mut self.candidates);
+        let in_use = |node: &NodeId| {
+            old.iter().any(|candidate| candidate.node == *node && candidate.is_enlisted())
+        };
+        let considered = line.iter().rposition(in_use).map_or(0, |last| last + 1).max(COPIES);
+        for (rank, &node) in line.iter().enumerate().take(considered) {
+            let kept = old.iter().position(|candidate| candidate.node == node);
+            let mut candidate =
+                kept.map_or_else(|| Candidate::new(node), |index| old.swap_remove(index));
+            candidate.set_usual(rank < COPIES);
+            self.candidates.push(candidate);
         }
         (self.rosters, self.line_length) = (rosters, line.len());
     }
@@ -274,40 +280,40 @@ impl Replicator {
     }
 
     fn enlisted(&self) -> usize {
-        self.seats.iter().filter(|seat| seat.is_enlisted()).count()
+        self.candidates.iter().filter(|candidate| candidate.is_enlisted()).count()
     }
 
-    fn seat_up_to(&mut self, count: usize) {
+    fn consider_up_to(&mut self, count: usize) {
         let line = self.rosters.duties().witness_line(self.store.owner());
-        self.seats.extend(line.take(count).skip(self.seats.len()).map(Seat::new));
+        self.candidates.extend(line.take(count).skip(self.candidates.len()).map(Candidate::new));
     }
 
     /// Enlists the first in line that answer. Releases a surplus one once no seal names it.
-    fn staff(&mut self, now: Time, out: &mut Outbox) {
+    fn enlist_and_release(&mut self, now: Time, out: &mut Outbox) {
         let (wanted, mut enlisted, mut counted) = (self.wanted(), 0, 0);
         let mut spares_from = self.spares_from(now);
-        for rank in 0..self.seats.len() {
-            let surplus = self.seats[rank].is_enlisted() && self.is_surplus(rank);
+        for rank in 0..self.candidates.len() {
+            let surplus = self.candidates[rank].is_enlisted() && self.is_surplus(rank);
             let fits =
-                counted < wanted && enlisted < MAX_ENLISTED && self.seats[rank].is_ready(now);
-            let returns = fits && self.may_return(&self.seats[rank], now);
-            let seat = &mut self.seats[rank];
+                counted < wanted && enlisted < MAX_ENLISTED && self.candidates[rank].is_ready(now);
+            let returns = fits && self.may_return(&self.candidates[rank], now);
+            let candidate = &mut self.candidates[rank];
             if returns {
-                seat.enlist(now, self.head.blocks);
+                candidate.enlist(now, self.head.blocks);
             } else if fits && spares_from.is_some_and(|from| rank >= from) {
-                seat.enlist(now, self.head.blocks);
+                candidate.enlist(now, self.head.blocks);
                 self.brake.enlisted_spare();
                 spares_from = self.spares_from(now);
-            } else if surplus && !self.promise.names(seat.node) {
-                seat.release(now);
-                out.push((seat.node, CopyMessage::Release));
+            } else if surplus && !self.promise.names(candidate.node) {
+                candidate.release(now);
+                out.push((candidate.node, CopyMessage::Release));
             }
-            let seat = &self.seats[rank];
-            enlisted += usize::from(seat.is_enlisted());
-            counted += usize::from(seat.counts() || seat.is_awaited(now));
+            let candidate = &self.candidates[rank];
+            enlisted += usize::from(candidate.is_enlisted());
+            counted += usize::from(candidate.counts() || candidate.is_awaited(now));
         }
-        let enlisted = self.seats.iter().filter(|seat| seat.is_enlisted());
-        self.store.set_keepers(enlisted.map(|seat| seat.node).collect());
+        let enlisted = self.candidates.iter().filter(|candidate| candidate.is_enlisted());
+        self.store.set_keepers(enlisted.map(|candidate| candidate.node).collect());
     }
 
     fn offer(&mut self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
@@ -329,13 +335,14 @@ impl Replicator {
 
     fn count_copies(&mut self) {
         // Spares on their way out are left out, so that the seal stops naming them.
-        let is_needed = |rank: usize| self.seats[rank].held() > 0 && !self.is_surplus(rank);
-        let ranks = (0..self.seats.len()).filter(|&rank| is_needed(rank));
-        let seats: Vec<_> = ranks.map(|rank| &self.seats[rank]).collect();
+        let is_needed = |rank: usize| self.candidates[rank].held() > 0 && !self.is_surplus(rank);
+        let ranks = (0..self.candidates.len()).filter(|&rank| is_needed(rank));
+        let candidates: Vec<_> = ranks.map(|rank| &self.candidates[rank]).collect();
         // Four nodes can seal with one of them down, and then there are only two witnesses.
-        let short_handed = self.seats.len() == self.line_length && self.copies() < self.wanted();
+        let short_handed =
+            self.candidates.len() == self.line_length && self.copies() < self.wanted();
         let floor = if short_handed { self.rosters.duties().quorum() - 1 } else { COPIES };
-        let mut held: Vec<_> = seats.iter().map(|seat| seat.held()).collect();
+        let mut held: Vec<_> = candidates.iter().map(|candidate| candidate.held()).collect();
         held.sort_unstable_by(|a, b| b.cmp(a));
         let blocks = match self.wanted().min(floor).checked_sub(1) {
             Some(last) => held.get(last).copied().unwrap_or(0),
@@ -349,9 +356,10 @@ impl Replicator {
             true => Some(tail.clone()),
             false => self.store.label(blocks - 1).map(|label| label.head),
         };
-        let mut holders: Vec<_> = seats.iter().filter(|seat| seat.held() >= blocks).collect();
-        holders.sort_by_key(|seat| !seat.is_settled());
-        let holders: Vec<_> = holders.iter().take(COPIES).map(|seat| seat.node).collect();
+        let mut holders: Vec<_> =
+            candidates.iter().filter(|candidate| candidate.held() >= blocks).collect();
+        holders.sort_by_key(|candidate| !candidate.is_settled());
+        let holders: Vec<_> = holders.iter().take(COPIES).map(|candidate| candidate.node).collect();
         let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) else { return };
         if self
             .copied

@@ -1,12 +1,12 @@
-//! The keeper of every log on a node's disk: it takes copies, mends them, hands them
+//! The keeper of every log on a node's disk: it takes copies, repairs them, hands them
 //! to those who may read them, and lets them expire.
 
 mod budget;
 mod disposal;
 mod intake;
-mod mender;
 mod orphan;
-mod ward;
+mod repair;
+mod replica;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,10 +18,10 @@ use inquest_store::Shelf;
 
 use super::{CopyMessage, Fetch, Grown};
 use budget::{Backfill, Budget};
-use ward::Ward;
+use replica::Replica;
 
 /// How often the slow work is looked at: orphans, scrubbing and expiry.
-const CHORES_MS: u64 = 1_000;
+const UPKEEP_MS: u64 = 1_000;
 /// A seal this old is replaced even if nothing calls for it, so that expiry goes on.
 const IDLE_SEAL_MS: u64 = 600_000;
 const SEAL_RETRY_MS: u64 = 1_000;
@@ -30,11 +30,11 @@ pub struct Witness {
     cluster: Arc<Cluster>,
     me: NodeId,
     shelf: Shelf,
-    /// The node's own log is among them, to be mended and expired like the rest.
-    wards: BTreeMap<NodeId, Ward>,
+    /// The node's own log is among them, to be repaired and expired like the rest.
+    replicas: BTreeMap<NodeId, Replica>,
     seal: Option<(Certified, Time)>,
     next_seal_request: Time,
-    next_chores: Time,
+    next_upkeep: Time,
     /// What each node may still fetch from this one.
     readers: BTreeMap<NodeId, Budget>,
     backfill: Backfill,
@@ -50,8 +50,8 @@ pub enum WitnessOutput {
     FetchSeal,
 }
 
-/// What a ward's work needs from the witness.
-struct Scene<'a> {
+/// What a replica's work needs from the witness.
+struct Context<'a> {
     now: Time,
     me: NodeId,
     cluster: &'a Cluster,
@@ -64,15 +64,16 @@ struct Scene<'a> {
 impl Witness {
     pub fn new(cluster: Arc<Cluster>, me: NodeId, shelf: Shelf, now: Time) -> io::Result<Self> {
         shelf.log(me)?;
-        let wards = shelf.logs().into_iter().map(|store| (store.owner(), Ward::new(store, now)));
+        let replicas =
+            shelf.logs().into_iter().map(|store| (store.owner(), Replica::new(store, now)));
         Ok(Self {
             cluster,
             me,
-            wards: wards.collect(),
+            replicas: replicas.collect(),
             shelf,
             seal: None,
             next_seal_request: now,
-            next_chores: now.plus_ms(CHORES_MS),
+            next_upkeep: now.plus_ms(UPKEEP_MS),
             readers: BTreeMap::new(),
             backfill: Backfill::new(now),
         })
@@ -87,8 +88,8 @@ impl Witness {
         out: &mut Vec<WitnessOutput>,
     ) {
         let own = self.shelf.pages(from);
-        if let Some(ward) = self.wards.get_mut(&from) {
-            ward.owner_spoke();
+        if let Some(replica) = self.replicas.get_mut(&from) {
+            replica.owner_spoke();
         }
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
@@ -102,15 +103,17 @@ impl Witness {
             }
             CopyMessage::Fetch(fetch) => self.answer(now, from, fetch),
             CopyMessage::Offer(offer) if self.admit(from, now) => {
-                return self.with_ward(from, now, out, |ward, scene| ward.offered(*offer, scene));
+                return self.with_replica(from, now, out, |replica, context| {
+                    replica.offered(*offer, context)
+                });
             }
             CopyMessage::Offer(_) => Some(CopyMessage::Decline),
             CopyMessage::Release => {
-                return self.with_ward(from, now, out, Ward::released);
+                return self.with_replica(from, now, out, Replica::released);
             }
             CopyMessage::Fetched(fetch, blocks) => {
-                return self.with_ward(fetch.owner, now, out, |ward, scene| {
-                    ward.fetched(from, fetch, blocks, scene);
+                return self.with_replica(fetch.owner, now, out, |replica, context| {
+                    replica.fetched(from, fetch, blocks, context);
                 });
             }
             // A keeper asks whether this node is still there.
@@ -120,22 +123,23 @@ impl Witness {
             CopyMessage::Adopted(owner, _) if owner == from => None,
             CopyMessage::Adopt(owner) => self.adopt(now, from, owner, out),
             CopyMessage::Adopted(owner, tail) => {
-                return self.with_ward(owner, now, out, |ward, scene| {
-                    ward.adopted_by(from, tail, scene);
+                return self.with_replica(owner, now, out, |replica, context| {
+                    replica.adopted_by(from, tail, context);
                 });
             }
-            CopyMessage::Bequest(block) if self.shelf.has_room() => {
-                return self.with_ward(block.label.head.signer, now, out, |ward, scene| {
-                    ward.bequeathed(from, &block, scene);
+            CopyMessage::Handover(block) if self.shelf.has_room() => {
+                return self.with_replica(block.label.head.signer, now, out, |replica, context| {
+                    replica.handed_over(from, &block, context);
                 });
             }
             CopyMessage::AskSpan(span) => {
-                let kept = self.wards.get(&span.owner).is_some_and(|ward| ward.keeps(&span));
+                let kept =
+                    self.replicas.get(&span.owner).is_some_and(|replica| replica.keeps(&span));
                 kept.then_some(CopyMessage::Vouched(span))
             }
             CopyMessage::Vouched(span) => {
-                return self.with_ward(span.owner, now, out, |ward, scene| {
-                    ward.vouched(from, &span, scene);
+                return self.with_replica(span.owner, now, out, |replica, context| {
+                    replica.vouched(from, &span, context);
                 });
             }
             _ => None,
@@ -146,25 +150,25 @@ impl Witness {
     pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
         if self.seal.as_ref().is_none_or(|(known, _)| known.height() <= seal.height()) {
             self.seal = Some((seal, now));
-            self.with_wards(now, out, Ward::take_seal);
+            self.with_replicas(now, out, Replica::take_seal);
         }
     }
 
     /// Does a bounded piece of work on each log.
     pub fn tick(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
-        if now >= self.next_chores {
-            self.next_chores = now.plus_ms(CHORES_MS);
-            self.with_wards(now, out, Ward::chores);
+        if now >= self.next_upkeep {
+            self.next_upkeep = now.plus_ms(UPKEEP_MS);
+            self.with_replicas(now, out, Replica::upkeep);
             if self.seal.as_ref().is_none_or(|(_, at)| now.ms_since(*at) > IDLE_SEAL_MS) {
                 self.request_seal(now, out);
             }
         }
         let has_room = self.shelf.has_room();
-        self.with_wards(now, out, |ward, scene| ward.work(has_room, scene));
+        self.with_replicas(now, out, |replica, context| replica.work(has_room, context));
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.wards.values().filter_map(Ward::next_deadline).fold(self.next_chores, Time::min)
+        self.replicas.values().filter_map(Replica::next_deadline).fold(self.next_upkeep, Time::min)
     }
 
     /// In place of the usual rate and allowance for old blocks, which are too much for a test.
@@ -176,13 +180,15 @@ impl Witness {
         self.cluster = cluster;
     }
 
-    /// Whether there is a ward for `owner`, and room for more of its log.
+    /// Whether there is a replica for `owner`, and room for more of its log.
     fn admit(&mut self, owner: NodeId, now: Time) -> bool {
         if owner == self.me || !self.shelf.has_room() {
             return false;
         }
         let store = self.shelf.log(owner).inspect_err(|error| tracing::error!("{error}"));
-        store.map(|store| self.wards.entry(owner).or_insert_with(|| Ward::new(store, now))).is_ok()
+        store
+            .map(|store| self.replicas.entry(owner).or_insert_with(|| Replica::new(store, now)))
+            .is_ok()
     }
 
     /// Silent unless the claim is durable.
@@ -209,7 +215,7 @@ impl Witness {
         }
         let tail = self.shelf.pages(owner).and_then(|log| Some(log.head()?.body));
         if gone && self.admit(owner, now) {
-            self.with_ward(owner, now, out, |ward, scene| ward.adopt(from, scene));
+            self.with_replica(owner, now, out, |replica, context| replica.adopt(from, context));
             return Some(CopyMessage::Adopted(owner, tail));
         }
         // One that has no room for more still has its copy, and needs no replacing.
@@ -240,32 +246,32 @@ impl Witness {
         self.readers.entry(node).or_insert_with(|| Budget::for_reading(now))
     }
 
-    fn with_ward(
+    fn with_replica(
         &mut self,
         owner: NodeId,
         now: Time,
         out: &mut Vec<WitnessOutput>,
-        work: impl FnOnce(&mut Ward, &mut Scene),
+        work: impl FnOnce(&mut Replica, &mut Context),
     ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
         let backfill = &mut self.backfill;
-        let mut scene = Scene { now, me, cluster, seal, wants_seal: false, backfill, out };
-        if let Some(ward) = self.wards.get_mut(&owner) {
-            work(ward, &mut scene);
+        let mut context = Context { now, me, cluster, seal, wants_seal: false, backfill, out };
+        if let Some(replica) = self.replicas.get_mut(&owner) {
+            work(replica, &mut context);
         }
-        if scene.wants_seal {
+        if context.wants_seal {
             self.request_seal(now, out);
         }
     }
 
-    fn with_wards(
+    fn with_replicas(
         &mut self,
         now: Time,
         out: &mut Vec<WitnessOutput>,
-        work: impl Fn(&mut Ward, &mut Scene),
+        work: impl Fn(&mut Replica, &mut Context),
     ) {
-        for owner in self.wards.keys().copied().collect::<Vec<_>>() {
-            self.with_ward(owner, now, out, &work);
+        for owner in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.with_replica(owner, now, out, &work);
         }
     }
 
@@ -277,7 +283,7 @@ impl Witness {
     }
 }
 
-impl<'a> Scene<'a> {
+impl<'a> Context<'a> {
     fn send(&mut self, to: NodeId, message: CopyMessage) {
         self.out.push(WitnessOutput::Send(to, message));
     }

@@ -75,7 +75,7 @@ fn a_released_spare_keeps_what_the_named_holders_lack() {
     fleet.run(3_000);
     fleet.meddler = Box::new(|from, to, message| match message {
         CopyMessage::Fetched(fetch, _) if fetch.owner.0 == 0 => None,
-        CopyMessage::Bequest(_) => None,
+        CopyMessage::Handover(_) => None,
         message => Some((from, to, message)),
     });
     fleet.kill(0);

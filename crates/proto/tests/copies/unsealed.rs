@@ -82,7 +82,7 @@ fn damage_to_every_copy_is_a_loss_for_an_operator_to_accept() {
 fn a_tail_that_is_shown_and_not_given_is_not_passed_over() {
     let mut fleet = after([Mishap::Restored, Mishap::Restored, Mishap::None, Mishap::Late]);
     fleet.meddler = Box::new(|from, to, message| {
-        (from.0 != 2 || !matches!(message, CopyMessage::Fetched(..) | CopyMessage::Bequest(_)))
+        (from.0 != 2 || !matches!(message, CopyMessage::Fetched(..) | CopyMessage::Handover(_)))
             .then_some((from, to, message))
     });
     fleet.run(45_000);

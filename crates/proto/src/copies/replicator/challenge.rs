@@ -16,21 +16,25 @@ impl Replicator {
         self.next_challenge = now.plus_ms(CHALLENGE_EVERY_MS);
         self.challenges += 1;
         let turn = self.challenges % self.copies();
-        let Some(seat) = self.seats.iter_mut().filter(|seat| seat.counts()).nth(turn) else {
+        let Some(candidate) =
+            self.candidates.iter_mut().filter(|candidate| candidate.counts()).nth(turn)
+        else {
             return;
         };
         // The witness cannot know this draw before it has been sent the latest block.
         let draw = Hash::of_value("challenge", &(self.head.root, now)).0;
         let draw = u64::from_le_bytes(std::array::from_fn(|index| draw[index]));
-        let from = seat.claimed_from().max(self.store.whole_from()).max(self.store.floor());
-        let Some(span) = seat.held().checked_sub(from).filter(|&span| span > 0) else { return };
+        let from = candidate.claimed_from().max(self.store.whole_from()).max(self.store.floor());
+        let Some(span) = candidate.held().checked_sub(from).filter(|&span| span > 0) else {
+            return;
+        };
         let block = self.store.block(from + draw % span);
         let page = block.and_then(|block| {
             Some(block.pages.get((draw >> 32) as usize % block.pages.len().max(1))?.id)
         });
         if let Some(page) = page {
-            seat.challenged(now, page);
-            out.push((seat.node, CopyMessage::Challenge(page)));
+            candidate.challenged(now, page);
+            out.push((candidate.node, CopyMessage::Challenge(page)));
         }
     }
 }

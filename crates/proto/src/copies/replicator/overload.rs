@@ -14,7 +14,7 @@
 use inquest_check::Certified;
 use inquest_roster::{COPIES, Time};
 
-use super::{MAX_ENLISTED, Replicator, Seat};
+use super::{Candidate, MAX_ENLISTED, Replicator};
 use crate::copies::{CopyMessage, Outbox};
 
 /// The most copies at nodes that answer, unless trials add to them. With the owner's, that is six.
@@ -126,13 +126,14 @@ impl Replicator {
             && !is_fleet_late
             && self.brake.own_delay_ms < PATIENCE_MS;
         // Those that dawdle together are most likely neighbours.
-        let last = self.seats.iter().rposition(|seat| seat.has_copy(now)).unwrap_or(0);
+        let last =
+            self.candidates.iter().rposition(|candidate| candidate.has_copy(now)).unwrap_or(0);
         let far = if self.any_keeps_up() || last < COPIES { last + 1 } else { last * TRIAL_STRIDE };
         let rank = far.min(self.line_length.saturating_sub(COPIES));
         self.brake.trials.from_rank = is_local.then_some(rank);
         self.brake.trials.due = None;
         if is_local {
-            self.seat_up_to(rank + 1);
+            self.consider_up_to(rank + 1);
         }
     }
 
@@ -146,11 +147,11 @@ impl Replicator {
     }
 
     pub(super) fn cope_with_lag(&mut self, now: Time, out: &mut Outbox) {
-        if let Some(seat) = self.least_needed(now) {
-            seat.shed(now);
-            out.push((seat.node, CopyMessage::Release));
+        if let Some(candidate) = self.least_needed(now) {
+            candidate.shed(now);
+            out.push((candidate.node, CopyMessage::Release));
         }
-        let keeping_up = self.seats.iter().filter(|seat| seat.keeps_up()).count();
+        let keeping_up = self.candidates.iter().filter(|candidate| candidate.keeps_up()).count();
         if keeping_up >= self.wanted() {
             let brake = &mut self.brake;
             (brake.short_since, brake.uneven_since, brake.tries, brake.trials) = Default::default();
@@ -165,7 +166,7 @@ impl Replicator {
         let is_stuck = is_short && self.spares_from(now).is_none();
         if is_stuck && self.lacks_witnesses() {
             // Those that have a copy are all that there is.
-            self.seats.iter_mut().filter(|it| it.has_copy(now)).for_each(|it| it.forgive(now));
+            self.candidates.iter_mut().filter(|it| it.has_copy(now)).for_each(|it| it.forgive(now));
         }
         let sealing = self.brake.sealing_goes_on(now);
         let trials = &mut self.brake.trials;
@@ -183,43 +184,50 @@ impl Replicator {
 
     /// Whether to enlist again a node that has a copy. One that lagged would most likely lag again,
     /// so it is tried only when there is too little choice, or all is well.
-    pub(super) fn may_return(&self, seat: &Seat, now: Time) -> bool {
-        let may_help = self.any_keeps_up() && !seat.was_shed(now);
-        seat.has_copy(now)
+    pub(super) fn may_return(&self, candidate: &Candidate, now: Time) -> bool {
+        let may_help = self.any_keeps_up() && !candidate.was_shed(now);
+        candidate.has_copy(now)
             && (may_help || self.lacks_witnesses() || self.brake.short_since.is_none())
     }
 
     /// Whether too few answer at all.
     fn lacks_witnesses(&self) -> bool {
-        self.seats.iter().filter(|seat| seat.counts() || seat.lags()).count() < self.wanted()
+        self.candidates.iter().filter(|candidate| candidate.counts() || candidate.lags()).count()
+            < self.wanted()
     }
 
     fn is_within_budget(&self, now: Time) -> bool {
-        let keepers = || self.seats.iter().filter(|seat| seat.has_copy(now));
+        let keepers = || self.candidates.iter().filter(|candidate| candidate.has_copy(now));
         let is_backlog = now < self.brake.trials.backlog_until
-            && self.seats.iter().all(|seat| !seat.lags() || seat.advances(now));
+            && self.candidates.iter().all(|candidate| !candidate.lags() || candidate.advances(now));
         let is_uneven = self
             .brake
             .uneven_since
             .is_some_and(|since| now.ms_since(since) >= self.brake.patience_ms());
-        (is_uneven && !is_backlog || self.lacks_witnesses())
-            && self.brake.tries < MAX_QUICK_TRIES
-            && keepers().filter(|seat| !seat.is_silent()).count() < MAX_KEEPERS
-            && keepers().filter(|seat| !seat.is_long_silent()).count() < MAX_KEEPERS_WITH_SILENT
+        let replaces_slow = is_uneven && !is_backlog && keepers().count() < MAX_KEEPERS;
+        let replaces_absent = self.lacks_witnesses()
+            && keepers().filter(|candidate| !candidate.is_silent()).count() < MAX_KEEPERS
+            && keepers().filter(|candidate| !candidate.is_long_silent()).count()
+                < MAX_KEEPERS_WITH_SILENT;
+        (replaces_slow || replaces_absent) && self.brake.tries < MAX_QUICK_TRIES
     }
 
     /// A witness that answers, but whose work others can do better.
-    fn least_needed(&mut self, now: Time) -> Option<&mut Seat> {
-        let lagging = self.seats.iter().filter(|seat| seat.lags()).count();
+    fn least_needed(&mut self, now: Time) -> Option<&mut Candidate> {
+        let lagging = self.candidates.iter().filter(|candidate| candidate.lags()).count();
         let surplus = !self.any_keeps_up() && lagging > self.wanted();
-        let replaced = self.seats.iter().filter(|seat| seat.keeps_up()).count() >= self.wanted();
+        let replaced = self.candidates.iter().filter(|candidate| candidate.keeps_up()).count()
+            >= self.wanted();
         let in_the_way = self.enlisted() >= MAX_ENLISTED && self.copies() < self.wanted();
-        let may_go = |seat: &Seat| surplus || ((replaced || in_the_way) && seat.is_far_behind(now));
-        let seats = self.seats.iter_mut().filter(|seat| seat.lags() && may_go(seat));
-        seats.max_by_key(|seat| (!seat.advances(now), seat.enlisted_since()))
+        let may_go = |candidate: &Candidate| {
+            surplus || ((replaced || in_the_way) && candidate.is_far_behind(now))
+        };
+        let candidates =
+            self.candidates.iter_mut().filter(|candidate| candidate.lags() && may_go(candidate));
+        candidates.max_by_key(|candidate| (!candidate.advances(now), candidate.enlisted_since()))
     }
 
     fn any_keeps_up(&self) -> bool {
-        self.seats.iter().any(Seat::keeps_up)
+        self.candidates.iter().any(Candidate::keeps_up)
     }
 }

@@ -12,7 +12,7 @@
 use inquest_log::Head;
 use inquest_roster::{COPIES, NodeId, Time};
 
-use super::{Replicator, Seat};
+use super::{Candidate, Replicator};
 
 #[derive(Default)]
 pub(super) struct Promise {
@@ -79,8 +79,10 @@ impl Replicator {
             return;
         }
         let held_by = |node: NodeId| {
-            let seat = self.seats.iter().find(|seat| seat.node == node);
-            seat.filter(|seat| !seat.is_claimed(&self.sealed)).map_or(0, Seat::held)
+            let candidate = self.candidates.iter().find(|candidate| candidate.node == node);
+            candidate
+                .filter(|candidate| !candidate.is_claimed(&self.sealed))
+                .map_or(0, Candidate::held)
         };
         let named = self.promise.named().filter(|&node| self.rosters.latest().is_active(node));
         let blocks = named.map(held_by).fold(copied.head.body.blocks, u64::min);

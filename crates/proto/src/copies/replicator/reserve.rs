@@ -50,12 +50,14 @@ impl Replicator {
     pub fn broken_at(&self) -> Option<u64> {
         let copied = self.copied.as_ref().map_or(0, |copied| copied.head.body.blocks);
         let is_uncopied = |&number: &u64| number >= copied.max(self.sealed.blocks);
-        let is_heard =
-            self.seats.iter().any(|seat| (copied + 1..u64::MAX).contains(&seat.claimed_from()));
+        let is_heard = self
+            .candidates
+            .iter()
+            .any(|candidate| (copied + 1..u64::MAX).contains(&candidate.claimed_from()));
         self.store.last_damaged().filter(|it| is_uncopied(it) && is_heard && !self.reserve.has(*it))
     }
 
-    /// The first block that a witness must hold for its copy to count. Mends what it can from memory.
+    /// The first block that a witness must hold for its copy to count. Repairs what it can from memory.
     pub(super) fn needed_from(&mut self) -> u64 {
         for block in self.reserve.blocks.iter().rev() {
             if self.store.last_damaged() == Some(block.number())

@@ -29,16 +29,16 @@ impl Shortage {
 }
 
 impl Replicator {
-    /// Whether enough of those ahead of this seat keep up, with as much of the log as it has. So a
+    /// Whether enough of those ahead of this candidate keep up, with as much of the log as it has. So a
     /// change of witness never leaves fewer whole copies.
     pub(super) fn is_surplus(&self, rank: usize) -> bool {
-        let whole = self.seats[rank].has_whole_log();
-        let ahead = self.seats[..rank].iter().filter(|seat| seat.keeps_up());
-        ahead.filter(|seat| seat.has_whole_log() || !whole).count() >= self.wanted()
+        let whole = self.candidates[rank].has_whole_log();
+        let ahead = self.candidates[..rank].iter().filter(|candidate| candidate.keeps_up());
+        ahead.filter(|candidate| candidate.has_whole_log() || !whole).count() >= self.wanted()
     }
 
     pub(super) fn note_shortage(&mut self, now: Time) {
-        let whole = self.seats.iter().filter(|seat| seat.is_settled()).count();
+        let whole = self.candidates.iter().filter(|candidate| candidate.is_settled()).count();
         self.shortage.note(now, self.wanted().saturating_sub(whole));
     }
 }

@@ -8,7 +8,7 @@ use inquest_log::{Head, Log};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::LogStore;
 
-use super::Scene;
+use super::Context;
 use crate::copies::{CopyMessage, Span};
 
 /// Logs outlast the oldest time that a question can reach by a 32nd of that, and this much.
@@ -33,17 +33,23 @@ impl Surplus {
     }
 
     /// Asks the `keepers`, or else the sealed holders, if they all come before this node.
-    pub fn inquire(&mut self, store: &LogStore, keepers: Option<Vec<NodeId>>, scene: &mut Scene) {
-        let Some(tail) = store.head().filter(|_| scene.now >= self.next_inquiry) else { return };
-        let Some(seal) = scene.recent_seal(SEAL_AGE_MS) else { return };
-        self.next_inquiry = scene.now.plus_ms(scene.now.ms_since(self.since).min(MAX_PAUSE_MS));
+    pub fn inquire(
+        &mut self,
+        store: &LogStore,
+        keepers: Option<Vec<NodeId>>,
+        context: &mut Context,
+    ) {
+        let Some(tail) = store.head().filter(|_| context.now >= self.next_inquiry) else { return };
+        let Some(seal) = context.recent_seal(SEAL_AGE_MS) else { return };
+        self.next_inquiry = context.now.plus_ms(context.now.ms_since(self.since).min(MAX_PAUSE_MS));
         let Some(row) = seal.row(store.owner()) else { return };
         let keepers = keepers.unwrap_or_else(|| row.holders.iter().copied().take(COPIES).collect());
-        let line = scene.cluster.rosters().duties().witness_line(store.owner());
-        let ahead = line.take_while(|&node| node != scene.me).filter(|node| keepers.contains(node));
+        let line = context.cluster.rosters().duties().witness_line(store.owner());
+        let ahead =
+            line.take_while(|&node| node != context.me).filter(|node| keepers.contains(node));
         if ahead.count() == COPIES {
             let span = span_of(store, tail.body, row);
-            keepers.iter().for_each(|&keeper| scene.send(keeper, CopyMessage::AskSpan(span)));
+            keepers.iter().for_each(|&keeper| context.send(keeper, CopyMessage::AskSpan(span)));
             self.asked = Some((span, keepers));
         }
     }
@@ -72,9 +78,9 @@ fn span_of(store: &LogStore, tail: Head, row: &Row) -> Span {
 
 /// Goes by the seal's time, so that a wrong clock deletes nothing. A snapshot that is not sealed
 /// replaces no earlier one, since the owner may come back without it.
-pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, scene: &Scene) {
+pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context: &Context) {
     let sealed = seal.row(store.owner()).map_or(Time(0), |row| row.head.body.closed);
-    let timing = scene.cluster.rosters().latest().timing;
+    let timing = context.cluster.rosters().latest().timing;
     let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
     let cutoff = seal.time().minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
     let Some(head) = store.head().map(|head| head.body) else { return };

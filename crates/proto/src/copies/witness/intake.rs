@@ -11,7 +11,7 @@ use inquest_log::{Head, PageSet};
 use inquest_roster::Time;
 use inquest_store::{Label, LogStore, SignedBlock};
 
-use super::Scene;
+use super::Context;
 use crate::copies::{Fetch, audits};
 
 /// A seal is trusted to show what is unsealed for this long after it came.
@@ -32,25 +32,25 @@ pub(super) fn append(
     fetch: Fetch,
     mut blocks: Vec<SignedBlock>,
     insisted: bool,
-    scene: &mut Scene,
+    context: &mut Context,
 ) -> Result<PageSet, Refusal> {
     let earlier = blocks.split_off(blocks.len().min(1));
     let mut found = Vec::new();
     let unpack = |block: &SignedBlock| {
         let pages = block.page_set();
         if block.outline_from(&pages).is_none() {
-            found.extend(audits::flaw(scene.cluster, &block.label.head, &pages));
+            found.extend(audits::flaw(context.cluster, &block.label.head, &pages));
             return None;
         }
         Some(pages)
     };
-    let verified = fetch.verified(scene.cluster.rosters(), blocks, unpack).next();
-    found.into_iter().for_each(|evidence| scene.accuse(evidence));
+    let verified = fetch.verified(context.cluster.rosters(), blocks, unpack).next();
+    found.into_iter().for_each(|evidence| context.accuse(evidence));
     let (block, pages) = verified.ok_or(Refusal::NotGenuine)?;
-    make_way(store, &block.label, insisted, scene)?;
+    make_way(store, &block.label, insisted, context)?;
     store.append(&block).map_err(Refusal::Disk)?;
     // If these fail, they are a gap like any other.
-    let _ = fill(store, Fetch { head: block.label.previous, ..fetch }, earlier, scene);
+    let _ = fill(store, Fetch { head: block.label.previous, ..fetch }, earlier, context);
     Ok(pages)
 }
 
@@ -59,16 +59,16 @@ pub(super) fn fill(
     store: &LogStore,
     fetch: Fetch,
     blocks: Vec<SignedBlock>,
-    scene: &mut Scene,
+    context: &mut Context,
 ) -> Result<(), Refusal> {
-    let verified = fetch.verified(scene.cluster.rosters(), blocks, SignedBlock::outline);
+    let verified = fetch.verified(context.cluster.rosters(), blocks, SignedBlock::outline);
     let blocks: Vec<_> = verified.map(|(block, _)| block).collect();
     let last = blocks.last().ok_or(Refusal::NotGenuine)?;
     let replaced = blocks.iter().filter(|block| disagrees(store, block.head()));
     let misfit = store.misfit(&last.label).map(|label| label.number());
     let displaced: Vec<_> = replaced.map(SignedBlock::number).chain(misfit).collect();
     if let Some(&lowest) = displaced.iter().min() {
-        let sealed = sealed_head(store, scene).ok_or(Refusal::WouldDisplace)?.0;
+        let sealed = sealed_head(store, context).ok_or(Refusal::WouldDisplace)?.0;
         // What disagrees with the blocks under the sealed head is not sealed itself.
         let in_reply =
             blocks.iter().flat_map(|block| [block.head().root, block.label.previous.root]);
@@ -91,7 +91,7 @@ fn make_way(
     store: &LogStore,
     label: &Label,
     insisted: bool,
-    scene: &mut Scene,
+    context: &mut Context,
 ) -> Result<(), Refusal> {
     let (Some(first), Some(tail)) = (store.first_displaced(label), store.head()) else {
         return Ok(());
@@ -101,9 +101,9 @@ fn make_way(
         if rival.body.root == label.head.body.root {
             return Err(Refusal::WouldDisplace);
         }
-        scene.accuse(Evidence::TwoHeads(Box::new([rival, label.head.clone()])));
+        context.accuse(Evidence::TwoHeads(Box::new([rival, label.head.clone()])));
     }
-    let (sealed, time) = sealed_head(store, scene).ok_or(Refusal::WouldDisplace)?;
+    let (sealed, time) = sealed_head(store, context).ok_or(Refusal::WouldDisplace)?;
     let abandoned = insisted
         && first >= sealed.blocks
         && tail.incarnation != label.head.incarnation
@@ -127,7 +127,7 @@ fn disagrees(store: &LogStore, head: &Head) -> bool {
 }
 
 /// The log's head in a fresh seal, and the time of that seal.
-fn sealed_head(store: &LogStore, scene: &mut Scene) -> Option<(Head, Time)> {
-    let seal = scene.recent_seal(FRESH_SEAL_MS)?;
+fn sealed_head(store: &LogStore, context: &mut Context) -> Option<(Head, Time)> {
+    let seal = context.recent_seal(FRESH_SEAL_MS)?;
     Some((seal.row(store.owner()).map_or(Head::EMPTY, |row| row.head.body), seal.time()))
 }

@@ -12,7 +12,7 @@ use inquest_log::Head;
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, SignedBlock};
 
-use super::Scene;
+use super::Context;
 use super::disposal::Surplus;
 use crate::copies::CopyMessage;
 
@@ -22,7 +22,7 @@ const GONE_MS: u64 = 20_000;
 /// A keeper that misses this many rounds in a row is passed over until it answers again.
 const SILENT_ROUNDS: u32 = 4;
 /// A keeper takes no more unsealed blocks once it has taken this much.
-const MAX_INHERITED_BYTES: usize = 256 << 20;
+const MAX_HANDOVER_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct Orphan {
@@ -32,8 +32,8 @@ pub(super) struct Orphan {
     pub surplus: Option<Surplus>,
     unanswered: BTreeMap<NodeId, u32>,
     /// The last block that each keeper has been sent in this round.
-    bequeathed: BTreeMap<NodeId, u64>,
-    inherited_bytes: usize,
+    handed_over: BTreeMap<NodeId, u64>,
+    handover_bytes: usize,
     next_round: Time,
 }
 
@@ -42,15 +42,16 @@ pub(super) fn is_gone(seal: &Certified, owner: NodeId) -> bool {
 }
 
 impl Orphan {
-    pub fn tend(&mut self, store: &LogStore, scene: &mut Scene) {
-        let (owner, rosters) = (store.owner(), scene.cluster.rosters());
-        let row = scene.last_seal().and_then(|seal| seal.row(owner));
-        let Some(row) = row.filter(|row| scene.now >= self.next_round && store.has(&row.head.body))
+    pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
+        let (owner, rosters) = (store.owner(), context.cluster.rosters());
+        let row = context.last_seal().and_then(|seal| seal.row(owner));
+        let Some(row) =
+            row.filter(|row| context.now >= self.next_round && store.has(&row.head.body))
         else {
             return;
         };
-        self.next_round = scene.now.plus_ms(ROUND_MS);
-        self.bequeathed.clear();
+        self.next_round = context.now.plus_ms(ROUND_MS);
+        self.handed_over.clear();
         let holders = &row.holders[..row.holders.len().min(COPIES)];
         let line = rosters.duties().witness_line(owner).filter(|node| !holders.contains(node));
         let active = holders.iter().copied().filter(|&node| rosters.latest().is_active(node));
@@ -60,19 +61,19 @@ impl Orphan {
             if *unanswered < SILENT_ROUNDS {
                 keepers.push(node);
             }
-            if node != scene.me {
+            if node != context.me {
                 *unanswered = unanswered.saturating_add(1);
-                scene.send(node, CopyMessage::Adopt(owner));
+                context.send(node, CopyMessage::Adopt(owner));
             }
             if keepers.len() == COPIES {
                 break;
             }
         }
-        if keepers.contains(&scene.me) {
+        if keepers.contains(&context.me) {
             self.surplus = None;
         } else {
-            let surplus = self.surplus.get_or_insert_with(|| Surplus::new(scene.now));
-            surplus.inquire(store, Some(keepers.clone()), scene);
+            let surplus = self.surplus.get_or_insert_with(|| Surplus::new(context.now));
+            surplus.inquire(store, Some(keepers.clone()), context);
         }
         store.set_keepers(keepers);
     }
@@ -83,44 +84,44 @@ impl Orphan {
         keeper: NodeId,
         tail: Option<Head>,
         store: &LogStore,
-        scene: &mut Scene,
+        context: &mut Context,
     ) {
         self.unanswered.entry(keeper).and_modify(|unanswered| *unanswered = 0);
-        let row = scene.last_seal().and_then(|seal| seal.row(store.owner()));
+        let row = context.last_seal().and_then(|seal| seal.row(store.owner()));
         let Some((tail, row)) = tail.zip(row) else { return };
         if tail.blocks >= row.head.body.blocks
             && store.keepers().contains(&keeper)
-            && self.bequeathed.get(&keeper).is_none_or(|&sent| sent < tail.blocks)
+            && self.handed_over.get(&keeper).is_none_or(|&sent| sent < tail.blocks)
             && store.label(tail.blocks).is_some_and(|next| next.previous == tail)
             && let Some(block) = store.block(tail.blocks)
         {
-            self.bequeathed.insert(keeper, tail.blocks);
-            scene.send(keeper, CopyMessage::Bequest(Box::new(block)));
+            self.handed_over.insert(keeper, tail.blocks);
+            context.send(keeper, CopyMessage::Handover(Box::new(block)));
         }
     }
 
     /// Stores a block that the next seal could have taken, and asks for the one after it.
-    pub fn inherit(
+    pub fn take_handover(
         &mut self,
         keeper: NodeId,
         block: &SignedBlock,
         store: &LogStore,
-        scene: &mut Scene,
+        context: &mut Context,
     ) {
         let (owner, label) = (store.owner(), &block.label);
-        let row = scene.last_seal().and_then(|seal| seal.row(owner));
+        let row = context.last_seal().and_then(|seal| seal.row(owner));
         let follows_seal = |row: &Row| {
             store.has(&row.head.body) && label.head.roster_version >= row.head.roster_version
         };
-        if self.inherited_bytes < MAX_INHERITED_BYTES
+        if self.handover_bytes < MAX_HANDOVER_BYTES
             && store.head().is_some_and(|tail| tail.body == label.previous)
             && row.is_some_and(follows_seal)
-            && block.is_signed_by(scene.cluster.rosters(), owner)
+            && block.is_signed_by(context.cluster.rosters(), owner)
             && block.outline().is_some()
             && store.append(block).inspect_err(|error| tracing::error!("{error}")).is_ok()
         {
-            self.inherited_bytes += block.packed_bytes();
-            scene.send(keeper, CopyMessage::Adopted(owner, Some(*block.head())));
+            self.handover_bytes += block.packed_bytes();
+            context.send(keeper, CopyMessage::Adopted(owner, Some(*block.head())));
         }
     }
 }

@@ -6,8 +6,8 @@ use inquest_log::Head;
 use inquest_roster::{COPIES, NodeId};
 use inquest_store::SignedBlock;
 
-use super::{QUIET_MS, Ward};
-use crate::copies::witness::Scene;
+use super::{QUIET_MS, Replica};
+use crate::copies::witness::Context;
 use crate::copies::witness::disposal::{self, Surplus};
 use crate::copies::witness::orphan::{self, Orphan};
 use crate::copies::{CopyMessage, Span};
@@ -26,11 +26,11 @@ pub(super) enum Duty {
     Released(Surplus),
 }
 
-impl Ward {
-    pub fn released(&mut self, scene: &mut Scene) {
-        self.take_offers(scene);
+impl Replica {
+    pub fn released(&mut self, context: &mut Context) {
+        self.take_offers(context);
         if matches!(self.duty, Duty::Witnessing) {
-            self.take_duty(Duty::Released(Surplus::new(scene.now)));
+            self.take_duty(Duty::Released(Surplus::new(context.now)));
         }
     }
 
@@ -40,44 +40,44 @@ impl Ward {
 
     /// Asks an owner that makes no offers whether it is still there. One that is only slow, or has
     /// a full disk, stays in charge of its copies.
-    pub(super) fn watch_owner(&mut self, scene: &mut Scene) {
+    pub(super) fn watch_owner(&mut self, context: &mut Context) {
         let owner = self.store.owner();
         let is_orphan = matches!(self.duty, Duty::Orphan(_));
-        if is_orphan && self.unanswered == 0 && !self.is_neglected(scene) {
+        if is_orphan && self.unanswered == 0 && !self.is_neglected(context) {
             self.take_duty(Duty::Unknown);
         }
-        if !matches!(self.duty, Duty::Released(_)) || self.keeps_for_late_owner(scene) {
+        if !matches!(self.duty, Duty::Released(_)) || self.keeps_for_late_owner(context) {
             self.unanswered = self.unanswered.saturating_add(1);
-            scene.send(owner, CopyMessage::Adopt(owner));
+            context.send(owner, CopyMessage::Adopt(owner));
         }
-        if self.is_abandoned(scene) && !is_orphan {
-            self.become_orphan(scene);
+        if self.is_abandoned(context) && !is_orphan {
+            self.become_orphan(context);
         }
     }
 
     /// Another keeper says that the owner is gone, and the seal agrees.
-    pub fn adopt(&mut self, keeper: NodeId, scene: &mut Scene) {
-        if scene.now.ms_since(self.heard) >= QUIET_MS || !matches!(self.duty, Duty::Witnessing) {
+    pub fn adopt(&mut self, keeper: NodeId, context: &mut Context) {
+        if context.now.ms_since(self.heard) >= QUIET_MS || !matches!(self.duty, Duty::Witnessing) {
             self.unanswered = self.unanswered.max(1);
-            self.become_orphan(scene);
+            self.become_orphan(context);
         }
         if let Duty::Orphan(orphan) = &mut self.duty {
             orphan.sponsor = Some(keeper);
         }
     }
 
-    pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, scene: &mut Scene) {
+    pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, context: &mut Context) {
         if let Duty::Orphan(orphan) = &mut self.duty {
-            orphan.answered(keeper, tail, &self.store, scene);
+            orphan.answered(keeper, tail, &self.store, context);
         }
     }
 
-    pub fn bequeathed(&mut self, keeper: NodeId, block: &SignedBlock, scene: &mut Scene) {
+    pub fn handed_over(&mut self, keeper: NodeId, block: &SignedBlock, context: &mut Context) {
         if let Duty::Orphan(orphan) = &mut self.duty
-            && self.budget.has_credit(scene.now)
+            && self.budget.has_credit(context.now)
         {
             self.budget.spend(block.packed_bytes());
-            orphan.inherit(keeper, block, &self.store, scene);
+            orphan.take_handover(keeper, block, &self.store, context);
         }
     }
 
@@ -86,89 +86,89 @@ impl Ward {
         matches!(self.duty, Duty::Witnessing | Duty::Orphan(_)) && span.is_in(&self.store)
     }
 
-    pub fn vouched(&mut self, keeper: NodeId, span: &Span, scene: &mut Scene) {
+    pub fn vouched(&mut self, keeper: NodeId, span: &Span, context: &mut Context) {
         let surplus = match &mut self.duty {
             Duty::Released(surplus) => Some(surplus),
             Duty::Orphan(orphan) => orphan.surplus.as_mut(),
             Duty::Unknown | Duty::Witnessing => None,
         };
         if surplus.is_some_and(|surplus| surplus.vouched(keeper, span)) {
-            let owner = scene.cluster.roster().name(span.owner);
+            let owner = context.cluster.roster().name(span.owner);
             match self.store.expire(u64::MAX) {
                 Ok(()) => tracing::info!("deleted a spare copy of {owner}'s log"),
                 Err(error) => tracing::error!("{error}"),
             }
-            *self = Self::new(self.store.clone(), scene.now);
-            self.duty = Duty::Released(Surplus::new(scene.now));
+            *self = Self::new(self.store.clone(), context.now);
+            self.duty = Duty::Released(Surplus::new(context.now));
         }
     }
 
-    pub fn take_seal(&mut self, scene: &mut Scene) {
-        let Some(seal) = scene.last_seal() else { return };
+    pub fn take_seal(&mut self, context: &mut Context) {
+        let Some(seal) = context.last_seal() else { return };
         let owner = self.store.owner();
-        if self.is_appointed(scene) {
+        if self.is_appointed(context) {
             (self.appointed, self.probation_bytes) = (true, 0);
         }
-        let quiet = scene.now.ms_since(self.heard) >= QUIET_MS;
-        if owner != scene.me && (quiet || matches!(self.duty, Duty::Orphan(_))) {
-            let named = self.is_named(scene);
+        let quiet = context.now.ms_since(self.heard) >= QUIET_MS;
+        if owner != context.me && (quiet || matches!(self.duty, Duty::Orphan(_))) {
+            let named = self.is_named(context);
             let is_orphan = matches!(self.duty, Duty::Orphan(_));
-            if self.is_abandoned(scene) || is_orphan && orphan::is_gone(seal, owner) {
-                self.become_orphan(scene);
+            if self.is_abandoned(context) || is_orphan && orphan::is_gone(seal, owner) {
+                self.become_orphan(context);
             } else if named {
                 // The seal may be old, so a named holder goes on looking.
                 self.take_duty(Duty::Unknown);
             } else if !matches!(self.duty, Duty::Released(_)) {
-                self.take_duty(Duty::Released(Surplus::new(scene.now)));
+                self.take_duty(Duty::Released(Surplus::new(context.now)));
             }
         }
         if let Some(Err(error)) = seal.row(owner).map(|row| self.store.settle(&row.head.body)) {
             tracing::error!("{error}");
         }
-        disposal::expire(&self.store, matches!(self.duty, Duty::Released(_)), seal, scene);
+        disposal::expire(&self.store, matches!(self.duty, Duty::Released(_)), seal, context);
     }
 
-    pub(super) fn is_appointed(&self, scene: &Scene) -> bool {
-        let row = scene.last_seal().and_then(|seal| seal.row(self.store.owner()));
-        self.is_first_in_line(scene) || row.is_some_and(|row| row.holders.contains(&scene.me))
+    pub(super) fn is_appointed(&self, context: &Context) -> bool {
+        let row = context.last_seal().and_then(|seal| seal.row(self.store.owner()));
+        self.is_first_in_line(context) || row.is_some_and(|row| row.holders.contains(&context.me))
     }
 
-    pub(super) fn is_first_in_line(&self, scene: &Scene) -> bool {
-        let line = scene.cluster.rosters().duties().witness_line(self.store.owner());
-        line.take(COPIES).any(|node| node == scene.me)
+    pub(super) fn is_first_in_line(&self, context: &Context) -> bool {
+        let line = context.cluster.rosters().duties().witness_line(self.store.owner());
+        line.take(COPIES).any(|node| node == context.me)
     }
 
-    fn is_named(&self, scene: &Scene) -> bool {
-        let row = scene.last_seal().and_then(|seal| seal.row(self.store.owner()));
-        row.is_some_and(|row| row.holders.iter().take(COPIES).any(|&node| node == scene.me))
+    fn is_named(&self, context: &Context) -> bool {
+        let row = context.last_seal().and_then(|seal| seal.row(self.store.owner()));
+        row.is_some_and(|row| row.holders.iter().take(COPIES).any(|&node| node == context.me))
     }
 
     /// Whether the owner's row has long stood still, at a head that this node should have or has.
-    fn keeps_for_late_owner(&self, scene: &Scene) -> bool {
+    fn keeps_for_late_owner(&self, context: &Context) -> bool {
         let owner = self.store.owner();
-        let seal = scene.last_seal().filter(|seal| orphan::is_gone(seal, owner));
+        let seal = context.last_seal().filter(|seal| orphan::is_gone(seal, owner));
         let row = seal.and_then(|seal| seal.row(owner));
-        row.is_some_and(|row| self.is_named(scene) || self.store.has(&row.head.body))
+        row.is_some_and(|row| self.is_named(context) || self.store.has(&row.head.body))
     }
 
-    fn is_neglected(&self, scene: &Scene) -> bool {
-        scene.last_seal().is_some_and(|seal| {
+    fn is_neglected(&self, context: &Context) -> bool {
+        context.last_seal().is_some_and(|seal| {
             let row = seal.row(self.store.owner());
             row.is_some_and(|row| seal.time().ms_since(row.head.body.closed) > NEGLECT_MS)
         })
     }
 
-    fn is_abandoned(&self, scene: &Scene) -> bool {
-        self.keeps_for_late_owner(scene)
-            && (self.unanswered > DOWN_AFTER_QUESTIONS || self.is_neglected(scene))
+    fn is_abandoned(&self, context: &Context) -> bool {
+        self.keeps_for_late_owner(context)
+            && (self.unanswered > DOWN_AFTER_QUESTIONS || self.is_neglected(context))
     }
 
-    fn become_orphan(&mut self, scene: &mut Scene) {
-        let Some(row) = scene.last_seal().and_then(|seal| seal.row(self.store.owner())) else {
+    fn become_orphan(&mut self, context: &mut Context) {
+        let Some(row) = context.last_seal().and_then(|seal| seal.row(self.store.owner())) else {
             return;
         };
         if !matches!(self.duty, Duty::Orphan(_)) {
-            let owner = scene.cluster.roster().name(self.store.owner());
+            let owner = context.cluster.roster().name(self.store.owner());
             tracing::info!("{owner} is gone; keeping three copies of its log");
             self.take_duty(Duty::Orphan(Orphan::default()));
             self.appointed = true;

@@ -4,7 +4,7 @@ use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
 use inquest_store::LogStore;
 
-use super::Scene;
+use super::Context;
 use crate::copies::{CopyMessage, Fetch};
 
 const FETCH_TIMEOUT_MS: u64 = 1_500;
@@ -22,7 +22,7 @@ const SCRUB_BLOCKS: usize = 32;
 const SCRUB_REST_MS: u64 = 60_000;
 
 #[derive(Default)]
-pub(super) struct Mender {
+pub(super) struct Repair {
     due: Option<Time>,
     asked: Option<Asked>,
     /// Under load every reply is late, and to discard it would only add to the load.
@@ -52,7 +52,7 @@ pub(super) struct Scrubber {
     next_pass: Time,
 }
 
-impl Mender {
+impl Repair {
     pub fn next_deadline(&self) -> Option<Time> {
         self.due
     }
@@ -117,30 +117,30 @@ impl Mender {
         store: &LogStore,
         target: Option<Head>,
         sources: &[NodeId],
-        scene: &mut Scene,
+        context: &mut Context,
     ) {
         if self.asked.is_some() {
-            return self.failed(scene.now);
+            return self.failed(context.now);
         }
-        self.due = Some(scene.now);
+        self.due = Some(context.now);
         let head = match target {
             Some(target) => target,
-            None => match self.next_gap(store, scene.now) {
+            None => match self.next_gap(store, context.now) {
                 Some(head) => head,
                 None => return,
             },
         };
         if self.failures >= 2 * sources.len() {
-            return self.pass_over(store, head, target.is_some(), scene);
+            return self.pass_over(store, head, target.is_some(), context);
         }
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
         let down_to = stored.max(store.floor()).min(head.blocks.saturating_sub(1));
         let fetch = Fetch { owner: store.owner(), head, down_to, recovering: false };
         let source = sources[self.turn % sources.len()];
-        scene.send(source, CopyMessage::Fetch(fetch));
-        self.asked = Some(Asked { source, fetch, at: scene.now });
+        context.send(source, CopyMessage::Fetch(fetch));
+        self.asked = Some(Asked { source, fetch, at: context.now });
         let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);
-        self.due = Some(scene.now.plus_ms(timeout_ms << self.failures.min(2)));
+        self.due = Some(context.now.plus_ms(timeout_ms << self.failures.min(2)));
     }
 
     /// The head of the newest missing block, if the search has got to one.
@@ -166,15 +166,15 @@ impl Mender {
         wanted
     }
 
-    fn pass_over(&mut self, store: &LogStore, head: Head, is_target: bool, scene: &mut Scene) {
+    fn pass_over(&mut self, store: &LogStore, head: Head, is_target: bool, context: &mut Context) {
         // A newer seal may name other holders.
-        scene.recent_seal(NEXT_PASS_MS);
+        context.recent_seal(NEXT_PASS_MS);
         (self.failures, self.turn) = (0, 0);
         self.below = store.last_before(head.blocks.saturating_sub(1)).filter(|_| !is_target);
         if self.below.is_none() {
             // A node that has just started may not know yet whom to ask.
-            let tried = !is_target && scene.last_seal().is_some();
-            self.end_pass(scene.now, tried);
+            let tried = !is_target && context.last_seal().is_some();
+            self.end_pass(context.now, tried);
         }
     }
 

@@ -24,8 +24,8 @@ const AWAIT_MS: u64 = 200;
 /// Each further group of this many in the line is asked less often.
 const ASK_GROUP: usize = 16;
 /// A dismissed witness is tried again after this long, doubling each time up to about 17 minutes.
-const SHUN_MS: u64 = 1_000;
-const MAX_SHUN_DOUBLINGS: u32 = 10;
+const BACKOFF_MS: u64 = 1_000;
+const MAX_BACKOFF_DOUBLINGS: u32 = 10;
 /// One that had no room is tried again within 8 s.
 const MAX_FULL_DISMISSALS: u32 = 3;
 /// One that fails this many challenges in a row is treated as if dismissed four times.
@@ -33,9 +33,9 @@ const MAX_FAILED_CHALLENGES: u32 = 3;
 /// A true claim on the log is void after a seal or two. One that outlasts this is an excuse.
 const MAX_CLAIMED_MS: u64 = 8_000;
 
-pub(super) struct Seat {
+pub(super) struct Candidate {
     pub node: NodeId,
-    post: Option<Post>,
+    term: Option<Term>,
     /// Its last word, if that was about this log.
     holding: Option<Holding>,
     held: u64,
@@ -61,7 +61,7 @@ pub(super) struct Seat {
 }
 
 /// A spell as a witness.
-struct Post {
+struct Term {
     since: Time,
     /// A number of blocks that it has yet to acknowledge, and since when.
     owed: Option<(u64, Time)>,
@@ -79,11 +79,11 @@ struct Post {
     claimed_since: Option<Time>,
 }
 
-impl Seat {
+impl Candidate {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
-            post: None,
+            term: None,
             holding: None,
             held: 0,
             answered: None,
@@ -106,12 +106,12 @@ impl Seat {
     }
 
     pub fn is_enlisted(&self) -> bool {
-        self.post.is_some()
+        self.term.is_some()
     }
 
     /// Whether it is enlisted and keeping up.
     pub fn counts(&self) -> bool {
-        self.post.as_ref().is_some_and(|post| !post.stalled)
+        self.term.as_ref().is_some_and(|term| !term.stalled)
     }
 
     /// Whether it counts, and the owner could come back from its copy.
@@ -140,18 +140,18 @@ impl Seat {
     /// It has sent a message of any kind.
     pub fn heard(&mut self) {
         (self.unanswered_since, self.silent_ms) = (None, 0);
-        self.silent &= self.post.as_ref().is_some_and(|post| post.diverged);
+        self.silent &= self.term.as_ref().is_some_and(|term| term.diverged);
     }
 
     /// Whether it has fallen behind, but is still getting on.
     pub fn advances(&self, now: Time) -> bool {
-        let advanced = self.post.as_ref().filter(|post| post.stalled).and_then(|it| it.advanced);
+        let advanced = self.term.as_ref().filter(|term| term.stalled).and_then(|it| it.advanced);
         advanced.is_some_and(|at| now.ms_since(at) < GIVE_UP_MS)
     }
 
     /// Whether it is so far behind that it is kept only for want of a better one.
     pub fn is_far_behind(&self, now: Time) -> bool {
-        let owed = self.post.as_ref().and_then(|post| post.owed);
+        let owed = self.term.as_ref().and_then(|term| term.owed);
         owed.is_some_and(|(_, since)| now.ms_since(since) >= GIVE_UP_MS)
     }
 
@@ -177,9 +177,9 @@ impl Seat {
     /// The owner's sealed head has moved on.
     pub fn sealed(&mut self, now: Time, head: &Head) {
         let claimed = self.is_claimed(head);
-        let Some(post) = &mut self.post else { return };
-        post.claimed_since = claimed.then(|| post.claimed_since.unwrap_or(now));
-        if post.claimed_since.is_some_and(|since| now.ms_since(since) >= MAX_CLAIMED_MS) {
+        let Some(term) = &mut self.term else { return };
+        term.claimed_since = claimed.then(|| term.claimed_since.unwrap_or(now));
+        if term.claimed_since.is_some_and(|since| now.ms_since(since) >= MAX_CLAIMED_MS) {
             self.dismissals = self.dismissals.saturating_add(3);
             self.dismiss(now);
         }
@@ -196,22 +196,22 @@ impl Seat {
     }
 
     pub fn enlisted_since(&self) -> Option<Time> {
-        self.post.as_ref().map(|post| post.since)
+        self.term.as_ref().map(|term| term.since)
     }
 
     /// Whether it is up, and not enlisted.
     pub fn is_ready(&self, now: Time) -> bool {
-        self.post.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS)
+        self.term.is_none() && self.answered.is_some_and(|at| now.ms_since(at) <= ASK_MS)
     }
 
     /// Whether it has only just been asked, so that a quicker one behind it is not to take its place.
     pub fn is_awaited(&self, now: Time) -> bool {
-        self.post.is_none() && self.asked <= now && now.ms_since(self.asked) < AWAIT_MS
+        self.term.is_none() && self.asked <= now && now.ms_since(self.asked) < AWAIT_MS
     }
 
     pub fn enlist(&mut self, now: Time, blocks: u64) {
         (self.holding, self.held, self.had_copy) = (None, 0, self.has_copy(now));
-        self.post = Some(Post {
+        self.term = Some(Term {
             since: now,
             owed: Some((blocks, now)),
             last_offer: Time(0),
@@ -226,7 +226,7 @@ impl Seat {
     }
 
     pub fn release(&mut self, now: Time) {
-        (self.post, self.answered) = (None, None);
+        (self.term, self.answered) = (None, None);
         self.copy_until = now.plus_ms(COPY_LINGERS_MS);
     }
 
@@ -251,19 +251,20 @@ impl Seat {
     }
 
     fn dismiss(&mut self, now: Time) {
-        if let Some(post) = self.post.take() {
-            let served_well = now.ms_since(post.since) > SHUN_MS << MAX_SHUN_DOUBLINGS;
+        if let Some(term) = self.term.take() {
+            let served_well = now.ms_since(term.since) > BACKOFF_MS << MAX_BACKOFF_DOUBLINGS;
             self.dismissals = if served_well { 1 } else { self.dismissals.saturating_add(1) };
-            self.next_ask = now.plus_ms(SHUN_MS << (self.dismissals - 1).min(MAX_SHUN_DOUBLINGS));
+            self.next_ask =
+                now.plus_ms(BACKOFF_MS << (self.dismissals - 1).min(MAX_BACKOFF_DOUBLINGS));
             (self.asked, self.holding, self.held) = (Time(u64::MAX), None, 0);
             self.release(now);
         }
     }
 
     pub fn offered(&mut self, now: Time, blocks: u64) {
-        if let Some(post) = &mut self.post {
-            post.owed.get_or_insert((blocks, now));
-            post.last_offer = post.last_offer.max(now);
+        if let Some(term) = &mut self.term {
+            term.owed.get_or_insert((blocks, now));
+            term.last_offer = term.last_offer.max(now);
             self.unanswered_since.get_or_insert(now);
         }
     }
@@ -277,23 +278,23 @@ impl Seat {
         patience_ms: u64,
     ) {
         let fetching = holding.is_some_and(|new| new.from > base && new.from < self.claimed_from());
-        let Some(post) = &mut self.post else { return };
-        if holding.is_some_and(|new| new.head.blocks > post.most) || fetching {
-            post.advanced = Some(now);
+        let Some(term) = &mut self.term else { return };
+        if holding.is_some_and(|new| new.head.blocks > term.most) || fetching {
+            term.advanced = Some(now);
         }
-        post.most = post.most.max(holding.map_or(0, |new| new.head.blocks));
-        (self.holding, post.diverged) = (holding, holding.is_none());
+        term.most = term.most.max(holding.map_or(0, |new| new.head.blocks));
+        (self.holding, term.diverged) = (holding, holding.is_none());
         self.held = holding.filter(|holding| holding.from <= base).map_or(0, |h| h.head.blocks);
-        if let Some((_, since)) = post.owed.filter(|&(owed, _)| self.held >= owed) {
-            post.owed = (self.held < blocks).then_some((blocks, post.last_offer));
-            post.stalled &= post.owed.is_some() && now.ms_since(since) >= patience_ms;
-        } else if fetching && now.ms_since(post.since) < CATCH_UP_MS {
-            post.owed = Some((blocks, now));
+        if let Some((_, since)) = term.owed.filter(|&(owed, _)| self.held >= owed) {
+            term.owed = (self.held < blocks).then_some((blocks, term.last_offer));
+            term.stalled &= term.owed.is_some() && now.ms_since(since) >= patience_ms;
+        } else if fetching && now.ms_since(term.since) < CATCH_UP_MS {
+            term.owed = Some((blocks, now));
         } else if self.held < blocks {
             // It may have taken back its word, as after a restart.
-            post.owed.get_or_insert((blocks, now));
+            term.owed.get_or_insert((blocks, now));
         }
-        post.advanced = post.advanced.filter(|_| post.stalled);
+        term.advanced = term.advanced.filter(|_| term.stalled);
     }
 
     /// The last `excused_ms` do not count against it.
@@ -304,7 +305,7 @@ impl Seat {
         };
         self.silent_ms = self.unanswered_since.as_mut().map_or(0, waited_ms);
         self.silent = self.silent_ms >= patience_ms;
-        let Some(Post { owed: Some((_, since)), stalled, diverged, .. }) = &mut self.post else {
+        let Some(Term { owed: Some((_, since)), stalled, diverged, .. }) = &mut self.term else {
             return;
         };
         *stalled |= waited_ms(since) >= patience_ms;
@@ -317,8 +318,8 @@ impl Seat {
 
     pub fn needs_reminder(&mut self, now: Time, blocks: u64) -> bool {
         let overdue =
-            |post: &Post| post.owed.is_some() && now.ms_since(post.last_offer) >= REMIND_MS;
-        let due = self.post.as_ref().is_some_and(overdue);
+            |term: &Term| term.owed.is_some() && now.ms_since(term.last_offer) >= REMIND_MS;
+        let due = self.term.as_ref().is_some_and(overdue);
         if due {
             self.offered(now, blocks);
         }
@@ -352,9 +353,9 @@ impl Seat {
 
     /// A challenge that is still open when the next one comes has failed.
     pub fn challenged(&mut self, now: Time, page: PageId) {
-        let Some(post) = &mut self.post else { return };
-        post.failed_challenges += u32::from(post.challenge.replace(page).is_some());
-        if post.failed_challenges >= MAX_FAILED_CHALLENGES {
+        let Some(term) = &mut self.term else { return };
+        term.failed_challenges += u32::from(term.challenge.replace(page).is_some());
+        if term.failed_challenges >= MAX_FAILED_CHALLENGES {
             self.dismissals = self.dismissals.saturating_add(3);
             self.dismiss(now);
         }
@@ -362,10 +363,10 @@ impl Seat {
 
     /// `page` is the genuine page that it showed, if any.
     pub fn sampled(&mut self, page: Option<PageId>) {
-        if let Some(post) =
-            self.post.as_mut().filter(|post| page.is_some() && post.challenge == page)
+        if let Some(term) =
+            self.term.as_mut().filter(|term| page.is_some() && term.challenge == page)
         {
-            (post.challenge, post.failed_challenges) = (None, 0);
+            (term.challenge, term.failed_challenges) = (None, 0);
         }
     }
 }

@@ -10,8 +10,8 @@ use inquest_store::{LogStore, SignedBlock};
 
 use super::budget::{Budget, USUAL_COMPRESSION};
 use super::intake::{self, Refusal};
-use super::mender::{Mender, Scrubber};
-use super::{Scene, WitnessOutput};
+use super::repair::{Repair, Scrubber};
+use super::{Context, WitnessOutput};
 use crate::copies::{CopyMessage, Fetch, Grown, Holding, LIVE_REPLAYS, Offer};
 use duty::Duty;
 
@@ -27,7 +27,7 @@ const QUIET_MS: u64 = 15_000;
 const QUIET_SEAL_MS: u64 = 6_000;
 const ORPHAN_SEAL_MS: u64 = 30_000;
 
-pub(super) struct Ward {
+pub(super) struct Replica {
     store: LogStore,
     duty: Duty,
     offers: Vec<Offer>,
@@ -50,14 +50,14 @@ pub(super) struct Ward {
     /// The bytes of old blocks that have been fetched in this spell of duty.
     backfilled: usize,
     told: Option<Holding>,
-    mender: Mender,
+    repair: Repair,
     scrubber: Scrubber,
     /// The pages of the last block, for the audit.
     unpacked: Arc<PageSet>,
     refusal: Option<String>,
 }
 
-impl Ward {
+impl Replica {
     pub fn new(store: LogStore, now: Time) -> Self {
         Self {
             store,
@@ -75,7 +75,7 @@ impl Ward {
             backfills: false,
             backfilled: 0,
             told: None,
-            mender: Mender::default(),
+            repair: Repair::default(),
             scrubber: Scrubber::default(),
             unpacked: Arc::default(),
             refusal: None,
@@ -83,15 +83,15 @@ impl Ward {
     }
 
     /// Keeps the offer for the next call of `work`, with any others that are waiting behind it.
-    pub fn offered(&mut self, offer: Offer, scene: &mut Scene) {
+    pub fn offered(&mut self, offer: Offer, context: &mut Context) {
         self.offers.push(offer);
         if self.offers.len() >= MAX_WAITING_OFFERS {
-            self.take_offers(scene);
+            self.take_offers(context);
         }
     }
 
     /// A backlog that extends the copy is stored as one, so a slow disk does not fall ever further behind.
-    fn take_offers(&mut self, scene: &mut Scene) {
+    fn take_offers(&mut self, context: &mut Context) {
         let mut offers = std::mem::take(&mut self.offers);
         let labels = || offers.iter().filter_map(|offer| Some(&offer.block.as_ref()?.label));
         let tail = self.store.head().map(|tail| tail.body);
@@ -103,41 +103,46 @@ impl Ward {
         if is_run {
             let newest_first =
                 offers.iter_mut().rev().filter_map(|offer| offer.block.take()).collect();
-            self.take_offer(offers.pop().expect("a run is not empty"), newest_first, scene);
+            self.take_offer(offers.pop().expect("a run is not empty"), newest_first, context);
         } else {
             for mut offer in offers {
                 let blocks = offer.block.take().into_iter().collect();
-                self.take_offer(offer, blocks, scene);
+                self.take_offer(offer, blocks, context);
             }
         }
     }
 
-    fn take_offer(&mut self, mut offer: Offer, mut blocks: Vec<SignedBlock>, scene: &mut Scene) {
+    fn take_offer(
+        &mut self,
+        mut offer: Offer,
+        mut blocks: Vec<SignedBlock>,
+        context: &mut Context,
+    ) {
         let owner = self.store.owner();
         if !matches!(self.duty, Duty::Witnessing) {
-            (self.duty, self.enlisted) = (Duty::Witnessing, scene.now);
-            self.appointed = self.is_appointed(scene);
+            (self.duty, self.enlisted) = (Duty::Witnessing, context.now);
+            self.appointed = self.is_appointed(context);
         }
         if !self.is_welcome() {
-            return scene.send(owner, CopyMessage::Decline);
+            return context.send(owner, CopyMessage::Decline);
         }
         offer.keepers.truncate(4 * COPIES);
         self.store.set_keepers(offer.keepers);
-        (self.heard, self.base, self.told) = (scene.now, offer.base, None);
+        (self.heard, self.base, self.told) = (context.now, offer.base, None);
         (self.insisted, self.backfills) = (offer.insists, offer.backfill);
         if !self.holds(&offer.head) {
             self.target = Some(offer.head);
-            if !self.budget.has_credit(scene.now) {
+            if !self.budget.has_credit(context.now) {
                 blocks.clear();
             }
             let fetch = Fetch { owner, head: offer.head, down_to: 0, recovering: false };
-            self.take(fetch, blocks, scene);
+            self.take(fetch, blocks, context);
         }
         if self.target.is_some() || self.store.whole_from() > self.base {
             self.store.survey();
-            self.mender.hurry(scene.now);
+            self.repair.hurry(context.now);
         }
-        self.acknowledge(scene);
+        self.acknowledge(context);
     }
 
     pub fn fetched(
@@ -145,75 +150,75 @@ impl Ward {
         from: NodeId,
         fetch: Fetch,
         blocks: Vec<SignedBlock>,
-        scene: &mut Scene,
+        context: &mut Context,
     ) {
-        if let Some(asked_at) = self.mender.take_question(from, &fetch) {
+        if let Some(asked_at) = self.repair.take_question(from, &fetch) {
             if !self.is_urgent() {
                 let bytes = blocks.iter().map(SignedBlock::packed_bytes).sum();
-                scene.backfill.spend(bytes);
+                context.backfill.spend(bytes);
                 self.backfilled = self.backfilled.saturating_add(bytes);
             }
-            let stored = self.is_wanted(&fetch.head) && self.take(fetch, blocks, scene);
-            self.mender.answered(scene.now, asked_at, stored, self.is_urgent());
+            let stored = self.is_wanted(&fetch.head) && self.take(fetch, blocks, context);
+            self.repair.answered(context.now, asked_at, stored, self.is_urgent());
             self.store.survey();
-            self.acknowledge(scene);
+            self.acknowledge(context);
         }
     }
 
-    pub fn chores(&mut self, scene: &mut Scene) {
+    pub fn upkeep(&mut self, context: &mut Context) {
         let owner = self.store.owner();
-        let quiet = owner != scene.me && scene.now.ms_since(self.heard) >= QUIET_MS;
+        let quiet = owner != context.me && context.now.ms_since(self.heard) >= QUIET_MS;
         if quiet {
-            self.watch_owner(scene);
+            self.watch_owner(context);
         }
         match &mut self.duty {
-            Duty::Released(surplus) => return surplus.inquire(&self.store, None, scene),
+            Duty::Released(surplus) => return surplus.inquire(&self.store, None, context),
             Duty::Orphan(orphan) => {
-                scene.recent_seal(ORPHAN_SEAL_MS);
-                orphan.tend(&self.store, scene);
+                context.recent_seal(ORPHAN_SEAL_MS);
+                orphan.tend(&self.store, context);
             }
-            _ if quiet && self.unanswered > 1 => drop(scene.recent_seal(QUIET_SEAL_MS)),
-            _ if quiet => drop(scene.recent_seal(ORPHAN_SEAL_MS)),
+            _ if quiet && self.unanswered > 1 => drop(context.recent_seal(QUIET_SEAL_MS)),
+            _ if quiet => drop(context.recent_seal(ORPHAN_SEAL_MS)),
             Duty::Witnessing if !self.appointed => {
-                let age_ms = scene.now.ms_since(self.enlisted) / 2;
-                scene.recent_seal(age_ms.clamp(PROBATION_SEAL_MS, ORPHAN_SEAL_MS));
+                let age_ms = context.now.ms_since(self.enlisted) / 2;
+                context.recent_seal(age_ms.clamp(PROBATION_SEAL_MS, ORPHAN_SEAL_MS));
             }
             _ => {}
         }
-        self.scrubber.step(scene.now, &self.store);
+        self.scrubber.step(context.now, &self.store);
         for block in self.store.take_damage() {
-            let log = scene.cluster.rosters().latest().name(owner);
+            let log = context.cluster.rosters().latest().name(owner);
             tracing::warn!(%log, block, "a stored block is damaged; fetching it again");
-            self.mender.hurry(scene.now);
+            self.repair.hurry(context.now);
         }
-        self.mender.look_around(scene.now);
+        self.repair.look_around(context.now);
     }
 
-    /// Copies are mended only while the disk has room. The node's own log always is.
-    pub fn work(&mut self, has_room: bool, scene: &mut Scene) {
-        self.take_offers(scene);
-        if self.mender.next_deadline().is_some_and(|due| scene.now >= due) {
-            let own = self.store.owner() == scene.me;
+    /// Copies are repaired only while the disk has room. The node's own log always is.
+    pub fn work(&mut self, has_room: bool, context: &mut Context) {
+        self.take_offers(context);
+        if self.repair.next_deadline().is_some_and(|due| context.now >= due) {
+            let own = self.store.owner() == context.me;
             let kept = matches!(self.duty, Duty::Witnessing | Duty::Orphan(_));
             let affordable = match self.is_urgent() {
-                true => self.budget.has_credit(scene.now),
-                false => self.budget.has_spare(scene.now) && self.may_backfill(scene),
+                true => self.budget.has_credit(context.now),
+                false => self.budget.has_spare(context.now) && self.may_backfill(context),
             };
             if affordable && (own || kept && has_room && self.is_welcome()) {
-                self.mender.step(&self.store, self.target, &self.sources(scene), scene);
+                self.repair.step(&self.store, self.target, &self.sources(context), context);
             } else {
-                self.mender.pause();
+                self.repair.pause();
             }
-            self.acknowledge(scene);
+            self.acknowledge(context);
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        if self.offers.is_empty() { self.mender.next_deadline() } else { Some(Time(0)) }
+        if self.offers.is_empty() { self.repair.next_deadline() } else { Some(Time(0)) }
     }
 
     /// Stores what is genuine of `blocks`. Whether there was any.
-    fn take(&mut self, fetch: Fetch, blocks: Vec<SignedBlock>, scene: &mut Scene) -> bool {
+    fn take(&mut self, fetch: Fetch, blocks: Vec<SignedBlock>, context: &mut Context) -> bool {
         let bytes = blocks.iter().map(SignedBlock::packed_bytes).sum();
         let content: usize = blocks.iter().map(SignedBlock::content_bytes).sum();
         self.budget.spend((content / USUAL_COMPRESSION).max(bytes));
@@ -221,10 +226,10 @@ impl Ward {
         let next = self.store.label(fetch.head.blocks);
         let overtaken = next.is_some_and(|next| next.previous.root == fetch.head.root);
         let outcome = if self.target == Some(fetch.head) && !overtaken {
-            let pages = intake::append(&self.store, fetch, blocks, self.insisted, scene);
+            let pages = intake::append(&self.store, fetch, blocks, self.insisted, context);
             pages.map(|pages| self.unpacked = Arc::new(pages))
         } else {
-            intake::fill(&self.store, fetch, blocks, scene)
+            intake::fill(&self.store, fetch, blocks, context)
         };
         match outcome {
             Ok(()) => {
@@ -244,29 +249,30 @@ impl Ward {
     }
 
     /// Tells the owner and the audit what is held, if that is news.
-    fn acknowledge(&mut self, scene: &mut Scene) {
+    fn acknowledge(&mut self, context: &mut Context) {
         let (Duty::Witnessing, Some(tail)) = (&self.duty, self.store.head()) else { return };
         let from = self.store.whole_from();
-        let complete = from <= self.store.floor() || self.mender.has_given_up();
+        let complete = from <= self.store.floor() || self.repair.has_given_up();
         let holding = Holding { head: tail.body, from, complete, claimed: self.store.claimed() };
         if self.told.replace(holding) == Some(holding) {
             return;
         }
         let (owner, base, unpacked) =
             (self.store.owner(), self.base, Arc::downgrade(&self.unpacked));
-        scene.send(owner, CopyMessage::Holding(holding));
-        if self.appointed && self.is_to_replay(scene) {
+        context.send(owner, CopyMessage::Holding(holding));
+        if self.appointed && self.is_to_replay(context) {
             // A base beyond the tail would put off the audit for good.
             let base = base.min(tail.body.blocks.saturating_sub(1));
-            scene.out.push(WitnessOutput::Grown(Grown { owner, base, unpacked }));
+            context.out.push(WitnessOutput::Grown(Grown { owner, base, unpacked }));
         }
     }
 
     /// The first in line replay a log, and a later keeper does while too few ahead of it keep it.
-    fn is_to_replay(&self, scene: &Scene) -> bool {
+    fn is_to_replay(&self, context: &Context) -> bool {
         let keepers = self.store.keepers();
-        let line = scene.cluster.rosters().duties().witness_line(self.store.owner());
-        let ahead = line.take_while(|&node| node != scene.me).filter(|node| keepers.contains(node));
+        let line = context.cluster.rosters().duties().witness_line(self.store.owner());
+        let ahead =
+            line.take_while(|&node| node != context.me).filter(|node| keepers.contains(node));
         ahead.take(LIVE_REPLAYS).count() < LIVE_REPLAYS
     }
 
@@ -290,11 +296,11 @@ impl Ward {
     }
 
     /// A spare may be needed only for a moment, so it copies a long log only once it is told to.
-    fn may_backfill(&self, scene: &mut Scene) -> bool {
+    fn may_backfill(&self, context: &mut Context) -> bool {
         let lasting = self.backfills || !matches!(self.duty, Duty::Witnessing);
-        let small = self.backfilled < scene.backfill.second_bytes;
-        let wanted = self.appointed && (lasting || small || self.is_first_in_line(scene));
-        (wanted || self.store.owner() == scene.me) && scene.backfill.has_credit(scene.now)
+        let small = self.backfilled < context.backfill.second_bytes;
+        let wanted = self.appointed && (lasting || small || self.is_first_in_line(context));
+        (wanted || self.store.owner() == context.me) && context.backfill.has_credit(context.now)
     }
 
     fn is_welcome(&self) -> bool {
@@ -302,17 +308,17 @@ impl Ward {
     }
 
     /// Who may have what is missing, the likeliest first.
-    fn sources(&self, scene: &Scene) -> Vec<NodeId> {
+    fn sources(&self, context: &Context) -> Vec<NodeId> {
         let owner = self.store.owner();
         let first = match &self.duty {
             Duty::Orphan(orphan) => orphan.sponsor,
             _ => Some(owner),
         };
-        let row = scene.last_seal().and_then(|seal| seal.row(owner));
+        let row = context.last_seal().and_then(|seal| seal.row(owner));
         let holders = row.into_iter().flat_map(|row| row.holders.iter().copied());
         let mut sources = Vec::new();
         for node in first.into_iter().chain(self.store.keepers()).chain(holders) {
-            if node != scene.me && !sources.contains(&node) {
+            if node != context.me && !sources.contains(&node) {
                 sources.push(node);
             }
         }
