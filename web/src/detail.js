@@ -36,7 +36,17 @@ export function detail(graph, vertex, select) {
       ["Id", el("code", "", vertex.id)],
       ["Rule", vertex.rule],
       ["Won on", second?.decided_by],
-      ["Runner-up", second && el("code", "", second.tuple)],
+      [
+        "Runner-up",
+        second &&
+          el(
+            "span",
+            "",
+            el("code", "", second.tuple),
+            " ",
+            second.status && badge(second.status, second.status),
+          ),
+      ],
     ]),
     vertex.folded && folded(vertex.folded),
     el("h3", "", "Basis of trust ", statusBadges(vertex)),

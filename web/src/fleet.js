@@ -170,7 +170,9 @@ function provenFaults(fleet) {
   /** @param {Fault} fault */
   const card = (fault) => {
     const path = `faults/${encodeURIComponent(fault.node)}/${fault.kind}`;
-    const href = linkTo({ verb: "effects", node: fault.node });
+    // The log of a quarantined node has ended.
+    const ended = fleet.nodes.find(({ name }) => name === fault.node && out.includes(name));
+    const href = linkTo({ verb: "effects", node: fault.node, at: ended?.sealed_until });
     const made = faultCard(
       fault,
       action("Download evidence", () => download(path)),

@@ -69,7 +69,7 @@ function effects(graph) {
   const changes = all.filter((vertex) => vertex !== root && !isMessage(vertex));
   const nodes = count(new Set(changes.map((vertex) => vertex.node)).size, "node");
   if (tainted?.length) {
-    return `${least}${count(changes.length, "result")} on ${nodes} still rest on a false step`;
+    return `${least}${count(changes.length, "result")} on ${nodes} still ${changes.length === 1 ? "rests" : "rest"} on a false step`;
   }
   const live = changes.filter((vertex) => vertex.live).length.toLocaleString("en");
   return `${least}${count(changes.length, "change")} on ${nodes}, ${live} still live`;

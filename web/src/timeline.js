@@ -79,6 +79,7 @@ export function timeline(answer, current) {
       "p",
       "muted",
       `${total} of ${tuple} ${span(answer.question)}${cut}. `,
+      answer.checked_from && `Those before ${dated(answer.checked_from)} are the node’s own word. `,
       !answer.complete && badge("unverified", "partial"),
     ),
     svg(

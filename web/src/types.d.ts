@@ -16,7 +16,7 @@ export interface Vertex {
   trigger: string | null;
   causes: string[];
   withdrawal?: boolean;
-  runner_up?: { tuple: string; decided_by: string };
+  runner_up?: { tuple: string; decided_by: string; status?: Status };
   live?: boolean;
   folded?: { changes: number; ids: string[] };
   behind?: string;
@@ -94,6 +94,7 @@ export interface Answer {
   changes: Change[];
   change_count: number;
   more_changes: boolean;
+  checked_from?: string;
   searched_from?: string;
   nearest: Change[];
   vertices: Vertex[];
@@ -160,7 +161,11 @@ export interface Fleet {
   skewed: string[];
   faults: Fault[];
   faults_complete: boolean;
-  nodes: { name: string; standing: "active" | "quarantined" | "retired" }[];
+  nodes: {
+    name: string;
+    standing: "active" | "quarantined" | "retired";
+    sealed_until: string | null;
+  }[];
 }
 
 export interface Table {

@@ -74,9 +74,12 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
 fn next_steps(fleet: &Fleet, liar: &str, is_saved: bool) -> String {
     let status = fleet.nodes.iter().find(|node| node.name == liar);
     let standing = status.map_or(Standing::Active, |node| node.standing);
+    let end =
+        status.and_then(|node| node.sealed_until.as_ref()).filter(|_| standing != Standing::Active);
+    let at = end.map(|end| format!(" --at {end}")).unwrap_or_default();
     let steps = [
         (!is_saved, "keep the evidence: inquest faults --save proofs".to_owned()),
-        (true, format!("see what rests on its lies: inquest effects {liar}")),
+        (true, format!("see what rests on its lies: inquest effects {liar}{at}")),
         (standing == Standing::Active, format!("throw it out: inquest roster quarantine {liar}")),
         (
             standing == Standing::Quarantined,

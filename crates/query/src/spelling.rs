@@ -52,6 +52,13 @@ pub(crate) async fn home(
 ) -> Result<Option<NodeId>, BadQuery> {
     let cluster = source.cluster();
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(None) };
+    // Unless the name is very new, this need not wait for a seal.
+    if let Some(to) = source.horizon().await.ok().filter(|&horizon| horizon < search.scope.to) {
+        let sealed = Search { scope: Scope { from: to, to, ..search.scope }, ..search };
+        if let Ok(Names::Known(holder @ Some(_))) = sealed.names().await {
+            return Ok(holder);
+        }
+    }
     match search.names().await? {
         Names::Known(holder) => Ok(holder),
         Names::Unknown(reason) => Err(BadQuery::Mistaken { reason, meant: None }),

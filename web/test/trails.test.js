@@ -1,0 +1,88 @@
+// Bursts, waits, leads and what a liar has tainted. The tests run in order on one cluster.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { open, page, text } from "./browser.js";
+import { Lab, screenshot } from "./lab.js";
+
+const ROUTE = "route(10.4.0.0/16)";
+/** Longer than the quiet that ends a burst. */
+const QUIET_MS = 5500;
+/** A full mesh of r-1 to r-4, in which a withdrawal is hunted, between r-0 and a tail. */
+const MESH = ["r-1 r-2", "r-1 r-3", "r-1 r-4", "r-2 r-3", "r-2 r-4", "r-3 r-4"];
+const LINKS = ["r-0 r-1", ...MESH, "r-4 r-5", "r-5 r-6", "r-6 r-7"];
+
+const lab = new Lab();
+let url = "";
+
+before(async () => {
+  await lab.run("lab", "up", "--topology", lab.file("links.txt", LINKS.join("\n")));
+  url = await lab.serve();
+  await lab.run("put", "r-0", "originate(10.4.0.0/16)", "originate(10.5.0.0/16)");
+  await setTimeout(QUIET_MS);
+  await lab.run("drop", "r-0", "originate(10.4.0.0/16)");
+  await lab.until("NONE", "get", "r-7", ROUTE);
+});
+
+after(() => lab.down());
+
+test("each burst of the window leads to its own explanation", async () => {
+  await open(url, { verb: "why", node: "r-7", tuple: ROUTE, from: "-10m" });
+  assert.match(await text("#verdict"), /Gone at r-7.*r-0 dropped originate/s);
+  assert.match(await text("#bursts"), /2 bursts.*gone.*appeared/s);
+  await screenshot(page, "bursts");
+  await page.locator("#bursts .row").last().click();
+  await page.locator("#verdict", { hasText: /Appeared at r-7.*r-0 put originate/s }).waitFor();
+  await page.goBack();
+  await page.getByRole("link", { name: "The last change’s whole trail" }).click();
+  await page.locator("#exports", { hasText: "--last" }).waitFor();
+  await page.reload();
+  assert.match(await text("#exports"), /--last/);
+});
+
+test("a job's name leads to the worker that made it late, or that holds it up", async () => {
+  const tasks = [
+    { id: "map", worker: "r-3" },
+    { id: "reduce", parents: ["map"], worker: "r-5" },
+  ];
+  const job = lab.file("job.json", JSON.stringify({ workflow: { tasks } }));
+  const worker = Number(readFileSync(join(lab.dir, "pids/r-3"), "utf8"));
+  process.kill(worker, "SIGSTOP");
+  const started = lab.run("lab", "submit", "r-1", job, "--job", "nightly", "--no-wait");
+  await started.then(() => setTimeout(2000)).finally(() => process.kill(worker, "SIGCONT"));
+  await lab.until("done(nightly)\n", "get", "nightly");
+  await open(url, { verb: "why", tuple: "nightly" });
+  await page.getByRole("link", { name: "Why was it late?" }).click();
+  assert.match(await text("#waits .row >> nth=0"), /^\d+\.\d s\s+r-3/);
+  assert.match(await text("#verdict"), /Took \d+\.\d s.*Longest wait\s+\d+\.\d s: r-3/s);
+  await screenshot(page, "why-late");
+
+  await lab.run("put", "r-5", "disk_failed()");
+  await lab.run("lab", "submit", "r-1", job, "--job", "weekly", "--no-retry", "--no-wait");
+  await open(url, { verb: "why", tuple: "weekly" });
+  assert.match(await text("#verdict"), /Absent at r-1.*r-5 put disk_failed/s);
+  await screenshot(page, "stuck");
+});
+
+test("a cause behind a liar is a lead, and its lie has what still rests on it", async () => {
+  await lab.run("lab", "lie", "r-5", "false-cause");
+  await lab.run("put", "r-0", "originate(10.6.0.0/16)");
+  await lab.until("LEAD", "why", "r-7", "10.6.0.0/16");
+  await open(url, { verb: "why", node: "r-7", tuple: "10.6.0.0/16" });
+  assert.match(await text("#verdict"), /r-5 lied.*Not established.*Lead\s+r-0 put originate/s);
+  await page.locator("#verdict").getByRole("button", { name: "r-0 put originate" }).click();
+  assert.match(await text("#path"), /r-0.*unverified.*faulty.*r-7/s);
+  await screenshot(page, "lead");
+
+  await page.getByRole("link", { name: "What else did r-5 cause?" }).first().click();
+  assert.match(await text("#tainted"), /r-7.*10.6.0.0\/16/s);
+  assert.match(await text("#verdict h1"), /still rests? on a false step/);
+  await screenshot(page, "tainted");
+
+  await lab.until("r-5", "faults");
+  await open(url, { verb: "why", node: "r-7", tuple: "10.5.0.0/16" });
+  assert.match(await text("#verdict"), /r-0 put originate.*Known liars\s+lied r-5/s);
+});
