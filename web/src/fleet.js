@@ -22,7 +22,7 @@ export async function fleetPage(signal) {
     const states = statesOf(fleet);
     head.show(Date.now(), () => summary(fleet, states, earlier, failure));
     faults.show([fleet.faults, barred(fleet)], () => provenFaults(fleet));
-    nodes.show([...states], () => nodeMap(states));
+    nodes.show([[...states], fleet.waiting], () => nodeMap(states, fleet.waiting));
   };
   const refresh = async () => {
     const earlier = fleet;
@@ -186,8 +186,8 @@ function provenFaults(fleet) {
   return ranked.length > 0 && section("faults", title, paged(ranked, card, 3));
 }
 
-/** @param {Map<string, string>} states */
-function nodeMap(states) {
+/** @param {Map<string, string>} states @param {Fleet["waiting"]} waiting */
+function nodeMap(states, waiting) {
   /** @param {string} node */
   const href = (node) => linkTo({ verb: "changes", node, at: "sealed", typed_to: "now" });
   const isNamed = states.size <= NAMED_TILES;
@@ -207,7 +207,9 @@ function nodeMap(states) {
     { class: isNamed ? "tiles named" : "tiles", "aria-hidden": "true" },
     ...tiles,
   );
-  return section("nodes-map", "Nodes", map, facts(amiss.map(listed)));
+  const reasons = Object.entries(waiting).map(([node, why]) => el("p", "", `${node}: ${why}`));
+  const lists = facts([...amiss.map(listed), ["Not recording", someOf(reasons, 3)]]);
+  return section("nodes-map", "Nodes", map, lists);
 }
 
 /** @param {Fleet} fleet @param {Fault["kind"]} kind */

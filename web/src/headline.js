@@ -41,7 +41,7 @@ export function headline(graph) {
   }
   if (verb === "why-late" && answer.waits) {
     const total = answer.waits.reduce((sum, wait) => sum + wait.ms, 0);
-    return [`Took ${duration(total)} to reach ${root.node}`, dated(root.time)];
+    return [`Took ${duration(total)} to reach ${root.node}`, `${root.tuple}, ${dated(root.time)}`];
   }
   const [burst] = answer.bursts ?? [];
   if (burst && burst.changes > 1) {

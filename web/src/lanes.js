@@ -45,9 +45,9 @@ export class Lanes {
   show(vertex) {
     if (!this.#path.includes(vertex)) this.#path = this.graph.pathThrough(vertex);
     this.#wanted.selected = vertex;
-    const title = this.graph.isTriggerPath(this.#path)
-      ? TITLE
-      : "Path through a standing condition";
+    const isLead = this.graph.answer.leads?.includes(this.#path[0]?.id ?? "");
+    const other = isLead ? "Path from a lead" : "Path through a standing condition";
+    const title = this.graph.isTriggerPath(this.#path) ? TITLE : other;
     this.element.querySelector("h2")?.replaceChildren(title);
     this.#draw();
   }
@@ -136,7 +136,7 @@ function withLanes(rows) {
   for (const [index, [end, { node = "" }]] of steps.entries()) {
     const [start, earlier] = steps[index - 1] ?? [end, {}];
     const [from, to] = [x(earlier.node ?? node), x(node)];
-    const kind = end - start > 1 ? "edge broken" : "edge";
+    const kind = end - start > 1 || earlier.vertex?.behind ? "edge broken" : "edge";
     for (let at = start + 1; at <= end; at++) {
       crossings.set(at, { kind, x: from + ((to - from) * (at - start - 0.5)) / (end - start) });
     }

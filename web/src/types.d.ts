@@ -157,6 +157,8 @@ export interface Fleet {
   events: number;
   overdue: string[];
   late: string[];
+  /** Why each overdue node that replied is not recording. */
+  waiting: Record<string, string>;
   not_serving: string[];
   skewed: string[];
   faults: Fault[];

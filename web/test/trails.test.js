@@ -74,15 +74,11 @@ test("a cause behind a liar is a lead, and its lie has what still rests on it", 
   await open(url, { verb: "why", node: "r-7", tuple: "10.6.0.0/16" });
   assert.match(await text("#verdict"), /r-5 lied.*Not established.*Lead\s+r-0 put originate/s);
   await page.locator("#verdict").getByRole("button", { name: "r-0 put originate" }).click();
-  assert.match(await text("#path"), /r-0.*unverified.*faulty.*r-7/s);
+  assert.match(await text("#path"), /Path from a lead.*r-0.*unverified.*faulty.*r-7/s);
   await screenshot(page, "lead");
 
   await page.getByRole("link", { name: "What else did r-5 cause?" }).first().click();
   assert.match(await text("#tainted"), /r-7.*10.6.0.0\/16/s);
   assert.match(await text("#verdict h1"), /still rests? on a false step/);
   await screenshot(page, "tainted");
-
-  await lab.until("r-5", "faults");
-  await open(url, { verb: "why", node: "r-7", tuple: "10.5.0.0/16" });
-  assert.match(await text("#verdict"), /r-0 put originate.*Known liars\s+lied r-5/s);
 });

@@ -21,12 +21,16 @@ use crate::liveness::Liveness;
 const LEAST_TURN: Duration = Duration::from_millis(300);
 /// The turn while fewer than half have replied, as when only one node is asked.
 const FIRST_TURN: Duration = Duration::from_millis(1000);
-/// How long keepers that are alive are waited for. A hub may have twenty times as much to count.
+/// Keepers that are alive are waited for this many times as long as the first half took, since a
+/// hub has that much more to count, and within these bounds.
+const HUB_FACTOR: u32 = 30;
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQuestion) -> Tally {
     let (cluster, scope, mut tally) = (asker.cluster(), question.scope, Tally::default());
-    let (turn, turns) = watch::channel(());
+    // Each turn says whether it is too late.
+    let (turn, turns) = watch::channel(false);
     let (mut calls, liveness) = (FuturesUnordered::new(), &Liveness::default());
     let members = cluster.roster().members();
     for (node, member) in members.filter(|(node, _)| question.node.is_none_or(|it| it == *node)) {
@@ -48,7 +52,7 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
         }
     }
     let (started, half) = (Instant::now(), calls.len() / 2);
-    let (mut length, mut next_turn) = (FIRST_TURN, started + FIRST_TURN);
+    let (mut length, mut next_turn, mut patience) = (FIRST_TURN, started + FIRST_TURN, PATIENCE);
     loop {
         tokio::select! {
             counted = calls.next() => match counted {
@@ -61,6 +65,7 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
                     if tally.counts.len() == half {
                         length = started.elapsed().max(LEAST_TURN);
                         next_turn = Instant::now() + length;
+                        patience = (HUB_FACTOR * started.elapsed()).clamp(LEAST_PATIENCE, PATIENCE);
                     }
                 }
                 Some((node, Err(reason))) => drop(tally.gaps.insert(node, (reason, true))),
@@ -68,7 +73,7 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
             () = sleep_until(next_turn) => {
                 // While most of a fleet is still counting, asking witnesses would only slow it.
                 if tally.counts.len() >= half || started.elapsed() > PATIENCE / 2 {
-                    turn.send_replace(());
+                    turn.send_replace(started.elapsed() > patience);
                 }
                 next_turn += length;
             }
@@ -82,7 +87,7 @@ async fn count(
     liveness: &Liveness,
     row: &Row,
     question: &ChangesQuestion,
-    mut turns: watch::Receiver<()>,
+    mut turns: watch::Receiver<bool>,
 ) -> Result<NodeCounts, String> {
     let (head, keys, scope) = (row.head.clone(), question.keys.clone(), question.scope);
     let (from, to) = (scope.from, scope.to.min(head.body.closed));
@@ -90,8 +95,7 @@ async fn count(
     let witnesses = row.holders.iter().take(COPIES).copied();
     let mut keepers = std::iter::once(row.head.signer).chain(witnesses);
     let (mut calls, mut awaited, mut first_failure) = (FuturesUnordered::new(), Vec::new(), None);
-    let deadline = Instant::now() + PATIENCE;
-    loop {
+    while !*turns.borrow_and_update() {
         match keepers.next() {
             Some(by) => {
                 awaited.push(by);
@@ -115,7 +119,6 @@ async fn count(
                 awaited.iter().for_each(|&by| client.ping(by));
                 continue;
             }
-            () = sleep_until(deadline) => break,
         };
         first_failure.get_or_insert(format!("{failure:.200}"));
     }
