@@ -37,6 +37,20 @@ impl Statement for Attestation {
     const KIND: &'static str = "attestation";
 }
 
+/// An attestation whose signature has been checked, so that many questions can use it.
+pub struct Genuine {
+    attestation: Signed<Attestation>,
+    /// The fingerprint of the rosters that it was checked against.
+    rosters: Hash,
+}
+
+impl Genuine {
+    pub fn check(attestation: Signed<Attestation>, cluster: &Cluster) -> Option<Self> {
+        attestation.verify(cluster.rosters()).ok()?;
+        Some(Self { attestation, rosters: cluster.rosters().fingerprint() })
+    }
+}
+
 /// Where a view gets its remarks. `prove` reads one from the view's own pages.
 pub trait Attester: Sync {
     fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark>;
@@ -77,7 +91,7 @@ impl Attested {
     /// Keeps a word if the log's owner signed it, and it goes against nothing known.
     pub fn add(
         &mut self,
-        word: &Signed<Attestation>,
+        Genuine { attestation: word, rosters }: &Genuine,
         head: &Signed<Head>,
         cluster: &Cluster,
     ) -> bool {
@@ -94,7 +108,7 @@ impl Attested {
         if !(fits
             && is_news
             && remarks.iter().all(agrees)
-            && word.verify(cluster.rosters()).is_ok())
+            && *rosters == cluster.rosters().fingerprint())
         {
             return false;
         }

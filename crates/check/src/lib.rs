@@ -20,10 +20,10 @@ mod verifier;
 mod view;
 
 pub use answer::Answer;
-pub use attestation::{Attestation, Attester, Remark, Topic};
+pub use attestation::{Attestation, Attester, Genuine, Remark, Topic};
 pub use cluster::{BadProgram, Cluster};
 pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, KnownLie, Served, Unproven};
-pub use log_check::{LogCheck, MAX_TASKS_PER_LOG};
+pub use log_check::{Finished, LogCheck, MAX_TASKS_PER_LOG};
 pub use lookup::{Lookup, Reader};
 pub use queries::{Follow, Frame, LogQuery, Received, Task, TrailQuery, WhyNotQuery};
 pub use question::{ChangeKind, Question, Scope, Subject};

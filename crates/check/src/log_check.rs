@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Head, Page, PageRef, Pages, Read, Unread};
-use inquest_roster::{NodeId, Signed};
+use inquest_roster::{Hash, NodeId, Signed};
 
 use crate::attestation::Attested;
-use crate::queries::Found;
-use crate::{Attestation, Cluster, Evidence, Frame, LogQuery, Task, View};
+use crate::queries::{Finding, Found};
+use crate::{Attestation, Cluster, Evidence, Frame, Genuine, LogQuery, Task, View};
 
 /// A liar can inflate its own part of a graph. Past this many tasks the rest is listed as a gap.
 pub const MAX_TASKS_PER_LOG: usize = 500_000;
@@ -32,6 +32,28 @@ pub struct LogCheck {
     /// What the owner's replies prove against it. The verdict checks it.
     pub evidence: Option<Evidence>,
     unheard: Option<String>,
+    /// While this is set, it collects what other questions can take over.
+    pub collected: Option<Vec<Finished>>,
+}
+
+/// A task that was run on a sealed log's own pages. Its finding holds for any question with the same
+/// head, frame and rosters.
+pub struct Finished {
+    basis: Hash,
+    task: Task,
+    finding: Arc<Finding>,
+    follow_ups: Vec<(NodeId, LogQuery)>,
+}
+
+impl Finished {
+    pub fn task(&self) -> &Task {
+        &self.task
+    }
+
+    /// How many other tasks it leads to, which is a measure of its size.
+    pub fn fan_out(&self) -> usize {
+        self.follow_ups.len()
+    }
 }
 
 /// Pages from anywhere, each held against the hash that its parent gives.
@@ -52,6 +74,7 @@ impl LogCheck {
             follow_ups: Vec::new(),
             evidence: None,
             unheard: None,
+            collected: None,
         }
     }
 
@@ -115,20 +138,42 @@ impl LogCheck {
         self.accept_added();
         let is_final = self.unheard.is_some();
         self.attested.is_expected = expected && !is_final;
+        let basis = self.collected.as_ref().map(|_| self.basis()).unwrap_or_default();
         let Self {
-            cluster, head, frame, attested, pending, lacking, seen, found, follow_ups, ..
+            cluster,
+            head,
+            frame,
+            attested,
+            pending,
+            lacking,
+            seen,
+            found,
+            follow_ups,
+            collected,
+            ..
         } = self;
         let (node, pages) = (head.signer, ByHash(pages));
         let mut view = View { attester: Some(attested), ..View::new(cluster, head, &pages) };
         let mut tasks = std::mem::take(pending);
         lacking.clear();
-        let mut report = |task, result: Found, next: &[(NodeId, LogQuery)]| {
+        let mut report = |task: Task, result: Found, next: &[(NodeId, LogQuery)]| {
             match result {
                 Err(Unread::Missing(page) | Unread::Wrong(page)) if !is_final => {
                     pending.push(task);
                     lacking.push(page);
                 }
                 _ => {
+                    if let (Some(collected), Ok(finding)) = (&mut *collected, &result)
+                        && !task.only_confirms()
+                    {
+                        let (task, finding) = (task.clone(), finding.clone());
+                        collected.push(Finished {
+                            basis,
+                            task,
+                            finding,
+                            follow_ups: next.to_vec(),
+                        });
+                    }
                     found.insert(task, result);
                     follow_ups.extend(next.iter().filter(|(other, _)| *other != node).cloned());
                 }
@@ -144,6 +189,33 @@ impl LogCheck {
         found.extend(cut.into_iter().map(|task| (task, Err(Unread::TooLarge))));
     }
 
+    /// All that a finding depends on, but for its task.
+    pub fn basis(&self) -> Hash {
+        Hash::of_value("basis", &(&self.head, self.frame, self.cluster.rosters().fingerprint()))
+    }
+
+    /// Takes over what `lookup` has for the pending tasks, and for all that they lead to in this log.
+    pub fn adopt(&mut self, mut lookup: impl FnMut(Hash, &Task) -> Option<Arc<Finished>>) {
+        self.accept_added();
+        let (basis, mut tasks) = (self.basis(), std::mem::take(&mut self.pending));
+        while let Some(task) = tasks.pop() {
+            let known = (!task.only_confirms()).then(|| lookup(basis, &task)).flatten();
+            let Some(known) = known.filter(|it| it.basis == basis && it.task == task) else {
+                self.pending.push(task);
+                continue;
+            };
+            for (node, query) in known.follow_ups.iter().cloned() {
+                if node != self.node() {
+                    self.follow_ups.push((node, query));
+                } else if self.seen.insert(Task::Query(query.clone())) {
+                    tasks.push(Task::Query(query));
+                }
+            }
+            self.found.insert(task, Ok(known.finding.clone()));
+        }
+        self.pending.reverse();
+    }
+
     /// From now on, what cannot be read from the pages at hand is a gap with this reason.
     pub fn give_up(&mut self, reason: String) {
         self.unheard = Some(reason);
@@ -155,7 +227,7 @@ impl LogCheck {
     }
 
     /// Keeps an attestation if the log's owner signed it, and it goes against nothing known.
-    pub fn attest(&mut self, attestation: &Signed<Attestation>) -> bool {
+    pub fn attest(&mut self, attestation: &Genuine) -> bool {
         self.attested.add(attestation, &self.head, &self.cluster)
     }
 
@@ -177,6 +249,13 @@ impl LogCheck {
             evidence.accused() == self.node()
                 && !self.cluster.key_changed(self.node(), signed, sealed)
         })
+    }
+}
+
+impl Task {
+    /// Whether an attestation can stand in for its pages.
+    pub fn only_confirms(&self) -> bool {
+        matches!(self, Self::Query(query) if query.only_confirms())
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Attestation, Task};
+use inquest_check::{Finished, Genuine, Task};
 use inquest_log::{Page, PageId};
-use inquest_roster::{Hash, NodeId, Signed};
+use inquest_roster::{Hash, NodeId};
 
-/// Pages and statements that outlive one walk. The verifier checks them like any others.
+/// Pages, statements and findings that outlive one walk. The verifier takes only those that fit.
 pub trait Cache: Send + Sync {
     fn page(&self, log: NodeId, id: PageId) -> Option<Arc<Page>>;
 
@@ -15,8 +15,17 @@ pub trait Cache: Send + Sync {
     /// False if it was asked the same lately.
     fn is_new(&self, what: Hash) -> bool;
 
-    /// What the owner of the log with this root attested when it was given the task.
-    fn attestation(&self, root: Hash, task: &Task) -> Option<Arc<Signed<Attestation>>>;
+    /// What is known of a task on some `basis`.
+    fn get(&self, basis: Hash, task: &Task) -> Option<Kept>;
 
-    fn keep_attestation(&self, tasks: Vec<Task>, attestation: &Signed<Attestation>);
+    /// `bytes` is about the memory that this takes.
+    fn keep(&self, basis: Hash, task: Task, kept: Kept, bytes: usize);
+}
+
+#[derive(Clone)]
+pub enum Kept {
+    /// What the log's owner attested when it was given the task.
+    Attestation(Arc<Genuine>),
+    /// With the pages that a proof needs for it, and perhaps a few more.
+    Finding(Arc<Finished>, Arc<[Arc<Page>]>),
 }

@@ -30,6 +30,8 @@ pub(crate) struct Fetched {
     blocks: PageSet,
     /// The pages that came from those, or from the cache.
     borrowed: RwLock<HashMap<PageId, Arc<Page>>>,
+    /// The pages behind findings that were taken over from other walks.
+    vouched: Vec<Arc<[Arc<Page>]>>,
     weight: AtomicUsize,
     max_weight: usize,
     used_bytes: AtomicUsize,
@@ -44,8 +46,18 @@ struct Held {
 
 impl Fetched {
     pub fn new(log: NodeId, cache: Option<Arc<dyn Cache>>) -> Self {
-        let (pages, blocks, borrowed, weight, used_bytes) = Default::default();
-        Self { log, pages, cache, blocks, borrowed, weight, max_weight: MAX_WEIGHT, used_bytes }
+        let (pages, vouched, blocks, borrowed, weight, used_bytes) = Default::default();
+        Self {
+            log,
+            pages,
+            vouched,
+            cache,
+            blocks,
+            borrowed,
+            weight,
+            max_weight: MAX_WEIGHT,
+            used_bytes,
+        }
     }
 
     /// Returns the id and hash of each page that unpacked, in order.
@@ -77,6 +89,13 @@ impl Fetched {
             self.blocks = PageSet::new();
         }
         pages.into_iter().for_each(|page| _ = self.blocks.insert(page));
+    }
+
+    /// Puts pages in the proof.
+    pub fn vouch(&mut self, pages: Arc<[Arc<Page>]>) {
+        if !self.vouched.iter().rev().take(16).any(|known| Arc::ptr_eq(known, &pages)) {
+            self.vouched.push(pages);
+        }
     }
 
     pub fn cache(&self) -> Option<&Arc<dyn Cache>> {
@@ -116,6 +135,7 @@ impl Fetched {
     pub fn used(&self) -> Vec<Packed> {
         let borrowed = self.borrowed.read();
         let used = self.held().filter(|held| held.is_used()).map(|held| &held.page);
+        let used = used.chain(self.vouched.iter().flat_map(|pages| pages.iter()));
         let mut packed: Vec<_> =
             used.chain(borrowed.values()).map(|p| p.packed().clone()).collect();
         packed.sort_by_key(|page| page.id);

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use inquest_check::{
-    Attestation, Evidence, Excerpt, LogCheck, Served, Task, Verdict, Verifier, View,
-};
+use inquest_check::{Evidence, Excerpt, LogCheck, Served, Task, Verdict, Verifier, View};
 use inquest_log::{Packed, PageId, PageRef, Unread};
-use inquest_roster::{Hash, NodeId, Signed};
+use inquest_roster::{Hash, NodeId};
 use itertools::Itertools;
 
 use crate::family::Members;
@@ -17,8 +15,6 @@ use crate::{Cache, Family, Hop, Reply, Request, Walk};
 
 /// How often [`Walk::run`] asks a source that keeps giving a little.
 const MAX_PARTIAL_REPLIES: usize = 16;
-/// A longer attestation would weigh down the proofs of other questions, so it is not shared.
-const MAX_SHARED_REMARKS: usize = 64;
 /// The most whole blocks that are asked for at a time.
 const MAX_BLOCKS: usize = 8;
 
@@ -41,8 +37,10 @@ pub enum Progress {
 pub struct Job {
     pub(crate) check: LogCheck,
     holders: Vec<NodeId>,
-    pages: Fetched,
-    takes_word: bool,
+    pub(crate) pages: Fetched,
+    pub(crate) takes_word: bool,
+    /// Whether its findings are kept for other walks.
+    pub(crate) is_shared: bool,
     /// The families to prefetch here, and those that have been.
     families: Vec<Family>,
     prefetched: Vec<Family>,
@@ -72,6 +70,7 @@ impl Job {
             holders: verifier.seal().row(node)?.holders.clone(),
             pages: Fetched::new(node, cache),
             takes_word: true,
+            is_shared: true,
             families: Vec::new(),
             prefetched: Vec::new(),
             steps: Vec::new(),
@@ -101,32 +100,13 @@ impl Job {
 
     /// Runs what can be run on the pages at hand.
     pub fn work(&mut self) {
-        self.recall_attestations();
+        self.recall();
         let has_any = self.pages.may_have_any() || !self.check.attestations().is_empty();
         if has_any || self.check.unheard().is_some() {
             self.run(self.takes_word);
         } else {
             self.check.accept_added();
         }
-    }
-
-    fn recall_attestations(&mut self) {
-        let Some(cache) = self.pages.cache().filter(|_| self.takes_word) else { return };
-        self.check.accept_added();
-        let (root, tasks) = (self.check.head().body.root, self.check.pending().iter());
-        let known = tasks.take(MAX_SHARED_REMARKS).filter_map(|task| cache.attestation(root, task));
-        for attestation in known.collect::<Vec<_>>() {
-            self.check.attest(&attestation);
-        }
-    }
-
-    fn take_attestation(&mut self, attestation: &Signed<Attestation>) -> bool {
-        let is_taken = self.takes_word && self.check.attest(attestation);
-        let size = attestation.body.remarks.len().max(self.check.pending().len());
-        if let Some(cache) = self.pages.cache().filter(|_| is_taken && size <= MAX_SHARED_REMARKS) {
-            cache.keep_attestation(self.check.pending().to_vec(), attestation);
-        }
-        is_taken
     }
 
     /// Whether it only fetches pages in case they are needed. If that fails, nothing is lost.
@@ -150,7 +130,7 @@ impl Job {
     }
 
     fn run(&mut self, expects_word: bool) {
-        self.check.run(&self.pages, expects_word);
+        self.check_and_share(expects_word);
         let (view, node) =
             (View::new(self.check.cluster(), self.check.head(), &self.pages), self.node());
         for family in std::mem::take(&mut self.families) {

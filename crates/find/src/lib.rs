@@ -13,9 +13,10 @@ mod job;
 mod order;
 mod path;
 mod serve;
+mod sharing;
 mod walk;
 
-pub use cache::Cache;
+pub use cache::{Cache, Kept};
 pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};
 pub use family::Family;
 pub use job::{Job, Progress};

@@ -11,6 +11,8 @@ use inquest_roster::{Hash, NodeId};
 use crate::order::Order;
 use crate::{Cache, Family, Hop, Job};
 
+/// A large walk would push the findings of many small ones out of the cache.
+const MAX_SHARED_FINDINGS: usize = 8_000;
 /// Liars can name any path, so one walk prefetches no more than this.
 const MAX_PREFETCHED_HOPS: usize = 4_096;
 
@@ -68,6 +70,10 @@ impl Walk {
         Self { cache: Some(cache), ..self }
     }
 
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        self.verifier.cluster()
+    }
+
     /// See [`Verifier::know`]. Conclude again if it is new.
     pub fn know(&mut self, lie: Arc<KnownLie>) -> bool {
         self.verifier.know(lie)
@@ -103,8 +109,8 @@ impl Walk {
         for (node, Waiting { tasks, families, hops, round_trips }) in ready {
             let opened = || Job::new(&self.verifier, node, self.cache.clone());
             let Some(mut job) = self.jobs.remove(&node).or_else(opened) else { continue };
-            let is_entry = |task: &&Task| !matches!(task, Task::Query(it) if it.only_confirms());
-            job.entries.extend(tasks.iter().filter(is_entry).cloned());
+            job.is_shared = self.findings < MAX_SHARED_FINDINGS;
+            job.entries.extend(tasks.iter().filter(|task| !task.only_confirms()).cloned());
             self.verifier.assign(&mut job.check, tasks);
             job.hops.extend(hops.into_iter().filter(|_| job.check.unheard().is_none()));
             families.into_iter().for_each(|family| job.prefetch(family));

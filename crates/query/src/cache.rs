@@ -1,29 +1,37 @@
-//! The pages and signed statements that an asker keeps between questions.
+//! What an asker keeps between questions.
 
 use std::sync::Arc;
 
-use inquest_check::{Attestation, Task};
+use inquest_check::Task;
+use inquest_find::Kept;
 use inquest_log::{Page, PageId};
-use inquest_roster::{Hash, NodeId, Signed, encode};
-use quick_cache::Weighter;
+use inquest_roster::{Hash, NodeId};
 use quick_cache::sync::Cache;
+use quick_cache::{Equivalent, Weighter};
 
 const PAGE_BYTES: u64 = 1 << 30;
-const ATTESTATION_BYTES: u64 = 128 << 20;
+const FINDING_BYTES: u64 = 512 << 20;
 const EXPECTED_ITEMS: usize = 1 << 16;
-/// What an attestation takes in memory for each byte of its encoding, its key included.
-const PER_ENCODED_BYTE: u64 = 4;
 
 pub(crate) struct Shared {
     pages: Cache<(NodeId, PageId), Arc<Page>, ByMemory>,
-    attestations: Cache<(Hash, Task), Weighed, ByMemory>,
+    /// With their weights.
+    findings: Cache<(Hash, Task), (Kept, usize), ByMemory>,
     seen: Cache<Hash, ()>,
 }
 
-type Weighed = (Arc<Signed<Attestation>>, u64);
-
 #[derive(Clone)]
 struct ByMemory;
+
+/// A key that need not be cloned to look it up.
+#[derive(Hash)]
+struct Borrowed<'a>(Hash, &'a Task);
+
+impl Equivalent<(Hash, Task)> for Borrowed<'_> {
+    fn equivalent(&self, (basis, task): &(Hash, Task)) -> bool {
+        (self.0, self.1) == (*basis, task)
+    }
+}
 
 impl<K> Weighter<K, Arc<Page>> for ByMemory {
     fn weight(&self, _: &K, page: &Arc<Page>) -> u64 {
@@ -31,9 +39,9 @@ impl<K> Weighter<K, Arc<Page>> for ByMemory {
     }
 }
 
-impl<K> Weighter<K, Weighed> for ByMemory {
-    fn weight(&self, _: &K, (_, weight): &Weighed) -> u64 {
-        *weight
+impl<K> Weighter<K, (Kept, usize)> for ByMemory {
+    fn weight(&self, _: &K, (_, bytes): &(Kept, usize)) -> u64 {
+        *bytes as u64
     }
 }
 
@@ -41,8 +49,8 @@ impl Default for Shared {
     fn default() -> Self {
         Self {
             pages: Cache::with_weighter(EXPECTED_ITEMS, PAGE_BYTES, ByMemory),
+            findings: Cache::with_weighter(EXPECTED_ITEMS, FINDING_BYTES, ByMemory),
             seen: Cache::new(EXPECTED_ITEMS),
-            attestations: Cache::with_weighter(EXPECTED_ITEMS, ATTESTATION_BYTES, ByMemory),
         }
     }
 }
@@ -60,13 +68,11 @@ impl inquest_find::Cache for Shared {
         self.seen.get(&what).is_none().then(|| self.seen.insert(what, ())).is_some()
     }
 
-    fn attestation(&self, root: Hash, task: &Task) -> Option<Arc<Signed<Attestation>>> {
-        Some(self.attestations.get(&(root, task.clone()))?.0)
+    fn get(&self, basis: Hash, task: &Task) -> Option<Kept> {
+        Some(self.findings.get(&Borrowed(basis, task))?.0)
     }
 
-    fn keep_attestation(&self, tasks: Vec<Task>, attestation: &Signed<Attestation>) {
-        let (root, weight) = (attestation.body.root, encode(attestation).len() as u64);
-        let kept = (Arc::new(attestation.clone()), weight * PER_ENCODED_BYTE);
-        tasks.into_iter().for_each(|task| self.attestations.insert((root, task), kept.clone()));
+    fn keep(&self, basis: Hash, task: Task, kept: Kept, bytes: usize) {
+        self.findings.insert((basis, task), (kept, bytes));
     }
 }

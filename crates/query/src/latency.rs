@@ -15,7 +15,7 @@ const FIRST_HEAD_START: Duration = Duration::from_millis(100);
 const HEAD_START_PER_TASK: Duration = Duration::from_micros(100);
 /// More late nodes than this many, and than this share of those that were called lately, are more
 /// than liars account for.
-const FEW_LATE: usize = 3;
+const FEW_LATE: usize = 8;
 const ONE_LATE_IN: usize = 8;
 const RECENT: Duration = Duration::from_secs(1);
 

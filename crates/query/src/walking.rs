@@ -1,5 +1,7 @@
 //! Runs one question's walk: its jobs over the network, and its checks within the asker's budgets.
 
+mod lies;
+
 use std::iter;
 use std::panic::resume_unwind;
 use std::sync::{Arc, OnceLock};
@@ -12,6 +14,7 @@ use inquest_net::Client;
 use inquest_roster::NodeId;
 use tokio::task::JoinSet;
 
+use self::lies::Lies;
 use crate::cache;
 use crate::fetch::Fetcher;
 use crate::lane::{Lane, Size, discard};
@@ -27,6 +30,7 @@ pub(crate) struct Walker {
     fetcher: Fetcher,
     cache: Arc<cache::Shared>,
     budget: Budget,
+    lies: Arc<Lies>,
 }
 
 /// How far a question has got.
@@ -57,7 +61,12 @@ enum Ended {
 
 impl Walker {
     pub fn new(client: Client) -> Self {
-        Self { fetcher: Fetcher::new(client), cache: Arc::default(), budget: Budget::default() }
+        Self {
+            lies: Lies::new(client.clone()),
+            fetcher: Fetcher::new(client),
+            cache: Arc::default(),
+            budget: Budget::default(),
+        }
     }
 
     pub async fn walk(
@@ -71,6 +80,7 @@ impl Walker {
         if matches!(question.subject, Subject::Find { .. }) {
             lane.set_large();
         }
+        self.lies.prepare(&cluster);
         loop {
             let walk = Walk::new(cluster.clone(), seal.clone(), question.clone())?;
             match self.attempt(walk.with_cache(self.cache.clone()), slot, &lane, watch).await? {
@@ -131,6 +141,10 @@ impl Walker {
                 (walk, verdict) =
                     lane.run(Size::Findings(walk.progress()), walk, Walk::conclude).await;
                 if let Some(Verdict { answer, evidence }) = verdict {
+                    let lies = self.lies.of(walk.cluster(), &answer, &evidence).await;
+                    if lies.into_iter().filter(|lie| walk.know(lie.clone())).count() > 0 {
+                        continue;
+                    }
                     let (proof, held) = (OnceLock::new(), Held(Some((walk, slot))));
                     return Ok(Ended::Answered(Box::new(Inquiry {
                         answer,

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::{Rejected, release1};
 use crate::seal::Uncertified;
 use crate::{
-    Attestation, Certified, Cluster, Evidence, KnownLie, LogCheck, Question, Seal, Subject, Task,
-    Verdict, Verifier,
+    Attestation, Certified, Cluster, Evidence, Genuine, KnownLie, LogCheck, Question, Seal,
+    Subject, Task, Verdict, Verifier,
 };
 
 /// The most memory that the pages of one log may take once unpacked.
@@ -186,7 +186,9 @@ impl Proof {
                     .take(MAX_KNOWN)
                     .filter_map(|lie| KnownLie::check(lie, check.cluster())),
             );
-            attestations.iter().for_each(|attestation| _ = check.attest(attestation));
+            for attestation in attestations {
+                Genuine::check(attestation, check.cluster()).inspect(|it| _ = check.attest(it));
+            }
             check.evidence = evidence;
             check.give_up(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
             Unpacked::of(&pages)
