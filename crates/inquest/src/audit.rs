@@ -33,6 +33,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let asker = Asker::open(dir)?;
     let mut query = Query::from(args.window);
     query.pin_sealed(&asker).await?;
+    query.notes(&Zoned::now()).iter().for_each(|note| eprintln!("note: {note}"));
     let mut scope = query.scope(&asker.cluster(), &Zoned::now())?;
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
         scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);

@@ -79,6 +79,8 @@ fn unix(typed: &str) -> Option<Time> {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
 
     const WINTER: &str = "2027-01-04T12:00:30+01:00[Europe/Berlin]";
@@ -191,6 +193,22 @@ mod tests {
         assert_eq!(first("02:30", first_pass).unwrap(), "2026-10-25T00:30:00.000Z");
         let spring = "2026-03-08T01:10-04:00[America/Havana]";
         assert!(first("00:45", spring).unwrap_err().contains("skipped"));
+    }
+
+    #[test]
+    fn any_jumble_of_words_is_read_or_refused() {
+        let pieces = "1970-01-01|9999-12-31|Feb|29|Mon|00:00|23:59:60|12:00:00,5|T|pm|Z|+|-25:59|\
+                      UTC|+14|[|Asia/Tokyo|:|/|.|é|\u{2212}|9999999999|ago|9999y|yesterday| | | ";
+        let (pieces, mut rng) = (Vec::from_iter(pieces.split('|')), StdRng::seed_from_u64(1));
+        let mut read_count = 0;
+        for length in (1..7).cycle().take(3000) {
+            let text: String = (0..length).map(|_| *pieces.choose(&mut rng).unwrap()).collect();
+            if let Ok(when) = read(&text, WINTER) {
+                assert!(when.first <= when.last, "{text}");
+                read_count += 1;
+            }
+        }
+        assert!(read_count > 100, "{read_count}");
     }
 
     #[test]

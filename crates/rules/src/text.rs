@@ -48,7 +48,10 @@ impl Program {
     fn bare_in(&self, kind: Kind, text: &str) -> Option<String> {
         let text = trimmed(text, 0).text;
         let bare = unpasted(text);
-        if bare.is_empty() || bare.contains('(') || self.table_spelled(&bare).is_some() {
+        if matches!(&*bare, "" | "_" | "*")
+            || bare.contains('(')
+            || self.table_spelled(&bare).is_some()
+        {
             return None;
         }
         let ty = if pasted::looks_like_prefix(&bare) { Type::Prefix } else { Type::Text };

@@ -153,7 +153,17 @@ mod tests {
 
     #[test]
     fn what_could_mean_two_things_is_refused() {
-        for text in ["10.4", "10.4.*.*", "10.4.0.0 0.0.255.255", "link(192.0.2.2)", "link(r-1.1)"] {
+        for text in [
+            "*",
+            "done(“é)",
+            "“(”",
+            "\u{feff}é(é",
+            "10.4",
+            "10.4.*.*",
+            "10.4.0.0 0.0.255.255",
+            "link(192.0.2.2)",
+            "link(r-1.1)",
+        ] {
             assert!(read(text).is_err(), "{text}");
         }
     }
