@@ -43,6 +43,23 @@ test("each burst of the window leads to its own explanation", async () => {
   assert.match(await text("#exports"), /--last/);
 });
 
+test("a folded edge names what it skips, and news in flight is shown", async () => {
+  // Whether a hunt happens depends on timing, so a real answer is given one.
+  await page.route("**/api/why?*last*", async (route) => {
+    const reply = await (await route.fetch()).json();
+    const answer = JSON.parse(reply.saved);
+    const [{ id, time }] = answer.vertices;
+    answer.vertices[0].folded = { changes: 36, ids: [answer.root_causes[0]] };
+    answer.in_flight = [{ from: "r-4", to: "r-5", since: time, vertex: id }];
+    await route.fulfill({ json: { ...reply, saved: JSON.stringify(answer) } });
+  });
+  await open(url, { verb: "why", node: "r-7", tuple: ROUTE, last: "true" });
+  assert.match(await text("#verdict"), /In flight.*from r-4 to r-5/s);
+  assert.match(await text("#path [aria-current]"), /36 changes folded/);
+  await page.locator("#detail").getByRole("link", { name: /^r-0@/ }).click();
+  await page.getByRole("heading", { name: "Gone at r-0" }).waitFor();
+});
+
 test("a job's name leads to the worker that made it late, or that holds it up", async () => {
   const tasks = [
     { id: "map", worker: "r-3" },

@@ -193,6 +193,7 @@ mod tests {
             assert_eq!(Topology::parse(text).unwrap().names.len(), 3, "{text}");
             assert_eq!(links(text), [(0, 1, 10), (1, 2, 3)], "{text}");
         }
+        assert!(error("a,b,1\n```").contains("has no link"));
         assert!(error("a,b,1\nboston,,10").starts_with("line 2: one end of the link is missing"));
         assert!(error("a,b,1\nsaved on monday,,").starts_with("line 2: `saved on monday` has no"));
     }
