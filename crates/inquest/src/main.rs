@@ -4,8 +4,10 @@ mod admin;
 mod ask;
 mod audit;
 mod changes;
+#[cfg(feature = "lab")]
 mod demo;
 mod exit;
+#[cfg(feature = "lab")]
 mod lab;
 mod loss;
 mod rules;
@@ -44,6 +46,7 @@ struct Cli {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Start a cluster with both programs and liars, ask it questions, and offer the web page
+    #[cfg(feature = "lab")]
     Demo(demo::Args),
     #[command(flatten)]
     Ask(ask::Command),
@@ -74,6 +77,7 @@ enum Command {
     Rules(rules::Command),
     /// Test clusters, loads, lies and benchmarks
     #[command(subcommand)]
+    #[cfg(feature = "lab")]
     Lab(lab::Command),
 }
 
@@ -98,6 +102,7 @@ fn main() -> ExitCode {
 fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let done = |()| ExitCode::SUCCESS;
     match command {
+        #[cfg(feature = "lab")]
         Command::Demo(args) => block_on(async { demo::run(args, dir).await.map(done) }),
         Command::Ask(command) => block_on(ask::run(command, dir, json)),
         Command::Changes(args) => block_on(changes::run(args, dir, json)),
@@ -112,6 +117,7 @@ fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
         Command::Serve(args) => serve::run(args, dir, json).map(done),
         Command::Admin(command) => admin::run(command, dir, json).map(done),
         Command::Rules(command) => rules::run(command, json).map(done),
+        #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command, dir, json).map(done),
     }
 }

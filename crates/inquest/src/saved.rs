@@ -1,12 +1,11 @@
 //! `check` and `show`: saved files, offline.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use inquest_check::answer::Accusation;
 use inquest_check::{Answer, Checked, Cluster, Content, Match, check_file};
-use inquest_lab::read_text;
 use inquest_net::{Dir, read_rosters};
 use inquest_query::export;
 use inquest_query::screen::{Screen, fault_in_full};
@@ -150,4 +149,8 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn read_text(path: &Path) -> anyhow::Result<String> {
+    inquest_net::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }

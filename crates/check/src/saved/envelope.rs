@@ -7,7 +7,7 @@ use std::ops::Deref;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_roster::{Amendment, Hash, Rosters, decode, encode};
-use memchr::{memchr2, memmem};
+use memchr::{memchr_iter, memchr2, memmem};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,11 @@ impl<'a> Envelope<'a> {
         let is_closed = |json: &[u8]| {
             before_last(json, name).is_some_and(|body| passes(Hash::of(HASHED_AS, body)))
         };
-        let is_same = |json: &[u8]| parse::<Value>(json).ok() == parse(self.json).ok();
+        // A tree of values takes thirty times its text, so padding is refused before one is built.
+        let commas = |json: &[u8]| memchr_iter(b',', json).count();
+        let is_same = |json: &[u8]| {
+            commas(self.json) <= commas(json) && parse::<Value>(json).ok() == parse(self.json).ok()
+        };
         let rewritten = || parse::<T>(self.json).map(|content| self.rewrite(&content));
         is_closed(self.json)
             || rewritten().is_ok_and(|json| is_closed(json.as_bytes()) && is_same(json.as_bytes()))
