@@ -15,6 +15,9 @@ use super::plan::{JOB, PREFIXES};
 use super::truth::{SealedLog, sealed_records};
 use super::world::World;
 
+/// Two of the prefixes cover it.
+const ADDRESS: &str = "route(10.4.1.1)";
+
 pub(super) struct Asked {
     /// The question's place among those of the run.
     pub number: usize,
@@ -88,7 +91,10 @@ pub(super) fn aim(
     let derived = logs[node.index()].records.iter().filter_map(|it| it.entry.event());
     let other = derived.map(|it| &it.tuple).filter(is_derived).choose(rng);
     let tuple = other.filter(|_| rng.random_bool(0.4)).unwrap_or(&event.tuple);
-    let pattern = program.pattern_of_key(tuple.key())?;
+    let address = program.parse_pattern(ADDRESS, world.cluster.roster()).ok()?;
+    let is_covering = address.covering().iter().any(|it| it.matches_key(tuple.key()));
+    let by_address = is_covering && record.position.is_multiple_of(2);
+    let pattern = if by_address { address } else { program.pattern_of_key(tuple.key())? };
     let subject = match rng.random_range(0..12) {
         0..3 => Subject::Event { node, position: record.position },
         3..5 => Subject::Why { node, pattern, change: None },

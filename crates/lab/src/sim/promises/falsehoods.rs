@@ -124,23 +124,36 @@ impl Part<'_> {
         self.found.push(Falsehood { node, subject, what, is_vouched, is_behind_a_gap });
     }
 
-    /// The changes of value in `start + 1..=end`: the moment, the value before and the value after.
+    /// The changes of value in `start + 1..=end`: the moment, and the value after. For an
+    /// address, those of a prefix that no longer one hid.
     fn differences<'p>(
         &'p self,
         pattern: &'p Pattern,
         start: usize,
         end: usize,
-    ) -> impl Iterator<Item = (usize, Option<&'p Tuple>, Option<&'p Tuple>)> {
+    ) -> impl Iterator<Item = (usize, Option<&'p Tuple>)> {
         let run = &self.comparison.run;
-        let keys = run.changes.iter().filter(|(key, _)| pattern.matches_key(key));
-        let all = keys.flat_map(|(key, changes)| {
-            changes.iter().map(|it| (it.moment, run.value(key, it.moment - 1), it.tuple.as_ref()))
-        });
-        all.filter(move |(moment, before, after)| {
-            (start + 1..=end).contains(moment)
-                && before != after
-                && before.iter().chain(after).any(|tuple| pattern.matches(tuple))
-        })
+        let (covering, mut found) = (pattern.covering(), Vec::new());
+        for (length, pattern) in covering.iter().enumerate() {
+            for (key, changes) in run.changes.iter().filter(|(key, _)| pattern.matches_key(key)) {
+                for change in changes.iter().filter(|it| (start + 1..=end).contains(&it.moment)) {
+                    let (before, after) =
+                        (run.value(key, change.moment - 1), change.tuple.as_ref());
+                    let is_hidden = |longer: &Pattern| {
+                        [change.moment - 1, change.moment]
+                            .iter()
+                            .any(|&at| !run.held(&longer.keys_only(), at).is_empty())
+                    };
+                    if before != after
+                        && before.iter().chain(&after).any(|tuple| pattern.matches(tuple))
+                        && !covering[..length].iter().any(is_hidden)
+                    {
+                        found.push((change.moment, after));
+                    }
+                }
+            }
+        }
+        found.into_iter()
     }
 
     fn name(&self) -> String {

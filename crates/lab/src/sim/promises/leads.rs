@@ -60,7 +60,11 @@ fn is_framed(
     };
     let is_relevant = |id: &&String| {
         let topic = event(id).and_then(|event| topic(program.values(&event.tuple)));
-        asked.is_none() || topic.is_none() || topic == asked
+        match (&topic, &asked) {
+            (Some(Value::Prefix(topic)), Some(Value::Prefix(asked))) => topic.contains(asked),
+            (Some(topic), Some(asked)) => topic == asked,
+            _ => true,
+        }
     };
     // The rules say what an absence depends on, so a liar has no say in those edges.
     let behind = answer.vertices.iter().filter(|it| it.behind.is_some()).map(|it| &it.id);

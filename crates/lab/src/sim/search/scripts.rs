@@ -35,10 +35,11 @@ use Move::{Cut, Drop, Idle, Put, Reopen, Second, Settle};
 use crate::sim::luck::RIVALS;
 
 const ORIGIN: &str = "originate(10.0.0.0/8)";
+const LONGER: &str = "originate(10.4.0.0/16)";
 const ROUTE: &str = "route(10.0.0.0/8)";
 const JOB: [&str; 3] = ["task(j, t)", "job(j)", "place(j, t, r-1, 1)"];
 
-pub const SCRIPTS: [Script; 8] = [
+pub const SCRIPTS: [Script; 9] = [
     Script {
         name: "cut",
         rules: "",
@@ -107,6 +108,14 @@ pub const SCRIPTS: [Script; 8] = [
             Second,
         ],
         watched: &[(1, ROUTE)],
+    },
+    Script {
+        name: "address",
+        rules: "",
+        links: &[(0, 1, 1), (2, 1, 1)],
+        prologue: &[Put(0, ORIGIN), Second],
+        moves: &[Put(2, LONGER), Second, Drop(2, LONGER), Second],
+        watched: &[(1, "route(10.4.1.1)"), (1, "route(10.4.1.1, r-0)")],
     },
     Script {
         name: "reset",

@@ -148,10 +148,20 @@ impl LawfulRun {
         self.last_change(key, moment)?.tuple.as_ref()
     }
 
-    /// In key order.
+    /// In key order. An address means the longest prefix that is held then.
     pub fn held(&self, pattern: &Pattern, moment: usize) -> Vec<&Tuple> {
-        let keys = self.changes.keys().filter(|key| pattern.matches_key(key));
-        keys.filter_map(|key| self.value(key, moment)).filter(|it| pattern.matches(it)).collect()
+        let under = |pattern: &Pattern| {
+            let keys = self.changes.keys().filter(|key| pattern.matches_key(key));
+            keys.filter_map(|key| self.value(key, moment)).collect::<Vec<_>>()
+        };
+        let longest = pattern
+            .covering()
+            .into_iter()
+            .map(|it| (under(&it), it))
+            .find(|(held, _)| !held.is_empty());
+        longest.map_or(Vec::new(), |(held, it)| {
+            held.into_iter().filter(|tuple| it.matches(tuple)).collect()
+        })
     }
 
     pub fn state(&self, rules: &Rules, moment: usize) -> State {

@@ -96,7 +96,7 @@ impl Part<'_> {
             let went = is_root
                 && self
                     .differences(&pattern, *starts.end(), *ends.start())
-                    .any(|it| it.2.is_none());
+                    .any(|(moment, _)| !is_held(moment));
             return (went || !ends.any(|end| is_held(end) == says_held))
                 .then_some("is shown as never gone, but the rules say otherwise");
         }
