@@ -43,6 +43,8 @@ pub(crate) struct Beliefs {
     pub records: Vec<Belief>,
     /// Where the oldest belief that the claim rests on at the end was logged.
     pub relied_on: Option<Position>,
+    /// Whether the node logs more on these keys just after the span.
+    pub changes_soon: bool,
 }
 
 #[derive(Debug)]
@@ -73,6 +75,8 @@ pub(crate) struct Doubts {
     pub skipped: Vec<(Position, Cursor)>,
     /// The first send that had not arrived by the end, as the cursor just past it.
     pub waiting: Option<Cursor>,
+    /// A withdrawal that must have arrived by the start, although the node may log it only later.
+    pub presumed: Option<Cursor>,
 }
 
 impl Doubts {
@@ -126,7 +130,7 @@ impl Beliefs {
         };
         let relied_on = records.iter().map(|it| it.position).filter(|it| relied.contains(it)).min();
         let (keys, records) = (keys.with_peer(peer), records.iter().map(belief).collect());
-        Self { node, peer, keys, span, records, relied_on }
+        Self { node, peer, keys, span, records, relied_on, changes_soon: false }
     }
 
     /// What to ask the peer.
@@ -174,12 +178,10 @@ impl Beliefs {
             arrived.unwrap_or_else(|| later.partition_point(|send| send.time <= start.time));
         let mut held = self.at(start.before).iter().map(|belief| belief.sent_at).min();
         // A withdrawal leaves no belief to show that it came, so it could hide an ignored offer.
-        let is_unshown = next.checked_sub(1).is_some_and(|last| {
-            let last = &later[last];
-            !last.message.present
-                && !last.is_acked_by(start)
-                && start.time.ms_since(last.time) > IN_FLIGHT_MS
-        });
+        let unshown =
+            later[..next].last().filter(|it| !it.message.present && !it.is_acked_by(start));
+        let is_unshown = unshown.is_some_and(|it| start.time.ms_since(it.time) > IN_FLIGHT_MS);
+        doubts.presumed = unshown.filter(|_| self.changes_soon).map(Later::cursor);
         let is_held_in_silence = held.is_some_and(|held| told.is_expired(held, start.time));
         if arrived.is_none() || is_unshown || is_held_in_silence || told.has_restarted {
             doubts.moments.push(start);

@@ -18,7 +18,7 @@ use itertools::{EitherOrBoth, Itertools};
 use super::timeline::{Timeline, event};
 use super::{Beliefs, Moment, Strangers, Window};
 use crate::queries::first_that_holds;
-use crate::view::{message_in, tuples_matching};
+use crate::view::{gallop, message_in, tuples_matching};
 use crate::{Claim, LogQuery, Scope, View};
 
 /// The most lookups and rows that one replay may take.
@@ -245,16 +245,20 @@ impl<'a> Replayer<'a> {
     /// A send lags the state until the tick ends, which is at the end of the block at the latest.
     fn note_unsent(&mut self, key: Key) -> Read<()> {
         let Some(last) = self.now.checked_sub(1) else { return Ok(()) };
-        let block_end = self.view.log.block_at(last)?.positions.end;
+        let Range { start: block_start, end: block_end } = self.view.log.block_at(last)?.positions;
         let is_settled = self.now == block_end
             || self.view.log.record(self.view.log.record(last)?.step)?.entry
                 == inquest_log::Entry::Flush;
         let goes_on = self.due.first().is_some_and(|&(step, _)| step < block_end);
         if is_settled {
             self.accuse_key(key)?;
-        } else if !goes_on && !self.result.is_false {
-            let claim = Claim::Inconsistent { key, before: block_end };
-            self.result.offence = first_that_holds(self.view, [claim])?.map(Box::new);
+        } else if !self.result.is_false {
+            // It may have been owed before the span began, and be moot by the end of the block.
+            let earlier =
+                (self.step.is_none() && block_start > self.view.floor).then_some(block_start);
+            let ends = earlier.into_iter().chain((!goes_on).then_some(block_end));
+            let claims = ends.map(|before| Claim::Inconsistent { key: key.clone(), before });
+            self.result.offence = first_that_holds(self.view, claims)?.map(Box::new);
             self.result.is_false = self.result.offence.is_some();
         }
         Ok(())
@@ -379,9 +383,10 @@ impl<'a> Replayer<'a> {
                 }
             }
             for (peer, records) in by_peer.into_iter().sorted_by_key(|(peer, _)| *peer) {
-                let beliefs = Beliefs::new(node, peer, &timeline.keys, span, &records, &relied);
+                let mut beliefs = Beliefs::new(node, peer, &timeline.keys, span, &records, &relied);
                 self.check_session(&beliefs)?;
-                if speaking.contains(&peer) {
+                beliefs.changes_soon = speaking.contains(&peer);
+                if beliefs.changes_soon {
                     self.result.sessions.push(beliefs.session_at(self.end));
                 }
                 self.result.beliefs.push(beliefs);
@@ -390,7 +395,7 @@ impl<'a> Replayer<'a> {
         Ok(self.result)
     }
 
-    /// A belief outlives neither its session, nor a reset that the node has logged.
+    /// A belief outlives neither its session nor a reset, and a session that was reset does not go on.
     fn check_session(&mut self, beliefs: &Beliefs) -> Read<()> {
         let (held, link) = (beliefs.at(self.end.before), LinkKey::Incoming.of(beliefs.peer));
         if let Some(belief) = held.first()
@@ -398,6 +403,17 @@ impl<'a> Replayer<'a> {
         {
             let before = self.view.step_end(self.end.before.saturating_sub(1))?;
             self.accuse([Claim::KeptAfterReset { key: belief.tuple.key().into(), before }])?;
+        }
+        let resets = beliefs.changes().iter().filter(|change| change.message.is_err());
+        for reset in resets.map(|change| change.step).dedup() {
+            let open = |offset| self.view.log.version(&link, reset + 1 + offset);
+            let rest = self.end.before.saturating_sub(reset + 1);
+            let reopened = gallop(rest, |offset| Ok(open(offset)?.is_none()))?.min(rest);
+            let claim =
+                open(reopened)?.map(|batch| Claim::BrokenChain { position: batch.position });
+            if let Some(claim) = first_that_holds(self.view, claim)? {
+                self.accuse([claim])?;
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use inquest_log::Cursor;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 
@@ -172,7 +173,7 @@ impl<'w> Graph<'w> {
         beliefs: &Beliefs,
         under: Option<usize>,
     ) -> (Trust, Option<Position>) {
-        let Beliefs { node, peer, span: [_, end], .. } = *beliefs;
+        let Beliefs { node, peer, span: [start, end], .. } = *beliefs;
         let question = Task::Query(beliefs.question(&self.question.scope));
         let Some(found) = self.find(peer, &question) else {
             return (Trust::Unchecked, None);
@@ -197,16 +198,21 @@ impl<'w> Graph<'w> {
                 }
             };
         }
-        // Only the commitment that the node held shows that a message was still on its way.
-        if let Some(send) = doubts.waiting {
-            match self.find(node, &Task::Query(beliefs.session_at(end))) {
+        // Only the commitment that the node held shows whether a message was still on its way.
+        if doubts.waiting.is_some() || doubts.presumed.is_some() {
+            let session = match self.find(node, &Task::Query(beliefs.session_at(end))) {
                 None => return (Trust::Unchecked, None),
-                Some(Ok(Finding::Session(session))) if session.has_reached(send) => {
-                    doubts.skipped.push((end.before, send));
-                    doubts.moments.push(end);
-                }
-                Some(Ok(Finding::Session(session))) if session.offence.is_none() => {}
-                Some(_) => doubts.moments.push(end),
+                Some(Ok(Finding::Session(session))) => Some(session),
+                Some(_) => None,
+            };
+            let has_reached = |send: &Cursor| session.is_some_and(|it| it.has_reached(*send));
+            if doubts.presumed.is_some_and(|send| !has_reached(&send)) {
+                doubts.moments.insert(0, start);
+            }
+            let passed = doubts.waiting.filter(has_reached);
+            doubts.skipped.extend(passed.map(|send| (end.before, send)));
+            if passed.is_some() || session.is_none_or(|session| session.offence.is_some()) {
+                doubts.moments.push(end);
             }
         }
         if self.seal.row(peer).is_none_or(|row| row.head.body.closed < end.time) {

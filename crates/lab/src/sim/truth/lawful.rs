@@ -17,7 +17,7 @@ use super::rules::{Derivation, Key, Rules, State};
 /// Where a liar's log leaves a choice of runs that all agree with the correct nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Reading {
-    /// Whether a message that it never logged arrived as soon as it was signed, or as late as it can have.
+    /// Whether a message that its index lacks arrived as soon as it was signed, or as late as it can have.
     pub is_prompt: bool,
     /// Inputs, choices, batches and resets that count as never taken, since its index denies them.
     pub denied: BTreeSet<Position>,
@@ -249,20 +249,18 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Takes each message that is next on its link, was signed by `time`, and has no record.
+    /// Takes each message that is next on its link, was signed by `time`, and is not in the index.
     fn take_unlogged(&mut self, time: Time) {
         let cursors = self.links.iter().filter_map(|(&peer, link)| Some((peer, link.cursor?)));
         for (peer, cursor) in cursors.collect::<Vec<_>>() {
             let session = &self.truth.wire.sessions(peer, self.me)[cursor.session];
             for (&sent_at, &(_, signed)) in session.messages.range(cursor.until..) {
-                let mut events = self.truth.logs[self.me.index()]
-                    .records
-                    .iter()
-                    .filter_map(|it| it.entry.event());
-                if signed > time
-                    || events
-                        .any(|it| it.cause == Cause::Receive { sent_at } && it.tuple.peer() == peer)
-                {
+                let log = &self.truth.logs[self.me.index()];
+                let indexed = log.records.iter().filter(|it| !log.unindexed.contains(&it.position));
+                let mut events = indexed.filter_map(|record| record.entry.event());
+                let is_it =
+                    |it: &Event| it.cause == Cause::Receive { sent_at } && it.tuple.peer() == peer;
+                if signed > time || events.any(is_it) {
                     break;
                 }
                 self.told_unlogged(peer, Cursor { until: sent_at + 1, ..cursor }, signed);

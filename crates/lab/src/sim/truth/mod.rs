@@ -16,7 +16,7 @@ use std::rc::Rc;
 use inquest_check::Cluster;
 use inquest_log::{Commitment, Entry, Record};
 use inquest_roster::{NodeId, Position, Signed, Time};
-use inquest_rules::{Cause, Event, Kind, TableId};
+use inquest_rules::{Cause, Event, Kind, TableId, Value};
 use itertools::iproduct;
 
 pub(super) use self::flaws::{Comparison, support};
@@ -90,6 +90,7 @@ impl<'a> Truth<'a> {
     ) -> impl Iterator<Item = Comparison<'a>> + use<'a> {
         let mut readings = BTreeSet::from([Reading::default()]);
         if self.liars.contains(&node) {
+            let unheard = unheard | &self.strangers(node, until);
             let denied = self.deniable(node, shown);
             let cut_off = &denied | &self.unheeded(node, until);
             let ways = iproduct!(
@@ -150,6 +151,29 @@ impl<'a> Truth<'a> {
             shown.iter().filter_map(|&at| Some(log.record(at)?.step)).collect();
         let unindexed = log.unindexed.difference(&admitted).filter_map(|&at| log.record(at));
         unindexed.filter(|record| record.entry.opens_step()).map(|it| it.position).collect()
+    }
+
+    /// The peers of which the node's index has no batch by `until`, and that none of its own records
+    /// names. An answer does not read those links, even where a rule takes messages from anyone.
+    fn strangers(&self, node: NodeId, until: Time) -> BTreeSet<NodeId> {
+        let (log, program) = (&self.logs[node.index()], self.cluster.latest_program());
+        let mut strangers: BTreeSet<_> = self.cluster.roster().active().collect();
+        for record in log.records.iter().filter(|it| it.time <= until) {
+            match &record.entry {
+                Entry::Batch(said) if !log.unindexed.contains(&record.position) => {
+                    _ = strangers.remove(&said.signer)
+                }
+                Entry::Event {
+                    event: Event { tuple, cause: Cause::Input | Cause::Choice { .. }, .. },
+                    ..
+                } => {
+                    let values = program.values(tuple);
+                    strangers.retain(|&peer| !values.contains(&Some(Value::Node(peer))));
+                }
+                _ => {}
+            }
+        }
+        strangers
     }
 
     /// The end of each session that the node had reset by `until`, from the first batch of which its
