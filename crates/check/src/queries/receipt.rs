@@ -73,7 +73,10 @@ impl Receipt {
                     && batch.commitment.body.time <= record.time
                     && batch.commitment.signer == message.tuple.peer() =>
             {
-                Ok(Self::Signed { batch, sent_at: message.sent_at, time: record.time })
+                let broken =
+                    first_that_holds(view, [Claim::BrokenChain { position: link.position }])?;
+                let signed = Self::Signed { batch, sent_at: message.sent_at, time: record.time };
+                Ok(broken.map_or(signed, Self::Offence))
             }
             Some((batch, _)) if batch.commitment.body.time > record.time => {
                 let claims = held_early(view, link.position, position, record.time)?;

@@ -208,6 +208,7 @@ impl<'w> Graph<'w> {
             let has_reached = |send: &Cursor| session.is_some_and(|it| it.has_reached(*send));
             if doubts.presumed.is_some_and(|send| !has_reached(&send)) {
                 doubts.moments.insert(0, start);
+                doubts.moments.push(end);
             }
             let passed = doubts.waiting.filter(has_reached);
             doubts.skipped.extend(passed.map(|send| (end.before, send)));

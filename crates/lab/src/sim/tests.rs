@@ -1,13 +1,5 @@
-use super::{Report, Violation, run, search, simulate};
+use super::{run, search, simulate};
 use crate::lies::{Kind, Placement};
-
-/// The checker does not yet hold liars to one rule, so what answers show of them is left out.
-fn broken(report: &Report) -> Vec<&Violation> {
-    let violations = report.violations.iter();
-    violations
-        .filter(|it| report.kind.is_none() || it.kind.is_empty() || it.kind.contains("accuses"))
-        .collect()
-}
 
 #[test]
 fn one_seed_reproduces_a_run() {
@@ -19,7 +11,7 @@ fn one_seed_reproduces_a_run() {
 #[test]
 fn every_promise_holds_on_the_first_seeds() {
     let summary = simulate(0, 24, None, |_| {});
-    assert!(summary.broken.iter().all(|report| broken(report).is_empty()), "{summary}");
+    assert!(summary.broken.is_empty(), "{summary}");
     assert_eq!(summary.by_placement.len(), Placement::ALL.len(), "{summary}");
     assert!(summary.total.complete > 200 && summary.total.confirmed_writes > 500, "{summary}");
 }
@@ -28,7 +20,7 @@ fn every_promise_holds_on_the_first_seeds() {
 fn every_promise_holds_under_each_lie() {
     for (seed, kind) in (100..).zip(Kind::ALL) {
         let report = run(seed, Some(kind));
-        assert!(broken(&report).is_empty(), "seed {seed}, lie {kind}: {:?}", report.violations);
+        assert_eq!(report.violations, [], "seed {seed}, lie {kind}");
     }
 }
 
@@ -78,14 +70,17 @@ fn every_promise_holds_where_one_once_broke() {
             "a liar forgot in a power cut what it had kept out of its index",
         ),
         (14_006_764, FalseSnapshot, "a hidden withdrawal was lost with its sender's disk"),
+        (4_059, HideRival, "a withdrawal that was yet to arrive hid an ignored offer"),
+        (5_394, HideRival, "the same, for an offer and its withdrawal within 2 ms"),
+        (4_405, SuppressSend, "a send that was owed for seconds passed as waiting for a tick"),
+        (4_041, Equivocate, "an attestation decided whether effects named an equivocator"),
     ];
     for (seed, kind, case) in cases {
-        assert!(broken(&run(seed, Some(kind))).is_empty(), "{case}");
+        assert_eq!(run(seed, Some(kind)).violations, [], "{case}");
     }
 }
 
 #[test]
-#[ignore = "the checker does not yet hold liars to one rule"]
 fn every_promise_holds_under_each_single_edit() {
     let findings = search(1, 0);
     assert!(findings.broken == 0 && findings.touched > 300, "{findings}");

@@ -76,7 +76,8 @@ fn verified_beyond<'a>(partial: &'a Answer, whole: &Answer) -> Option<&'a Vertex
 /// Whether the gap is at a node that explains it, or names one. Witnesses answer for a damaged
 /// disk, so a gap there must be one that asking again cannot fill.
 fn is_justified(case: &Case, answer: &Answer, gap: &Gap) -> bool {
-    let Some(at) = case.answers.node(&gap.node) else { return false };
+    // A liar can believe a node that does not exist.
+    let Some(at) = case.answers.node(&gap.node) else { return answer.names_a_liar() };
     let is_damaged = |node| case.world.history.damaged.contains(&node);
     let explains =
         |node| is_damaged(node) || (case.answers.names(answer, node) && !has_whole_log(case, node));

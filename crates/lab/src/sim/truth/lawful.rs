@@ -179,15 +179,18 @@ impl Moment {
 
 impl<'a> Runner<'a> {
     fn block(&mut self, block: &BlockInfo, records: &[Record]) {
-        let (first, misdated) = (self.moment(), self.run.misdated.len());
-        let mut latest = block.opened;
+        let (first, mut latest, mut is_in_order) = (self.moment(), block.opened, true);
         for step in records.chunk_by(|_, next| !next.entry.opens_step()) {
             let opener = &step[0];
             let is_misdated = |it: &&Record| {
                 it.time != opener.time || !(latest..=block.closed).contains(&it.time)
             };
             self.run.misdated.extend(step.iter().filter(is_misdated).map(|it| it.position));
-            if !self.run.misdated.contains(&opener.position) {
+            // If the next record goes back to where the last one was, it is this one that is ahead.
+            let next = self.truth.record(self.me, opener.position + step.len() as u64);
+            let is_ahead = next.is_some_and(|next| (latest..opener.time).contains(&next.time));
+            is_in_order &= !is_ahead && !step.iter().any(|record| is_misdated(&record));
+            if !is_ahead && !self.run.misdated.contains(&opener.position) {
                 latest = opener.time;
             }
             self.catch_up(block, opener.position, latest, Some(opener));
@@ -198,7 +201,7 @@ impl<'a> Runner<'a> {
         self.catch_up(block, block.positions.end, block.closed, None);
         self.begin(block.closed);
         self.flush();
-        if self.run.misdated.len() > misdated {
+        if !is_in_order {
             self.run.uncertain.push((block.opened..=block.closed, first..=self.moment()));
         }
     }

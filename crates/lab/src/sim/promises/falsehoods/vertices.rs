@@ -1,6 +1,6 @@
 //! Whether a vertex, and all that is shown with it, is what the lawful run has there.
 
-use inquest_check::answer::{Kind, Outcome, Status, Vertex};
+use inquest_check::answer::{Kind, Outcome, RunnerUp, Status, Vertex};
 use inquest_roster::Position;
 use inquest_rules::Cause;
 
@@ -49,14 +49,18 @@ impl Part<'_> {
     }
 
     fn runner_up(&self, vertex: &Vertex, position: Position) -> Option<&'static str> {
-        let (shown, comparison) = (&vertex.runner_up.as_ref()?.tuple, &self.comparison);
+        let (RunnerUp { tuple: shown, status, .. }, comparison) =
+            (vertex.runner_up.as_ref()?, &self.comparison);
+        // One that is marked is only the node's own word.
+        let is_marked = *status == Some(Status::Unverified);
+        if is_marked && comparison.truth.liars.contains(&comparison.node) {
+            return None;
+        }
         let candidates = comparison.candidates(position);
         let second = candidates.iter().find(|it| it.tuple != candidates[0].tuple);
         let Some(second) = second.filter(|second| self.show(&second.tuple) == *shown) else {
             return Some("shows a runner-up that was not second");
         };
-        // One that is marked says only what the node had been told.
-        vertex.runner_up.as_ref().filter(|it| it.status != Some(Status::Unverified))?;
         let (truth, node) = (comparison.truth, comparison.node);
         let is_disowned = |(since, key): &(usize, Vec<u8>)| {
             let mut steps = comparison.run.steps.iter();
@@ -64,7 +68,8 @@ impl Part<'_> {
                 steps.find(|(_, at)| *at == since).and_then(|(&at, _)| comparison.event(at));
             receive.filter(|it| it.tuple.key() == key).is_some_and(|receive| {
                 let sender = truth.cluster.roster().name(receive.tuple.peer());
-                matches!(receive.cause, Cause::Receive { .. })
+                !is_marked
+                    && matches!(receive.cause, Cause::Receive { .. })
                     && truth.liars.contains(&receive.tuple.peer())
                     && !truth.liars.contains(&node)
                     && !truth.was_sent(node, receive)
