@@ -209,6 +209,9 @@ impl Beliefs {
                 let came = later.get(place).filter(|send| send.message == *message);
                 doubts.note_skipped(later.get(next..place), came, [start, after]);
                 held = None;
+            } else if index == 0 && arrived.is_none() {
+                // After a reset, this must start a new session.
+                doubts.receives.push(change.at.before);
             }
             next = later.partition_point(|send| send.message.sent_at <= message.sent_at);
             held = held.or(Some(message.sent_at));
