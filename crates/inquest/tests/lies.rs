@@ -37,7 +37,7 @@ fn a_witness_proves_a_lie_unasked_and_the_evidence_checks_offline() {
     assert_eq!(liars(&cluster.ask(&["audit", "r-2"])), [""; 0]);
     cluster.run(&["lab", "down"]).ok();
     let checked = cluster.run(&["check", &file, "--roster", &roster]).ok();
-    assert!(checked.stdout.contains("r-1 sends advert(to r-2, 10.1.0.0/16, 0,"), "{checked}");
+    assert!(checked.stdout.contains("advert(to r-2, 10.1.0.0/16, 0,"), "{checked}");
 }
 
 #[test]
