@@ -60,6 +60,13 @@ neighbours. Signals do that, so it does not depend on the machine's speed.
 After 24 s of that, `61cdbc7` had 7 to 9 copies of each log, and the new owner had 4. With a period of 2 s, `61cdbc7` passed
 too: it already excused its own pauses.
 
+| scenario | `61cdbc7` | with this alone | with links kept through pauses too (`4a2d595`) |
+|---|---|---|---|
+| the pause on one core | 405 copies and all overdue after 2 minutes | 125 copies, and 7 to 9 overdue after 80 s | 112 copies, and nobody overdue after 15 s |
+| 32 nodes under 5% free disk for 60 s | 128 copies became 217, up to 12 of one log | | 128 stayed 128, and nobody was overdue after 5 s |
+
+Those are single runs, the new ones of a debug build.
+
 ## Real machines
 
 260 nodes with 13 liars ran on 20 virtual machines of 4 cores, at 12,000 to 13,000 events a second. That took 70% of the CPU

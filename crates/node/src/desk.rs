@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::hub::Hub;
-use crate::{App, gossip, loss, roster};
+use crate::{App, gossip, loss};
 
 /// Requests that wait for a seal or a confirmation.
 const MAX_WAITING: usize = 4_096;
@@ -107,7 +107,7 @@ impl Desk {
                 let evidence: Vec<_> = ids.filter_map(|id| Some(hub.faults.load(&id)?.0)).collect();
                 Response::Faults { total: evidence.len() as u64, evidence }
             }
-            Request::Accuse(evidence) => done(gossip::keep(hub, evidence)),
+            Request::Accuse(evidence) => done(gossip::keep(&hub.for_gossip(), evidence)),
             Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),
             Request::Roster { known } => {
                 let cluster = self.cluster();
@@ -115,7 +115,7 @@ impl Desk {
                 Response::Roster(newer.then(|| cluster.rosters().to_json()))
             }
             Request::Count(request) => self.count(request),
-            Request::Adopt(text) => done(roster::adopt(hub, text)),
+            Request::Adopt(text) => done(hub.adopter().adopt(text)),
             Request::LogTime => match hub.obstacle() {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
                 None => Response::LogTime(hub.status.borrow().time),

@@ -3,16 +3,23 @@
 //! Between nodes, a message is one byte with a bit for each machine that takes it, and then its
 //! encoding. So the network thread routes messages without decoding them.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inquest_net::Lane;
-use inquest_proto::{Input, Machine, Message, NEVER, Output, Role};
+use inquest_check::{Certified, Cluster};
+use inquest_net::{Lane, Mesh};
+use inquest_proto::copies::Replays;
+use inquest_proto::{Input, Machine, Message, NEVER, Output, Phase, Role, Status};
 use inquest_roster::{NodeId, Time};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
-use crate::gossip::Chore;
-use crate::hub::Hub;
+use crate::app::Writes;
+use crate::clock::Clock;
+use crate::inboxes::{GossipJob, Inboxes, Job};
+use crate::subscription::Subscribers;
 
 /// The longest that a stream of inputs keeps a machine from its outputs and its timer.
 const STRETCH_MS: u64 = 5;
@@ -22,20 +29,41 @@ const ROUND_MS: u64 = 25;
 /// How long a machine's last messages have to leave when the node stops.
 const LAST_WORDS: Duration = Duration::from_millis(100);
 
-pub(crate) enum Job {
-    Message { from: NodeId, framed: Bytes },
-    Input(Input),
+/// Where a machine's inputs come from, and where its outputs go.
+pub(crate) struct Handles<'a> {
+    pub me: NodeId,
+    pub clock: &'a Clock,
+    pub mesh: &'a Mesh,
+    pub inboxes: &'a Inboxes,
+    pub writes: &'a Writes,
+    pub subscribers: &'a Subscribers,
+    pub cluster: &'a watch::Sender<Arc<Cluster>>,
+    pub status: &'a watch::Sender<Status>,
+    pub replays: &'a Mutex<Replays>,
+    pub seal: &'a watch::Sender<Option<Certified>>,
+}
+
+impl Handles<'_> {
+    /// What keeps the node from recording as a member, if anything does.
+    pub fn obstacle(&self) -> Option<String> {
+        if !self.cluster.borrow().roster().is_active(self.me) {
+            return Some("the roster does not list it as active".into());
+        }
+        let status = self.status.borrow();
+        let waiting_for = status.waiting_for.as_deref().unwrap_or("its witnesses and a seal");
+        (status.phase != Phase::Recording).then(|| format!("it is waiting for {waiting_for}"))
+    }
 }
 
 /// Returns when the node stops.
-pub(crate) fn drive(hub: &Hub, role: Role, machine: Box<dyn Machine>) {
-    let mut driver = Driver { hub, role, machine, outputs: Vec::new(), turn: 0, in_round: true };
-    let (inbox, mut next_round) = (hub.inboxes.machine(role), NEVER);
-    while inbox.wait(hub.clock.instant(driver.machine.next_deadline().min(next_round))) {
+pub(crate) fn drive(node: &Handles, role: Role, machine: Box<dyn Machine>) {
+    let mut driver = Driver { node, role, machine, outputs: Vec::new(), turn: 0, in_round: true };
+    let (inbox, mut next_round) = (node.inboxes.machine(role), NEVER);
+    while inbox.wait(node.clock.instant(driver.machine.next_deadline().min(next_round))) {
         if role == Role::Owner {
-            let now = hub.clock.now().steady;
+            let now = node.clock.now().steady;
             let due = now >= next_round.min(driver.machine.next_tick());
-            driver.in_round = due || !hub.inboxes.dozing.load(SeqCst);
+            driver.in_round = due || !node.inboxes.dozing.load(SeqCst);
         }
         let is_done = driver.take_inputs();
         driver.take_timer();
@@ -43,15 +71,15 @@ pub(crate) fn drive(hub: &Hub, role: Role, machine: Box<dyn Machine>) {
             next_round = driver.doze(is_done);
         }
     }
-    driver.machine.stop(hub.clock.now(), &mut driver.outputs);
+    driver.machine.stop(node.clock.now(), &mut driver.outputs);
     if !driver.outputs.is_empty() {
-        dispatch(hub, &mut driver.outputs);
+        dispatch(node, &mut driver.outputs);
         std::thread::sleep(LAST_WORDS);
     }
 }
 
 struct Driver<'a> {
-    hub: &'a Hub,
+    node: &'a Handles<'a>,
     role: Role,
     machine: Box<dyn Machine>,
     outputs: Vec<Output>,
@@ -63,48 +91,48 @@ struct Driver<'a> {
 impl Driver<'_> {
     /// Whether it took all that there was.
     fn take_inputs(&mut self) -> bool {
-        let mut now = self.hub.clock.now();
+        let mut now = self.node.clock.now();
         // What has waited for a round must not miss the tick as well.
-        let dozed = self.role == Role::Owner && self.hub.inboxes.dozing.load(SeqCst);
+        let dozed = self.role == Role::Owner && self.node.inboxes.dozing.load(SeqCst);
         let until = now.steady.plus_ms(if dozed { ROUND_MS } else { STRETCH_MS });
         while let Some(job) = self.next_job() {
             if let Some(input) = job.into_input(self.role) {
                 self.machine.handle(now, input, &mut self.outputs);
             }
-            now = self.hub.clock.now();
+            now = self.node.clock.now();
             if now.steady >= until {
                 break;
             }
         }
-        dispatch(self.hub, &mut self.outputs);
+        dispatch(self.node, &mut self.outputs);
         now.steady < until
     }
 
     /// Ends a round of the owner, and says when the next is due if nothing calls for it before.
     fn doze(&self, is_done: bool) -> Time {
-        let (inboxes, now) = (&self.hub.inboxes, self.hub.clock.now().steady);
+        let (inboxes, now) = (&self.node.inboxes, self.node.clock.now().steady);
         let round = round_after(now, self.machine.next_tick()).filter(|_| is_done);
         inboxes.dozing.store(round.is_some(), SeqCst);
         if let Some(round) = round {
             return round;
         }
-        if !inboxes.links.is_empty() || self.machine.has_room() && self.hub.writes.any_queued() {
+        if !inboxes.links.is_empty() || self.machine.has_room() && self.node.writes.any_queued() {
             inboxes.nudge(true);
         }
         NEVER
     }
 
     fn take_timer(&mut self) {
-        let now = self.hub.clock.now();
+        let now = self.node.clock.now();
         if self.machine.next_deadline() <= now.steady {
             self.machine.handle(now, Input::Timer, &mut self.outputs);
-            dispatch(self.hub, &mut self.outputs);
+            dispatch(self.node, &mut self.outputs);
         }
     }
 
     /// Peers and the application take turns, so that neither can starve the other.
     fn next_job(&mut self) -> Option<Job> {
-        let Hub { inboxes, writes, .. } = self.hub;
+        let Handles { inboxes, writes, .. } = self.node;
         let sources = if self.role == Role::Owner && self.in_round { 3 } else { 1 };
         (0..sources).find_map(|_| {
             self.turn = (self.turn + 1) % sources;
@@ -125,12 +153,6 @@ fn round_after(now: Time, tick: Time) -> Option<Time> {
     Some(tick.minus_ms(left_ms - left_ms % ROUND_MS))
 }
 
-/// The machines that a framed message says it is for.
-pub(crate) fn addressees(framed: &[u8]) -> impl Iterator<Item = Role> {
-    let bits = framed.first().copied().unwrap_or(0);
-    Role::ALL.into_iter().filter(move |&role| bits & 1 << role as u8 != 0)
-}
-
 impl Job {
     fn into_input(self, role: Role) -> Option<Input> {
         match self {
@@ -143,41 +165,41 @@ impl Job {
     }
 }
 
-fn dispatch(hub: &Hub, outputs: &mut Vec<Output>) {
+fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
     let mut sends = Vec::new();
     for output in outputs.drain(..) {
         match output {
-            Output::Send { to, message } if to == hub.me => {
-                hub.tell(&Input::Message { from: to, message });
+            Output::Send { to, message } if to == node.me => {
+                node.inboxes.tell(&Input::Message { from: to, message });
             }
             Output::Send { to, message } => sends.push((to, lane(&message), framed(&message))),
-            Output::Written { id, outcome } => hub.writes.settle(id, outcome),
-            Output::Standing { id, tuples } => hub.subscribers.start(id, tuples),
-            Output::Changed(changes) => hub.subscribers.publish(&changes),
+            Output::Written { id, outcome } => node.writes.settle(id, outcome),
+            Output::Standing { id, tuples } => node.subscribers.start(id, tuples),
+            Output::Changed(changes) => node.subscribers.publish(&changes),
             Output::Status(status) => {
-                let (before, _) = (hub.obstacle(), hub.status.send_replace(*status));
-                match hub.obstacle() {
+                let (before, _) = (node.obstacle(), node.status.send_replace(*status));
+                match node.obstacle() {
                     now if now == before => {}
                     Some(why) => tracing::info!("not recording: {why}"),
                     None => tracing::info!("recording"),
                 }
-                hub.writes.forget_abandoned();
+                node.writes.forget_abandoned();
             }
-            Output::Replays(replays) => *hub.replays.lock() = replays,
-            Output::Evidence(evidence) => hub.inboxes.gossip.push_own(Chore::Found(evidence)),
-            Output::Seal(seal) => drop(hub.seal.send_if_modified(|known| {
+            Output::Replays(replays) => *node.replays.lock() = replays,
+            Output::Evidence(evidence) => node.inboxes.gossip.push_own(GossipJob::Found(evidence)),
+            Output::Seal(seal) => drop(node.seal.send_if_modified(|known| {
                 let newer = known.as_ref().is_none_or(|old| old.height() < seal.height());
                 if newer {
                     *known = Some(seal);
                 }
                 newer
             })),
-            Output::Local(input) => hub.tell(&input),
-            Output::Interrupted => hub.subscribers.interrupt(),
+            Output::Local(input) => node.inboxes.tell(&input),
+            Output::Interrupted => node.subscribers.interrupt(),
         }
     }
     if !sends.is_empty() {
-        hub.mesh.send_all(sends);
+        node.mesh.send_all(sends);
     }
 }
 

@@ -9,17 +9,17 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use inquest_check::Evidence;
-use inquest_net::Lane;
+use inquest_net::{Lane, Mesh};
 use inquest_roster::{NodeId, decode, encode};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::faults::FaultId;
-use crate::hub::Hub;
-use crate::roster;
+use crate::faults::{FaultId, Faults};
+use crate::inboxes::GossipJob;
+use crate::queue::FairQueue;
+use crate::roster::Adopter;
 
 /// A notary that these rounds miss catches up in a slow one.
 const EAGER_ROUNDS: u32 = 5;
@@ -38,15 +38,12 @@ const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// How far ahead of its share a peer may get before it goes unheard.
 const CREDIT: Duration = Duration::from_secs(2);
 
-pub(crate) enum Chore {
-    Heard(NodeId, Bytes),
-    Greet(NodeId),
-    /// This node's witness or notary has found evidence.
-    Found(Box<Evidence>),
-    /// There is new evidence to offer.
-    Spread,
-    /// This node has a new roster version.
-    Announce,
+pub(crate) struct Handles<'a> {
+    pub me: NodeId,
+    pub mesh: &'a Mesh,
+    pub inbox: &'a FairQueue<GossipJob>,
+    pub faults: &'a Faults,
+    pub rosters: Adopter<'a>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +57,7 @@ enum Gossip {
 }
 
 struct Gossiper<'a> {
-    hub: &'a Hub,
+    node: &'a Handles<'a>,
     eager_rounds: u32,
     next_round: Instant,
     /// Those who may ask for evidence, once each.
@@ -70,48 +67,48 @@ struct Gossiper<'a> {
 }
 
 /// Returns when the node stops.
-pub(crate) fn gossip(hub: &Hub) {
+pub(crate) fn gossip(node: &Handles) {
     let (offered, owing) = Default::default();
     let mut gossiper =
-        Gossiper { hub, eager_rounds: 0, next_round: Instant::now(), offered, owing };
-    let inbox = &hub.inboxes.gossip;
-    while inbox.wait((hub.faults.count() > 0).then_some(gossiper.next_round)) {
-        if let Some(chore) = inbox.pop() {
-            gossiper.take(chore);
+        Gossiper { node, eager_rounds: 0, next_round: Instant::now(), offered, owing };
+    let inbox = node.inbox;
+    while inbox.wait((node.faults.count() > 0).then_some(gossiper.next_round)) {
+        if let Some(job) = inbox.pop() {
+            gossiper.take(job);
         }
-        if gossiper.next_round <= Instant::now() && hub.faults.count() > 0 {
+        if gossiper.next_round <= Instant::now() && node.faults.count() > 0 {
             gossiper.offer();
         }
     }
 }
 
 /// Verifies `evidence`, and saves and spreads it if it is news.
-pub(crate) fn keep(hub: &Hub, evidence: &Evidence) -> Result<(), String> {
-    let cluster = hub.cluster();
+pub(crate) fn keep(node: &Handles, evidence: &Evidence) -> Result<(), String> {
+    let cluster = node.rosters.cluster();
     let fault = evidence.verify(&cluster).map_err(|why| format!("not evidence: {why}"))?;
     let id = FaultId::of(&fault, evidence, &cluster);
-    if hub.faults.keep(id, evidence).map_err(|e| e.to_string())? {
+    if node.faults.keep(id, evidence).map_err(|e| e.to_string())? {
         tracing::warn!("proven fault: {}", fault.summary);
-        hub.inboxes.gossip.push_own(Chore::Spread);
+        node.inbox.push_own(GossipJob::Spread);
     }
     Ok(())
 }
 
 impl Gossiper<'_> {
-    fn take(&mut self, chore: Chore) {
-        match chore {
-            Chore::Heard(from, bytes) => self.hear_within_share(from, &bytes),
-            Chore::Greet(peer) => self.tell_version(peer),
-            Chore::Announce => {
-                self.hub.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
-                self.take(Chore::Spread);
+    fn take(&mut self, job: GossipJob) {
+        match job {
+            GossipJob::Heard(from, bytes) => self.hear_within_share(from, &bytes),
+            GossipJob::Greet(peer) => self.tell_version(peer),
+            GossipJob::Announce => {
+                self.node.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
+                self.take(GossipJob::Spread);
             }
-            Chore::Found(evidence) => {
-                if let Err(reason) = keep(self.hub, &evidence) {
+            GossipJob::Found(evidence) => {
+                if let Err(reason) = keep(self.node, &evidence) {
                     tracing::error!("cannot keep what this node found: {reason}");
                 }
             }
-            Chore::Spread => {
+            GossipJob::Spread => {
                 if self.eager_rounds == 0 {
                     self.next_round = Instant::now();
                 }
@@ -121,14 +118,14 @@ impl Gossiper<'_> {
     }
 
     fn hear_within_share(&mut self, from: NodeId, bytes: &[u8]) {
-        let (started, known) = (Instant::now(), self.hub.faults.count());
+        let (started, known) = (Instant::now(), self.node.faults.count());
         let owing = self.owing.get(&from).map_or(started, |&until| until.max(started));
         if owing > started + CREDIT {
             return;
         }
         let heard = decode(bytes).map_err(|error| error.to_string());
         let (share, most) = match &heard {
-            Ok(Gossip::Evidence(id, _)) if self.hub.faults.wants(id) => {
+            Ok(Gossip::Evidence(id, _)) if self.node.faults.wants(id) => {
                 (SHARE_FOR_EVIDENCE, LONGEST_WAIT)
             }
             _ => (SHARE, CREDIT * 2),
@@ -136,17 +133,17 @@ impl Gossiper<'_> {
         if let Err(reason) = heard.and_then(|gossip| self.hear(from, gossip)) {
             tracing::debug!("gossip from node {}: {reason}", from.0);
         }
-        if self.hub.faults.count() == known {
+        if self.node.faults.count() == known {
             self.owing.insert(from, owing + (started.elapsed() * share).min(most));
         }
     }
 
     fn hear(&mut self, from: NodeId, gossip: Gossip) -> Result<(), String> {
-        let (hub, cluster) = (self.hub, self.hub.cluster());
+        let (node, cluster) = (self.node, self.node.rosters.cluster());
         match gossip {
             Gossip::Offer(ids) => {
                 let ids = ids.into_iter().take(MAX_OFFERED);
-                let lacking = ids.filter(|id| hub.faults.wants(id));
+                let lacking = ids.filter(|id| node.faults.wants(id));
                 let lacking: Vec<_> = lacking.take(MAX_WANTED).collect();
                 if !lacking.is_empty() {
                     self.send(from, &Gossip::Want(lacking));
@@ -154,13 +151,13 @@ impl Gossiper<'_> {
             }
             Gossip::Want(ids) if self.offered.remove(&from) => {
                 for id in ids.into_iter().take(MAX_WANTED) {
-                    if let Some((evidence, _)) = hub.faults.load(&id) {
+                    if let Some((evidence, _)) = node.faults.load(&id) {
                         self.send(from, &Gossip::Evidence(id, Box::new(evidence)));
                     }
                 }
             }
-            Gossip::Evidence(id, evidence) if hub.faults.wants(&id) => {
-                keep(hub, &evidence)?;
+            Gossip::Evidence(id, evidence) if node.faults.wants(&id) => {
+                keep(node, &evidence)?;
             }
             Gossip::Version(version) if version > cluster.roster().version => {
                 self.send(from, &Gossip::WantRosters);
@@ -168,7 +165,7 @@ impl Gossiper<'_> {
             Gossip::WantRosters => {
                 self.send(from, &Gossip::Rosters(cluster.rosters().to_json()));
             }
-            Gossip::Rosters(text) => roster::adopt(hub, &text)?,
+            Gossip::Rosters(text) => node.rosters.adopt(&text)?,
             Gossip::Want(_) | Gossip::Evidence(..) | Gossip::Version(_) => {}
         }
         Ok(())
@@ -180,9 +177,9 @@ impl Gossiper<'_> {
         let (fanout, period) = if eager { (EAGER_FANOUT, EAGER_PERIOD) } else { (1, SLOW_PERIOD) };
         self.next_round = Instant::now() + period;
 
-        let (cluster, offer) = (self.hub.cluster(), Gossip::Offer(self.hub.faults.ids()));
+        let (cluster, offer) = (self.node.rosters.cluster(), Gossip::Offer(self.node.faults.ids()));
         let notaries = cluster.rosters().duties().notaries().iter().copied();
-        let others: Vec<_> = notaries.filter(|&notary| notary != self.hub.me).collect();
+        let others: Vec<_> = notaries.filter(|&notary| notary != self.node.me).collect();
         for &notary in others.choose_multiple(&mut rand::rng(), fanout) {
             self.offered.insert(notary);
             self.send(notary, &offer);
@@ -190,13 +187,13 @@ impl Gossiper<'_> {
     }
 
     fn tell_version(&self, peer: NodeId) {
-        let version = self.hub.cluster().roster().version;
+        let version = self.node.rosters.cluster().roster().version;
         if version > 0 {
             self.send(peer, &Gossip::Version(version));
         }
     }
 
     fn send(&self, to: NodeId, gossip: &Gossip) {
-        self.hub.mesh.send(to, Lane::Gossip, encode(gossip).into());
+        self.node.mesh.send(to, Lane::Gossip, encode(gossip).into());
     }
 }

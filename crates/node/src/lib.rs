@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `network` | every connection, and the metrics page |
 //! | `owner`, `witness`, `notary` | one state machine each, and its disk writes |
+//! | `auditor` | replays, at the lowest priority |
 //! | `serving` | operators' requests; up to six while they are busy |
 //! | `gossip` | evidence and roster versions |
 //! | `stream` | the application's socket, once something connects to it |
@@ -11,12 +12,14 @@
 //! Threads hand each other work through bounded queues in which senders take turns.
 
 mod app;
+mod clock;
 mod config;
 mod desk;
 mod driver;
 mod faults;
 mod gossip;
 mod hub;
+mod inboxes;
 mod loss;
 mod metrics;
 pub mod monitor;

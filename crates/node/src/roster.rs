@@ -4,16 +4,32 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use inquest_check::Cluster;
+use inquest_net::Mesh;
 use inquest_proto::Input;
 use inquest_roster::{Hash, NodeId, PublicKey, Rosters, decode, encode};
 use inquest_store::Folder;
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::Config;
-use crate::gossip::Chore;
-use crate::hub::Hub;
+use crate::inboxes::{GossipJob, Inboxes};
 
 const IDENTITY: &str = "identity";
 const SAVED: &str = "roster";
+
+/// All that has to hear of a new roster.
+pub(crate) struct Adopter<'a> {
+    pub me: NodeId,
+    pub key: PublicKey,
+    pub folder: &'a Folder,
+    pub mesh: &'a Mesh,
+    pub inboxes: &'a Inboxes,
+    pub cluster: &'a watch::Sender<Arc<Cluster>>,
+    /// Held while the roster changes.
+    pub adopting: &'a Mutex<()>,
+    /// Ends the node, for this reason.
+    pub stop: Box<dyn Fn(String) + 'a>,
+}
 
 /// The longer of the configured chain and the one that the node last adopted, and the node's place
 /// in it. Refuses a data folder or a key that is another node's.
@@ -51,36 +67,42 @@ pub(crate) fn load(
     Ok((Cluster::new(rosters)?, me))
 }
 
-/// Takes the chain in `text` if the cluster's root has signed it and it is longer than the node's.
-pub(crate) fn adopt(hub: &Hub, text: &str) -> Result<(), String> {
-    let offered = Rosters::from_json(text).map_err(|error| error.to_string())?;
-    let _one_at_a_time = hub.adopting.lock();
-    let own = hub.cluster();
-    if own.rosters().extends(&offered) {
-        return Ok(());
+impl Adopter<'_> {
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.borrow().clone()
     }
-    if !offered.extends(own.rosters()) {
-        return Err(format!(
-            "that roster does not continue this node's, which is at version {}",
-            own.roster().version
-        ));
+
+    /// Takes the chain in `text` if the cluster's root has signed it and it is longer than the node's.
+    pub fn adopt(&self, text: &str) -> Result<(), String> {
+        let offered = Rosters::from_json(text).map_err(|error| error.to_string())?;
+        let _one_at_a_time = self.adopting.lock();
+        let own = self.cluster();
+        if own.rosters().extends(&offered) {
+            return Ok(());
+        }
+        if !offered.extends(own.rosters()) {
+            return Err(format!(
+                "that roster does not continue this node's, which is at version {}",
+                own.roster().version
+            ));
+        }
+        let cluster = Arc::new(Cluster::new(offered).map_err(|error| error.to_string())?);
+        self.folder.save(SAVED, text.as_bytes()).map_err(|error| error.to_string())?;
+        let version = cluster.roster().version;
+        tracing::info!("adopted roster version {version}");
+        if cluster.roster().member(self.me).map(|member| member.key) != Some(self.key) {
+            // Signing under the new version with the old key would only make forgeries.
+            (self.stop)(format!(
+                "roster version {version} gives this node another key; install it and start again"
+            ));
+            return Ok(());
+        }
+        self.mesh.set_rosters(cluster.rosters().clone());
+        self.cluster.send_replace(cluster.clone());
+        self.inboxes.tell(&Input::Cluster(cluster.clone()));
+        self.inboxes.gossip.push_own(GossipJob::Announce);
+        Ok(())
     }
-    let cluster = Arc::new(Cluster::new(offered).map_err(|error| error.to_string())?);
-    hub.folder.save(SAVED, text.as_bytes()).map_err(|error| error.to_string())?;
-    let version = cluster.roster().version;
-    tracing::info!("adopted roster version {version}");
-    if cluster.roster().member(hub.me).map(|member| member.key) != Some(hub.key.public()) {
-        // Signing under the new version with the old key would only make forgeries.
-        hub.stop(Err(format!(
-            "roster version {version} gives this node another key; install it and start again"
-        )));
-        return Ok(());
-    }
-    hub.mesh.set_rosters(cluster.rosters().clone());
-    hub.cluster.send_replace(cluster.clone());
-    hub.tell(&Input::Cluster(cluster.clone()));
-    hub.inboxes.gossip.push_own(Chore::Announce);
-    Ok(())
 }
 
 /// Marks the folder as this node's, unless it is marked as another's.

@@ -11,7 +11,7 @@ use inquest_net::{Call, Refusal, Request, Responder, Response};
 
 use crate::Desk;
 use crate::desk::Answer;
-use crate::hub::Inboxes;
+use crate::inboxes::Inboxes;
 use crate::queue::FairQueue;
 
 /// The most threads for calls that are in a hurry, and for those that can wait.

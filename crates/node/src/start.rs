@@ -18,12 +18,15 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::app::Writes;
+use crate::clock::Clock;
 use crate::faults::Faults;
-use crate::hub::{Clock, Hub, Inboxes};
+use crate::hub::Hub;
+use crate::inboxes::Inboxes;
 use crate::{
     App, Config, Desk, Plainly, Serving, driver, gossip, metrics, roster, serving, stream,
 };
 
+const AUDITOR_THREAD: &str = "auditor";
 /// An audit can catch up after a burst, while a recorder that waits for a core delays its peers.
 const AUDITOR_NICENESS: i32 = 19;
 /// How long the last replies have to leave when the node stops.
@@ -109,17 +112,17 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
             host::bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
         tokio::spawn(metrics::serve(node.hub.clone(), listener));
     }
-    node.spawn("owner", |hub| driver::drive(&hub, Role::Owner, machines.owner))?;
-    node.spawn("witness", |hub| driver::drive(&hub, Role::Witness, machines.witness))?;
-    node.spawn("notary", |hub| driver::drive(&hub, Role::Notary, machines.notary))?;
-    node.spawn("auditor", |hub| {
+    node.spawn("owner", |hub| driver::drive(&hub.for_driver(), Role::Owner, machines.owner))?;
+    node.spawn("witness", |hub| driver::drive(&hub.for_driver(), Role::Witness, machines.witness))?;
+    node.spawn("notary", |hub| driver::drive(&hub.for_driver(), Role::Notary, machines.notary))?;
+    node.spawn(AUDITOR_THREAD, |hub| {
         // Only on Linux is this a property of the thread.
         if cfg!(target_os = "linux") {
             let _ = rustix::process::setpriority_process(None, AUDITOR_NICENESS);
         }
-        driver::drive(&hub, Role::Auditor, machines.auditor)
+        driver::drive(&hub.for_driver(), Role::Auditor, machines.auditor)
     })?;
-    node.spawn("gossip", |hub| gossip::gossip(&hub))?;
+    node.spawn("gossip", |hub| gossip::gossip(&hub.for_gossip()))?;
     node.spawn("serving", |hub| serving::serve(Desk::new(hub), hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
     tokio::spawn(mesh.listen(listener));
@@ -137,17 +140,21 @@ impl Node {
     }
 
     /// Blocks until the node fails, or the process gets SIGTERM or SIGINT.
-    pub fn wait(self) -> anyhow::Result<()> {
-        self.runtime().block_on(async {
+    pub fn wait(mut self) -> anyhow::Result<()> {
+        let is_told_to_stop = self.runtime().block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
             tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
+                _ = terminate.recv() => return Ok(true),
+                _ = interrupt.recv() => return Ok(true),
                 () = self.hub.until_stopped() => tokio::time::sleep(FAREWELL).await,
             }
-            io::Result::Ok(())
+            io::Result::Ok(false)
         })?;
+        if is_told_to_stop {
+            // On a busy machine its replay could take longer than peers wait for a restart.
+            self.threads.retain(|thread| thread.thread().name() != Some(AUDITOR_THREAD));
+        }
         self.hub.stopped.borrow().clone().unwrap_or(Ok(())).map_err(|reason| anyhow!(reason))
     }
 

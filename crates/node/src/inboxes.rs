@@ -1,0 +1,113 @@
+//! The queues through which a node's threads get their work.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use inquest_check::Evidence;
+use inquest_net::{Call, Handler, Lane};
+use inquest_proto::{Input, Role};
+use inquest_roster::NodeId;
+
+use crate::queue::FairQueue;
+
+/// The sender of such a batch may soon be waiting for its acknowledgement.
+const LARGE_BATCH_BYTES: usize = 32 << 10;
+
+/// Each thread's queue.
+#[derive(Default)]
+pub(crate) struct Inboxes {
+    machines: [FairQueue<Job>; Role::ALL.len()],
+    /// Links' messages for the owner, which takes them in rounds while it is busy.
+    pub links: FairQueue<Job>,
+    /// Whether the owner will wake soon by itself.
+    pub dozing: AtomicBool,
+    pub calls: FairQueue<Call>,
+    /// The calls that said that they can wait.
+    pub patient_calls: FairQueue<Call>,
+    pub gossip: FairQueue<GossipJob>,
+}
+
+/// For a machine.
+pub(crate) enum Job {
+    Message { from: NodeId, framed: Bytes },
+    Input(Input),
+}
+
+pub(crate) enum GossipJob {
+    Heard(NodeId, Bytes),
+    Greet(NodeId),
+    /// This node's witness or notary has found evidence.
+    Found(Box<Evidence>),
+    /// There is new evidence to offer.
+    Spread,
+    /// This node has a new roster version.
+    Announce,
+}
+
+impl Inboxes {
+    /// Hands `input` to each machine that takes it.
+    pub fn tell(&self, input: &Input) {
+        for &role in input.roles() {
+            self.machine(role).push_own(Job::Input(input.clone()));
+        }
+    }
+
+    /// Ends the threads that wait on them.
+    pub fn close(&self) {
+        self.machines.iter().for_each(FairQueue::close);
+        self.calls.close();
+        self.patient_calls.close();
+        self.gossip.close();
+    }
+
+    pub fn machine(&self, role: Role) -> &FairQueue<Job> {
+        &self.machines[role as usize]
+    }
+
+    /// Has the owner look at its links and writes: at once, or else in its next round.
+    pub fn nudge(&self, urgent: bool) {
+        if urgent {
+            self.dozing.store(false, SeqCst);
+        }
+        if !self.dozing.load(SeqCst) {
+            self.machine(Role::Owner).rouse();
+        }
+    }
+}
+
+impl Handler for Inboxes {
+    fn message(&self, from: NodeId, lane: Lane, message: Bytes) -> bool {
+        // A peer's blocks and its link batches count as two senders, so that neither crowds out
+        // the other.
+        let (sender, length) = (u64::from(from.0) << 8 | lane as u64, message.len());
+        if lane == Lane::Gossip {
+            return self.gossip.push(sender, length, GossipJob::Heard(from, message)).is_ok();
+        }
+        if lane == Lane::Quick {
+            let fitted = self.links.push(sender, length, Job::Message { from, framed: message });
+            self.nudge(length >= LARGE_BATCH_BYTES);
+            return fitted.is_ok();
+        }
+        addressees(&message).fold(true, |fitted, role| {
+            let job = Job::Message { from, framed: message.clone() };
+            self.machine(role).push(sender, length, job).is_ok() && fitted
+        })
+    }
+
+    fn connected(&self, peer: NodeId) {
+        let _ = self.gossip.push(peer.0.into(), 0, GossipJob::Greet(peer));
+    }
+
+    fn call(&self, call: Call) {
+        if let Err(call) = self.calls.push(call.connection, call.request.len(), call) {
+            call.responder.send(&inquest_net::Response::Refused(inquest_net::Refusal::Busy));
+        }
+    }
+}
+
+/// The machines that a framed message says it is for.
+fn addressees(framed: &[u8]) -> impl Iterator<Item = Role> {
+    let bits = framed.first().copied().unwrap_or(0);
+    Role::ALL.into_iter().filter(move |&role| bits & 1 << role as u8 != 0)
+}
