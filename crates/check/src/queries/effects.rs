@@ -85,7 +85,9 @@ pub(super) fn arrival(
         view.log.changes(key, start.min(end)..end, MAX_VERSIONS)?
     };
     for version in candidates {
-        if message_in(&view.cause(version.position)?).as_ref() == Some(message) {
+        // A liar may have signed another value than it logged. The verdict settles that.
+        let received = message_in(&view.cause(version.position)?);
+        if received.is_some_and(|it| (it.sent_at, it.tuple.key()) == (message.sent_at, key)) {
             return Ok(Some(version.position));
         }
     }

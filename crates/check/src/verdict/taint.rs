@@ -1,6 +1,6 @@
 //! `effects`: where a log's sealed part ends, and what rests on a liar's false steps.
 
-use inquest_log::Unread;
+use inquest_log::{Message, Unread};
 use inquest_rules::Kind;
 use itertools::Itertools;
 
@@ -12,10 +12,13 @@ use crate::{LogQuery, Subject, Task};
 impl Graph<'_> {
     /// Call this once all effects are there, and before they are held to be connected.
     pub fn finish_effects(&mut self) {
+        let mut disputed = Vec::new();
         if let Subject::Effects { pattern: None, .. } = self.question.subject {
-            self.add_misquoted();
+            disputed = self.unlogged_beliefs();
             self.trails.stale = self.stale_sends().unwrap_or_default();
         }
+        disputed.extend((0..self.vertices.len()).filter(|&at| self.is_misquoted(at)));
+        disputed.into_iter().for_each(|at| _ = self.settle_receive(at));
         self.list_unsealed();
     }
 
@@ -47,30 +50,43 @@ impl Graph<'_> {
         }
     }
 
-    /// Adds what peers believe in place of sends that stand, if it claims to be no older than
-    /// those. Signatures settle which end lied.
-    fn add_misquoted(&mut self) {
+    /// What peers believe in place of sends that stand, if it claims to be newer than those.
+    fn unlogged_beliefs(&mut self) -> Vec<usize> {
         let is_live = |at: usize| self.vertices[at].live == Some(true);
         let is_believed = |at: usize| self.vertices[at].next.iter().any(|&next| is_live(next));
         let sends = self.starts.iter().copied().filter(|&at| is_live(at) && !is_believed(at));
         let sends: Vec<_> = sends.collect();
-        let mut misquote = |at: usize| {
-            let sent = message_out(self.vertices[at].id.node(), &self.step_at(at)?.record)?;
+        let believed_instead = |at: usize| {
+            let sent = self.sent(at)?;
             let peer = self.step_at(at)?.record.entry.event()?.tuple.peer();
             let key = self.cluster.latest_program().pattern_of_key(sent.tuple.key())?;
-            let Ok(Finding::State(state)) = self.find(peer, &Task::Query(LogQuery::state(&key)))?
-            else {
-                return None;
-            };
+            let query = Task::Query(LogQuery::state(&key));
+            let Ok(Finding::State(state)) = self.find(peer, &query)? else { return None };
             let held = state.held.first()?;
-            let said = message_in(held).filter(|it| it.sent_at >= sent.sent_at && *it != sent)?;
-            let receive = self.expanded(peer, held.position, at)?;
-            let send = self.send_of(receive, peer, self.step_at(receive)?, said)?;
-            self.vertices[receive].trigger = Some(send);
-            self.vertices[send].next.push(receive);
-            Some(())
+            message_in(held).filter(|said| said.sent_at > sent.sent_at)?;
+            self.expanded(peer, held.position, at)
         };
-        sends.into_iter().for_each(|send| _ = misquote(send));
+        sends.into_iter().filter_map(believed_instead).collect()
+    }
+
+    /// Whether a receive was found from a send that says something else.
+    fn is_misquoted(&self, at: usize) -> bool {
+        let sent = self.vertices[at].trigger.and_then(|send| self.sent(send));
+        let said = self.step_at(at).and_then(|step| message_in(&step.record));
+        sent.zip(said).is_some_and(|(sent, said)| sent != said)
+    }
+
+    /// Signatures show which end lied about a receive. If the sender did, what it signed is added.
+    fn settle_receive(&mut self, at: usize) -> Option<()> {
+        let (node, step) = (self.vertices[at].id.node(), self.step_at(at)?);
+        let signed = self.send_of(at, node, step, message_in(&step.record)?)?;
+        self.vertices[at].trigger = Some(signed);
+        self.vertices[signed].next.push(at);
+        Some(())
+    }
+
+    fn sent(&self, at: usize) -> Option<Message> {
+        message_out(self.vertices[at].id.node(), &self.step_at(at)?.record)
     }
 
     /// The sends that were true once, and that the node should have withdrawn since. Each is
