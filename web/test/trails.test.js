@@ -98,4 +98,10 @@ test("a cause behind a liar is a lead, and its lie has what still rests on it", 
   assert.match(await text("#tainted"), /r-7.*10.6.0.0\/16/s);
   assert.match(await text("#verdict h1"), /still rests? on a false step/);
   await screenshot(page, "tainted");
+
+  await lab.until("r-5", "faults");
+  const old = ["why", "r-7", "10.5.0.0/16"];
+  await lab.until('"known_liars":[{"node":"r-5"', ...old, "--gateway", url, "--json");
+  await open(url, { verb: "why", node: "r-7", tuple: "10.5.0.0/16" });
+  assert.match(await text("#verdict"), /r-0 put originate.*Known liars\s+lied r-5/s);
 });
