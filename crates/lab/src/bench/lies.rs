@@ -77,8 +77,9 @@ impl Bench {
         let rejected = saved.iter().chain(&evidence).filter(|file| file.ms.is_infinite()).count();
         let unlisted = liars.iter().filter(|liar| self.is_overdue(liar, watched_until)).count();
         let digests = differing(&first, &second, |one, other| one.digest != other.digest);
-        let statuses =
-            differing(&first, &second, |one, other| crate::sim::other_status(one, other).is_some());
+        let statuses = differing(&first, &second, |one, other| {
+            crate::sim::other_statuses(one, other).next().is_some()
+        });
         let counts = [rejected, digests, statuses, unlisted];
         ZEROS_OF_LIES.iter().zip(counts).for_each(|(name, count)| self.figures.put(name, count));
         self.put_scores(&cases, everyday.len(), [&first, &second]);

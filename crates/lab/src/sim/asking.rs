@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, Question, Scope, Subject, Verdict};
+use inquest_check::{Certified, Cluster, KnownLie, Question, Scope, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Signer, Time, decode};
 use inquest_rules::{Kind, Tuple};
+use itertools::Itertools;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +26,8 @@ pub(super) struct Asked {
     pub verdict: Verdict,
     /// Whether every fault was over, and every node could be reached.
     pub calm: bool,
+    /// The liars against which the asker held evidence beforehand.
+    pub known: Vec<NodeId>,
     /// Whether checking the answer's proof offline gave the same answer, if that was tried.
     pub checks_offline: Option<bool>,
 }
@@ -129,8 +132,25 @@ pub(super) fn ask(
     unreachable: &[NodeId],
     calm: bool,
 ) -> Option<Asked> {
-    ask_through(&world.cluster, seal, number, question, calm, |source, request| {
+    ask_through(&world.cluster, seal, number, question, calm, &[], |source, request| {
         reply(world, source, request).filter(|_| !unreachable.contains(&source))
+    })
+}
+
+/// The same, with every node in reach and with the lies that have been published.
+pub(super) fn ask_knowing(
+    world: &World,
+    seal: &Certified,
+    number: usize,
+    question: &Question,
+) -> Option<Asked> {
+    let published = world.history.published.iter().filter(|(_, node, _)| !world.is_liar(*node));
+    let first_of_each = published.map(|(.., evidence)| evidence).unique_by(|it| it.accused());
+    let lies =
+        first_of_each.filter_map(|it| KnownLie::check(it.clone(), &world.cluster).map(Arc::new));
+    let lies = Some(lies.collect_vec()).filter(|lies| !lies.is_empty())?;
+    ask_through(&world.cluster, seal, number, question, false, &lies, |source, request| {
+        reply(world, source, request)
     })
 }
 
@@ -140,10 +160,12 @@ pub(super) fn ask_through(
     number: usize,
     question: &Question,
     calm: bool,
+    lies: &[Arc<KnownLie>],
     reply: impl Fn(NodeId, &Request) -> Option<Reply>,
 ) -> Option<Asked> {
     let mut walk = Walk::new(cluster.clone(), seal.clone(), question.clone()).ok()?;
-    let verdict = walk.run(reply);
+    lies.iter().for_each(|lie| _ = walk.know(lie.clone()));
+    let (verdict, known) = (walk.run(reply), lies.iter().map(|lie| lie.fault().node).collect());
     let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
     let checks_offline = is_worth_checking.then(|| {
         walk.proof().check(cluster).is_ok_and(|mut offline| {
@@ -151,7 +173,7 @@ pub(super) fn ask_through(
             offline.answer == verdict.answer
         })
     });
-    Some(Asked { number, question: question.clone(), verdict, calm, checks_offline })
+    Some(Asked { number, question: question.clone(), verdict, calm, known, checks_offline })
 }
 
 pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {

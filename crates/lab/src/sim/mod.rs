@@ -30,7 +30,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use inquest_roster::Hash;
 use parking_lot::Mutex;
 pub use past::Past;
-pub(crate) use promises::other_status;
+pub(crate) use promises::other_statuses;
 pub use search::{Case, Findings, search};
 use serde::Serialize;
 pub use specimen::{Specimen, Target};

@@ -196,7 +196,8 @@ impl Run {
         self.world.nodes().filter(|_| self.rng.random_bool(share)).collect()
     }
 
-    /// A liar may tell another story, or none. Its witnesses then answer for it.
+    /// A liar may tell another story, or none. Its witnesses then answer for it. And an asker may
+    /// have evidence against it already.
     fn ask_again(&mut self, seal: &Certified, number: usize) {
         let liars: Vec<_> = self.world.nodes().filter(|&node| self.world.is_liar(node)).collect();
         let names: Vec<_> =
@@ -206,6 +207,12 @@ impl Run {
         if vertices.any(|vertex| names.contains(&vertex.node)) {
             self.ask(seal, number, &[], true);
             self.ask(seal, number, &liars, false);
+            self.asked.extend(asking::ask_knowing(
+                &self.world,
+                seal,
+                number,
+                &self.questions[number],
+            ));
         }
     }
 

@@ -47,6 +47,19 @@ pub(super) fn in_answer(answers: &Answers, judged: &Judged) -> Vec<Finding> {
             broken.push(Finding::new(&vertex.id, "is faulty, and its node is not named"));
         }
     }
+    let listed: Vec<_> =
+        answer.known_liars.iter().flatten().filter_map(|it| answers.node(&it.node)).collect();
+    if listed.iter().any(|node| !asked.known.contains(node)) {
+        broken.push(Finding::new("`known_liars`", "accuses a node with no evidence"));
+    }
+    let is_left_out = |node| {
+        asked.known.contains(&node) && !listed.contains(&node) && !answers.names(answer, node)
+    };
+    if let Some(vertex) =
+        answer.vertices.iter().find(|it| answers.node(&it.node).is_some_and(is_left_out))
+    {
+        broken.push(Finding::new(&vertex.id, "is a proven liar's, and the answer does not say so"));
+    }
     // A sender that has lost the end of its log cannot show what it sent.
     let has_damaged_sender =
         |node| answers.damaged.iter().any(|&sender| !truth.wire.sessions(sender, node).is_empty());

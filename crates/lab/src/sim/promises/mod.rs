@@ -14,7 +14,7 @@ use inquest_roster::{NodeId, Time};
 
 pub(super) use self::answers::Answers;
 pub(super) use self::lies_have_names::EXPOSURE_LIMIT_MS;
-pub(crate) use self::past_holds_still::other_status;
+pub(crate) use self::past_holds_still::other_statuses;
 use super::asking::Asked;
 use super::truth::Truth;
 use super::world::World;

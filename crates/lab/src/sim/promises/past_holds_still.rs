@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use inquest_check::Answer;
-use inquest_check::answer::Vertex;
+use inquest_check::answer::{Status, Vertex};
 
 use super::answers::{Answers, Judged, outline};
 use super::{Case, Finding};
@@ -13,7 +13,10 @@ pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
     let differs = first.and_then(|first| {
         let finding = if first.digest == answer.digest {
-            let vertex = other_status(first, answer)?;
+            // Evidence can take a vertex's verification away, and never give it.
+            let is_lowered =
+                |it: &&Vertex| !asked.known.is_empty() && it.status != Status::Verified;
+            let vertex = other_statuses(first, answer).find(|it| !is_lowered(it))?;
             Finding::new(&vertex.id, "has another status in an earlier complete answer")
         } else {
             Finding::new("it", "has another digest than an earlier complete answer")
@@ -24,13 +27,16 @@ pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged
     Vec::from_iter(differs)
 }
 
-/// A vertex of `answer` that has another status in `first`.
-pub(crate) fn other_status<'a>(first: &Answer, answer: &'a Answer) -> Option<&'a Vertex> {
+/// The vertices of `answer` that have another status in `first`.
+pub(crate) fn other_statuses<'a>(
+    first: &'a Answer,
+    answer: &'a Answer,
+) -> impl Iterator<Item = &'a Vertex> {
     let statuses: BTreeMap<_, _> = first.vertices.iter().map(|it| (&it.id, it.status)).collect();
     answer
         .vertices
         .iter()
-        .find(|it| statuses.get(&it.id).is_some_and(|&status| status != it.status))
+        .filter(move |it| statuses.get(&it.id).is_some_and(|&status| status != it.status))
 }
 
 pub(super) fn check(case: &Case) -> Vec<String> {

@@ -17,7 +17,7 @@ const SHORT_LOOKBACK_MS: u64 = 1;
 pub fn ask_all(stage: &Stage, script: &Script) -> Vec<Asked> {
     let (seal, questions) = (stage.seal(), questions(stage, script));
     let ask = |(edit, (number, question)): (Option<Attestations>, (usize, &Question))| {
-        ask_through(&stage.cluster, &seal, number, question, true, |source, request| {
+        ask_through(&stage.cluster, &seal, number, question, true, &[], |source, request| {
             let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
             let reply = serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request);
             match edit.filter(|_| source == LIAR) {
