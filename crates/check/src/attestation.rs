@@ -11,6 +11,7 @@ use inquest_roster::{Hash, Signed, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::queries::sent_covering;
 use crate::rule::is_quiet;
 use crate::{Cluster, Sends, Told, View, Window};
 
@@ -18,12 +19,16 @@ use crate::{Cluster, Sends, Told, View, Window};
 pub enum Topic {
     Told(Sends),
     Quiet(Window),
+    /// An address, and how many of the longest prefixes that cover it.
+    Covering(Window, u8),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Remark {
     Told(Told),
     Quiet(bool),
+    /// The places of those under which something stood.
+    Covering(Vec<u8>),
 }
 
 /// Remarks about the log with this root.
@@ -74,6 +79,9 @@ impl Topic {
         Ok(match self {
             Self::Told(sends) => Remark::Told(Told::read(view, sends)?),
             Self::Quiet(window) => Remark::Quiet(is_quiet(view, window)?),
+            Self::Covering(window, longest) => {
+                Remark::Covering(sent_covering(view, window, *longest)?)
+            }
         })
     }
 }

@@ -123,6 +123,18 @@ impl Pattern {
         std::iter::successors(Some(host), IpNet::supernet).map(narrowed).collect()
     }
 
+    /// The same with `address`'s address in place of `prefix`, which is one of those that cover it.
+    /// None unless exactly one column has that prefix.
+    pub fn with_address_for(&self, prefix: &Self, address: &Self) -> Option<Self> {
+        let at = usize::from(address.address_column?);
+        let (prefix, host) = (prefix.columns.get(at)?, address.columns.get(at)?);
+        let mut places = self.columns.iter().enumerate().filter(|(_, column)| *column == prefix);
+        let (place, _) = places.next().filter(|_| places.next().is_none())?;
+        let mut pattern = Self { address_column: u8::try_from(place).ok(), ..self.clone() };
+        pattern.columns[place] = host.clone();
+        Some(pattern)
+    }
+
     /// `given` has the columns in stored order; those left off the end match anything.
     pub(crate) fn new<'a>(
         table: &Table,

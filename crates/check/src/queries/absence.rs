@@ -71,8 +71,8 @@ pub(crate) enum Hindrance {
     Retracted(Pattern),
     Condition {
         text: String,
-        /// The first few of the tuples that it was false of.
-        on: Vec<Tuple>,
+        /// What it held back, unless that was an input.
+        on: Option<Tuple>,
     },
 }
 

@@ -45,8 +45,7 @@ pub(crate) struct Changes {
     /// The change to explain.
     pub lead: Option<Position>,
     pub offence: Option<Claim>,
-    /// The patterns whose changes the list speaks for. For an address, each prefix that can have
-    /// been its longest match.
+    /// What the list speaks for.
     pub keys: Vec<Pattern>,
 }
 
@@ -98,9 +97,7 @@ impl Changes {
             }
         }
         let mut found = search.found;
-        let stayed = found.latest.iter().all(|change| change.kind == ChangeKind::Flip);
-        let shortest = if stayed { longest_match(view, pattern, end)? } else { None };
-        found.keys = address::down_to(pattern, shortest.as_ref());
+        found.keys = vec![pattern.clone()];
         // A record that only renews its support is explained if there is nothing else.
         let real = found.latest.iter().rfind(|change| change.is_real()).or(found.latest.last());
         found.lead = real.map(|change| change.position);

@@ -5,6 +5,7 @@
 
 mod absence;
 mod changes;
+mod covering;
 mod effects;
 mod loss;
 mod receipt;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use absence::WhyNotQuery;
 pub(crate) use absence::{Absence, Hindrance, Outset, WhyNotFinding, can_flood};
 pub(crate) use changes::{Changed, Changes};
+pub(crate) use covering::sent_covering;
 pub(crate) use effects::{Effects, all_versions};
 use loss::Loss;
 pub(crate) use receipt::{Receipt, Session};
@@ -101,6 +103,10 @@ pub enum LogQuery {
     Trail(TrailQuery),
     /// Where a why-not starts, or where else it looks.
     WhyNot(WhyNotQuery),
+    /// Which prefixes of an address have to be checked across a window.
+    Covering(Box<Window>),
+    /// Which of the `longest` of them the node had sent anything for. It may attest that.
+    SentCovering { window: Box<Window>, longest: u8 },
 }
 
 #[derive(Debug)]
@@ -125,6 +131,8 @@ pub(crate) enum Finding {
     Effects(Effects),
     Trail(TrailFinding),
     WhyNot(WhyNotFinding),
+    Covering(Box<covering::Covering>),
+    SentCovering(Vec<u8>),
     Proof(Option<Box<Evidence>>),
     /// In place of any other: what was asked for may lie in this span.
     Lost(Loss),
@@ -137,7 +145,7 @@ impl LogQuery {
 
     /// Whether it only confirms a part of the trail, and so can wait until all of that is found.
     pub fn only_confirms(&self) -> bool {
-        matches!(self, Self::Told(_) | Self::Quiet(_))
+        matches!(self, Self::Told(_) | Self::Quiet(_) | Self::SentCovering { .. })
     }
 
     pub(crate) fn dated(position: Position, cluster: &Cluster, seal: &Certified) -> Self {
@@ -149,8 +157,10 @@ impl LogQuery {
         Self::State(Box::new(pattern.clone()))
     }
 
+    /// The query that checks a pattern's keys across a span. For an address it is the first of several.
     pub(crate) fn interval(pattern: &Pattern, from: Time, to: Time) -> Self {
-        Self::Interval(Box::new(Window { keys: pattern.keys_only(), from, to }))
+        let window = Box::new(Window { keys: pattern.keys_only(), from, to });
+        if window.keys.address() { Self::Covering(window) } else { Self::Interval(window) }
     }
 
     /// Whether its finding speaks for the whole window, and is of no use for a part of it.
@@ -242,6 +252,12 @@ impl LogQuery {
             Self::Effects { position } => Finding::Effects(Effects::of(view, scope, *position)?),
             Self::Trail(query) => Finding::Trail(query.run(view, frame)?),
             Self::WhyNot(query) => Finding::WhyNot(query.run(view, scope)?),
+            Self::Covering(window) => {
+                Finding::Covering(Box::new(covering::Covering::read(view, window)?))
+            }
+            Self::SentCovering { window, longest } => {
+                view.remark(Topic::Covering((**window).clone(), *longest))?.into()
+            }
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
                 Finding::Position(effects::arrival(view, scope, message, *time)?)
@@ -255,6 +271,7 @@ impl From<Remark> for Finding {
         match remark {
             Remark::Told(told) => Self::Told(told),
             Remark::Quiet(is_quiet) => Self::Quiet(is_quiet),
+            Remark::Covering(places) => Self::SentCovering(places),
         }
     }
 }

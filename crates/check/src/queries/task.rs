@@ -169,6 +169,10 @@ impl Finding {
                 _ => Vec::new(),
             },
             Self::Absence(absence) => absence.follow_ups(node, &frame.scope),
+            Self::Covering(covering) => match task {
+                Task::Query(LogQuery::Covering(window)) => covering.follow_ups(node, window),
+                _ => Vec::new(),
+            },
             Self::WhyNot(found) => found.follow_ups(node, &frame.scope),
             Self::Effects(effects) => effects.records.iter().copied().map(step).collect(),
             Self::Removal(removal) => removal.follow_ups(node),

@@ -132,8 +132,7 @@ impl<'w> Graph<'w> {
             Hindrance::Condition { text, on } => {
                 self.obstacles.push((Reason::Condition, at));
                 let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
-                let on = on.iter().map(|tuple| program.show(tuple, roster)).join(", ");
-                let on = if on.is_empty() { on } else { format!(" for {on}") };
+                let on = on.iter().map(|it| format!(" for {}", program.show(it, roster))).join("");
                 return Some(format!("`{text}` did not hold{on}"));
             }
             Hindrance::Pending => {

@@ -4,8 +4,8 @@ use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 
 use super::graph::Graph;
-use crate::LogQuery;
 use crate::queries::Finding;
+use crate::{LogQuery, Task};
 
 impl<'w> Graph<'w> {
     /// The pattern with an address replaced by its longest match at the end of the window. Also
@@ -32,8 +32,37 @@ impl<'w> Graph<'w> {
         from: Time,
     ) {
         for pattern in patterns {
-            let trust = self.verify_span(node, pattern, from, self.question.scope.to, None);
-            self.doubt_question(node, trust);
+            let prefixes = match pattern.keys_only().address() {
+                true => self.prefixes_in_use(node, pattern, from),
+                false => vec![pattern],
+            };
+            for keys in prefixes {
+                let trust = self.verify_span(node, keys, from, self.question.scope.to, None);
+                self.doubt_question(node, trust);
+            }
         }
+    }
+
+    /// Those prefixes of an address that the node, or a peer that it hears from, had anything of.
+    /// Both ends of every link agree that the others never existed.
+    fn prefixes_in_use(&mut self, node: NodeId, address: &Pattern, from: Time) -> Vec<&'w Pattern> {
+        let query = LogQuery::interval(address, from, self.question.scope.to);
+        let Some(Finding::Covering(covering)) = self.query(node, query, None) else {
+            return Vec::new();
+        };
+        let mut in_use = Vec::new();
+        for (peer, question) in &covering.questions {
+            match self.find(*peer, &Task::Query(question.clone())) {
+                Some(Ok(Finding::SentCovering(places))) => {
+                    in_use.extend(places.iter().copied().map(usize::from));
+                }
+                // The check of one blank prefix lists the gap for them all.
+                Some(_) => in_use.extend(covering.prefixes.iter().position(|(_, blank)| *blank)),
+                None => {}
+            }
+        }
+        let places = covering.prefixes.iter().enumerate();
+        let used = places.filter(|(place, (_, is_blank))| !is_blank || in_use.contains(place));
+        used.map(|(_, (prefix, _))| prefix).collect()
     }
 }

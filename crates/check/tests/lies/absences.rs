@@ -218,11 +218,22 @@ fn an_obstacle_behind_a_false_absence_is_a_lead() {
 
 #[test]
 fn a_longer_prefix_that_a_node_hides_is_found_for_an_address() {
+    hide_a_longer_prefix(true);
+}
+
+#[test]
+fn a_longer_prefix_of_which_a_node_logs_nothing_is_found_for_an_address() {
+    hide_a_longer_prefix(false);
+}
+
+fn hide_a_longer_prefix(logs_receive: bool) {
     let mut stage = Stage::converged(&LINE);
     stage.put(0, "originate(10.4.0.0/16)");
     let batch = stage.tell(0, 1);
     stage.admit(1, &batch);
-    stage.forge_receive(1, &batch.messages[0]);
+    if logs_receive {
+        stage.forge_receive(1, &batch.messages[0]);
+    }
     stage.wait(2);
     assert!(stage.why(1, ROUTE).is_clean());
     let (node, pattern) = (id(1), stage.pattern("route(10.4.1.1)"));
@@ -234,6 +245,7 @@ fn a_longer_prefix_that_a_node_hides_is_found_for_an_address() {
         Subject::Get { node, pattern: pattern.clone() },
         Subject::Find { pattern },
     ] {
-        assert_eq!(stage.ask(subject.clone()).named(), ["r-1 inconsistent"], "{subject:?}");
+        let offence = if logs_receive { "r-1 inconsistent" } else { "r-1 bad-batch" };
+        assert_eq!(stage.ask(subject.clone()).named(), [offence], "{subject:?}");
     }
 }

@@ -48,8 +48,8 @@ pub(crate) struct Outset {
     pub pattern: Pattern,
     /// It has an address that matched nothing at this node.
     pub is_unmatched: bool,
-    /// The other prefixes that the address could have matched.
-    pub others: Vec<Pattern>,
+    /// The pattern as it was asked, if it has an address.
+    pub address: Option<Pattern>,
     /// The first record that matched during the window.
     pub held: Option<Position>,
     /// Whether an absence of it can take in more nodes than are worth showing.
@@ -106,7 +106,7 @@ impl WhyNotFinding {
             }
             (None, _) => vec![LogQuery::Absence(pattern()), LogQuery::Removal(pattern())],
         };
-        let others = outset.others.iter().map(|it| LogQuery::interval(it, scope.from, scope.to));
+        let others = outset.address.iter().map(|it| LogQuery::interval(it, scope.from, scope.to));
         next.into_iter()
             .chain([interval(scope.to)])
             .chain(others)
@@ -117,7 +117,7 @@ impl WhyNotFinding {
 
 impl Outset {
     fn read(view: &View, scope: &Scope, asked: &Pattern) -> Read<Self> {
-        let Resolved { pattern, is_unmatched, others } = match asked.address() {
+        let Resolved { pattern, is_unmatched, .. } = match asked.address() {
             true => resolve_within(view, scope, asked, SNAPSHOTS_FOR_ONE)?,
             false => Resolved { pattern: asked.clone(), is_unmatched: false, others: Vec::new() },
         };
@@ -127,7 +127,7 @@ impl Outset {
             held: if is_unmatched { None } else { first_held(view, scope, asked)? },
             pattern,
             is_unmatched,
-            others,
+            address: asked.address().then(|| asked.clone()),
             ending: None,
             began: None,
             is_enough: false,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use foldhash::HashSet;
 use inquest_log::{Read, Record, Unread};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Facts, Kind, Obstacle, Pattern, Program, Support, Tuple};
+use inquest_rules::{Cause, Facts, Kind, Obstacle, Pattern, Program, Support, Tuple};
 
 use super::{Absence, Hindrance, alike, is_given};
 use crate::queries::changes::{SNAPSHOTS_FOR_ALL, is_quiet, recent_versions};
@@ -23,8 +23,6 @@ const MAX_COST: usize = 4096;
 const MAX_READS: usize = 1 << 22;
 /// How many of the latest changes to an input table are searched for retractions.
 const MAX_RETRACTIONS: usize = 64;
-/// How many of the tuples that a condition was false of are named.
-const MAX_NAMED: usize = 3;
 
 pub(super) struct Sweep<'a> {
     view: &'a View<'a>,
@@ -43,7 +41,7 @@ pub(super) struct Sweep<'a> {
     /// Those that were missing at the latest instant.
     lately_missing: HashSet<Pattern>,
     /// The latest instance of each failed condition.
-    conditions: BTreeMap<String, Vec<Tuple>>,
+    conditions: BTreeMap<String, Option<Tuple>>,
     /// The latest record that was the only obstacle.
     blocker: Option<Position>,
     unsearched: Option<Time>,
@@ -188,7 +186,7 @@ impl<'a> Sweep<'a> {
                     self.hindrances.insert(Hindrance::Blocked { by });
                 }
                 Obstacle::Condition { text, on, .. } => {
-                    self.conditions.insert(text, instant.tuples(&on)?);
+                    self.conditions.insert(text, instant.subject_among(&on)?);
                 }
                 Obstacle::Outranked { candidate, winner } => {
                     self.needs_replay = true;
@@ -278,13 +276,16 @@ impl<'a> Instant<'a> {
         Ok(Self { view, program, before, read: Vec::new(), cost: 0, has_derived: false })
     }
 
-    fn tuples(&self, records: &Support) -> Read<Vec<Tuple>> {
-        let mut tuples = Vec::new();
-        for &position in records.iter().take(MAX_NAMED) {
-            let record = self.view.log.standing(position, self.before)?;
-            tuples.extend(record.entry.event().map(|event| event.tuple.clone()));
+    /// The first of `records` that is derived or received: the thing that a rule was to pass on.
+    fn subject_among(&self, records: &Support) -> Read<Option<Tuple>> {
+        for &position in records {
+            if let Some(event) = self.view.log.standing(position, self.before)?.entry.event()
+                && matches!(event.cause, Cause::Rule { .. } | Cause::Receive { .. })
+            {
+                return Ok(Some(event.tuple.clone()));
+            }
         }
-        Ok(tuples)
+        Ok(None)
     }
 }
 

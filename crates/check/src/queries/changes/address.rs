@@ -69,7 +69,7 @@ pub(crate) fn resolve_within(
 }
 
 /// The prefixes that cover an address, from the longest to `shortest`, or else to the last.
-pub(super) fn down_to(pattern: &Pattern, shortest: Option<&Pattern>) -> Vec<Pattern> {
+fn down_to(pattern: &Pattern, shortest: Option<&Pattern>) -> Vec<Pattern> {
     pattern.covering().into_iter().take_while_inclusive(|it| Some(it) != shortest).collect()
 }
 

@@ -27,7 +27,7 @@ impl<'w> Graph<'w> {
         if let (None, Some(Ok(Finding::Later(Some(change))))) = (outset.held, later) {
             self.nearest.push((node, change));
         }
-        self.verify_patterns(node, &outset.others, self.question.scope.from);
+        self.verify_patterns(node, &outset.address, self.question.scope.from);
         self.question_state(node, &outset.pattern)
     }
 

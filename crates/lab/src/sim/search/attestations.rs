@@ -38,6 +38,7 @@ impl Attestations {
                 told.later.iter_mut().for_each(|send| send.acked = Some((0, send.time)))
             }
             (_, Remark::Quiet(is_quiet)) => *is_quiet = self != Self::AllAcknowledged,
+            (_, Remark::Covering(places)) => places.clear(),
             (Self::None, _) => {}
         }
     }
