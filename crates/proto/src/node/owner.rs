@@ -70,7 +70,9 @@ impl Machine for Owner {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let result = self.take(now, input, out).and_then(|()| self.settle(now, out));
         if let Err(error) = result {
-            self.end_incarnation(now, format!("the disk: {error}"), out);
+            let awaited =
+                if error.kind() == io::ErrorKind::OutOfMemory { "an operator" } else { "the disk" };
+            self.end_incarnation(now, format!("{awaited}: {error}"), out);
         }
         self.post(out);
         self.publish_status(now, out);

@@ -167,13 +167,13 @@ impl Scribe {
 
     /// Fails if the records that are not durable yet must never be.
     pub fn check(&self) -> io::Result<()> {
-        let text =
-            "other rules: these derive more from a reset or an upgrade than the node can hold";
+        let text = "the rules derive more from a reset or an upgrade than the node can hold";
         if self.is_overrun { Err(io::Error::new(io::ErrorKind::OutOfMemory, text)) } else { Ok(()) }
     }
 
     fn budget(&self, adds: bool) -> usize {
         match adds {
+            _ if self.is_overrun => 0,
             true => MAX_STEP_BYTES.min(self.state_bytes.saturating_sub(self.engine.weight())),
             false => MAX_NEEDED_STEP_BYTES.min(self.state_bytes),
         }
