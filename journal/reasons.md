@@ -35,6 +35,9 @@ After a withdrawal every node lacks the route, so the search visited them all: 4
 besides. Now the record that ended the last match is explained with folded edges, and one more question asks whether its cause
 still stands. Only if it was undone is the fleet searched.
 
+We first followed only the key's last change. On 120 loaded nodes the fleet was still searched for withdrawn routes. The likely reason is that a flap
+or a reset, since undone, set off the end of the chase; a staged case shows that it can. So the first change of the burst is followed too.
+
 That gives up one thing. If a second origin has appeared since and is filtered, only the withdrawal is named. Undoing it would
 bring the route back, so it is a true cause.
 
@@ -69,7 +72,8 @@ Release build, 40 nodes in one process, with every node's serving on the asker's
 | shuffle of 1,000 by 1,000 | `done` | 70 | 4 | 1.9 s | 1.4 s |
 | | the same, over the window in which it ran | 70 | 4 | 11 s | 6.8 s |
 
-The last row is the replay, which runs an `every` over all of its rows again at each step.
+The last row was the replay, which ran an `every` over all of its rows again at each step. Since that was fixed, the same question about a
+shuffle of 1,900 by 100 takes 5.8 s, of which 3.3 s is serving.
 
 ## Not replaying every absence
 
