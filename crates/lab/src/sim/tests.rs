@@ -74,6 +74,7 @@ fn every_promise_holds_where_one_once_broke() {
         (5_394, HideRival, "the same, for an offer and its withdrawal within 2 ms"),
         (4_405, SuppressSend, "a send that was owed for seconds passed as waiting for a tick"),
         (4_041, Equivocate, "an attestation decided whether effects named an equivocator"),
+        (4_032, EraseLog, "a link stayed stuck after its receiver lost what it had acknowledged"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, Some(kind)).violations, [], "{case}");

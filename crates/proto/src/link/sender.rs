@@ -24,6 +24,8 @@ pub(crate) struct Sender {
     serial: u64,
     /// A `Holding` about an earlier serial has been dealt with.
     fresh_from: u64,
+    /// The last serial that had gone out when the acknowledged cursor last moved.
+    acknowledged_after: u64,
     last_sent: Time,
     last_opened: Time,
     /// Sessions in a row that ended soon after they were opened.
@@ -167,6 +169,9 @@ impl Sender {
     /// Whether `cursor` acknowledges a message for the first time.
     pub fn acknowledge(&mut self, now: Time, timing: &Timing, cursor: Cursor) -> bool {
         let Some(session) = self.state.session() else { return false };
+        if session.covers(cursor) && cursor.until > session.acknowledged {
+            self.acknowledged_after = self.serial;
+        }
         session.covers(cursor) && session.acknowledge(now, timing, self.parked_ms, cursor.until)
     }
 
@@ -183,9 +188,11 @@ impl Sender {
         serial: u64,
         held: Option<Cursor>,
     ) -> bool {
-        // A receiver's cursor never goes back within a session, so an acknowledgement overtook this.
-        let overtaken = matches!((&self.state, held), (State::Open(session), Some(held))
+        // An acknowledgement can overtake the answer to an earlier span. A peer that answers a later
+        // one with less has lost the end of its log, and needs a new session.
+        let is_behind = matches!((&self.state, held), (State::Open(session), Some(held))
             if held.session == session.name && held.until < session.acknowledged);
+        let overtaken = is_behind && serial <= self.acknowledged_after;
         if overtaken || !(self.fresh_from..=self.serial).contains(&serial) {
             return false;
         }
