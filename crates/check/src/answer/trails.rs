@@ -18,7 +18,8 @@ pub struct Burst {
     pub changes: u64,
     pub first: String,
     pub last: String,
-    /// It began before `from`, further back than a burst is followed.
+    /// It began before `from`, further back than a burst is followed. `from`, `before`, `first`
+    /// and `changes` are then the node's own word.
     pub cut: bool,
     /// Its verified causes, if it is one of the bursts that are explained.
     pub causes: Vec<String>,

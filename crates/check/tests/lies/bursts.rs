@@ -83,7 +83,7 @@ fn a_key_that_is_never_quiet_is_still_answered() {
     }
     let answer = burst(&stage, 3, ROUTE);
     assert!(answer.is_clean(), "{answer:#?}");
-    assert_eq!(causes(&answer)[0], ("r-1", Kind::Input, "link(r-0, 41)"));
+    assert_eq!(causes(&answer), [("r-1", Kind::Input, "link(r-0, 41)")]);
     let last = &answer.bursts.unwrap()[0];
     assert_eq!((last.cut, last.changes), (true, 30));
 }

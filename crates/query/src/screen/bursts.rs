@@ -54,7 +54,8 @@ impl<'a> Screen<'a> {
             1 => format!("{}  {node}  {what}", self.time(&burst.to, "%F %T%.3f %Z")),
             changes => {
                 let to = self.time(&burst.to, "%T%.3f %Z");
-                let cut = if burst.cut { ", and it was not quiet before" } else { "" };
+                let cut =
+                    if burst.cut { " by its own word, and it was not quiet before" } else { "" };
                 format!("{from} to {to}  {node}  {what}; {changes} changes{cut}")
             }
         };

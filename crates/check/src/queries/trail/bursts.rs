@@ -43,7 +43,7 @@ pub(crate) struct Burst {
     pub before: Option<Tuple>,
     pub after: Option<Tuple>,
     pub changes: u64,
-    /// It began before `from`, further back than a burst is followed.
+    /// It began before `from`, further back than a burst is followed. Only its end is checked.
     pub is_cut: bool,
 }
 
@@ -106,10 +106,10 @@ impl Bursts {
 }
 
 impl Burst {
-    /// The changes from which trails start. What came and went left no old value to explain.
+    /// The changes from which trails start. A burst may have had no stable value to end.
     pub fn ends(&self) -> Vec<Position> {
         let came_and_went = self.before.is_none() && self.after.is_none();
-        if came_and_went || self.first == self.last {
+        if came_and_went || self.is_cut || self.first == self.last {
             vec![self.last]
         } else {
             vec![self.last, self.first]
@@ -141,7 +141,7 @@ impl Burst {
             after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
             changes: 1,
             is_cut,
-            span: Span::quiet_before(key, from, last.time, scope),
+            span: Span::quiet_before(key, if is_cut { last.time } else { from }, last.time, scope),
         };
         // A record that only renews its causes ends nothing.
         for (later, &position) in positions.iter().enumerate().skip(1).rev() {

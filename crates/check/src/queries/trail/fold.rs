@@ -37,7 +37,11 @@ impl Fold {
         let (mut later, mut skipped) = (record.clone(), Vec::new());
         let mut best: Option<(Tuple, Position, Time, usize)> = None;
         while let Some(earlier) = previous(view, &later)? {
-            if let Some(held) = earlier.entry.event().filter(|event| event.present)
+            let held = earlier.entry.event().filter(|event| event.present);
+            // A key that flaps comes back to its best value, and what led there is another story.
+            if held.zip(best.as_ref()).is_some_and(|(held, (best, ..))| held.tuple == *best) {
+                break;
+            } else if let Some(held) = held
                 && best.as_ref().is_none_or(|(best, ..)| is_better(view, &held.tuple, best))
             {
                 best = Some((held.tuple.clone(), later.position, later.time, skipped.len()));
