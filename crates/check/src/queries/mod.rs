@@ -203,7 +203,7 @@ impl LogQuery {
             Self::State(pattern) => Finding::State(Box::new(State::read(view, scope, pattern)?)),
             Self::Told(sends) => view.remark(Topic::Told((**sends).clone()))?.into(),
             Self::Quiet(window) => view.remark(Topic::Quiet((**window).clone()))?.into(),
-            Self::ProvenTold(sends) => Finding::Told(Told::read(view, sends)?),
+            Self::ProvenTold(sends) => Finding::Told(Told::prove(view, sends)?),
             Self::Absence(pattern) => {
                 Finding::Absence(Box::new(Absence::read(view, scope, pattern)?))
             }

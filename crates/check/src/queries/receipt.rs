@@ -131,6 +131,9 @@ impl Receipt {
         session: Position,
         sent_at: Position,
     ) -> Read<Self> {
+        // A sender can log an `Open` and go on signing under the session before it.
+        let held = view.link(peer, before)?.map(|link| link.cursor.session);
+        let session = held.filter(|&held| held < session).unwrap_or(session);
         let covering = |at: Position| {
             let link = view.link(peer, at)?;
             Ok(link

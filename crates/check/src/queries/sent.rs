@@ -6,8 +6,7 @@ use inquest_rules::Pattern;
 
 use super::changes::versions;
 use crate::View;
-use crate::rule::first_ack;
-use crate::view::message_out;
+use crate::rule::{first_ack, message_under};
 
 /// How many index entries are searched for a later send when the pattern is not one key.
 const MAX_LATER: usize = 256;
@@ -44,9 +43,9 @@ impl Sent {
             sent.is_unsealed = cursor.until > reached && closed < signed.min(time);
             cursor.until = cursor.until.min(reached);
             sent.until = cursor.until;
-            for (_, record) in view.live(pattern, cursor.until)? {
-                let in_session = record.position >= cursor.session;
-                sent.standing.extend(message_out(view.node(), &record).filter(|_| in_session));
+            for (key, record) in view.live(pattern, cursor.until)? {
+                let message = message_under(view.node(), &key, &record);
+                sent.standing.extend(message.filter(|_| record.position >= cursor.session));
             }
             let limit = if pattern.exact_key().is_some() { 1 } else { MAX_LATER };
             let (later, cut) = versions(view, pattern, cursor.until..now, limit)?;

@@ -1,6 +1,6 @@
 //! Clause 1, at the sender: what it sent on some keys, and what the receiver acknowledged.
 
-use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read, Unread, Version};
+use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read, Record, Unread, Version};
 use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
@@ -64,8 +64,26 @@ pub(crate) struct Progress {
 }
 
 impl Told {
-    /// As much of the window as is sealed.
+    /// As much of the window as is sealed. Acknowledgements are taken on the sender's word, which is
+    /// enough to pass a receiver.
     pub(crate) fn read(view: &View, sends: &Sends) -> Read<Self> {
+        Self::with_acks(view, sends, |_| true)
+    }
+
+    /// The same, with only the acknowledgements that the receiver signed.
+    pub(crate) fn prove(view: &View, sends: &Sends) -> Read<Self> {
+        Self::with_acks(view, sends, |ack| {
+            Some(ack.signer) == sends.window.keys.peer()
+                && ack.body.to == view.node()
+                && ack.verify(view.cluster.rosters()).is_ok()
+        })
+    }
+
+    fn with_acks(
+        view: &View,
+        sends: &Sends,
+        counts: impl Fn(&Signed<Commitment>) -> bool,
+    ) -> Read<Self> {
         let Sends { window: Window { keys, from, to }, acked_by } = sends;
         let (log, node) = (&view.log, view.node());
         let peer = keys.peer().ok_or(Unread::TooLarge)?;
@@ -91,18 +109,20 @@ impl Told {
 
         let mut told = Self::default();
         let session = first.map_or(0, |first| first.cursor.session);
-        for (_, send) in view.live(keys, settled_until)? {
-            told.settled.extend(message_out(node, &send).filter(|_| send.position >= session));
+        for (key, send) in view.live(keys, settled_until)? {
+            let message = message_under(node, &key, &send);
+            told.settled.extend(message.filter(|_| send.position >= session));
         }
         let mut ack: Option<Signed<Commitment>> = None;
-        for Version { position, .. } in later {
+        for Version { key, position, .. } in later {
             let send = log.record(position)?;
-            let Some(message) = message_out(node, &send) else { continue };
+            let Some(message) = message_under(node, &key, &send) else { continue };
             let open = log.version(&LinkKey::Outgoing.of(peer), position)?;
             let session = open.map_or(position, |open| open.position);
             let received = ack.as_ref().and_then(|ack| ack.body.received);
             if received.is_none_or(|it| it.session != session || it.until <= position) {
-                ack = first_ack(view, peer, Cursor { session, until: position }, *acked_by)?;
+                let sent = Cursor { session, until: position };
+                ack = first_ack(view, peer, sent, *acked_by)?.filter(&counts);
             }
             let acked = ack.as_ref().map(|ack| (ack.body.position, ack.body.time));
             told.later.push(Later { message, time: send.time, session, acked });
@@ -157,6 +177,13 @@ impl Progress {
         }
         Ok(best)
     }
+}
+
+/// The message that a sender's index has under a key. A liar's can point at any other record, which
+/// no receiver has to answer for.
+pub(crate) fn message_under(sender: NodeId, key: &[u8], send: &Record) -> Option<Message> {
+    send.entry.event().filter(|event| event.tuple.key() == key)?;
+    message_out(sender, send)
 }
 
 fn hold_ms(view: &View, time: Time) -> Read<u64> {

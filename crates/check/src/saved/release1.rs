@@ -50,12 +50,20 @@ pub(super) fn upholds(saved: &Answer, proven: &Answer) -> bool {
     };
     let is_contradiction = |reason: &str| [NOT_BY_THE_RULES, NO_EVIDENCE].contains(&reason);
     let stands = |(old, new): (&Vertex, &Vertex)| {
-        old.status != Status::Verified
-            || (new.status != Status::Faulty
-                && !new.reason.as_deref().is_some_and(is_contradiction))
+        let is_against =
+            new.status == Status::Faulty || new.reason.as_deref().is_some_and(is_contradiction);
+        (&old.node, old.self_reported) == (&new.node, new.self_reported)
+            && !(old.status == Status::Verified && is_against)
     };
+    // The digest has no root causes. One that is not proven can only be short of pages.
+    let unproven = proven.vertices.iter().filter(|vertex| {
+        vertex.status == Status::Unverified && (vertex.self_reported || vertex.trigger.is_none())
+    });
+    let causes: BTreeSet<_> = unproven.map(|it| &it.id).chain(&proven.root_causes).collect();
     saved.digest == proven.digest
         && saved.digest == saved.digest().to_string()
+        && saved.vertices.len() == proven.vertices.len()
+        && saved.root_causes.iter().all(|cause| causes.contains(cause))
         && accused(saved) == accused(proven)
         && saved.vertices.iter().zip(&proven.vertices).all(stands)
 }

@@ -2,22 +2,24 @@
 
 use std::collections::VecDeque;
 
-use inquest_log::Cursor;
+use foldhash::HashMap;
+use inquest_log::{Cursor, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 
 use super::graph::{Body, Graph, Trust};
-use crate::queries::{Finding, Step};
+use crate::queries::{Finding, Session, Step};
 use crate::rule::{Beliefs, Cursors, Doubts, Replay};
-use crate::{LogQuery, Sends, Task, Told, Window};
+use crate::{LogQuery, Task, Window};
 
-/// How many moments of one account are settled by signatures.
-const MAX_DOUBTS: usize = 64;
+/// How many moments of one account are settled by signatures. Each reset of its link takes two to four.
+const MAX_DOUBTS: usize = 1024;
 /// How many states are checked upstream of one tuple, or of all that one `find` lists.
 const MAX_UPSTREAM: usize = 20_000;
 
 /// The reason of a state that rests on a false one, which the answer names as a fault.
 pub(super) const FALSE_UPSTREAM: &str = "what it rests on is false";
+const TOO_FAR: &str = "what it rests on is too much to follow";
 
 /// The reasons of a step that contradicts its own log, where no evidence proves it.
 pub(crate) const NOT_BY_THE_RULES: &str = "it is not what the rules give for the node's state";
@@ -73,25 +75,50 @@ impl<'w> Graph<'w> {
         under: Option<usize>,
     ) -> Trust {
         let mut trust = Trust::Verified;
-        let mut queue = VecDeque::from([(node, pattern.keys_only())]);
-        while let Some((holder, keys)) = queue.pop_front() {
-            let state = (holder, keys, time);
-            let (found, replay) = match self.upstream.get(&state) {
-                Some(known) => (known.clone(), None),
+        let mut queue = VecDeque::from([((node, pattern.keys_only(), time), None)]);
+        let (mut resting_on, mut doubted) = (HashMap::<_, Vec<_>>::default(), Vec::new());
+        while let Some((state, below)) = queue.pop_front() {
+            let holder = state.0;
+            let found = match self.upstream.get(&state) {
+                Some(known) => known.clone(),
                 None if self.upstream.len() >= MAX_UPSTREAM => {
-                    self.gap(holder, under, "too much lies upstream; narrow the question", false);
-                    return Trust::unverified("what it rests on is too much to follow");
+                    if trust != Trust::unverified(TOO_FAR) {
+                        self.gap(
+                            holder,
+                            under,
+                            "too much lies upstream; narrow the question",
+                            false,
+                        );
+                    }
+                    Trust::unverified(TOO_FAR)
                 }
-                None => self.verify_replay(holder, LogQuery::interval(&state.1, time, time), under),
+                None => {
+                    let query = LogQuery::interval(&state.1, time, time);
+                    let (found, replay) = self.verify_replay(holder, query, under);
+                    self.upstream.insert(state.clone(), found.clone());
+                    let sends = replay.into_iter().flat_map(Replay::relied_sends);
+                    queue.extend(
+                        sends.map(|(peer, keys)| ((peer, keys, time), Some(state.clone()))),
+                    );
+                    found
+                }
             };
-            self.upstream.insert(state, found.clone());
-            match found {
-                Trust::Faulty(_) if holder != node => {
-                    trust.lower_to(Trust::unverified(FALSE_UPSTREAM))
-                }
-                found => trust.lower_to(found),
+            let passed_on = match found {
+                Trust::Faulty(_) => Trust::unverified(FALSE_UPSTREAM),
+                ref other => other.clone(),
+            };
+            trust.lower_to(if holder == node { found } else { passed_on.clone() });
+            match below {
+                Some(below) if passed_on > Trust::Verified => doubted.push((below, passed_on)),
+                Some(below) => resting_on.entry(state).or_default().push(below),
+                None => {}
             }
-            queue.extend(replay.into_iter().flat_map(Replay::relied_sends));
+        }
+        // A state is followed only once, so whoever meets it again must find what lies above it.
+        while let Some((state, doubt)) = doubted.pop() {
+            let below = resting_on.remove(&state).into_iter().flatten();
+            doubted.extend(below.map(|below| (below, doubt.clone())));
+            self.upstream.entry(state).and_modify(|known| known.lower_to(doubt));
         }
         trust
     }
@@ -173,37 +200,67 @@ impl<'w> Graph<'w> {
         beliefs: &Beliefs,
         under: Option<usize>,
     ) -> (Trust, Option<Position>) {
-        let Beliefs { node, peer, span: [start, end], .. } = *beliefs;
-        let question = Task::Query(beliefs.question(&self.question.scope));
-        let Some(found) = self.find(peer, &question) else {
+        let Some(mut doubts) = self.doubts(beliefs, under) else {
             return (Trust::Unchecked, None);
         };
-        let mut doubts = match found {
-            Ok(Finding::Told(told)) => beliefs.doubts(told),
-            _ => Doubts::at_both_ends(beliefs),
-        };
-        // An attestation can pass an account, and no more. Doubts come from the sealed log alone.
-        if !doubts.moments.is_empty()
-            && let (Ok(Finding::Told(_)), Task::Query(LogQuery::Told(sends))) = (found, question)
-        {
-            doubts = match self.proven_told(peer, sends) {
-                Some(Some(told)) => beliefs.doubts(told),
-                Some(None) => Doubts::at_both_ends(beliefs),
-                None => {
-                    // Asked for now, so that both travel in one round.
-                    for &moment in doubts.moments.iter().take(MAX_DOUBTS) {
-                        self.find(node, &Task::Query(beliefs.session_at(moment)));
-                    }
-                    return (Trust::Unchecked, None);
-                }
-            };
+        let end = beliefs.span[1];
+        if self.seal.row(beliefs.peer).is_none_or(|row| row.head.body.closed < end.time) {
+            doubts.moments.push(end);
         }
+        doubts.moments.dedup();
+        (self.settle(beliefs, &doubts, under), doubts.waiting.map(|send| send.until - 1))
+    }
+
+    /// An attestation can pass an account, and no more. Doubts come from the sealed log alone.
+    /// None if a finding has yet to be read.
+    fn doubts(&mut self, beliefs: &Beliefs, under: Option<usize>) -> Option<Doubts> {
+        let Beliefs { node, peer, .. } = *beliefs;
+        let mut question = Task::Query(beliefs.question(&self.question.scope));
+        let mut found = self.find(peer, &question)?;
+        if let (Ok(Finding::Told(told)), Task::Query(LogQuery::Told(sends))) = (found, &question) {
+            let mut doubts = beliefs.doubts(told);
+            if doubts.moments.is_empty() {
+                doubts = self.with_cursor(beliefs, doubts)?;
+            }
+            if doubts.moments.is_empty() {
+                return Some(doubts);
+            }
+            question = Task::Query(LogQuery::ProvenTold(sends.clone()));
+            let Some(proven) = self.find(peer, &question) else {
+                // Asked for now, so that both travel in one round.
+                for &moment in doubts.moments.iter().take(MAX_DOUBTS) {
+                    self.find(node, &Task::Query(beliefs.session_at(moment)));
+                }
+                return None;
+            };
+            found = proven;
+        }
+        match found {
+            Ok(Finding::Told(told)) => return self.with_cursor(beliefs, beliefs.doubts(told)),
+            Ok(_) | Err(Unread::Unsealed) => {}
+            // Both ends of a span can agree although a message in between was left out.
+            Err(error) if self.had_session(beliefs)? => self.unread(peer, question, error, under),
+            Err(_) => {}
+        }
+        Some(Doubts::at_both_ends(beliefs))
+    }
+
+    /// Whether the node admits to a session from the peer in a span that is not empty.
+    fn had_session(&mut self, beliefs: &Beliefs) -> Option<bool> {
+        let ends =
+            beliefs.span.map(|at| self.find(beliefs.node, &Task::Query(beliefs.session_at(at))));
+        let is_open = |end| matches!(end, Ok(&Finding::Session(Session { link: Some(_), .. })));
+        let is_open = is_open(ends[0]?) || is_open(ends[1]?) || !beliefs.records.is_empty();
+        Some(is_open && beliefs.span[0] != beliefs.span[1])
+    }
+
+    fn with_cursor(&mut self, beliefs: &Beliefs, mut doubts: Doubts) -> Option<Doubts> {
+        let Beliefs { node, span: [start, end], .. } = *beliefs;
         // Only the commitment that the node held shows whether a message was still on its way.
         if doubts.waiting.is_some() || doubts.presumed.is_some() {
-            let session = match self.find(node, &Task::Query(beliefs.session_at(end))) {
-                None => return (Trust::Unchecked, None),
-                Some(Ok(Finding::Session(session))) => Some(session),
-                Some(_) => None,
+            let session = match self.find(node, &Task::Query(beliefs.session_at(end)))? {
+                Ok(Finding::Session(session)) => Some(session),
+                _ => None,
             };
             let has_reached = |send: &Cursor| session.is_some_and(|it| it.has_reached(*send));
             if doubts.presumed.is_some_and(|send| !has_reached(&send)) {
@@ -216,11 +273,7 @@ impl<'w> Graph<'w> {
                 doubts.moments.push(end);
             }
         }
-        if self.seal.row(peer).is_none_or(|row| row.head.body.closed < end.time) {
-            doubts.moments.push(end);
-        }
-        doubts.moments.dedup();
-        (self.settle(beliefs, &doubts, under), doubts.waiting.map(|send| send.until - 1))
+        Some(doubts)
     }
 
     fn settle(&mut self, beliefs: &Beliefs, doubts: &Doubts, under: Option<usize>) -> Trust {
@@ -243,13 +296,5 @@ impl<'w> Graph<'w> {
             trust.lower_to(self.too_many_disputes(peer, under));
         }
         trust
-    }
-
-    /// None if it has yet to be read.
-    fn proven_told(&mut self, peer: NodeId, sends: Box<Sends>) -> Option<Option<&'w Told>> {
-        Some(match self.find(peer, &Task::Query(LogQuery::ProvenTold(sends)))? {
-            Ok(Finding::Told(told)) => Some(told),
-            _ => None,
-        })
     }
 }

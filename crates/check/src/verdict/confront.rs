@@ -144,7 +144,10 @@ impl<'w> Graph<'w> {
     }
 
     pub fn too_many_disputes(&mut self, peer: NodeId, under: Option<usize>) -> Trust {
-        let reason = format!("{} and it disagree on more than can be settled", self.name(peer));
+        let reason = format!(
+            "its link from {} has more resets or disputes than can be settled",
+            self.name(peer)
+        );
         self.gap(peer, under, &reason, false);
         Trust::Unverified(reason)
     }

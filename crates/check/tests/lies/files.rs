@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_check::{
     Answer, Attestation, CHECKER, Content, LogQuery, Match, Remark, Subject, Task, Told, Topic,
-    check_file, save_answer, save_evidence,
+    Verdict, check_file, save_answer, save_evidence,
 };
 use inquest_find::Reply;
 use inquest_roster::Hash;
@@ -169,6 +169,19 @@ fn another_checkers_verdict_is_never_taken_on_its_word() {
     for number in [CHECKER - 1, CHECKER + 1] {
         assert_eq!(check(by(number, &files.answer)).matches, Match::Exact);
     }
+}
+
+#[test]
+fn a_file_that_claims_to_be_from_release_1_cannot_name_another_cause() {
+    let stage = Stage::converged(&[(0, 1, 1)]);
+    let subject = Subject::Why { node: id(1), pattern: stage.pattern(ROUTE), change: None };
+    let (walk, Verdict { answer, .. }) = stage.walk(stage.question(subject));
+    let link = answer.vertices.iter().find(|vertex| vertex.tuple.starts_with("link")).unwrap();
+    let framed = Answer { root_causes: vec![link.id.clone()], ..answer.clone() };
+    let text = save_answer(&framed, &walk.proof(), stage.cluster.rosters(), &operator());
+    let text = resaved(&text, &format!(r#""checker":{CHECKER}"#), r#""checker":1"#);
+    let checked = check_file(text.as_bytes(), &stage.cluster).unwrap();
+    assert_eq!(checked.matches, Match::Revised("summary"));
 }
 
 #[test]

@@ -234,6 +234,14 @@ impl Stage {
         }
     }
 
+    /// Starts a new session, on which all that stands is sent again.
+    pub fn reopen(&mut self, node: usize, peer: usize) {
+        self.nodes[node].outgoing[peer] = None;
+        self.open(node, peer);
+        let open = self.nodes[node].packer.next_position() - 1;
+        self.nodes[node].engine.reopen(id(peer), open);
+    }
+
     /// Signs for all that has been sent to a peer since the last batch.
     pub fn batch(&mut self, from: usize, to: usize) -> Batch {
         let (time, node) = (self.clock(from), &mut self.nodes[from]);

@@ -1,0 +1,98 @@
+//! Senders that try to cast doubt on a correct receiver without being named for it.
+
+use inquest_check::{Answer, Later, Remark, Subject};
+use inquest_log::{Batch, Cursor, Entry, Message};
+
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+
+const ORIGIN: &str = "originate(10.0.0.0/8)";
+
+/// `r-1` has a route through `r-0`, and an open session from `r-2`, which offers nothing.
+fn with_a_silent_rival() -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 9)]);
+    stage.open(2, 1);
+    stage.wait(1);
+    stage.put(0, ORIGIN);
+    stage.settle();
+    stage
+}
+
+/// Everything that happened to the route of `r-1` in the last `ms`.
+fn history(stage: &Stage, ms: u64) -> Answer {
+    let mut question =
+        stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = question.scope.to.minus_ms(ms);
+    stage.walk(question).1.answer
+}
+
+#[test]
+fn a_send_that_is_only_attested_puts_nothing_in_doubt() {
+    let mut stage = with_a_silent_rival();
+    let (route, time) = (stage.held(1, ROUTE), stage.now.minus_ms(10));
+    let session = stage.nodes[2].outgoing[1].as_ref().unwrap().0.session;
+    stage.close(1_000);
+    let truth = stage.why_event(1, route);
+    assert!(truth.is_clean());
+
+    let tuple = stage.tuple(&format!("advert(r-2, {PREFIX}, 0, [r-2])"));
+    let message = Message { tuple, present: true, sent_at: session };
+    stage.reword(2, move |remark| {
+        let Remark::Told(mut told) = remark.clone() else { return remark.clone() };
+        told.later.push(Later { message: message.clone(), time, session, acked: None });
+        Remark::Told(told)
+    });
+    let answer = stage.why_event(1, route);
+    assert_eq!((answer.vertices, answer.missing), (truth.vertices, truth.missing));
+}
+
+#[test]
+fn a_forged_acknowledgement_puts_nothing_in_doubt() {
+    let mut stage = with_a_silent_rival();
+    stage.close(1_000);
+    stage.put(2, ORIGIN);
+    let undelivered = stage.tell(2, 1).commitment.body.sent.unwrap();
+    stage.now = stage.now.plus_ms(100);
+    stage.put(1, "job(meanwhile)");
+    let mut forged = stage.batch(1, 2).commitment;
+    forged.body.sent = None;
+    forged.body.received = Some(Cursor { session: undelivered.session, until: undelivered.until });
+    stage.admit(2, &Batch { commitment: forged, messages: Vec::new() });
+    stage.close(1_000);
+    let answer = history(&stage, 2_500);
+    assert!(answer.is_clean(), "{answer:#?}");
+}
+
+/// By its log, the offer that it kept back belongs to another session than the one that it signed.
+#[test]
+fn a_session_that_was_only_logged_does_not_hide_who_kept_a_send_back() {
+    let mut stage = with_a_silent_rival();
+    stage.close(1_000);
+    stage.log(2, Entry::Open { peer: id(1) });
+    stage.put(2, ORIGIN);
+    stage.flush(2);
+    stage.nodes[2].outgoing[1].as_mut().unwrap().1.clear();
+    stage.retract(2, ORIGIN);
+    stage.flush(2);
+    stage.put(2, ORIGIN);
+    stage.flush(2);
+    stage.nodes[2].outgoing[1].as_mut().unwrap().1.remove(0);
+    stage.deliver(2, 1);
+    stage.close(1_000);
+    let answer = history(&stage, 1_500);
+    assert_eq!(answer.named(), ["r-2 sent-otherwise"], "{answer:#?}");
+    assert!(answer.complete);
+}
+
+#[test]
+fn a_rival_whose_link_keeps_resetting_puts_nothing_in_doubt() {
+    let mut stage = with_a_silent_rival();
+    stage.put(2, ORIGIN);
+    stage.wait(1);
+    for _ in 0..40 {
+        stage.reset(1, 2);
+        stage.reopen(2, 1);
+        stage.wait(1);
+    }
+    let answer = history(&stage, 45_000);
+    assert!(answer.is_clean(), "{:#?}", answer.missing);
+}

@@ -1,0 +1,43 @@
+# A model review of the one rule
+
+## Method
+
+A model that had written none of the verifier read it against `docs/trust.md`, and staged each suspicion as a test in
+`crates/check/tests/lies`. The simulator and the exhaustive search had found none of these. They edit what a *receiver*
+logs and what a sender *sends*; most of the holes are in a sender's link records, or in what the fetcher leaves out.
+
+## What broke
+
+| hole | effect | fix | test |
+|---|---|---|---|
+| The cache of states upstream kept each state's own trust, and not that of what it rests on. | A standing leaf was a verified root cause over an ignored withdrawal, if the question had met its state first. The liar was named. | Doubts are passed down to every cached state. | `upstream.rs` |
+| If a sender's list of sends could not be read, both ends of the span were settled and nothing else. | Whoever fetches could leave out one page, and an offer that was hidden in mid-window gave a clean answer. | That is a gap if a session was open. | `withheld.rs` |
+| The receiver's cursor was held against an *attested* send after the choice to read the pages had been made. | Any neighbour could make a correct step unverified at will, unnamed, and differently in each asking. | The cursor is part of the doubts that send us to the pages. | `framing.rs` |
+| Acknowledgements in a sender's log were used without their signatures. | A made-up one left a correct node's history in doubt, with nobody named. | The list from the pages keeps only signed ones. | `framing.rs` |
+| A skipped send was looked for under the session that the sender's log gave. | An `Open` that was only logged hid who had kept a send back. | It is looked for under the session that the receiver held. | `framing.rs` |
+| Each reset counted as two of 64 disputes. | An honest link that reset 33 times made a window partial, and said that its ends disagreed. | 1,024, and a true reason. It is still a limit. | `framing.rs` |
+| The digest has no root causes, and a file of checker 1 was upheld on its digest. | An operator could sign a file that blamed any input in the graph, and it was `VALID`. | Its causes must be proven, or be leaves that are short of pages. | `files.rs` |
+| A sender's index entry was trusted to point at its own key. | By reading only: a correct receiver in doubt, unnamed. | Such entries are passed over. | none; the packer cannot write one |
+
+The pattern: each was a fallback that *passed* or *doubted* where it should have asked for more. "An attestation can only
+pass" was true of the first comparison and not of the code that was added after it.
+
+## What held
+
+No way was found to have a correct node called a liar: every fault goes through evidence that is checked apart from the
+verdict. Reading found no panic from an attestation with sends out of order, or with extreme positions; that was not
+fuzzed. Hints and kept findings are tied to the head, the frame and the rosters.
+
+## Still open
+
+- A node that acknowledges a session and logs none of it passes, with no gap, if that peer's log is not served. A gateway
+  can arrange that. A gap instead would make every answer next to a long-dead peer partial.
+- A replaced key of a correct receiver can still sign an acknowledgement that puts it in doubt. Ignoring such keys would
+  let a liar clear its past by replacing its own.
+- A file that claims checker 1 can leave out the pages that would convict. `check` then shows those vertices as
+  unverified, but exits 0.
+- A doubt about a list is not given its own gap if the answer already has a gap or a `lost_data` fault anywhere.
+- Cursors are compared by position alone, and a sender that lost its tail uses positions twice. A correct receiver could
+  then be shown as having messages out of order. This was not staged.
+- Finding where an account starts compares whole states, so a long attestation on a wide pattern costs its length times
+  the receiver's beliefs.
