@@ -74,6 +74,8 @@ fn after_a_flap_why_not_names_the_last_retraction() {
     });
     let flaps = cluster.run(&["why", "r-0", ROUTE, "--from", &from, "--to", &end]).ok();
     says(&flaps, "came and went; 22 changes\nCAUSE   r-0 dropped originate(10.4.0.0/16)");
+    let older = cluster.run(&["why", "r-0", ROUTE, "--lookback", "1ms"]).ok();
+    assert!(older.stdout.starts_with("NONE ") && older.stdout.contains(", back to 20"), "{older}");
     for node in ["r-1", "r-4", "r-7"] {
         let absent = cluster.ask(&["why-not", node, ROUTE, "--at", &end]).ok().answer();
         assert_eq!(root_causes(&absent)[0], ("r-0", Kind::Retract, ORIGIN), "at {node}");

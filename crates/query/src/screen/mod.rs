@@ -11,6 +11,7 @@ use std::fmt::Write;
 use foldhash::HashMap;
 use inquest_check::answer::{Accusation, Answer, Change, Kind, Outcome, Status, Vertex};
 use inquest_check::{ChangeKind, FaultKind};
+use inquest_roster::Time;
 use itertools::Itertools;
 use jiff::tz::TimeZone;
 
@@ -103,7 +104,16 @@ impl<'a> Screen<'a> {
             Some(ChangeKind::Flip) => "no flip of",
             Some(ChangeKind::Disappear) => "no disappearance of",
         };
-        self.line("NONE", format!("{none} {tuple} {}", self.window()));
+        // A search back from an instant ends at the lookback, unless it has stopped before that.
+        let to = question.to.parse().ok().filter(|_| question.from == question.to);
+        let start = to.map(|to: jiff::Timestamp| Time::from(to).minus_ms(question.lookback_ms));
+        let start = start.filter(|_| self.answer.searched_from.is_none());
+        let searched = start.map(|start| {
+            let start = self.time(&start.to_string(), "%F %T%.3f");
+            format!(", back to {start}; `--lookback` goes further")
+        });
+        let (window, searched) = (self.window(), searched.unwrap_or_default());
+        self.line("NONE", format!("{none} {tuple} {window}{searched}"));
         self.answer.nearest.iter().for_each(|change| self.point_to("NEAREST", change));
         if self.answer.nearest.is_empty() {
             let gone = if question.change == Some(ChangeKind::Disappear) { " --gone" } else { "" };
