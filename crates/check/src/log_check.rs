@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Head, Page, PageRef, Pages, Read, Unread};
-use inquest_roster::{Hash, NodeId, Signed};
+use inquest_roster::{Hash, NodeId, Position, Signed};
+use itertools::Itertools;
 
 use crate::attestation::Attested;
 use crate::queries::{Finding, Found};
+use crate::view::message_in;
 use crate::{Attestation, Cluster, Evidence, Frame, Genuine, LogQuery, Task, View};
 
 /// A liar can inflate its own part of a graph. Past this many tasks the rest is listed as a gap.
@@ -102,6 +104,18 @@ impl LogCheck {
     /// How many tasks are finished.
     pub fn finished(&self) -> usize {
         self.found.len()
+    }
+
+    /// The sends and receives that have been read, in order.
+    pub fn messages(&self) -> Vec<Position> {
+        let position = |found: &Found| match found.as_deref().ok()? {
+            Finding::Step(step) => {
+                let is_send = step.record.entry.event()?.tuple.is_outgoing();
+                (is_send || message_in(&step.record).is_some()).then_some(step.record.position)
+            }
+            _ => None,
+        };
+        self.found.values().filter_map(position).sorted_unstable().collect()
     }
 
     /// The tasks that wait for a page or a statement.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
+use parking_lot::Mutex;
 
 use crate::queries::{Finding, Follow, can_flood};
 use crate::{
@@ -18,6 +19,8 @@ pub struct Verifier {
     question: Question,
     /// In an order that does not depend on when each was learned.
     known: Vec<Arc<KnownLie>>,
+    /// The few records of a large graph that lacked a finding last time.
+    pub(crate) to_retry: Mutex<Vec<(NodeId, Position)>>,
 }
 
 /// A checked answer.
@@ -50,7 +53,7 @@ impl Verifier {
                 return Err(Refused::TooOld { oldest });
             }
         }
-        Ok(Self { cluster, seal, question, known: Vec::new() })
+        Ok(Self { cluster, seal, question, known: Vec::new(), to_retry: Mutex::default() })
     }
 
     pub fn cluster(&self) -> &Arc<Cluster> {

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_log::{
     Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Read, Record, Unread,
     Version,
 };
 use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::rule::Progress;
-use crate::{Attester, Cluster, Lookup, Reader};
+use crate::{Attester, Cluster, LogQuery, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
 
@@ -38,6 +38,7 @@ pub struct Memo {
     positions: Remembered<Time, Position>,
     blocks: Remembered<Time, Range<Position>>,
     states: Remembered<(Vec<u8>, Position), Arc<[Version]>>,
+    asked: Mutex<HashSet<(LogQuery, Vec<NodeId>)>>,
 }
 
 type Remembered<K, V> = RwLock<HashMap<K, V>>;
@@ -215,6 +216,11 @@ impl<'a> View<'a> {
             let peers = versions.iter().map(|link| Tuple::new(&link.key, &[]).peer());
             Ok(peers.collect::<BTreeSet<_>>().into_iter().collect())
         })
+    }
+
+    /// False if this view has already had the same question put to the same peers.
+    pub(crate) fn is_new_question(&self, question: &LogQuery, peers: &[NodeId]) -> bool {
+        self.memo.asked.lock().insert((question.clone(), peers.to_vec()))
     }
 
     /// How far `peer` had acknowledged this node's session to it, before a position.

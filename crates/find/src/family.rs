@@ -4,6 +4,8 @@
 //! job, the transaction, the query. Once a walk has gone deep, it asks for every message of that
 //! family at once, and each node also names the peers that it shares the family with. None of this
 //! is trusted, and none of it changes an answer.
+//!
+//! The effects of a change are prefetched in the same way, a period at a time.
 
 use inquest_log::Read;
 use inquest_roster::{NodeId, Time};
@@ -21,8 +23,18 @@ pub struct Family {
     /// The message tables that the walk has met.
     pub tables: Vec<TableId>,
     pub time: Time,
-    /// Whether the walk is after the messages that were not sent.
-    pub is_absent: bool,
+    pub wanted: Wanted,
+}
+
+/// Which of a family's messages the walk is after.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Wanted {
+    /// Those that stood at its time.
+    Standing,
+    /// Those that had not been sent by then.
+    Absent,
+    /// Those that came or went between this time and its own.
+    Since(Time),
 }
 
 /// One log's part in a family.
@@ -32,24 +44,26 @@ pub(crate) struct Members {
 }
 
 impl Family {
-    /// A message's first column, if more key columns follow. Where that column is the whole key, as
-    /// a route's prefix is, its family is the whole fleet's business and no guide.
-    pub(crate) fn column_of(program: &Program, message: &Pattern) -> Option<Value> {
-        program.table(message.table())?.columns.get(2).filter(|second| second.is_key)?;
+    /// A message's first column. Where that is the whole key, as a route's prefix is, what stands
+    /// under it is the whole fleet's business and no guide.
+    pub(crate) fn column_of(program: &Program, message: &Pattern, wanted: Wanted) -> Option<Value> {
+        let guide = if matches!(wanted, Wanted::Since(_)) { 1 } else { 2 };
+        program.table(message.table())?.columns.get(guide).filter(|column| column.is_key)?;
         program.pattern_values(message).into_iter().nth(1)?
     }
 }
 
 impl Members {
     pub fn read(view: &View, family: &Family) -> Read<Self> {
-        let before = view.position_after(family.time)?;
+        let position_by = |time: Time| view.position_after(time.min(view.head.body.closed));
+        let (before, is_absent) = (position_by(family.time)?, family.wanted == Wanted::Absent);
         let program = view.cluster.latest_program();
         let (mut receives, mut absences, mut peers) = (Vec::new(), Vec::new(), Vec::new());
         for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
             let given = [None, Some(family.first_column.clone())];
             let Ok(pattern) = program.pattern(table.id, &given) else { continue };
             let is_met = family.tables.contains(&table.id);
-            if is_met && family.is_absent {
+            if is_met && is_absent {
                 let mut state = view.facts(before);
                 for it in
                     program.furthest_obstacles(view.node(), &pattern.outgoing(), &mut state)?
@@ -59,9 +73,22 @@ impl Members {
                     }
                 }
             }
-            for belief in view.log.state(&pattern.prefix(), before)? {
+            let beliefs = match family.wanted {
+                Wanted::Since(since) => {
+                    let span = position_by(since)?.min(before)..before;
+                    let sends = view.log.changes(
+                        &pattern.outgoing().prefix(),
+                        span.clone(),
+                        MAX_QUERIES,
+                    )?;
+                    peers.extend(sends.iter().map(|send| Tuple::new(&send.key, &[]).peer()));
+                    view.log.changes(&pattern.prefix(), span, MAX_QUERIES)?
+                }
+                _ => view.log.state(&pattern.prefix(), before)?,
+            };
+            for belief in beliefs {
                 peers.push(Tuple::new(&belief.key, &[]).peer());
-                receives.extend((is_met && !family.is_absent).then_some(belief.position));
+                receives.extend((is_met && !is_absent).then_some(belief.position));
             }
         }
         receives.sort_unstable_by_key(|&position| std::cmp::Reverse(position));

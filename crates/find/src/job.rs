@@ -126,6 +126,7 @@ impl Job {
             attestations: self.check.attestations().to_vec(),
             unheard: self.check.unheard().map(str::to_owned),
             evidence: self.check.evidence.clone(),
+            messages: self.check.messages(),
         }
     }
 

@@ -3,17 +3,22 @@
 //! A walk meets the same nodes at hop after hop. So it finds the far end of its trail first, and
 //! then asks each peer once for all that it has to confirm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::{LogQuery, Verifier};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, TableId, Value};
 
-use crate::Family;
+use crate::family::{Family, Wanted};
 use crate::serve::MAX_FAMILIES;
 
 /// After this many sequential round trips, a walk prefetches families of messages.
 const DEEP_ROUND_TRIPS: u32 = 10;
+/// Sooner for effects, of which a family is a better guess.
+const DEEP_EFFECTS_ROUND_TRIPS: u32 = 6;
+/// Effects are prefetched for this many times as long as they have lasted, and at least so long.
+const AHEAD: u64 = 4;
+const MIN_AHEAD_MS: u64 = 2_000;
 
 type FollowUp = (NodeId, LogQuery);
 
@@ -21,9 +26,13 @@ type FollowUp = (NodeId, LogQuery);
 pub(crate) struct Order {
     /// Held back until the trail has been followed to its end.
     held: Vec<FollowUp>,
-    /// The message tables that the walk has met, and the families that it has prefetched.
+    /// The message tables that the walk has met.
     tables: BTreeSet<TableId>,
-    families: BTreeSet<Value>,
+    /// How many families it has prefetched, and up to what time under each first column.
+    families: usize,
+    covered: BTreeMap<Value, Time>,
+    /// When the first of the effects left its node.
+    first_sent: Option<Time>,
 }
 
 /// What to do now.
@@ -41,11 +50,16 @@ impl Order {
                 self.held.push((node, query));
                 continue;
             }
-            if let Some((at, message)) = message_of(node, &query, verifier) {
-                self.tables.insert(message.table());
-                if round_trips >= DEEP_ROUND_TRIPS {
-                    let family = self.new_family(&message, verifier);
-                    next.families.extend(family.map(|family| (at, family)));
+            if let Some(met) = Met::by(node, &query, verifier) {
+                self.tables.insert(met.message.table());
+                let mut deep = DEEP_ROUND_TRIPS;
+                if let Wanted::Since(sent) = met.wanted {
+                    self.first_sent.get_or_insert(sent);
+                    deep = DEEP_EFFECTS_ROUND_TRIPS;
+                }
+                if round_trips >= deep {
+                    let family = self.new_family(&met, verifier);
+                    next.families.extend(family.map(|family| (met.at, family)));
                 }
             }
             next.now.push((node, query));
@@ -58,25 +72,48 @@ impl Order {
         (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))
     }
 
-    fn new_family(&mut self, message: &Pattern, verifier: &Verifier) -> Option<Family> {
-        let first_column = Family::column_of(verifier.cluster().latest_program(), message)?;
-        if self.families.len() == MAX_FAMILIES || !self.families.insert(first_column.clone()) {
+    fn new_family(&mut self, met: &Met, verifier: &Verifier) -> Option<Family> {
+        let program = verifier.cluster().latest_program();
+        let first_column = Family::column_of(program, &met.message, met.wanted)?;
+        let (covered, mut time) = (self.covered.get(&first_column), verifier.question().scope.to);
+        let needed = if let Wanted::Since(sent) = met.wanted { sent } else { time };
+        if self.families == MAX_FAMILIES || covered.is_some_and(|&until| needed <= until) {
             return None;
         }
-        let (tables, time) = (self.tables.iter().copied().collect(), verifier.question().scope.to);
-        Some(Family { first_column, tables, time, is_absent: message.is_outgoing() })
+        // Later changes under the same column may have other causes, so look only so far ahead.
+        if let Some(first) = self.first_sent {
+            time = time.min(needed.plus_ms(MIN_AHEAD_MS.max(AHEAD * needed.ms_since(first))));
+        }
+        self.families += 1;
+        self.covered.insert(first_column.clone(), time);
+        let tables = self.tables.iter().copied().collect();
+        Some(Family { first_column, tables, time, wanted: met.wanted })
     }
 }
 
-/// The message that a query on `node` is about, and where to start on its family: the receiver of
-/// one that came, or the sender of one that did not.
-fn message_of(node: NodeId, query: &LogQuery, verifier: &Verifier) -> Option<(NodeId, Pattern)> {
-    match query {
-        LogQuery::Source(received) => {
-            let program = verifier.cluster().latest_program();
-            Some((received.receiver, program.pattern_of(&received.message.tuple)?))
-        }
-        LogQuery::Absence(send) if send.is_outgoing() => Some((node, (**send).clone())),
-        _ => None,
+/// A message that a query is about.
+struct Met {
+    /// Where to start on its family: the receiver, or the sender of one that did not come.
+    at: NodeId,
+    message: Pattern,
+    wanted: Wanted,
+}
+
+impl Met {
+    fn by(node: NodeId, query: &LogQuery, verifier: &Verifier) -> Option<Self> {
+        let program = verifier.cluster().latest_program();
+        let (at, message, wanted) = match query {
+            LogQuery::Source(it) => {
+                (it.receiver, program.pattern_of(&it.message.tuple)?, Wanted::Standing)
+            }
+            LogQuery::Absence(send) if send.is_outgoing() => {
+                (node, (**send).clone(), Wanted::Absent)
+            }
+            LogQuery::Arrival { message, time } => {
+                (node, program.pattern_of(&message.tuple)?, Wanted::Since(*time))
+            }
+            _ => return None,
+        };
+        Some(Self { at, message, wanted })
     }
 }

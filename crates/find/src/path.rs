@@ -4,7 +4,7 @@
 //! say where the walk will go for several hops, and all those are asked at once for the pages that it
 //! will need there. None of this is trusted, and a wrong guess only costs bytes.
 
-use inquest_check::{Frame, LogQuery, Received, Task, TrailQuery, View, Window};
+use inquest_check::{Follow, Frame, LogQuery, Received, Task, TrailQuery, View, Window};
 use inquest_log::{Key, Message, Read, Record};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Program, Tuple, Value};
@@ -36,7 +36,7 @@ pub struct Hop {
 
 impl Hop {
     /// Where the walk goes from a receive that `task` has read.
-    pub(crate) fn after(view: &View, task: &Task) -> Read<Vec<Self>> {
+    pub(crate) fn after(view: &View, frame: &Frame, task: &Task) -> Read<Vec<Self>> {
         let (position, is_trigger) = match *task {
             Task::Query(LogQuery::Step { position }) => (position, false),
             Task::Query(LogQuery::Trail(TrailQuery::Trigger(position))) => (position, true),
@@ -47,7 +47,10 @@ impl Hop {
         else {
             return Ok(Vec::new());
         };
-        let replaced = if is_trigger { view.standing(event.tuple.key(), position)? } else { None };
+        // A change for the worse has come along the path that the receiver had before.
+        let follows_trigger = is_trigger || frame.follow == Follow::Causes;
+        let replaced =
+            if follows_trigger { view.standing(event.tuple.key(), position)? } else { None };
         let hop = |(message, is_superseded): (&Record, bool)| {
             let (key, path) = (Key::from_slice(event.tuple.key()), path_in(program, message)?);
             Some(Self {

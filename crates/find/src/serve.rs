@@ -91,7 +91,7 @@ pub fn serve_until(
     tasks.extend(hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten());
     tasks.truncate(MAX_REQUEST_TASKS);
     let exits = frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
-    let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, task));
+    let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, frame, task));
     let hops = exits.flatten().take(MAX_HOPS).collect();
 
     let (mut pages, _) = touched.listed.into_inner();

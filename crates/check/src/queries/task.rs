@@ -154,7 +154,7 @@ impl Finding {
                 changes.lead.map(step).into_iter().chain(checks).collect()
             }
             Self::Replay(replay) => {
-                let mut next = replay.follow_ups(node, &frame.scope);
+                let mut next = replay.follow_ups(view, &frame.scope);
                 // A state at the end of the window is followed upstream.
                 if let Task::Query(LogQuery::Interval(window)) = task
                     && (window.from, window.to) == (frame.scope.to, frame.scope.to)

@@ -65,7 +65,7 @@ pub(crate) struct Strangers {
 }
 
 /// What has to be settled before an account passes.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Doubts {
     /// The node must show the commitment that it held at each.
     pub moments: Vec<Moment>,

@@ -104,11 +104,14 @@ impl Replay {
     }
 
     /// What the verdict will ask next.
-    pub fn follow_ups(&self, node: NodeId, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
+    pub fn follow_ups(&self, view: &View, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
+        let node = view.node();
         let told = self.beliefs.iter().map(|beliefs| (beliefs.peer, beliefs.question(scope)));
         let quiet = self.strangers.iter().flat_map(|strangers| {
             let question = strangers.question(scope);
-            strangers.peers.iter().map(move |&peer| (peer, question.clone()))
+            let is_new = view.is_new_question(&question, &strangers.peers);
+            let peers = if is_new { &strangers.peers[..] } else { &[] };
+            peers.iter().map(move |&peer| (peer, question.clone()))
         });
         let sessions = self.sessions.iter().map(|session| (node, session.clone()));
         let selections =

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use inquest_log::{Packed, Page, PageRef, Pages, Read, Unread};
-use inquest_roster::{Hash, NodeId, Rosters, Signed, decode, encode};
+use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, decode, encode};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Rejected, release1};
 use crate::seal::Uncertified;
 use crate::{
-    Attestation, Certified, Cluster, Evidence, Genuine, KnownLie, LogCheck, Question, Seal,
-    Subject, Task, Verdict, Verifier,
+    Attestation, Certified, Cluster, Evidence, Genuine, KnownLie, LogCheck, LogQuery,
+    MAX_TASKS_PER_LOG, Question, Seal, Subject, Task, Verdict, Verifier,
 };
 
 /// The most memory that the pages of one log may take once unpacked.
@@ -47,6 +47,8 @@ pub struct Excerpt {
     /// Why the rest could not be had.
     pub unheard: Option<String>,
     pub evidence: Option<Evidence>,
+    /// The sends and receives that were read. They are only hints: see [`Proof::check_knowing`].
+    pub messages: Vec<Position>,
 }
 
 /// A log's check, with the pages that the proof has for it.
@@ -54,6 +56,7 @@ struct Offline {
     check: LogCheck,
     pages: Option<Unpacked>,
     known: Vec<KnownLie>,
+    messages: Vec<Position>,
 }
 
 /// By hash, since a liar's log can have several pages under one id.
@@ -98,7 +101,7 @@ impl Proof {
     /// The same, without certifying its seal again if that is `known`. Also returns the seal.
     ///
     /// `hints` are tasks that the verdict is said to need. All logs can then be checked at once, and
-    /// not hop by hop. Wrong ones only waste time.
+    /// not hop by hop. Wrong ones only waste time. Without any, a large proof's own are used.
     pub fn check_knowing(
         &self,
         cluster: &Cluster,
@@ -122,6 +125,18 @@ impl Proof {
         // A question about one record has no window until that record has been read.
         let is_dated = !matches!(self.question.subject, Subject::Event { .. });
         hints.retain(|(node, _)| is_dated && self.logs.contains_key(node));
+        if hints.is_empty() && is_dated && !is_small {
+            logs.extend(
+                self.logs.keys().filter_map(|&it| Some((it, Offline::new(verifier.open(it)?)))),
+            );
+            logs.par_iter_mut().for_each(|(_, log)| self.supply(log));
+            for (&node, log) in &mut logs {
+                log.known.drain(..).for_each(|lie| _ = verifier.know(Arc::new(lie)));
+                let steps =
+                    log.messages.iter().take(MAX_TASKS_PER_LOG).copied().map(LogQuery::step);
+                hints.extend(steps.map(|step| (node, Task::Query(step))));
+            }
+        }
         self.run(&mut verifier, &mut logs, hints, is_small)?;
         let verdict = loop {
             match verifier.conclude(logs.values().map(|log| &log.check)) {
@@ -151,9 +166,7 @@ impl Proof {
             let mut due = Vec::new();
             for (node, tasks) in by_log {
                 let known = logs.remove(&node);
-                let opened = || {
-                    Some(Offline { check: verifier.open(node)?, pages: None, known: Vec::new() })
-                };
+                let opened = || Some(Offline::new(verifier.open(node)?));
                 let Some(mut log) = known.or_else(opened) else { continue };
                 verifier.assign(&mut log.check, tasks);
                 due.push(log);
@@ -173,13 +186,13 @@ impl Proof {
         Ok(())
     }
 
-    fn supply(&self, Offline { check, pages, known }: &mut Offline) {
+    fn supply(&self, Offline { check, pages, known, messages: hints }: &mut Offline) {
         let pages = pages.get_or_insert_with(|| {
             let read = |bytes: &Bytes| {
                 decode(bytes).ok().or_else(|| Some((release1::excerpt(bytes)?, Vec::new())))
             };
             let excerpt = self.logs.get(&check.node()).and_then(read);
-            let (Excerpt { pages, attestations, unheard, evidence }, lies): (_, Vec<_>) =
+            let (Excerpt { pages, attestations, unheard, evidence, messages }, lies): (_, Vec<_>) =
                 excerpt.unwrap_or_default();
             known.extend(
                 lies.into_iter()
@@ -189,11 +202,17 @@ impl Proof {
             for attestation in attestations {
                 Genuine::check(attestation, check.cluster()).inspect(|it| _ = check.attest(it));
             }
-            check.evidence = evidence;
+            (check.evidence, *hints) = (evidence, messages);
             check.give_up(unheard.unwrap_or_else(|| "the proof lacks its pages".to_owned()));
             Unpacked::of(&pages)
         });
         check.run(pages, false);
+    }
+}
+
+impl Offline {
+    fn new(check: LogCheck) -> Self {
+        Self { check, pages: None, known: Vec::new(), messages: Vec::new() }
     }
 }
 

@@ -7,9 +7,10 @@ use inquest_log::{Cursor, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 
-use super::graph::{Body, Graph, Trust};
+use super::graph::{Body, Graph, Trust, Vertex};
+use super::render::map;
 use crate::queries::{Finding, Session, Step};
-use crate::rule::{Beliefs, Cursors, Doubts, Replay};
+use crate::rule::{Beliefs, Cursors, Doubts, Replay, Strangers};
 use crate::{LogQuery, Task, Window};
 
 /// How many moments of one account are settled by signatures. Each reset of its link takes two to four.
@@ -36,10 +37,14 @@ pub(super) struct Compared<'w> {
 impl<'w> Graph<'w> {
     /// Checks the records among the vertices from `first` on.
     pub fn check_records(&mut self, first: usize) {
-        for at in first..self.vertices.len() {
+        // Most of the work, and all that other cores can do.
+        let agreed = map(&self.vertices[first..], |_, vertex| self.agreed_replay(vertex));
+        for (at, agreed) in (first..).zip(agreed) {
             if let Body::Step(step) = self.vertices[at].body {
-                let trust = self.verify_record(at, step);
+                let wanted = self.wanted.len();
+                let trust = self.verify_record(at, step, agreed);
                 self.vertices[at].trust.lower_to(trust);
+                self.unfinished.extend((self.wanted.len() > wanted).then_some(at));
             }
         }
     }
@@ -47,7 +52,7 @@ impl<'w> Graph<'w> {
     /// Any message may be delayed, so one in flight is as true as its send.
     pub fn check_in_flight(&mut self, at: usize, sender: NodeId, position: Position) {
         let trust = match self.query(sender, LogQuery::step(position), Some(at)) {
-            Some(Finding::Step(send)) => self.verify_record(at, send),
+            Some(Finding::Step(send)) => self.verify_record(at, send, None),
             _ => Trust::unverified("its send could not be read"),
         };
         self.vertices[at].trust.lower_to(trust);
@@ -138,14 +143,35 @@ impl<'w> Graph<'w> {
         }
     }
 
-    fn verify_record(&mut self, at: usize, step: &'w Step) -> Trust {
+    /// The replay of a record, if its senders confirm all of its beliefs with nothing to settle.
+    fn agreed_replay(&self, vertex: &Vertex) -> Option<&'w Replay> {
+        let Body::Step(step) = vertex.body else { return None };
+        let found = self.peek(vertex.id.node(), &Task::Query(step.replay()?))?;
+        let Finding::Replay(replay) = found else { return None };
+        let is_agreed = |beliefs: &Beliefs| {
+            let told =
+                self.peek(beliefs.peer, &Task::Query(beliefs.question(&self.question.scope)));
+            matches!(told, Some(Finding::Told(told)) if beliefs.doubts(told) == Doubts::default())
+                && self.has_sealed(beliefs.peer, beliefs.span[1].time)
+        };
+        replay.beliefs.iter().all(is_agreed).then_some(replay)
+    }
+
+    fn has_sealed(&self, node: NodeId, time: Time) -> bool {
+        self.seal.row(node).is_some_and(|row| row.head.body.closed >= time)
+    }
+
+    fn verify_record(&mut self, at: usize, step: &'w Step, agreed: Option<&'w Replay>) -> Trust {
         let (node, under) = (self.vertices[at].id.node(), Some(at));
         if let Some(claim) = &step.offence {
             return self.convict(node, claim, under);
         } else if step.is_misplaced {
             return Trust::unverified("the rules did not change there");
         } else if let Some(query) = step.replay() {
-            let (trust, replay) = self.verify_replay(node, query, under);
+            let (trust, replay) = match agreed {
+                Some(replay) => (self.judge(node, replay, true, under), agreed),
+                None => self.verify_replay(node, query, under),
+            };
             self.vertices[at].runner_up = replay.and_then(|replay| replay.runner_up.as_deref());
             return trust;
         }
@@ -166,15 +192,30 @@ impl<'w> Graph<'w> {
         let Some(Finding::Replay(replay)) = self.query(node, query, under) else {
             return (Trust::unverified("the state that it rests on could not be read"), None);
         };
+        (self.judge(node, replay, false, under), Some(replay))
+    }
+
+    fn judge(
+        &mut self,
+        node: NodeId,
+        replay: &'w Replay,
+        is_agreed: bool,
+        under: Option<usize>,
+    ) -> Trust {
         if let Some(claim) = &replay.offence {
-            return (self.convict(node, claim, under), Some(replay));
+            return self.convict(node, claim, under);
         }
         let mut trust = Trust::Verified;
         if replay.is_false {
             trust = Trust::unverified(NOT_BY_THE_RULES);
         }
         for beliefs in &replay.beliefs {
-            let (found, waiting) = self.verify_beliefs(beliefs, under);
+            self.read.extend(is_agreed.then_some(beliefs.peer));
+            let (found, waiting) = if is_agreed {
+                (Trust::Verified, None)
+            } else {
+                self.verify_beliefs(beliefs, under)
+            };
             if found == Trust::Verified {
                 self.compared.push(Compared { beliefs, waiting, under });
             }
@@ -184,14 +225,25 @@ impl<'w> Graph<'w> {
             trust.lower_to(self.verify_span(node, keys, *from, *to, under));
         }
         for strangers in &replay.strangers {
-            let question = Task::Query(strangers.question(&self.question.scope));
-            for &peer in &strangers.peers {
-                if !matches!(self.find(peer, &question), None | Some(Ok(Finding::Quiet(true)))) {
-                    trust.lower_to(self.verify_beliefs(&strangers.beliefs(peer), under).0);
-                }
+            for peer in self.unquiet_among(strangers) {
+                trust.lower_to(self.verify_beliefs(&strangers.beliefs(peer), under).0);
             }
         }
-        (trust, Some(replay))
+        trust
+    }
+
+    /// Those that do not say that they were quiet. Many steps put one question to the same peers.
+    fn unquiet_among(&mut self, strangers: &'w Strangers) -> Vec<NodeId> {
+        let asked = (Task::Query(strangers.question(&self.question.scope)), &strangers.peers[..]);
+        if let Some(known) = self.unquiet.get(&asked) {
+            return known.clone();
+        }
+        let mut peers = strangers.peers.clone();
+        peers.retain(|&peer| {
+            !matches!(self.find(peer, &asked.0), None | Some(Ok(Finding::Quiet(true))))
+        });
+        self.unquiet.insert(asked, peers.clone());
+        peers
     }
 
     /// Clause 1. Also gives the first send that had not arrived by the end.
@@ -204,7 +256,7 @@ impl<'w> Graph<'w> {
             return (Trust::Unchecked, None);
         };
         let end = beliefs.span[1];
-        if self.seal.row(beliefs.peer).is_none_or(|row| row.head.body.closed < end.time) {
+        if !self.has_sealed(beliefs.peer, end.time) {
             doubts.moments.push(end);
         }
         doubts.moments.dedup();

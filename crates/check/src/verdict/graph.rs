@@ -90,6 +90,10 @@ pub(super) struct Graph<'w> {
     pub forward: bool,
     /// The findings that are needed and not there yet.
     pub wanted: Vec<(NodeId, Task)>,
+    /// The vertices that they are for.
+    pub unfinished: Vec<usize>,
+    /// For a question that was put to some peers, those that may not have been quiet.
+    pub unquiet: HashMap<(Task, &'w [NodeId]), Vec<NodeId>>,
     pub read: HashSet<NodeId>,
     convictions: HashMap<NodeId, usize>,
     /// The states that have been checked upstream of another.
@@ -157,6 +161,8 @@ impl<'w> Graph<'w> {
             logs,
             forward: matches!(question.subject, Subject::Effects { .. }),
             wanted: Vec::new(),
+            unfinished: Vec::new(),
+            unquiet: HashMap::default(),
             read: HashSet::default(),
             convictions: HashMap::default(),
             upstream: HashMap::default(),
@@ -223,6 +229,11 @@ impl<'w> Graph<'w> {
     /// A finding that happens to be there. What is made of it must not depend on that.
     pub fn at_hand(&mut self, node: NodeId, task: &Task) -> Option<&'w Finding> {
         self.read.insert(node);
+        self.peek(node, task)
+    }
+
+    /// The same, without counting the log as read.
+    pub fn peek(&self, node: NodeId, task: &Task) -> Option<&'w Finding> {
         self.logs.get(&node)?.found.get(task)?.as_deref().ok()
     }
 

@@ -22,6 +22,7 @@ mod leads;
 mod members;
 mod records;
 mod render;
+mod retry;
 mod taint;
 mod trails;
 mod trust;
@@ -46,6 +47,11 @@ pub(crate) fn reach(
     verifier: &Verifier,
     logs: &BTreeMap<NodeId, &LogCheck>,
 ) -> Result<Verdict, Vec<(NodeId, Task)>> {
+    let mut to_retry = verifier.to_retry.lock();
+    let wanted = Graph::new(verifier, logs).lacked_by(&to_retry);
+    if !wanted.is_empty() {
+        return Err(wanted);
+    }
     let mut graph = Graph::new(verifier, logs);
     graph.reserve();
     graph.start();
@@ -53,6 +59,7 @@ pub(crate) fn reach(
     graph.finish_absent();
     graph.follow_trails();
     graph.agree_on_cursors();
+    *to_retry = graph.worth_retrying();
     if !graph.wanted.is_empty() {
         return Err(graph.wanted);
     }
@@ -73,12 +80,14 @@ impl<'w> Graph<'w> {
     pub fn expand_from(&mut self, first: usize) {
         let mut at = first;
         while let Some(vertex) = self.vertices.get(at) {
+            let wanted = self.wanted.len();
             match vertex.id.clone() {
                 Id::Record(node, _) => self.expand_record(at, node),
                 Id::Absent(node, pattern) => self.expand_absent(at, node, &pattern),
                 Id::Still(node, pattern) => self.expand_still(at, node, &pattern),
                 Id::Unlogged(..) | Id::InFlight(..) => {}
             }
+            self.unfinished.extend((self.wanted.len() > wanted).then_some(at));
             at += 1;
         }
         self.check_records(first);

@@ -260,7 +260,7 @@ impl Graph<'_> {
     }
 }
 
-fn map<T: Sync, U: Send>(items: &[T], each: impl Fn(usize, &T) -> U + Sync) -> Vec<U> {
+pub(super) fn map<T: Sync, U: Send>(items: &[T], each: impl Fn(usize, &T) -> U + Sync) -> Vec<U> {
     let each = |(at, item)| each(at, item);
     if items.len() < RUN {
         items.iter().enumerate().map(each).collect()
