@@ -62,7 +62,8 @@ fn a_malformed_log_is_proven_by_the_one_lookup_that_fails() {
 #[test]
 fn a_cross_product_is_cut_off() {
     assert!(!is_cut_off(&inflated(20), "pair(_, _)", 0));
-    assert!(is_cut_off(&inflated(1_200), "pair(_, _)", 0));
+    let stage = inflated(1_200);
+    assert!([0, 1_500].iter().all(|&since_ms| is_cut_off(&stage, "pair(_, _)", since_ms)));
 }
 
 /// Visiting every instant would read 9 million records.

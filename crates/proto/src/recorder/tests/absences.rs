@@ -93,6 +93,17 @@ fn a_node_that_stops_for_good_is_forgotten_after_three_hold_times() {
 }
 
 #[test]
+fn a_late_restart_keeps_every_record_and_no_belief() {
+    let mut wire = converged(2, 0);
+    let before = wire.records(0);
+    wire.stop_for(0, 19_000);
+    assert_eq!(wire.records(0)[..before.len()], before);
+    assert!(wire.holds(0, &route(0)) && !wire.holds(0, &route(1)));
+    assert_eq!(resets(&wire), [1, 1]);
+    wire.audit();
+}
+
+#[test]
 fn a_peer_that_holds_more_than_the_restarted_log_gets_a_new_session() {
     let mut wire = converged(2, 0);
     wire.write(0, originations(5..6), true);
@@ -116,6 +127,7 @@ fn a_peer_that_cannot_resume_gets_a_new_session_within_a_heartbeat() {
     assert_eq!(wire.counters(0).sessions_opened, 1);
     wire.run(8_000);
     assert_eq!(resets(&wire), [0, 1]);
+    assert_eq!(wire.resets(1)[0].0, ResetReason::Reopened);
     assert!(wire.holds(1, &route(0)) && wire.holds(0, &route(1)));
     wire.audit();
 }
