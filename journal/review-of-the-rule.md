@@ -16,6 +16,7 @@ logs and what a sender *sends*; most of the holes are in a sender's link records
 | Acknowledgements in a sender's log were used without their signatures. | A made-up one left a correct node's history in doubt, with nobody named. | The list from the pages keeps only signed ones. | `framing.rs` |
 | A skipped send was looked for under the session that the sender's log gave. | An `Open` that was only logged hid who had kept a send back. | It is looked for under the session that the receiver held. | `framing.rs` |
 | Each reset counted as two of 64 disputes. | An honest link that reset 33 times made a window partial, and said that its ends disagreed. | 1,024, and a true reason. It is still a limit. | `framing.rs` |
+| Cursors were compared by position alone, and a sender that lost its tail uses positions twice. | A correct receiver was unverified, with "messages out of order". | A receive that an earlier incarnation signed does not count. | `framing.rs` |
 | The digest has no root causes, and a file of checker 1 was upheld on its digest. | An operator could sign a file that blamed any input in the graph, and it was `VALID`. | Its causes must be proven, or be leaves that are short of pages. | `files.rs` |
 | A sender's index entry was trusted to point at its own key. | By reading only: a correct receiver in doubt, unnamed. | Such entries are passed over. | none; the packer cannot write one |
 
@@ -25,8 +26,8 @@ pass" was true of the first comparison and not of the code that was added after 
 ## What held
 
 No way was found to have a correct node called a liar: every fault goes through evidence that is checked apart from the
-verdict. Reading found no panic from an attestation with sends out of order, or with extreme positions; that was not
-fuzzed. Hints and kept findings are tied to the head, the frame and the rosters.
+verdict. After the fixes, 60 random runs with absurd sends added to a neighbour's attestations had no panic and lowered no
+status, and in 60 runs no single page that was left out changed a complete answer. The tests keep fewer seeds. Hints and kept findings are tied to the head, the frame and the rosters.
 
 ## Still open
 
@@ -37,7 +38,6 @@ fuzzed. Hints and kept findings are tied to the head, the frame and the rosters.
 - A file that claims checker 1 can leave out the pages that would convict. `check` then shows those vertices as
   unverified, but exits 0.
 - A doubt about a list is not given its own gap if the answer already has a gap or a `lost_data` fault anywhere.
-- Cursors are compared by position alone, and a sender that lost its tail uses positions twice. A correct receiver could
-  then be shown as having messages out of order. This was not staged.
+- After a sender has lost its tail, a receive from that tail can mask a later one that really is out of order.
 - Finding where an account starts compares whole states, so a long attestation on a wide pattern costs its length times
   the receiver's beliefs.

@@ -31,13 +31,13 @@ struct Heard<'a> {
 }
 
 impl<'w> Graph<'w> {
-    /// The trust due to an account at one moment. The node says elsewhere that the send at
-    /// `arrived` had reached it by then.
+    /// The trust due to an account at one moment. The node says elsewhere that a send had `arrived`
+    /// by then: the positions of that send and of its receive.
     pub fn confront(
         &mut self,
         account: &Beliefs,
         moment: Moment,
-        arrived: Option<Position>,
+        arrived: Option<(Position, Position)>,
         under: Option<usize>,
     ) -> Trust {
         let (node, peer) = (account.node, account.peer);
@@ -87,11 +87,23 @@ impl<'w> Graph<'w> {
             trust.lower_to(self.unheard(&heard, under));
         }
         let is_behind = |cursor: Cursor, send| cursor.session <= send && cursor.until <= send;
-        if link.zip(arrived).is_some_and(|(link, send)| is_behind(link.cursor, send)) {
+        if let Some((link, (send, position))) = link.zip(arrived)
+            && is_behind(link.cursor, send)
+            && !self.came_before_a_loss(node, position, link)
+        {
             let peer = self.name(peer);
             trust.lower_to(Trust::Unverified(format!("it has messages from {peer} out of order")));
         }
         trust
+    }
+
+    /// Whether another incarnation of the sender signed for a receive. One that has lost the end of
+    /// its log uses those positions again.
+    fn came_before_a_loss(&mut self, node: NodeId, position: Position, link: &Link) -> bool {
+        let found = self.find(node, &Task::Query(LogQuery::Batch { position }));
+        let Some(Ok(Finding::Receipt(receipt))) = found else { return false };
+        matches!(&**receipt, Receipt::Signed { batch, .. }
+            if position < link.position && batch.commitment.incarnation != link.commitment.incarnation)
     }
 
     fn compare(&mut self, heard: &Heard, sent: &Sent, under: Option<usize>) -> Trust {

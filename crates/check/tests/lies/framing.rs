@@ -1,5 +1,6 @@
 //! Senders that try to cast doubt on a correct receiver without being named for it.
 
+use inquest_check::answer::Status;
 use inquest_check::{Answer, Later, Remark, Subject};
 use inquest_log::{Batch, Cursor, Entry, Message};
 
@@ -95,4 +96,28 @@ fn a_rival_whose_link_keeps_resetting_puts_nothing_in_doubt() {
     }
     let answer = history(&stage, 45_000);
     assert!(answer.is_clean(), "{:#?}", answer.missing);
+}
+
+/// It comes back with an empty log, so its new session lies before the sends of its old one.
+#[test]
+fn a_sender_that_uses_positions_twice_puts_no_message_out_of_order() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    (0..20).for_each(|job| _ = stage.put(0, &format!("job(j{job})")));
+    stage.put(0, ORIGIN);
+    let lost = stage.tell(0, 1);
+    stage.accept(1, &lost);
+    stage.flush(1);
+    stage.wipe(0);
+    stage.close(100);
+    stage.reset(1, 0);
+    stage.put(0, "link(r-1, 1)");
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let mut question =
+        stage.question(Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = question.scope.to.minus_ms(2_500);
+    let answer = stage.walk(question).1.answer;
+    assert_eq!(answer.root_status(), Status::Verified, "{answer:#?}");
 }

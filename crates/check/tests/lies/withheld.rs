@@ -1,7 +1,10 @@
 //! Whoever fetches the pages can leave any of them out, and must get no more than a gap for it.
 
-use inquest_check::{Excerpt, Proof, Subject, Verifier};
+use inquest_check::{Answer, Excerpt, Proof, Question, Subject, Verifier};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
+use crate::attested::random_run;
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
 /// `r-1` leaves out a better offer and its withdrawal, both well inside the window.
@@ -22,17 +25,44 @@ fn no_page_that_is_left_out_turns_a_lie_into_a_clean_answer() {
     let mut question =
         stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
     question.scope.from = from;
-    let (walk, verdict) = stage.walk(question.clone());
-    assert_eq!(verdict.answer.named(), ["r-1 bad-batch"]);
+    assert_eq!(stage.walk(question.clone()).1.answer.named(), ["r-1 bad-batch"]);
+    assert_eq!(without_each_page(&stage, 2, question).iter().position(Answer::is_clean), None);
+}
 
+#[test]
+fn a_page_that_is_left_out_changes_no_complete_answer() {
+    for seed in 0..6 {
+        let stage = random_run(&mut ChaCha8Rng::seed_from_u64(seed));
+        let (node, pattern) = (id(3), stage.pattern(ROUTE));
+        let subjects = [
+            Subject::Burst { node, pattern: pattern.clone() },
+            Subject::WhyNot { node, pattern: pattern.clone() },
+            Subject::History { node: id(1), pattern },
+        ];
+        for subject in subjects {
+            let mut question = stage.question(subject);
+            question.scope.from = question.scope.to.minus_ms(1_500);
+            let whole = stage.walk(question.clone()).1.answer;
+            let answers = (0..4).flat_map(|log| without_each_page(&stage, log, question.clone()));
+            for answer in answers.filter(|answer| answer.complete) {
+                assert_eq!(answer.digest, whole.digest, "seed {seed}");
+                assert_eq!(answer.is_clean(), whole.is_clean(), "seed {seed}");
+            }
+        }
+    }
+}
+
+/// The answers from all pages but one of a node's log.
+fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<Answer> {
+    let walk = stage.start(question.clone());
     let seal = walk.proof().seal.as_ref().clone().certify(stage.cluster.rosters()).unwrap();
     let verifier = Verifier::new(stage.cluster.clone(), seal, question).unwrap();
     let whole =
         |node: usize| Excerpt { pages: stage.nodes[node].pages.packed(), ..Excerpt::default() };
-    for page in 0..whole(2).pages.len() {
-        let mut excerpts: Vec<_> = (0..3).map(|node| (id(node), whole(node))).collect();
-        excerpts[2].1.pages.remove(page);
-        let answer = Proof::new(&verifier, excerpts).check(&stage.cluster).unwrap().answer;
-        assert!(!answer.is_clean(), "page {page}");
-    }
+    let without = |page| {
+        let mut excerpts: Vec<_> = (0..4).map(|node| (id(node), whole(node))).collect();
+        excerpts[log].1.pages.remove(page);
+        Proof::new(&verifier, excerpts).check(&stage.cluster).unwrap().answer
+    };
+    (0..whole(log).pages.len()).map(without).collect()
 }
