@@ -110,7 +110,7 @@ impl Job {
     }
 
     /// Whether it only fetches pages in case they are needed. If that fails, nothing is lost.
-    fn is_only_a_guess(&self) -> bool {
+    pub fn is_only_a_guess(&self) -> bool {
         self.check.is_done() && self.families.is_empty()
     }
 

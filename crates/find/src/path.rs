@@ -11,7 +11,7 @@ use inquest_rules::{Program, Tuple, Value};
 use serde::{Deserialize, Serialize};
 
 /// The most hops of one path that are prefetched at a time.
-const MAX_HOPS: usize = 24;
+const MAX_HOPS: usize = 8;
 /// Through how many of a key's sends, and how far back, the one with a path is sought.
 const MAX_SENDS: usize = 32;
 const RECENT_MS: u64 = 10_000;

@@ -25,6 +25,7 @@ pub(crate) const MAX_FAMILIES: usize = 4;
 /// The most hops in one request or reply, and how many tasks are searched for them.
 pub(crate) const MAX_HOPS: usize = 16;
 const MAX_EXITS: usize = 64;
+const MAX_GUESSED_TASKS: usize = 256;
 /// The most remarks in one reply.
 const MAX_REMARKS: usize = 30_000;
 
@@ -88,17 +89,19 @@ pub fn serve_until(
     }
     // What is read only to make guesses is not sent.
     let aside = View::new(cluster, head, pages);
-    tasks.extend(hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten());
     tasks.truncate(MAX_REQUEST_TASKS);
     let exits = frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
     let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, frame, task));
-    let hops = exits.flatten().take(MAX_HOPS).collect();
+    let next_hops = exits.flatten().take(MAX_HOPS).collect();
+    // A guess leads to no further ones, or wrong ones would multiply.
+    let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
+    frame.rehearse(View::new(cluster, head, &touched), guessed.collect(), MAX_GUESSED_TASKS);
 
     let (mut pages, _) = touched.listed.into_inner();
     pages.sort_unstable_by_key(|page| page.reference());
     let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
     let pages = pages.iter().map(|page| page.packed().clone()).collect();
-    let mut reply = Reply { pages, hops, ..Reply::default() };
+    let mut reply = Reply { pages, hops: next_hops, ..Reply::default() };
     reply.word = speaker.word(signer, MAX_REMARKS);
     if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));

@@ -32,6 +32,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(20);
 const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(20)];
 /// Each source that is still at work makes the next head start this many times longer.
 const HEAD_START_GROWTH: u32 = 3;
+const GUESS_HEAD_STARTS: u32 = 2;
 
 type Reply = (NodeId, Result<Served, CallError>);
 
@@ -66,7 +67,10 @@ impl Fetcher {
         let deadline = Instant::now() + JOB_DEADLINE;
         while !job.is_done() {
             let advanced;
-            (job, advanced) = self.advance(job, &lane, deadline).await;
+            (job, advanced) = match job.is_only_a_guess() {
+                true => (self.guess(job, &lane).await, false),
+                false => self.advance(job, &lane, deadline).await,
+            };
             if !job.is_done() && (!advanced || Instant::now() > deadline) {
                 let reason = "neither it nor its witnesses served its log".to_owned();
                 job =
@@ -74,6 +78,20 @@ impl Fetcher {
             }
         }
         job
+    }
+
+    /// Pages that may not be needed are asked of one source, and not waited for long.
+    async fn guess(&self, job: Job, lane: &Lane) -> Job {
+        let (latency, source) = (&self.latency[0], self.sources(&job, lane)[0]);
+        let patience = GUESS_HEAD_STARTS * latency.lock().call(source, 0);
+        let reply = read(self.client.clone(), source, job.request(source), Vec::new());
+        match timeout(patience, reply).await {
+            Ok((_, Ok(served))) => {
+                let size = Size::Bytes(served.bytes());
+                lane.run(size, job, move |job| served.give_to(job, source)).await.0
+            }
+            _ => job,
+        }
     }
 
     /// Races the sources, and says whether the job got any further.

@@ -103,9 +103,9 @@ struct Bench {
     seed: u64,
     rng: ChaCha8Rng,
     truth: Truth,
-    /// The rate of the load, and when its prefixes were all in.
+    /// The rate of the load, and when it has settled with all its prefixes in.
     rate: u32,
-    filled: Option<Instant>,
+    settled: Option<Instant>,
     /// While this is set, causes are planted in it rather than in the running cluster.
     past: Mutex<Option<Past>>,
     /// The share of planted changes that a liar or an outage kept from happening.
@@ -140,7 +140,7 @@ impl Bench {
             rng,
             truth,
             rate,
-            filled: None,
+            settled: None,
             past: Mutex::new(None),
             spoiled_percent: 0.0,
             workers: None,
@@ -178,10 +178,12 @@ impl Bench {
 
     /// Sets the asked rate, and waits until all prefixes are in.
     async fn start_load(&mut self) -> Result<()> {
-        if self.filled.is_some() {
+        if self.settled.is_some() {
             return Ok(());
         }
+        let mut is_new = false;
         if let Some(rate) = self.options.rate.filter(|&rate| rate != self.rate) {
+            is_new = true;
             eprintln!("starting the load at {rate} events a node a second");
             self.lab.set_rate(rate).await;
             self.rate = rate;
@@ -189,17 +191,18 @@ impl Bench {
         let started = Instant::now();
         while meter::usage(&self.lab).await.iter().flatten().any(|usage| usage.filling) {
             ensure!(started.elapsed() < FILL_WAIT, "the prefixes never fill; lower --prefixes");
+            is_new = true;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        self.filled = Some(Instant::now());
+        self.settled = Some(Instant::now() + if is_new { SETTLE } else { Duration::ZERO });
         Ok(())
     }
 
     /// Waits until the pace has settled, and for `--start`.
     async fn steady_load(&mut self) -> Result<()> {
         self.start_load().await?;
-        if let Some(filled) = self.filled.filter(|_| self.rate > 0) {
-            tokio::time::sleep(SETTLE.saturating_sub(filled.elapsed())).await;
+        if let Some(settled) = self.settled.filter(|_| self.rate > 0) {
+            tokio::time::sleep_until(settled.into()).await;
         }
         let wait = self.options.start.map(|start| start.duration_since(jiff::Timestamp::now()));
         tokio::time::sleep(wait.and_then(|wait| wait.try_into().ok()).unwrap_or_default()).await;
