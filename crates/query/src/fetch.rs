@@ -24,6 +24,8 @@ use crate::read::{Served, read};
 /// How long a source that is up has to reply, and how long if it has let that time run out before.
 const PATIENCE: Duration = Duration::from_secs(6);
 const SHORT_PATIENCE: Duration = Duration::from_millis(100);
+/// How long it has for a small question, if its witnesses have been beating it time after time.
+const LOSER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long one job may take in all, however much its sources drip.
 const JOB_DEADLINE: Duration = Duration::from_secs(30);
 /// How often a waiting job looks at what has been learned about its sources.
@@ -198,7 +200,9 @@ impl Fetcher {
         } else if self.ignores(call.source, is_large) {
             overdue < SHORT_PATIENCE
         } else {
-            overdue < PATIENCE || (is_crowded && call.late.is_some())
+            let is_loser = !is_large && self.latency[0].lock().keeps_losing(call.source);
+            overdue < if is_loser { LOSER_PATIENCE } else { PATIENCE }
+                || (is_crowded && call.late.is_some())
         }
     }
 

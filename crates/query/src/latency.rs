@@ -43,6 +43,11 @@ impl Latency {
         self.backoffs.get(&node).is_some_and(|backoff| backoff.until > Instant::now())
     }
 
+    /// Whether it has been beaten several times in a row, with no win since.
+    pub fn keeps_losing(&self, node: NodeId) -> bool {
+        self.backoffs.get(&node).is_some_and(|backoff| backoff.length >= 4 * FIRST_BACKOFF)
+    }
+
     /// Counts a call, and gives its head start.
     pub fn call(&mut self, source: NodeId, tasks: usize) -> Duration {
         let (since, now, before) = self.called.get_or_insert((Instant::now(), <_>::default(), 0));
