@@ -20,6 +20,7 @@ impl Graph<'_> {
         disputed.extend((0..self.vertices.len()).filter(|&at| self.is_misquoted(at)));
         disputed.into_iter().for_each(|at| _ = self.settle_receive(at));
         self.list_unsealed();
+        self.doubt_starts();
     }
 
     /// The vertices that follow from a false step or a stale send, and still stand.
@@ -48,6 +49,18 @@ impl Graph<'_> {
                 self.unread(node, Task::Query(LogQuery::Sends), Unread::Unsealed, under);
             }
         }
+    }
+
+    /// The rest of the asked node's log may have a later change, or end a send before the window.
+    fn doubt_starts(&mut self) -> Option<()> {
+        let closed = self.seal.row(self.question.subject.about().0?)?.head.body.closed;
+        let scope = self.question.scope;
+        let sends = self.starts.iter().filter(|_| closed < scope.from);
+        for &at in self.root.iter().filter(|_| closed < scope.to).chain(sends) {
+            let reason = "authentic, but what its node logged next is not sealed";
+            self.vertices[at].trust.lower_to(Trust::unverified(reason));
+        }
+        Some(())
     }
 
     /// What peers believe in place of sends that stand, if it claims to be newer than those.
