@@ -2,7 +2,7 @@
 
 The simulator runs the protocol's own code against its own idea of the truth. It has no real disk, no standard error, no
 gateway and no load worth the name. So a second checker was written from the promises alone, in another language, and sees
-only what an operator sees. [docs/testing.md](../docs/testing.md) describes it, and has the current results.
+only what an operator sees. [Its README](../tools/history/README.md) describes it, and [runs/parts.md](runs/parts.md#the-history-checker) has the results at release 1.
 
 ## Choices
 

@@ -19,7 +19,7 @@ versions in `Cargo.lock`. "Docs" means documented behaviour that was not checked
 
 The last one broke the threat model. A fleet that was founded with 7 nodes and has 100 may have five liars, and those can be a
 quorum of version 0. They could seal any table at any height, and notaries, nodes and askers all took it.
-[seal.md](../docs/seal.md#limits) has the rule now, and what it leaves open.
+[seal.md](../docs/trust.md#limits-of-the-seal) has the rule now, and what it leaves open.
 
 ## rustls 0.23 and tokio
 

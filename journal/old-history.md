@@ -21,7 +21,7 @@ fcce59c, with no change of format:
 - "Arrived late" looks ten minutes past the window instead of an hour, in growing stretches. Only an old question has an
   hour after it, so this was a cost that recent ones never paid.
 
-Bytes moved by the costliest of 500 old questions, with the command in [benchmarks](../docs/benchmarks.md#old-history):
+Bytes moved by the costliest of 500 old questions, with the command in [benchmarks](runs/parts.md#old-history):
 
 | seconds recorded each day | 5 | 50 | 500 |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # What recording costs, and what we did about it
 
 The target is 2.5 µs of CPU an event. We began at 15, and the first attempts barely moved that. [A new engine](engine-speed.md)
-took about 4 µs off, and [rounds](#rounds) one more. [Recording figures](../docs/recording-figures.md) has the current ones.
+took about 4 µs off, and [rounds](#rounds) one more. [Recording figures](runs/release-1-recording.md) has the current ones.
 
 Pairs below are clusters that ran at the same time with one seed, on a shared 32-core Xeon at a load average of 100 to 170.
 The same build measured from 10.1 to 11.8 µs within two minutes, so only a pair means anything. The machine has no

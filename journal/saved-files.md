@@ -49,4 +49,4 @@ one-second accusation take a quarter of the gossip thread. It is now a thousandt
 
 `crates/check` is 7,500 lines, and only 350 of them decide nothing. Moving those to another crate would make a job's pages
 and findings public, so that code outside could make up a finding. They have files of their own instead. A search for
-repeated code and for unused public functions found nothing to remove. docs/checker.md has a reading order.
+repeated code and for unused public functions found nothing to remove. docs/formats.md has a reading order.

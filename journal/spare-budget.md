@@ -71,7 +71,7 @@ Those are single runs, the new ones of a debug build.
 
 260 nodes with 13 liars ran on 20 virtual machines of 4 cores, at 12,000 to 13,000 events a second. That took 70% of the CPU
 before replays were drawn, and 81 to 88% with them. The machines differed in speed, so three were always full.
-[recording-figures.md](../docs/recording-figures.md#recovery) has the results. They changed two things.
+[recording-figures.md](runs/release-1-recording.md#recovery) has the results. They changed two things.
 
 - **Replay was not last in line.** At niceness 10, thirteen replay threads on one machine took a quarter to a third of its CPU while
   owners waited. A minute after the partition, one to three nodes were still overdue most of the time. Niceness 19, set on the

@@ -36,4 +36,4 @@ So in the model a deep overload still takes minutes to clear.
 
 Real processes did not get there. Storing a copy is 5% of a node's work and replaying it runs at low priority, so on too few
 cores it is the replays that fall behind. With 12 nodes on 3 cores at three times the rate, no row was overdue when the
-overload ended, and the [replays caught up](../docs/recording-figures.md#awkward-shapes) in about as long as it had lasted.
+overload ended, and the [replays caught up](runs/release-1-recording.md#awkward-shapes) in about as long as it had lasted.

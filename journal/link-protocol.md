@@ -1,8 +1,7 @@
-# Links, ticks and time
+# The links' protocol, as built
 
-How a node records what it is told, signs what it says, and behaves when a peer is slow or gone.
-The code is in `crates/proto`: `recorder/`, `link/`, `clock.rs` and `node/`. Times below are for the
-roster's default `timing`.
+The details behind [links.md](links.md) and [links-through-absences.md](links-through-absences.md), at release 0.2.0.
+Times are for the roster's default `timing`.
 
 ## A tick
 
@@ -21,7 +20,7 @@ A link also waits 0.25 ms for each peer of its busier end between two batches, s
 
 A block closes every `block_ms` (1 s), or 40 ms after the last if a client waits for a confirmation.
 A write is *logged* once it is durable on its node, and *confirmed* once its block is
-[saved](failures.md#when-a-write-is-confirmed). Recording never waits for witnesses or notaries.
+[saved](../docs/failures.md#when-a-write-is-confirmed). Recording never waits for witnesses or notaries.
 
 ## Sessions
 
@@ -93,7 +92,7 @@ routes, and has them back as soon as the table has been sent.
 
 ## Overload
 
-[limits.md](limits.md#links) has the limits.
+[limits.md](../docs/limits.md#links) has the limits.
 
 While at least half of its responsive peers lag by more than a second, a node takes one write every
 250 ms. The rest wait in the application's stream; none is dropped. A dead peer does not count.
@@ -119,7 +118,7 @@ figure. Quarantine the origin then; `why` on any of the prefixes names it.
 
 ## Time
 
-The last [seal's time](seal.md#time), plus the monotonic time since, is a floor under the true time. A node dates its
+The last [seal's time](../docs/failures.md#clocks), plus the monotonic time since, is a floor under the true time. A node dates its
 records by its wall clock, but never more than 0.5 s above the floor. A wall clock below the floor, or more than 3 s
 above it, is ignored. The node's status has the difference as `clock_offset_ms`.
 
