@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
-use inquest_query::screen::fault_in_full;
+use inquest_query::screen::{fault_in_full, printable};
 use inquest_query::{Asker, Fleet, HorizonState};
 use inquest_roster::Standing;
 
@@ -140,7 +140,9 @@ fn summary(fleet: &Fleet) -> String {
     } else {
         "`inquest faults` says what was false, and what to do\n"
     };
-    lines.join("\n") + "\n" + more
+    let waiting = fleet.waiting.iter().take(LISTED);
+    let waiting = waiting.map(|(node, why)| format!("WAITING {node}: {}\n", printable(why)));
+    lines.join("\n") + "\n" + &waiting.collect::<String>() + more
 }
 
 fn horizon(fleet: &Fleet) -> String {

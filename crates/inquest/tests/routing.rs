@@ -77,6 +77,14 @@ fn a_rewritten_log_is_named_and_the_saved_answer_checks_offline() {
     assert_eq!(root_causes(&answer)[0], ("r-0", Kind::Input, ORIGINATE));
     assert_eq!(vertex(&answer, &answer.root_causes[0]).status, Status::Verified);
 
+    // Once it is proven, an answer names it even if only its witnesses are heard.
+    cluster.kill("r-2");
+    let later = cluster.path("later.json");
+    let known = cluster.ask(&[&question[..], &["--save", &later]].concat()).ok().answer();
+    assert_eq!((&known.digest, &*known.known_liars.unwrap()[0].node), (&honest.digest, "r-2"));
+    let checked = cluster.run(&["check", &later]).ok();
+    assert!(checked.stdout.contains("KNOWN   r-2"), "{checked}");
+
     cluster.run(&["lab", "down"]).ok();
     let elsewhere = tempfile::tempdir().unwrap();
     let check =
