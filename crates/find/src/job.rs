@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use inquest_check::{Evidence, Excerpt, LogCheck, Served, Task, Verdict, Verifier, View};
 use inquest_log::{Packed, PageId, PageRef, Unread};
-use inquest_roster::{Hash, NodeId};
+use inquest_roster::{Hash, NodeId, Signed};
 use itertools::Itertools;
 
 use crate::family::Members;
@@ -13,10 +13,14 @@ use crate::fetched::Fetched;
 use crate::serve::{MAX_HOPS, MAX_REPLY_BYTES, MAX_REQUEST_TASKS};
 use crate::{Cache, Family, Hop, Reply, Request, Walk};
 
+/// How many earlier replies of an owner are kept as possible evidence.
+const MAX_SERVED_KEPT: usize = 3;
 /// How often [`Walk::run`] asks a source that keeps giving a little.
 const MAX_PARTIAL_REPLIES: usize = 16;
 /// The most whole blocks that are asked for at a time.
 const MAX_BLOCKS: usize = 8;
+
+type Listed = Vec<(PageId, Hash)>;
 
 /// How far a reply went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +40,8 @@ pub enum Progress {
 /// [`Job::sources`] and [`Job::accept`] the reply, or [`Job::give_up`].
 pub struct Job {
     pub(crate) check: LogCheck,
+    /// The owner's latest signatures for what it served, each with the pages that it is for.
+    served: Vec<(Signed<Served>, Listed)>,
     holders: Vec<NodeId>,
     pub(crate) pages: Fetched,
     pub(crate) takes_word: bool,
@@ -67,6 +73,7 @@ impl Job {
     ) -> Option<Self> {
         Some(Self {
             check: verifier.open(node)?,
+            served: Vec::new(),
             holders: verifier.seal().row(node)?.holders.clone(),
             pages: Fetched::new(node, cache),
             takes_word: true,
@@ -254,17 +261,20 @@ impl Job {
         self.run(false);
     }
 
-    fn evidence_in(&self, reply: &Reply, listed: &[(PageId, Hash)]) -> Option<Evidence> {
-        let admitted = reply.damaged.clone().map(Evidence::Damage);
-        let served = reply.served.as_ref().filter(|_| !self.check.lacking().is_empty());
-        let served =
-            served.filter(|signed| signed.body == Served::of(self.check.head().body.root, listed));
-        let rewritten = served.and_then(|served| {
+    /// A page may be served as a guess, and turn out to be false only once it is needed.
+    fn evidence_in(&mut self, reply: &Reply, listed: &[(PageId, Hash)]) -> Option<Evidence> {
+        let (head, lacking) = (self.check.head(), self.check.lacking());
+        if let Some(served) = &reply.served {
+            self.served.truncate(MAX_SERVED_KEPT);
+            self.served.insert(0, (served.clone(), listed.to_vec()));
+        }
+        let suspect = self.served.iter().filter(|_| !lacking.is_empty());
+        let rewritten = suspect.filter_map(|(served, listed)| {
             let ids: HashSet<_> = listed.iter().map(|(id, _)| *id).collect();
-            let wrong = self.check.lacking().iter().find(|page| ids.contains(&page.id))?;
-            Evidence::false_reply(self.check.head(), served, listed, &self.pages, wrong)
+            let wrong = lacking.iter().find(|page| ids.contains(&page.id))?;
+            Evidence::false_reply(head, served, listed, &self.pages, wrong)
         });
-        let mut candidates = rewritten.into_iter().chain(admitted);
+        let mut candidates = rewritten.chain(reply.damaged.clone().map(Evidence::Damage));
         candidates.find(|evidence| evidence.verify(self.check.cluster()).is_ok())
     }
 }
