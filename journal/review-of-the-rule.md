@@ -17,6 +17,7 @@ logs and what a sender *sends*; most of the holes are in a sender's link records
 | A skipped send was looked for under the session that the sender's log gave. | An `Open` that was only logged hid who had kept a send back. | It is looked for under the session that the receiver held. | `framing.rs` |
 | Each reset counted as two of 64 disputes. | An honest link that reset 33 times made a window partial, and said that its ends disagreed. | 1,024, and a true reason. It is still a limit. | `framing.rs` |
 | Cursors were compared by position alone, and a sender that lost its tail uses positions twice. | A correct receiver was unverified, with "messages out of order". | A receive that an earlier incarnation signed does not count. | `framing.rs` |
+| A burst that was cut, as by the lookback, was checked only at its end. | Its `before`, `first` and `changes` were a liar's word in a clean answer. | It is checked whole, up to 256 changes. | `bursts.rs` |
 | The digest has no root causes, and a file of checker 1 was upheld on its digest. | An operator could sign a file that blamed any input in the graph, and it was `VALID`. | Its causes must be proven, or be leaves that are short of pages. | `files.rs` |
 | A sender's index entry was trusted to point at its own key. | By reading only: a correct receiver in doubt, unnamed. | Such entries are passed over. | none; the packer cannot write one |
 
@@ -37,6 +38,9 @@ status, and in 60 runs no single page that was left out changed a complete answe
   let a liar clear its past by replacing its own.
 - A file that claims checker 1 can leave out the pages that would convict. `check` then shows those vertices as
   unverified, but exits 0.
+- The start of a cut burst with over 256 changes is the node's own word, and only `cut` says so.
+- Seed 9100: a withdrawal that was owed since before the checked span shows the value that it ends on the node's word.
+  We first took that for the cut burst above, which was a real hole but another one.
 - A doubt about a list is not given its own gap if the answer already has a gap or a `lost_data` fault anywhere.
 - After a sender has lost its tail, a receive from that tail can mask a later one that really is out of order.
 - Finding where an account starts compares whole states, so a long attestation on a wide pattern costs its length times

@@ -53,6 +53,30 @@ fn a_route_that_came_and_went_is_gone_because_it_was_withdrawn() {
     assert_eq!(causes(&burst(&stage, 4, ROUTE)), [("r-0", Kind::Retract, ORIGIN)]);
 }
 
+/// The lookback ends less than a quiet time before the burst.
+#[test]
+fn a_burst_that_is_cut_is_checked_from_its_first_change() {
+    let mut stage = Stage::converged(&[(0, 1, 8), (1, 2, 1)]);
+    stage.wait(6);
+    stage.put(1, "link(r-0, 9)");
+    stage.wait(1);
+    for write in [Stage::put, Stage::retract] {
+        write(&mut stage, 2, ORIGIN);
+        let batch = stage.tell(2, 1);
+        stage.admit(1, &batch);
+        stage.now = stage.now.plus_ms(1);
+    }
+    for cost in [7, 6, 5] {
+        stage.wait(3);
+        stage.put(1, &format!("link(r-0, {cost})"));
+    }
+    stage.wait(1);
+    stage.lookback_ms = 11_500;
+    let answer = burst(&stage, 1, ROUTE);
+    assert!(answer.bursts.as_ref().unwrap()[0].cut);
+    assert_eq!(answer.named(), ["r-1 bad-batch"]);
+}
+
 #[test]
 fn a_window_lists_its_bursts_and_explains_the_longest_absence() {
     let mut stage = quiet(&LINE);

@@ -16,6 +16,8 @@ pub(crate) const QUIET_MS: u64 = 5_000;
 const BEFORE_WINDOW_MS: u64 = 60_000;
 /// The most quiet times by which a burst is followed back, however long the window is.
 const MAX_STRETCHES: usize = 256;
+/// Of a burst that is cut and has more changes than this, only the end is checked.
+const MAX_CHECKED_CHANGES: usize = 256;
 const MAX_BURSTS: usize = 20;
 /// How many of the latest changes are read at a time. It is what `why` lists anyway.
 const AT_A_TIME: u16 = 10;
@@ -43,7 +45,7 @@ pub(crate) struct Burst {
     pub before: Option<Tuple>,
     pub after: Option<Tuple>,
     pub changes: u64,
-    /// It began before `from`, further back than a burst is followed. Only its end is checked.
+    /// It began before `from`, further back than a burst is followed.
     pub is_cut: bool,
 }
 
@@ -132,6 +134,8 @@ impl Burst {
             from = view.log.record(earliest.position)?.time;
             positions.extend(earlier.iter().rev().map(|version| version.position));
         }
+        let is_too_long = is_cut && positions.len() > MAX_CHECKED_CHANGES;
+        let checked_from = if is_too_long { last.time } else { from };
         let mut burst = Self {
             first: last.position,
             last: last.position,
@@ -141,7 +145,7 @@ impl Burst {
             after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
             changes: 1,
             is_cut,
-            span: Span::quiet_before(key, if is_cut { last.time } else { from }, last.time, scope),
+            span: Span::quiet_before(key, checked_from, last.time, scope),
         };
         // A record that only renews its causes ends nothing.
         for (later, &position) in positions.iter().enumerate().skip(1).rev() {
