@@ -1,4 +1,4 @@
-//! The steps of `docs/tutorial.md`: a protocol that no Rust code knows about.
+//! The example in `docs/rules.md`: a protocol that no Rust code knows about.
 
 mod common;
 

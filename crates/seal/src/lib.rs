@@ -4,7 +4,7 @@
 //! seat, or it is drawn as a guest, to lead without a vote.
 //! Both are state machines without I/O. Call `tick` once at the start, and whenever
 //! `next_deadline` has passed, and then write what `Notary::start_saving` gives. Deadlines are on the
-//! steady clock. `docs/seal.md` has the protocol.
+//! steady clock. `docs/design.md` has an outline.
 //!
 //! A bad notary needs no hook here. Dropping a [`Message::Forward`] on its way in leaves out heads,
 //! dropping a [`Message::Propose`] on its way out never proposes, and a second [`Message::Vote`]

@@ -93,7 +93,7 @@ fn the_horizon_outlasts_a_turn_of_every_liar_in_a_small_fleet() {
     assert!(liars.iter().all(|liar| fleet.promises.latest().header.passed_over.contains(liar)));
 }
 
-/// Prints figures for docs/seal.md. All liars are notaries, one of them leads, and all stall.
+/// Prints the horizon's lag. All liars are notaries, one of them leads, and all stall.
 #[test]
 #[ignore = "a measurement"]
 fn measure_runs_of_bad_leaders() {

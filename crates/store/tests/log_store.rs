@@ -203,7 +203,7 @@ fn a_copy_fills_backwards_across_files_and_expires_by_the_file() {
     assert_eq!((disk.bytes(), store.tail()), (0, None));
 }
 
-/// Prints the figures in docs/storage.md. Run it with `--release`.
+/// Prints the times of appends and reads. Run it with `--release`.
 #[test]
 #[ignore = "a measurement on the real disk"]
 fn measure() {
