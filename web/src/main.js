@@ -7,6 +7,7 @@ import { answerPage } from "./answer.js";
 import { ask, changes, Problem } from "./api.js";
 import { changesPage } from "./changes.js";
 import { el } from "./dom.js";
+import { showEarlyCause } from "./early.js";
 import { fleetPage } from "./fleet.js";
 import { fillForm, form, offerNames, readForm } from "./form.js";
 import { problemPage } from "./problem.js";
@@ -68,9 +69,13 @@ async function pageFor(view, signal) {
   const { vertex, typed_from, typed_to, ...question } = view;
   if (!question.verb || question.verb === "status") return fleetPage(signal);
   if (question.verb === "changes") return changesFor(view, signal);
-  const reply = await ask(question, signal).catch((error) => {
-    if (!(error instanceof Problem && error.lacks === "node")) throw error;
-  });
+  const answered = new AbortController();
+  showEarlyCause(question, main, AbortSignal.any([signal, answered.signal]));
+  const reply = await ask(question, signal)
+    .catch((error) => {
+      if (!(error instanceof Problem && error.lacks === "node")) throw error;
+    })
+    .finally(() => answered.abort());
   // With no node, the first thing to know is where it changed.
   if (!reply) return changesFor(view, signal);
   const { answer } = reply;

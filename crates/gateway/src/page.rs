@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = &files![
     "changes.js",
     "detail.js",
     "dom.js",
+    "early.js",
     "fleet.js",
     "form.js",
     "graph.js",

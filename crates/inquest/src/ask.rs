@@ -1,5 +1,6 @@
 //! The questions.
 
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
 use inquest_gateway::Remote;
 use inquest_net::Dir;
-use inquest_query::{Asker, Noted, Query, Typed, Verb};
+use inquest_query::screen::Screen;
+use inquest_query::{Asker, Noted, Query, Source, Typed, Verb, with_early_cause};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
@@ -149,7 +151,8 @@ async fn ask_nodes(
             bar.set_position(stage.checks as u64);
         }
     };
-    let inquiry = asker.ask_watched(typed.question.clone(), progress).await;
+    let inquiry = asker.ask_watched(typed.question.clone(), progress);
+    let inquiry = showing_cause(&asker, &typed, inquiry, &bar).await;
     bar.finish_and_clear();
     let inquiry = inquiry?;
 
@@ -173,7 +176,8 @@ async fn ask_gateway(
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
     let known = remote.cluster();
     let typed = Typed::read(remote, verb, query, &Zoned::now()).await??;
-    let (answer, proof) = remote.ask(&typed.question).await?;
+    let (answer, proof) =
+        showing_cause(remote, &typed, remote.ask(&typed.question), &ProgressBar::hidden()).await?;
     report(&answer, &typed.review(remote, &answer).await?, json)?;
     let rosters = remote.cluster().rosters().clone();
     if rosters.supersedes(known.rosters()) {
@@ -183,6 +187,22 @@ async fn ask_gateway(
         write(&path, save_answer(&answer, &proof, &rosters, &key))?;
     }
     Ok(exit::of_answer(&answer))
+}
+
+/// On a terminal, the cause of a slow answer is shown as soon as it is checked.
+async fn showing_cause<T>(
+    source: &impl Source,
+    typed: &Typed,
+    whole: impl Future<Output = T>,
+    bar: &ProgressBar,
+) -> T {
+    if !std::io::stderr().is_terminal() {
+        return whole.await;
+    }
+    let show = |trail: &Answer| {
+        bar.suspend(|| eprintln!("{}", Screen::new(trail, TimeZone::system()).early_cause()));
+    };
+    with_early_cause(source, &typed.question, whole, show).await
 }
 
 fn write(path: &Path, text: String) -> anyhow::Result<()> {

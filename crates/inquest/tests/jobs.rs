@@ -6,7 +6,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use common::{Cluster, all_verified, eventually, root_causes, shared_data};
+use inquest_check::Answer;
 use inquest_check::answer::Kind;
+use inquest_net::Dir;
+use inquest_query::screen::Screen;
+use inquest_query::{Asker, Query, Typed, Verb, with_early_cause};
+use jiff::Zoned;
+use jiff::tz::TimeZone;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -44,6 +50,26 @@ fn montage_is_explained_and_so_are_its_lost_partitions() {
     let (node, kind, tuple) = root_causes(&answer)[0];
     assert_eq!((node, kind), ("r-0", Kind::Reset));
     assert!(tuple.contains(&worker), "{tuple}");
+}
+
+#[test]
+fn the_cause_of_a_slow_answer_is_shown_before_the_rest() {
+    let cluster = Cluster::up(&["--nodes", "5"]);
+    cluster.run(&["lab", "submit", "r-0", &cluster.file("etl.json", CHAIN), "--job", "etl"]).ok();
+    let early = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let asker = Asker::open(&Dir::new(cluster.dir())).unwrap();
+        let (node, tuple) = (Some("r-0".into()), Some("done(etl)".into()));
+        let query = Query { node, tuple, last: true, ..Query::default() };
+        let typed = Typed::read(&asker, Verb::Why, query, &Zoned::now()).await.unwrap().unwrap();
+        let (shown, early) = tokio::sync::oneshot::channel();
+        let show = |trail: &Answer| _ = shown.send(trail.clone());
+        with_early_cause(&asker, &typed.question, early, show).await.unwrap()
+    });
+    let whole = cluster.ask(&["why", "r-0", "done(etl)", "--last"]).ok().answer();
+    assert!(all_verified(&early) && early.vertices.len() < whole.vertices.len());
+    assert_eq!(root_causes(&early), root_causes(&whole));
+    let text = Screen::new(&early, TimeZone::UTC).early_cause();
+    assert!(text.contains("unfinished") && text.contains("CAUSE"), "{text}");
 }
 
 #[test]

@@ -55,6 +55,14 @@ impl<'a> Screen<'a> {
         self.text
     }
 
+    /// The last change and its cause, for as long as the whole answer is not there.
+    pub fn early_cause(mut self) -> String {
+        self.line("SO FAR", "unfinished: only the trail of the last change has been checked");
+        self.root().into_iter().for_each(|root| self.headline(root));
+        self.causes();
+        self.text
+    }
+
     fn why(&mut self) {
         let Some(root) = self.root() else { return self.no_change() };
         if let Some([last, earlier @ ..]) = self.answer.bursts.as_deref() {
