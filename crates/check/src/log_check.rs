@@ -14,7 +14,7 @@ use crate::view::message_in;
 use crate::{Attestation, Cluster, Evidence, Frame, Genuine, LogQuery, Task, View};
 
 /// A liar can inflate its own part of a graph. Past this many tasks the rest is listed as a gap.
-pub const MAX_TASKS_PER_LOG: usize = 500_000;
+pub const MAX_TASKS_PER_LOG: usize = 2_000_000;
 
 /// The tasks on one sealed log, and what they found.
 ///

@@ -11,7 +11,7 @@ use crate::plan::{Goal, Plan, Probe, Start, Step};
 use crate::rule::{Check, Rule};
 use crate::solve::{Outcome, Scratch, Solver, Source};
 use crate::value::read_int;
-use crate::{Derivation, Facts, Kind, Pattern, Program, RuleId, Support};
+use crate::{Derivation, Facts, Kind, MAX_SUPPORT, Pattern, Program, RuleId, Support};
 
 /// What stops one way of deriving a tuple.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -177,7 +177,14 @@ impl Program {
             Check::Let { .. } | Check::Test { .. } => {}
         }
         if into.is_empty() {
-            into.push(Obstacle::Condition { rule, text: filter.text.clone(), on });
+            // An `every` that lacks no partner can only have failed for its size.
+            let is_too_wide = matches!(filter.check, Check::Every { .. }) || on.len() > MAX_SUPPORT;
+            let mut text = filter.text.clone();
+            if is_too_wide {
+                text += &format!(", within the limit of {MAX_SUPPORT} causes for one record");
+                on = solver.partial_support();
+            }
+            into.push(Obstacle::Condition { rule, text, on });
         }
         into
     }

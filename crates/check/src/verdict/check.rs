@@ -15,8 +15,9 @@ use crate::{LogQuery, Task, Window};
 
 /// How many moments of one account are settled by signatures. Each reset of its link takes two to four.
 const MAX_DOUBTS: usize = 1024;
-/// How many states are checked upstream of one tuple, or of all that one `find` lists.
-const MAX_UPSTREAM: usize = 20_000;
+/// How many states are checked upstream of one tuple, or of all that one `find` lists. A job
+/// that is done rests on two for each task.
+const MAX_UPSTREAM: usize = 300_000;
 
 /// The reason of a state that rests on a false one, which the answer names as a fault.
 pub(super) const FALSE_UPSTREAM: &str = "what it rests on is false";
