@@ -1,5 +1,7 @@
 //! Sets of tuples, described by some of their columns.
 
+use std::hash::{Hash, Hasher};
+
 use inquest_roster::NodeId;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -11,7 +13,7 @@ use crate::{Kind, Table, TableId, Tuple, Type, Value};
 ///
 /// A pattern carries its columns' types, so it matches without the program. One from a peer may be
 /// nonsense; no method panics.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pattern {
     pub(crate) space: u8,
     /// In stored order.
@@ -23,6 +25,28 @@ pub struct Pattern {
 }
 
 pub(crate) type Given = SmallVec<[u8; 16]>;
+
+/// The derived one copies a byte at a time, and a checker clones patterns by the million.
+impl Clone for Pattern {
+    fn clone(&self) -> Self {
+        let column =
+            |(ty, given): &(Type, Option<Given>)| (*ty, given.as_deref().map(Given::from_slice));
+        Self { columns: self.columns.iter().map(column).collect(), ..*self }
+    }
+}
+
+/// Leaves out what follows from the table.
+impl Hash for Pattern {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u8(self.space);
+        for given in self.given() {
+            match given {
+                Some(bytes) => state.write(bytes),
+                None => state.write_u8(0),
+            }
+        }
+    }
+}
 
 impl Pattern {
     pub fn table(&self) -> TableId {
@@ -40,10 +64,10 @@ impl Pattern {
 
     /// The bytes that every matching key starts with.
     pub fn prefix(&self) -> Vec<u8> {
-        let mut prefix = vec![self.space];
-        for given in self.key().iter().map_while(|(_, given)| given.as_ref()) {
-            prefix.extend_from_slice(given);
-        }
+        let given = || self.key().iter().map_while(|(_, given)| given.as_deref());
+        let mut prefix = Vec::with_capacity(1 + given().map(<[u8]>::len).sum::<usize>());
+        prefix.push(self.space);
+        given().for_each(|given| prefix.extend_from_slice(given));
         prefix
     }
 

@@ -40,7 +40,8 @@ pub(crate) use trail::{Burst, Bursts, Fold, PAUSE_MS, TrailFinding, Trigger, Wor
 
 use crate::rule::Replay;
 use crate::{
-    Certified, ChangeKind, Claim, Cluster, Evidence, Remark, Sends, Told, Topic, View, Window,
+    Certified, ChangeKind, Claim, Cluster, Evidence, Fault, Remark, Sends, Told, Topic, View,
+    Window,
 };
 
 /// How long after a window an appearance still counts as late.
@@ -133,7 +134,8 @@ pub(crate) enum Finding {
     WhyNot(WhyNotFinding),
     Covering(Box<covering::Covering>),
     SentCovering(Vec<u8>),
-    Proof(Option<Box<Evidence>>),
+    /// Evidence that has been checked, and what it proves.
+    Proof(Option<Box<(Evidence, Fault)>>),
     /// In place of any other: what was asked for may lie in this span.
     Lost(Loss),
 }

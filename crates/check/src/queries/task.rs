@@ -122,8 +122,9 @@ impl Task {
         match self {
             Self::Query(look) => look.run(view, frame),
             Self::Prove(claim) => {
-                let evidence = Evidence::prove_in(view, (**claim).clone());
-                Ok(Finding::Proof(evidence?.map(Box::new)))
+                let evidence = Evidence::prove_in(view, (**claim).clone())?;
+                let fault = evidence.as_ref().and_then(|it| it.verify(view.cluster).ok());
+                Ok(Finding::Proof(evidence.zip(fault).map(Box::new)))
             }
             Self::Expose(look) => {
                 let mut view = View::new(view.cluster, view.head, view.pages);

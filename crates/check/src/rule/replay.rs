@@ -61,6 +61,8 @@ pub(super) struct Replayer<'a> {
     stale: BTreeSet<Pattern>,
     /// The keys that are costly to work out, and far from being derived.
     far: HashMap<Pattern, Shortfall>,
+    /// What [`Self::candidates`] last gave, if no step has been applied since.
+    evaluated: Option<(Pattern, Vec<Derivation>)>,
     work: usize,
     pub result: Replay,
 }
@@ -135,6 +137,7 @@ impl<'a> Replayer<'a> {
             due: BTreeSet::new(),
             stale: BTreeSet::new(),
             far: HashMap::default(),
+            evaluated: None,
             work: 0,
             result: Replay::default(),
         })
@@ -157,7 +160,7 @@ impl<'a> Replayer<'a> {
     }
 
     fn apply(&mut self, step: Position) -> Read<()> {
-        self.step = Some(step);
+        (self.step, self.evaluated) = (Some(step), None);
         let mut changes = Vec::new();
         while let Some(&(_, index)) = self.due.first().filter(|(due, _)| *due <= step) {
             self.due.pop_first();
@@ -189,6 +192,7 @@ impl<'a> Replayer<'a> {
     fn adopt_rules(&mut self, before: Position) -> Read<bool> {
         let program = self.view.rules_at(before.saturating_sub(1))?.0;
         let is_new = !std::ptr::eq(program, self.program);
+        self.evaluated.take_if(|_| is_new);
         if is_new {
             self.program = program;
             let keys: Vec<_> = self.timelines.iter().map(|it| it.keys.clone()).collect();
@@ -299,11 +303,16 @@ impl<'a> Replayer<'a> {
 
     /// Every derivation that the rules give for `keys` now, by key and then best first.
     pub fn candidates(&mut self, keys: &Pattern) -> Read<Vec<Derivation>> {
-        self.program.evaluate(self.view.node(), keys, self)
+        let candidates = self.program.evaluate(self.view.node(), keys, self)?;
+        self.evaluated = Some((keys.clone(), candidates.clone()));
+        Ok(candidates)
     }
 
     fn winners(&mut self, keys: &Pattern) -> Read<Vec<Derivation>> {
-        let mut winners = self.candidates(keys)?;
+        let mut winners = match self.evaluated.take_if(|(known, _)| known == keys) {
+            Some((_, candidates)) => candidates,
+            None => self.program.evaluate(self.view.node(), keys, self)?,
+        };
         winners.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
         Ok(winners)
     }

@@ -49,10 +49,9 @@ impl<'w> Graph<'w> {
         let tried: Vec<_> =
             tasks.filter_map(|task| Some((self.find(node, &task)?, task))).collect();
         for (found, _) in &tried {
-            if let Ok(Finding::Proof(Some(evidence))) = *found
-                && let Some(trust) = self.admit(evidence, under)
-            {
-                return Some(trust);
+            if let Ok(Finding::Proof(Some(proof))) = *found {
+                let (evidence, fault) = &**proof;
+                return Some(self.admit_fault(fault.clone(), evidence, under));
             }
         }
         if let Some((error, task)) =
