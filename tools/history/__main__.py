@@ -22,6 +22,7 @@ from .record import History, Recorder, Setup
 OTHER_LIES = (
     *("rewrite-log", "erase-log", "equivocate", "false-input", "false-accusation"),
     *("bad-witness", "bad-notary", "withhold-log", "withhold-acks", "flood", "random"),
+    *("delay-acked", "late-step", "keep-after-reset", "hide-rival"),
 )
 
 
@@ -100,6 +101,7 @@ def _drive(
             time.sleep(1)
 
     clients = Clients(product, setup, options.seed, options.index, options.pause)
+    clients.aimed += options.favour
     with product.serving():
         if options.index == 0:
             clients.place_beacons()
@@ -125,11 +127,12 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--longest", type=float, default=24, help="the longest outage, in s")
     run.add_argument("--fault", action="append", help="a kind of fault to make [default: all]")
     run.add_argument("--record", type=Path, help="a new folder in which to keep the record")
-    run.set_defaults(index=0)
+    run.set_defaults(index=0, favour=[])
     clients.add_argument("--dir", type=Path, required=True, help="a folder made by `lab up`")
     clients.add_argument("--record", type=Path, required=True)
     clients.add_argument("--machine", required=True, help="this machine, as the faults name it")
     clients.add_argument("--index", type=int, default=0, help="0, 1, ...: one for each process")
+    clients.add_argument("--favour", nargs="*", default=[], help="nodes that get half the writes")
     judging.add_argument("record", type=Path)
     for command in (run, judging):
         command.add_argument("--show", type=int, default=5, help="violations listed for each check")

@@ -16,8 +16,9 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
+from .jobs import Jobs
 from .product import Product
-from .record import SETTLE, TOO_OLD, Call, Json, Setup, rfc3339
+from .record import READ_BACK, SETTLE, TOO_OLD, Call, Json, Setup, rfc3339
 
 LEDGER = "deny(_, _)"
 LINKS = "link(_)"
@@ -65,6 +66,7 @@ class Clients:
         #: The nodes that a fault is about to hit or has hit, if known. Writes favour them.
         self.aimed: list[str] = []
         self.counted_until = int(time.time())
+        self.jobs = Jobs(product, setup, self.random, index, self._ask_first)
 
     def place_beacons(self) -> None:
         correct = [node for node in self.setup.nodes if node not in self.setup.liars]
@@ -73,8 +75,10 @@ class Clients:
 
     def work(self, meanwhile: Callable[[], None]) -> None:
         """Runs every kind of client until `meanwhile` returns."""
-        steps = [self._write] * 3 + [self._ask_new] * 3 + [self._ask_again, self._retry]
+        steps: list[Callable[[], object]] = [self._ask_again, self._retry]
+        steps += [self._write, self._ask_new] * 3
         steps += [self._audit, self._read_ledger, self._watch, self._take_census]
+        steps += [self.jobs.run_one, self._follow_a_prefix, self._write_and_read]
         with ThreadPoolExecutor(len(steps)) as pool:
             loops = [pool.submit(self._repeat, step) for step in steps]
             try:
@@ -112,11 +116,35 @@ class Clients:
         since = max(self.setup.started, end - self.setup.retention_s / 2)
         return {"from": rfc3339(since), "to": rfc3339(end)}
 
-    def _repeat(self, step: Callable[[], None]) -> None:
+    def _repeat(self, step: Callable[[], object]) -> None:
         while not self.stopping.wait(self.random.uniform(0, 2 * self.pause_s)):
             step()
 
-    def _write(self) -> None:
+    def _write_and_read(self) -> None:
+        call = self._write()
+        if call.code == 0:
+            args = {"node": call.args["node"], "tuple": call.args["tuples"][0]}
+            relayed = bool(self.product.gateway) and self.random.random() < 0.5
+            self.product.call(READ_BACK, args, relayed=relayed)
+
+    def _follow_a_prefix(self) -> None:
+        """Asks about a prefix's whole life at some node, in each way that a user can."""
+        if not self.writes:
+            return
+        write = self.random.choice(self.writes[-self.random.choice((5, 100)) :])
+        born = min(one.time for one in self.writes if one.prefix == write.prefix)
+        window = {"from": rfc3339(born - 5), "to": rfc3339(min(time.time(), write.time + 3))}
+        node = self.random.choice(self.setup.nodes)
+        args = {"node": node, "tuple": f"route({write.prefix})", **window}
+        self._ask_first(("history", args))
+        self._ask_first(("why", args))
+        if self.product.gateway:
+            self.product.fetch("why", args)
+            self.product.call("why", args, save=True)
+            self.product.fetch("why", args, save=True)
+            self.product.call("why", args, relayed=True)
+
+    def _write(self) -> Call:
         with self.lock:
             if len(self.standing) > 20 and self.random.random() < 0.5:
                 verb, write = "drop", self.standing.pop(self.random.randrange(len(self.standing)))
@@ -133,6 +161,7 @@ class Clients:
             self.writes.append(done)
             if verb == "put" and call.code == 0:
                 self.standing.append(done)
+        return call
 
     def _writer(self) -> str:
         """A write to a node that is down holds up its client, so those get fewer."""
@@ -152,6 +181,8 @@ class Clients:
         questions: list[Question] = [
             ("why", {"node": node, "tuple": route, **_at(then)}),
             ("why", {"node": node, "tuple": route, **lately}),
+            ("why", {"node": node, "tuple": route, "last": True, **lately}),
+            ("why-late", {"node": node, "tuple": route, **span}),
             ("why", {"node": node, "tuple": "route(_)", **lately}),
             ("why", {"node": node, "tuple": f"route({self.random.choice(BEACONS)})", **lately}),
             ("why", {"node": node, "tuple": "partition(_, _, _)", **lately}),
@@ -213,7 +244,7 @@ class Clients:
     def _ask(self, question: Question) -> Call:
         way = self.random.random()
         if way < 0.35 and self.product.gateway:
-            call = self.product.fetch(*question)
+            call = self.product.fetch(*question, save=way < 0.1)
         else:
             relayed = way < 0.5 and bool(self.product.gateway)
             call = self.product.call(*question, save=self.random.random() < 0.45, relayed=relayed)

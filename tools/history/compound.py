@@ -11,7 +11,16 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .faults import CLOCK_OFFSETS_S, FAKETIME, Faults, fake_clock, flip_bit, set_clock
+from .checks import HORIZON_S, RECOVERY_S
+from .faults import (
+    CLOCK_OFFSETS_S,
+    FAKETIME,
+    FEWEST_TO_LOSE_ONE,
+    Faults,
+    fake_clock,
+    flip_bit,
+    set_clock,
+)
 from .product import CommandFailed, Product
 from .record import Fault, Setup
 
@@ -20,6 +29,10 @@ WRITING_S = 3
 #: More than a node keeps in memory of the blocks that no witness has.
 BACKLOG_BYTES = 19 << 20
 PADDING_TIMEOUT_S = 40
+#: Longer than the hold time.
+FLEET_PAUSE_S = 8
+#: Overload leaves no more copies of a log than this.
+MOST_COPIES = 6
 #: What can go on beside one of these faults, at a node that it leaves alone or at all of them.
 BESIDE = ("every-clock", "kill", "pause")
 
@@ -34,7 +47,10 @@ class CompoundFaults(Faults):
             "twin-beyond-partition": self._twin_beyond_partition,
             "damaged-backlog": self._damaged_backlog,
         }
-        self.kinds |= aimed
+        self.kinds |= aimed | {"pause-all": self._pause_all, "old-notaries": self._old_notaries}
+        if len(self.nodes) >= FEWEST_TO_LOSE_ONE:
+            self.kinds["total-loss"] = self._total_loss
+        self.has_lost_a_log = False
         if FAKETIME:
             self.kinds["every-clock"] = self._every_clock
         beside = [kind for kind in BESIDE if kind in self.kinds]
@@ -114,6 +130,59 @@ class CompoundFaults(Faults):
         time.sleep(4 * WRITING_S)
         self._kill(nodes)
 
+    def _pause_all(self, _: list[str]) -> None:
+        """Every node is late at once, which must not make logs multiply."""
+        self.fault.kind, self.fault.targets = "pause", self.nodes
+        before = {node: len(self._keepers(node)) for node in self.nodes}
+        self._signal(self.nodes, signal.SIGSTOP)
+        time.sleep(FLEET_PAUSE_S)
+        self._resume(self.nodes)
+        self._go_on_as("catching-up")
+        time.sleep(FLEET_PAUSE_S)
+        for node in self.nodes:
+            if len(keepers := self._keepers(node)) > max(MOST_COPIES, before[node]):
+                raise CommandFailed(f"after a pause of the fleet, {keepers} keep the log of {node}")
+
+    def _old_notaries(self, _: list[str]) -> None:
+        """Only two notaries are up, on disks that know nothing of the latest seals."""
+        old = self.random.sample([one for one in self.setup.notaries if one in self.nodes], 2)
+        self.fault.kind, self.fault.targets = "pause", old
+        for node in old:
+            self._copy([node], self.folder / f"backup-{node}")
+        self._go_on_as("")
+        time.sleep(HORIZON_S)
+        self._go_on_as("old-copy")
+        with self._also("kill", self.nodes):
+            self._stop(self.nodes)
+            for node in old:
+                shutil.rmtree(self._data(node))
+                (self.folder / f"backup-{node}").rename(self._data(node))
+            self._start(old)
+            time.sleep(WRITING_S)
+            self._start([node for node in self.nodes if node not in old])
+
+    def _total_loss(self, nodes: list[str]) -> None:
+        """The first time, every copy of a correct node's log goes, and an operator accepts that."""
+        self.fault.kind = ""
+        if self.has_lost_a_log or nodes[0] in self.setup.liars:
+            return
+        self.has_lost_a_log, self.fault.kind = True, "total-loss"
+        with self._also("kill", self.nodes):
+            self._stop(self.nodes)
+            for keeper in self._keepers(nodes[0]):
+                shutil.rmtree(self._copy_at(keeper, nodes[0]))
+            shutil.rmtree(self._data(nodes[0]))
+            self._start(self.nodes)
+        time.sleep(RECOVERY_S)
+        self.fault.undone = self.fault.start
+        self.product.must("accept-loss", nodes[0], "--why", "every copy is gone")
+
+    def _keepers(self, node: str) -> list[str]:
+        return [one for one in self.nodes if self._copy_at(one, node).exists()]
+
+    def _copy_at(self, keeper: str, owner: str) -> Path:
+        return self._data(keeper) / "logs" / str(self.setup.nodes.index(owner))
+
     def _every_clock(self, _: list[str]) -> None:
         self.fault.kind = "clock"
         set_clock(self.folder / "fleet.clock", self.random.choice(CLOCK_OFFSETS_S))
@@ -156,7 +225,7 @@ class CompoundFaults(Faults):
         return [witness for witness in named if witness in self.nodes]
 
     def _own_log(self, node: str) -> Path:
-        return max(self._data(node).glob(f"logs/{self.setup.nodes.index(node)}/*.blocks"))
+        return max(self._copy_at(node, node).glob("*.blocks"))
 
     def _damage_own_log(self, node: str, bytes_from_end: int) -> None:
         path = self._own_log(node)

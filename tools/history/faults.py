@@ -57,6 +57,7 @@ class Faults:
         self.fault = Fault("", 0)
         self.kinds: dict[str, Callable[[list[str]], None]] = {
             "kill": self._kill,
+            "restart": self._restart,
             "pause": self._pause,
             "empty-disk": self._empty_disk,
             "old-copy": self._old_copy,
@@ -121,6 +122,10 @@ class Faults:
 
     def _kill(self, nodes: list[str]) -> None:
         self._stop(nodes)
+        self._start_later(nodes)
+
+    def _restart(self, nodes: list[str]) -> None:
+        self._stop(nodes, signal.SIGTERM)
         self._start_later(nodes)
 
     def _pause(self, nodes: list[str]) -> None:
@@ -261,8 +266,8 @@ class Faults:
         self.fault.undone = time.time()
         self.product.must("lab", "start", *nodes, env=self.env)
 
-    def _stop(self, nodes: list[str]) -> None:
-        self._signal(nodes, signal.SIGKILL)
+    def _stop(self, nodes: list[str], number: int = signal.SIGKILL) -> None:
+        self._signal(nodes, number)
         while any(self._is_running(node) for node in nodes):
             time.sleep(0.01)
 

@@ -2,28 +2,38 @@
 
 from collections import Counter
 
-from .checks import Check, answers, blame, gaps, progress, routing, seals, writes
+from .checks import Check, answers, blame, bursts, gaps, jobs, progress, routing, seals, writes
 from .record import WRITES, History
 
 CHECKS: list[Check] = [
     writes.confirmed_writes_stay,
     writes.every_write_is_read_back,
     writes.state_follows_writes,
+    writes.the_present_has_every_write,
     writes.inputs_were_given,
     writes.recorded_time_is_true,
     writes.causes_are_the_writes,
     answers.verified_steps_follow,
     answers.verified_is_connected,
+    bursts.bursts_match_history,
+    bursts.route_causes_are_relevant,
+    bursts.leads_are_kept_apart,
+    jobs.job_inputs_were_given,
+    jobs.a_done_job_is_explained_whole,
+    jobs.an_eviction_is_the_cause,
     blame.no_correct_node_is_called_a_liar,
     blame.only_hurt_disks_lose_data,
     blame.distrust_has_a_name,
     blame.liars_are_named,
+    blame.proven_liars_are_flagged,
     blame.saved_files_check,
     answers.complete_answers_agree,
+    answers.causes_hold_still,
     answers.statuses_hold_still,
     answers.records_hold_still,
     seals.seals_never_fork,
     seals.horizon_keeps_up,
+    seals.a_stale_horizon_is_marked,
     seals.only_the_sealed_is_answered,
     seals.the_sealed_past_is_not_refused,
     seals.only_the_expired_is_too_old,

@@ -12,7 +12,7 @@ import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
-from .record import QUESTIONS, TOO_NEW, TOO_OLD, Call, Json, Recorder, Vertex
+from .record import QUESTIONS, READ_BACK, SUBMIT, TOO_NEW, TOO_OLD, Call, Json, Recorder, Vertex
 
 #: A command that takes longer has hung.
 PATIENCE_S = 120
@@ -52,10 +52,11 @@ class Product:
 
         A `relayed` question gets its proof from the gateway, and checks that itself.
         """
-        words = [verb, *(args[name] for name in ("node", "tuple") if name in args)]
+        command = "get" if verb == READ_BACK else verb
+        words = [command, *(args[name] for name in ("node", "tuple") if name in args)]
         words += args.get("tuples", [])
         words += [f"--{name}={args[name]}" for name in ("from", "to") if name in args]
-        words += ["--gone"] if args.get("gone") else []
+        words += [f"--{flag}" for flag in ("gone", "last") if args.get(flag)]
         words += [f"--gateway={self.gateway}"] if relayed else []
         with tempfile.TemporaryDirectory(prefix="history-") as scratch:
             target = scratch if verb == "faults" else f"{scratch}/saved.json"
@@ -70,20 +71,41 @@ class Product:
         self.recorder.call(call)
         return call
 
-    def fetch(self, verb: str, args: Json) -> Call:
-        """Asks through the gateway, which keeps pages and seals between questions."""
+    def submit(self, job: Json) -> Call:
+        """Starts a job whose tasks are pinned, and whose lost outputs stay lost."""
+        tasks = [
+            {"id": task, "parents": job["parents"][task], "worker": worker}
+            for task, worker in job["workers"].items()
+        ]
+        with tempfile.NamedTemporaryFile("w", prefix="history-", suffix=".json") as file:
+            json.dump({"workflow": {"specification": {"tasks": tasks}}}, file)
+            file.flush()
+            start, flags = time.time(), ("--job", job["job"], "--no-retry", "--no-wait")
+            code, output, error = self.run("lab", "submit", job["node"], file.name, *flags)
+        call = Call(SUBMIT, job, self.machine, start, time.time(), code, _parse(output), error)
+        self.recorder.call(call)
+        return call
+
+    def fetch(self, verb: str, args: Json, *, save: bool = False) -> Call:
+        """Asks through the gateway, which keeps pages, seals and findings between questions."""
         query = {name: "true" if value is True else value for name, value in args.items()}
+        query |= {"format": "saved"} if save else {}
         url = f"{self.gateway}/api/{verb}?{urllib.parse.urlencode(query)}"
         call = Call(verb, args, self.machine, time.time(), 0, 0, through_gateway=True)
         try:
             with DIRECT.open(url, timeout=PATIENCE_S) as response:
-                call.reply = _parse(response.read().decode())
+                body = response.read()
+                call.reply = _parse(body.decode())
         except urllib.error.HTTPError as refusal:
             call.code = EXIT_CODE_OF_STATUS.get(refusal.code, 1)
             call.error = refusal.read().decode()
         except OSError as error:
             call.code, call.error = None, str(error)
         call.end = time.time()
+        if save and call.reply:
+            with tempfile.NamedTemporaryFile(prefix="history-", suffix=".json") as file:
+                Path(file.name).write_bytes(body)
+                call.checked = [self._check(Path(file.name))]
         self.recorder.call(call)
         return call
 
@@ -100,11 +122,17 @@ class Product:
                 process.kill()
 
     def _check(self, path: Path) -> Json:
-        code, _, error = self.run("check", str(path), "--roster", str(self.folder / "roster.json"))
+        roster = str(self.folder / "roster.json")
+        code, output, error = self.run("check", str(path), "--roster", roster)
         if code != 0:
             kept = self.recorder.folder / f"unchecked-{time.time():.3f}.json"
             kept.write_bytes(path.read_bytes())
-        return {"file": path.name, "code": code, "error": error}
+        return {
+            "file": path.name,
+            "code": code,
+            "error": error,
+            "digest": _parse(output).get("digest"),
+        }
 
     def _command(self, *words: str) -> list[str]:
         return [str(self.binary), *words, "--dir", str(self.folder), "--json"]
@@ -123,5 +151,7 @@ def _parse(output: str) -> Json:
         return {}
     if "vertices" in reply:
         rows = reply["vertices"]
-        reply["vertices"] = [Vertex._make(row[name] for name in Vertex._fields) for row in rows]
+        reply["vertices"] = [Vertex._make(map(row.get, Vertex._fields)) for row in rows]
+    reply.pop("proof", None)
+    reply.pop("rosters", None)
     return reply

@@ -18,8 +18,12 @@ from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 
-QUESTIONS = ("why", "why-not", "effects", "history", "get", "find")
+QUESTIONS = ("why", "why-not", "why-late", "effects", "history", "get", "find")
 WRITES = ("put", "drop")
+#: A `get` with no time, asked just after a write.
+READ_BACK = "read-back"
+#: `lab submit`, with the coordinator as `node`, the `job`, and each task's `workers` and `parents`.
+SUBMIT = "submit"
 #: Not a command, but the span of a client's last reads, once every fault was over.
 SETTLE = "settle"
 #: The exit codes of a question that is newer than the horizon, and of one that is past retention.
@@ -37,6 +41,10 @@ class Vertex(NamedTuple):
     self_reported: bool
     trigger: str | None
     causes: list[str]
+    #: The vertex behind which this one was found, as the start of a lead's trail.
+    behind: str | None = None
+    #: Set if the trigger skips changes.
+    folded: Json | None = None
 
 
 @dataclass
@@ -61,7 +69,7 @@ class Call:
     """One command, or one request to a gateway."""
 
     verb: str
-    #: `node`, `tuple` or `tuples`, `from`, `to` and `gone`, as far as the verb takes them.
+    #: `node`, `tuple` or `tuples`, `from`, `to`, `gone` and `last`, as far as the verb takes them.
     args: Json
     machine: str
     start: float
@@ -73,7 +81,7 @@ class Call:
     through_gateway: bool = False
     #: A command with `--gateway`.
     relayed: bool = False
-    #: What `check` said of each file that the call saved: `file`, `code` and `error`.
+    #: What `check` said of each file that the call saved: `file`, `code`, `error`, `digest`.
     checked: list[Json] = field(default_factory=list)
 
     @property
@@ -84,6 +92,12 @@ class Call:
     @property
     def complete(self) -> bool:
         return bool(self.reply.get("complete"))
+
+    @property
+    def clean(self) -> bool:
+        """Complete, with no fault and every vertex verified."""
+        verified = all(vertex.status == "verified" for vertex in self.vertices)
+        return self.complete and verified and not self.reply["faults"]
 
     @property
     def vertices(self) -> list[Vertex]:

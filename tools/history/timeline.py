@@ -9,10 +9,13 @@ from .record import Fault, History, seconds
 
 #: The faults after which a node's log may lack a tail that it had signed. A flipped bit in the
 #: journal ends its replay there.
-LOSE_A_TAIL = {"empty-disk", "old-copy", "flipped-bits", "quarantine", "replace", "twin", "gone"}
+LOSE_A_TAIL = {
+    *("empty-disk", "old-copy", "flipped-bits", "quarantine", "replace", "twin", "gone"),
+    "total-loss",
+}
 CHANGE_THE_KEY = {"rotate", "quarantine"}
 #: The faults under which a node must work as if there were none.
-HARMLESS = {"clock", "second-process", "rules", "retire", "expiry"}
+HARMLESS = {"clock", "second-process", "rules", "retire", "expiry", "catching-up"}
 #: The faults that keep a node silent until they are undone.
 SILENCING = {
     *("kill", "pause", "empty-disk", "cold-start", "lost-quorum", "power-loss", "replace"),
@@ -89,6 +92,12 @@ class Timeline:
     def struck(self, kinds: set[str], until: float, since: float = -inf) -> set[str]:
         faults = (f for f in self.during(since, until) if f.kind in kinds)
         return self.nodes_of(target for fault in faults for target in fault.targets)
+
+    @cached_property
+    def losses(self) -> dict[str, Fault]:
+        """The nodes that lost every copy of their log. Each went on empty at the fault's end."""
+        lost = (fault for fault in self.outages if fault.kind == "total-loss")
+        return {node: fault for fault in lost for node in self.nodes_of(fault.targets)}
 
     def rebuilt(self, until: float) -> set[str]:
         """The nodes that have both lost a tail and changed their key."""

@@ -1,12 +1,13 @@
 """The past holds still, no false green, and no silent gaps."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 from ..record import SETTLE, TOO_NEW, TOO_OLD, Call, History, Vertex
 from ..tuples import Advert, Link, Route
 from . import Findings
 
-LISTS = ("root", "tuples", "nodes", "changes", "change_count")
+LISTS = ("root", "tuples", "nodes", "changes", "change_count", "outcome")
 RECORDS = {"input", "retract", "choice", "appear", "replace", "disappear", "send", "receive"}
 
 
@@ -27,10 +28,16 @@ def statuses_hold_still(history: History) -> Findings:
     for first, *later in _complete_by_question(history).values():
         for answer in later:
             pairs = (first, answer), (answer, first)
-            lower = [
-                b for a, b in pairs if _fixed(a) - _verified(b) and _faults(b) <= _faults(a)
-            ]
+            lower = [b for a, b in pairs if _fixed(a) - _verified(b) and _faults(b) <= _faults(a)]
             yield f"[{first}] and [{answer}] verify different vertices" if lower else None
+
+
+def causes_hold_still(history: History) -> Findings:
+    """Clean answers to one question give the same root causes, direct or through any cache."""
+    for answers in _complete_by_question(history).values():
+        for first, answer in pairwise(one for one in answers if one.clean):
+            held = first.reply["root_causes"] == answer.reply["root_causes"]
+            yield None if held else f"[{first}] and [{answer}] give different root causes"
 
 
 def records_hold_still(history: History) -> Findings:
@@ -81,8 +88,7 @@ def exit_codes_match(history: History) -> Findings:
             expected = {TOO_NEW}
         if "complete" in call.reply and not call.through_gateway:
             kinds = {fault["kind"] for fault in call.reply["faults"]}
-            clean = call.complete and not kinds and len(_verified(call)) == len(call.vertices)
-            expected = {4 if "lied" in kinds else 0 if clean else 3}
+            expected = {4 if "lied" in kinds else 0 if call.clean else 3}
         yield None if call.code in expected else f"[{call}] exited with {call.code}: {call.error}"
 
 
@@ -94,7 +100,11 @@ def verified_steps_follow(history: History) -> Findings:
             causes = [by_id[cause] for cause in vertex.causes if cause in by_id]
             # A burst lists only the trigger of a fallback that has gone again.
             is_stopgap = vertex.kind == "replace" and vertex.causes == [vertex.trigger]
-            if vertex.status == "verified" and causes and not (is_stopgap and answer.reply.get("bursts")):
+            if (
+                vertex.status == "verified"
+                and causes
+                and not (is_stopgap and answer.reply.get("bursts"))
+            ):
                 held = _follows(vertex, causes, partial=not answer.complete)
                 yield None if held else f"[{answer}] verified {vertex} from {causes}"
 
@@ -151,7 +161,8 @@ def _complete_by_question(history: History) -> dict[str, list[Call]]:
 
 def _content(answer: Call) -> object:
     graph = [(vertex[:5], vertex.trigger, vertex.causes) for vertex in _digested(answer)]
-    return graph, [answer.reply[name] for name in LISTS]
+    bursts = [{**burst, "causes": None} for burst in answer.reply.get("bursts", [])]
+    return graph, bursts, [answer.reply[name] for name in LISTS]
 
 
 def _faults(answer: Call) -> set[tuple[str, str]]:

@@ -3,16 +3,20 @@
 import re
 
 from ..record import History
-from ..timeline import LOSE_A_TAIL, Timeline
-from . import Findings
+from ..timeline import CHANGE_THE_KEY, LOSE_A_TAIL, Timeline
+from . import RECOVERY_S, Findings
+from .answers import RECORDS
 
 #: The lies that the standard load gives a chance to tell, and that one correct witness proves.
 SEEN_BY_WITNESSES = {
     *("false-send", "false-receipt", "false-cause", "stale-belief", "hide-better"),
     *("drop-acked", "suppress-send", "false-snapshot", "backdate"),
+    *("hide-withdrawal", "hide-change", "false-before", "false-obstacle"),
 }
 #: The lies that can keep a liar's log from its witnesses or from an asker.
 HIDING = {"withhold-log", "random"}
+#: How long evidence that one notary has shown may take to reach every asker.
+SPREAD_S = 5
 REPLACED_KEY = re.compile(r"only a key that (\S+) has replaced")
 
 
@@ -21,6 +25,7 @@ def no_correct_node_is_called_a_liar(history: History) -> Findings:
     for call in history.calls:
         if "faults" in call.reply:
             lies = [fault for fault in call.reply["faults"] if fault["kind"] == "lied"]
+            lies += call.reply.get("known_liars", [])
             wrong = [fault for fault in lies if history.is_correct(fault["node"])]
             yield f"[{call}] names {wrong[0]['node']}: {wrong[0]['summary']}" if wrong else None
 
@@ -63,8 +68,27 @@ def liars_are_named(history: History) -> Findings:
             yield None if liar in named else f"{liar} told {lies}, and `status` never named it"
 
 
+def proven_liars_are_flagged(history: History) -> Findings:
+    """An answer that shows a record of a liar that `status` has named says so, whatever is cached.
+
+    The evidence is with the notaries, and is not held against a node that has a new key.
+    """
+    timeline, proven = Timeline(history), dict[str, float]()
+    for call in history.as_learned():
+        liars = {f["node"] for f in call.reply.get("faults", []) if f["kind"] == "lied"}
+        if call.verb == "status":
+            proven = dict.fromkeys(liars, call.end) | proven
+        elif call.reply and timeline.has_quorum(call.machine, call.start - RECOVERY_S, call.end):
+            liars |= {fault["node"] for fault in call.reply["known_liars"]}
+            owners = {v.node for v in call.vertices if v.kind in RECORDS}
+            for node in owners - timeline.struck(CHANGE_THE_KEY, call.end):
+                if proven.get(node, call.start) < call.start - SPREAD_S:
+                    yield None if node in liars else f"[{call}] is silent about the liar {node}"
+
+
 def saved_files_check(history: History) -> Findings:
-    """Every saved answer and piece of evidence passes `check`, given only the roster."""
+    """Each saved file passes `check`, given only the roster, with the digest that was shown."""
     for call in history.calls:
         for file in call.checked:
-            yield None if file["code"] == 0 else f"[{call}] saved {file}"
+            held = file["code"] == 0 and file.get("digest") == call.reply.get("digest")
+            yield None if held else f"[{call}] saved {file}"

@@ -45,6 +45,7 @@ def the_past_stays_answerable(history: History) -> Findings:
             excused = timeline.out_of_reach(call.machine, *span) if len(machines) > 1 else set()
             needed = seconds(call.args["to"]) + HORIZON_S
             owed = {node for node, until in sealed[call.machine].items() if until > needed}
+            excused |= timeline.struck({"total-loss"}, call.end, call.start - RECOVERY_S)
             owed = set(filter(history.is_correct, owed - excused))
             gaps = [gap for gap in call.reply["missing"] if gap["node"] in owed and gap["retry"]]
             if machines:
@@ -52,17 +53,20 @@ def the_past_stays_answerable(history: History) -> Findings:
 
 
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
-    """Three kinds of gap may stay.
+    """Four kinds of gap may stay.
 
     One is at a liar that hides its log. One is at a node that had gone for good by the window's
-    end. The third is permanent, and names a node that the answer names too: a liar, or one that
-    had lost a tail by the window's end.
+    end. The others are permanent. They name a node that has lost every copy of its log, or else
+    one that the answer names too: a liar, or one that had lost a tail by the window's end.
     """
     liars, by_then = timeline.setup.liars, seconds(call.args["to"]) + HORIZON_S
     gone = [fault for fault in timeline.outages if fault.end == inf and fault.start <= by_then]
     if HIDING & {*liars.get(gap["node"], [])} or gap["node"] in timeline.lost_to("", gone):
         return True
     culprits = {gap["node"], *re.findall(r"r-\d+", gap["reason"])}
+    lost = culprits & timeline.struck({"total-loss"}, call.end)
+    if lost and not gap.get("retry"):
+        return True
     culprits &= {fault["node"] for fault in call.reply["faults"]}
     culprits &= timeline.struck(LOSE_A_TAIL, by_then) | liars.keys()
     # The gaps of an audit do not say whether they are permanent. A limit is.

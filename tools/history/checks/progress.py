@@ -72,7 +72,9 @@ def writes_go_on(history: History) -> Findings:
         witnesses = {w for rows in seen for r in rows if r["name"] == node for w in r["witnesses"]}
         if has_quorum or not witnesses & {*lost, *history.setup.liars}:
             yield f"[{call}] failed: {call.error}"
-        elif node not in timeline.struck(LOSE_A_TAIL, call.end + RECOVERY_S, since):
+        elif call.args["tuples"][-1].startswith("deny") and node not in timeline.struck(
+            LOSE_A_TAIL, call.end + RECOVERY_S, since
+        ):
             yield from (_lacks(ledger, call) for ledger in ledgers if _spans(ledger, call))
 
 

@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from ..record import QUESTIONS, TOO_NEW, TOO_OLD, History, seconds
+from ..record import QUESTIONS, TOO_NEW, TOO_OLD, Fault, History, seconds
 from ..timeline import Timeline
 from . import HORIZON_S, Findings
 
@@ -19,14 +19,27 @@ def horizon_keeps_up(history: History) -> Findings:
 def seals_never_fork(history: History) -> Findings:
     """One height has one horizon for every asker, never below an earlier one or in the future."""
     horizons: dict[int, float] = {}
+    steps = [fault for fault in history.faults if fault.kind == "clock"]
     for call in history.calls:
         seal = call.reply.get("seal") or {**call.reply, "height": call.reply.get("seal_height")}
         if "horizon" in seal:
             horizon = seconds(seal["horizon"])
             same = horizons.setdefault(seal["height"], horizon) == horizon
-            yield None if same and horizon <= call.end + 1 else f"[{call}] saw {seal['horizon']}"
+            ahead = 1 + sum(_drift(step, call.end) for step in steps)
+            yield (
+                None if same and horizon <= call.end + ahead else f"[{call}] saw {seal['horizon']}"
+            )
     for low, high in pairwise(sorted(horizons)):
         yield None if horizons[low] <= horizons[high] else f"seal {high} moves the horizon back"
+
+
+def a_stale_horizon_is_marked(history: History) -> Findings:
+    """`status` never passes off an old seal as the present, as when only old disks are up."""
+    for status in history.of("status"):
+        if status.reply:
+            stale = status.start - seconds(status.reply["horizon"]) > HORIZON_S
+            held = not stale or status.reply["horizon_state"] == "stale"
+            yield None if held else f"[{status}] calls {status.reply['horizon']} current"
 
 
 def only_the_sealed_is_answered(history: History) -> Findings:
@@ -60,3 +73,8 @@ def only_the_expired_is_too_old(history: History) -> Findings:
                 yield f"[{call}] has expired, but exited with {call.code}"
         elif call.reply:
             yield None
+
+
+def _drift(step: Fault, now: float) -> float:
+    """The cluster's time follows a step of the clocks at a tenth of real time, and comes back."""
+    return max(0, min(now, step.end) - step.start - max(0, now - step.end)) / 10

@@ -5,7 +5,8 @@ from collections import defaultdict
 from math import inf
 
 from ..clients import LEDGER
-from ..record import SETTLE, WRITES, Call, History, seconds
+from ..record import READ_BACK, SETTLE, WRITES, Call, History, seconds
+from ..timeline import Timeline
 from . import Findings
 
 #: The standard load stays out of 10.0.0.0/8, so every such input is a client's.
@@ -36,6 +37,7 @@ def confirmed_writes_stay(history: History) -> Findings:
 
 def every_write_is_read_back(history: History) -> Findings:
     """After the last fault each confirmed write is listed, so a gap cannot hide a lost one."""
+    writes, losses = _writes(history), Timeline(history).losses
     for settle in history.of(SETTLE):
         found: dict[str, set[tuple[str, str, float]]] = defaultdict(set)
         since = dict.fromkeys(history.setup.nodes, seconds(settle.args["from"]))
@@ -48,6 +50,8 @@ def every_write_is_read_back(history: History) -> Findings:
         for write in history.of(*WRITES):
             node, given = write.args["node"], write.args["tuples"][-1]
             owed = given.startswith("deny") and history.is_correct(node)
+            owed = owed and (write.verb, given) in writes[node]
+            owed = owed and not (node in losses and write.start < losses[node].start)
             if owed and since[node] <= _time(write) <= seconds(settle.args["to"]):
                 held = (write.verb, given, _time(write)) in found[node]
                 yield None if held else f"[{write}] was confirmed, but never read back"
@@ -89,9 +93,10 @@ def causes_are_the_writes(history: History) -> Findings:
 
 def state_follows_writes(history: History) -> Findings:
     """`get` shows what was put and not dropped by then, and nothing that was dropped."""
-    writes = _writes(history)
+    writes, losses = _writes(history), Timeline(history).losses
     for answer in _complete_at_correct_nodes(history, "get"):
         at, mine = seconds(answer.args["to"]), writes[answer.args["node"]]
+        loss = losses.get(answer.args["node"])
         for (verb, given), put in mine.items():
             asked = answer.args["tuple"] in (given, "originate(_)")
             if verb != "put" or put.code != 0 or not asked or not given.startswith("originate"):
@@ -100,18 +105,32 @@ def state_follows_writes(history: History) -> Findings:
             if drop and drop.code != 0 and drop.start - CLOCK_BOUND_S <= at:
                 continue
             stands = _time(put) <= at and not (drop and _time(drop) <= at)
+            stands = stands and not (loss and put.start < loss.start < at)
             held = stands == (given in answer.reply["tuples"])
             yield None if held else f"[{answer}] should {'' if stands else 'not '}show {given}"
 
 
+def the_present_has_every_write(history: History) -> Findings:
+    """A complete `get` with no time shows each write confirmed before it, whatever the clocks."""
+    writes = _writes(history)
+    for answer in _complete_at_correct_nodes(history, READ_BACK):
+        given = answer.args["tuple"]
+        drop = writes[answer.args["node"]].get(("drop", given))
+        dropped = drop is not None and drop.code == 0 and drop.end <= answer.start
+        if dropped or not drop or drop.start > answer.end + CLOCK_BOUND_S:
+            held = dropped != (given in answer.reply["tuples"])
+            yield None if held else f"[{answer}] misses the write before it"
+
+
 def inputs_were_given(history: History) -> Findings:
-    """An input that is verified or listed at a correct node is one that a client sent there."""
+    """An input that is verified, listed or a lead at a correct node was sent there by a client."""
     writes = _writes(history)
     for answer in history.answers():
         shown = [
             (v.node, "put" if v.kind == "input" else "drop", v.tuple, v.time)
             for v in answer.vertices
-            if v.kind in ("input", "retract") and v.status == "verified"
+            if v.kind in ("input", "retract")
+            and (v.status == "verified" or v.id in answer.reply.get("leads", []))
         ]
         for change in answer.reply["changes"] if answer.verb == "history" else []:
             verb = _verb(change["change"])
@@ -144,10 +163,15 @@ def _outcome(came: float, went: float, start: float, end: float, *, gone: bool) 
 
 
 def _writes(history: History) -> Writes:
+    """Less each drop of what had gone with its node's whole log, which changes nothing."""
     writes: Writes = defaultdict(dict)
+    losses = Timeline(history).losses
     for call in history.of(*WRITES):
+        mine, loss = writes[call.args["node"]], losses.get(call.args["node"])
         for given in call.args["tuples"]:
-            writes[call.args["node"]][call.verb, given] = call
+            put = mine.get(("put", given))
+            if not (loss and put and put.start < loss.start < call.end):
+                mine[call.verb, given] = call
     return writes
 
 

@@ -1,11 +1,12 @@
 """A small record in which every promise holds, and every check meets a case.
 
 r-0 and r-1 are linked, r-7 lies, and r-3 is away from 100 to 140 s and loses its disk.
+r-4 runs a job on r-5, whose output is evicted.
 Asking about 20 s then meets a gap at r-3, which had last been seen sealed up to 30 s.
 """
 
 from ..clients import LEDGER, LINKS
-from ..record import SETTLE, Call, Fault, History, Json, Setup, Vertex, rfc3339
+from ..record import READ_BACK, SETTLE, SUBMIT, Call, Fault, History, Json, Setup, Vertex, rfc3339
 
 NODES = [f"r-{number}" for number in range(8)]
 PREFIX = "10.0.0.1/32"
@@ -14,6 +15,7 @@ AT_ORIGIN = f"route({PREFIX}, r-0, 0, [r-0])"
 LEARNED = f"route({PREFIX}, r-0, 5, [r-1, r-0])"
 LIED = {"node": "r-7", "kind": "lied", "summary": "it left out a message"}
 LOST = {"node": "r-3", "kind": "lost_data", "summary": "it abandoned a tail"}
+EVICTION = "evict(client-0-1, t)"
 GAP = {"node": "r-3", "under": "r-1@1", "reason": "silent", "retry": True}
 
 
@@ -48,16 +50,55 @@ def sample() -> tuple[History, dict[str, Call]]:
         "settle": _call(SETTLE, _window(0, 210), 210, {}),
         "last": _answer("history", last, 211, changes=[change], change_count=1),
     }
+    calls |= _bursts() | _job()
+    calls["read-back"] = _answer(
+        READ_BACK, {"node": "r-0", "tuple": GIVEN[0]}, 11, tuples=GIVEN[:1]
+    )
+    calls["known"] = _answer("get", {**state, "node": "r-7"}, 201, known_liars=[dict(LIED)])
+    calls["known"].reply["vertices"] = [_vertex("r-7@0", "input", "link(r-6, 1)")]
     calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(30)
-    calls["why"].checked = [{"file": "saved.json", "code": 0, "error": ""}]
+    calls["why"].checked = [{"file": "saved.json", "code": 0, "error": "", "digest": "d1"}]
     calls["lie"].code, calls["lie"].reply["faults"] = 4, [dict(LIED)]
+    lead = _trail()[-1]._replace(status="unverified", reason="a lead")
+    calls["lie"].reply |= {"leads": [lead.id], "vertices": [lie, lead]}
     route, receive, link, *_ = _trail()
     calls["partial"].code = 3
     calls["partial"].reply["vertices"] = [route, receive._replace(causes=[]), link]
     setup = Setup(
         NODES, {node: f"m{node}" for node in NODES}, NODES[:7], {"r-7": ["drop-acked"]}, 0
     )
-    return History(setup, list(calls.values()), [Fault("empty-disk", 100, 140, ["r-3"])]), calls
+    in_order = sorted(calls.values(), key=lambda call: call.start)
+    return History(setup, in_order, [Fault("empty-disk", 100, 140, ["r-3"])]), calls
+
+
+def _bursts() -> dict[str, Call]:
+    args, time = {"node": "r-1", "tuple": f"route({PREFIX})", **_window(0, 20)}, rfc3339(10)
+    change = {"id": "r-1@2", "time": time, "change": "appear", "tuple": LEARNED, "before": None}
+    burst = {"from": time, "to": time, "before": None, "after": LEARNED, "changes": 1}
+    burst |= {"first": "r-1@2", "last": "r-1@2"}
+    trail = {"root": "r-1@2", "root_causes": ["r-0@0"], "vertices": _trail()}
+    return {
+        "changes": _answer("history", args, 61, changes=[change], change_count=1),
+        "bursts": _answer("why", args, 62, bursts=[burst], **trail),
+    }
+
+
+def _job() -> dict[str, Call]:
+    job = {"node": "r-4", "job": "client-0-1", "workers": {"t": "r-5"}, "parents": {"t": []}}
+    asked = {"node": "r-4", "tuple": "done(client-0-1)"}
+    done = [
+        _vertex("r-4@2", "appear", "done(client-0-1)", "r-5@0", "r-4@1", "r-4@0"),
+        _vertex("r-4@1", "input", "job(client-0-1)"),
+        _vertex("r-4@0", "input", "task(client-0-1, t)"),
+        _vertex("r-5@0", "choice", "finish(client-0-1, t, 1)"),
+    ]
+    stuck = {"root_causes": ["r-5@1"], "vertices": [_vertex("r-5@1", "input", EVICTION)]}
+    return {
+        "submit": _call(SUBMIT, job, 2, {"tasks": 1}),
+        "done": _answer("why", asked | _window(4, 4), 63, root="r-4@2", vertices=done),
+        "evict": _call("put", {"node": "r-5", "tuples": [EVICTION]}, 10, {"time": rfc3339(10)}),
+        "stuck": _answer("why-not", asked | _window(20, 20), 64, **stuck),
+    }
 
 
 def _trail() -> list[Vertex]:
@@ -87,13 +128,14 @@ def _status(time: int, faults: list[Json]) -> Call:
         for node in NODES
     ]
     seal = {"horizon": rfc3339(time - 2), "seal_height": time, "roster_version": 0}
+    seal["horizon_state"] = "current"
     return _call("status", {}, time, {**seal, "nodes": rows, "faults": [dict(f) for f in faults]})
 
 
 def _answer(verb: str, args: Json, time: int, **fields: object) -> Call:
     lists = ("tuples", "nodes", "changes", "vertices", "missing", "faults", "root_causes")
-    reply: Json = {name: [] for name in lists}
-    reply |= {"digest": "d1", "complete": True, "root": None, "change_count": 0}
+    reply: Json = {name: [] for name in (*lists, "known_liars")}
+    reply |= {"digest": "d1", "complete": True, "root": None, "change_count": 0, "outcome": None}
     reply["seal"] = {"height": time, "horizon": rfc3339(time - 2)}
     return _call(verb, args, time, reply | fields)
 

@@ -200,7 +200,8 @@ class JudgeTest(unittest.TestCase):
         self.caught_by("seals_never_fork")
 
     def test_a_late_horizon_is_excused_only_until_10_s_after_a_quorum_returns(self) -> None:
-        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        self.calls["healed"].reply |= {"horizon": rfc3339(189), "horizon_state": "stale"}
+        self.calls["healed"].code = 5
         sides = [["mr-0", "mr-1", "mr-2", "mr-7"], ["mr-3", "mr-4", "mr-5", "mr-6"]]
         self.history.faults.append(Fault("partition", 180, 191, sides=sides))
         self.assertEqual(self.broken(), set())
@@ -208,7 +209,8 @@ class JudgeTest(unittest.TestCase):
         self.caught_by("horizon_keeps_up")
 
     def test_outages_that_follow_one_another_leave_a_quorum(self) -> None:
-        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        self.calls["healed"].reply |= {"horizon": rfc3339(189), "horizon_state": "stale"}
+        self.calls["healed"].code = 5
         self.history.faults += [
             Fault("kill", 191, 194, NODES[:2]),
             Fault("kill", 193, 197, ["r-2"]),
@@ -224,7 +226,8 @@ class JudgeTest(unittest.TestCase):
                 row["notary"] = row["name"] != "r-0"
         self.history.setup.liars = {}
         self.history.faults.append(Fault("kill", 100, 300, NODES[:3]))
-        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        self.calls["healed"].reply |= {"horizon": rfc3339(189), "horizon_state": "stale"}
+        self.calls["healed"].code = 5
         self.assertNotIn("horizon_keeps_up", self.broken())
         handed_over = replace(self.calls["outage"], start=150, end=150)
         handed_over.reply = {**handed_over.reply, "horizon": rfc3339(148), "seal_height": 150}
@@ -354,3 +357,83 @@ class JudgeTest(unittest.TestCase):
         self.assertIn(LEARNED, self.calls["routes"].reply["tuples"])
         self.history.faults.append(Fault("partition", 50, 75, sides=[["mr-0"], ["mr-1"]]))
         self.caught_by("routing_converges")
+
+    def test_the_present_lacks_a_confirmed_write(self) -> None:
+        self.calls["read-back"].reply["tuples"] = []
+        self.caught_by("the_present_has_every_write")
+
+    def test_an_outcome_that_changes_under_one_digest(self) -> None:
+        self.calls["again"].reply["outcome"] = "withdrawn"
+        self.caught_by("complete_answers_agree")
+
+    def test_root_causes_that_change(self) -> None:
+        self.calls["again"].reply["root_causes"] = ["r-1@0"]
+        self.caught_by("causes_hold_still")
+
+    def test_a_saved_file_with_another_digest(self) -> None:
+        self.calls["why"].checked[0]["digest"] = "d2"
+        self.caught_by("saved_files_check")
+
+    def test_a_burst_that_leaves_out_a_change(self) -> None:
+        listed = self.calls["changes"].reply
+        later = {"id": "r-1@5", "time": rfc3339(14), "change": "flip", "before": LEARNED}
+        listed |= {"changes": [*listed["changes"], {**later, "tuple": LEARNED}], "change_count": 2}
+        self.assertEqual(self.broken(), set())
+        listed["changes"][1]["change"] = "disappear"
+        self.caught_by("bursts_match_history")
+
+    def test_a_route_with_no_cause_or_another_prefix_as_its_cause(self) -> None:
+        self.edit("bursts", 5, tuple="originate(11.0.0.0/8)")
+        self.caught_by("route_causes_are_relevant")
+        self.calls["bursts"].reply["root_causes"] = []
+        self.caught_by("route_causes_are_relevant")
+
+    def test_a_lead_that_passes_for_a_cause(self) -> None:
+        self.calls["lie"].reply["root_causes"] = ["r-0@0"]
+        self.caught_by("leads_are_kept_apart")
+
+    def test_a_lead_that_frames_a_correct_node(self) -> None:
+        self.edit("lie", 1, id="r-2@0", node="r-2")
+        self.calls["lie"].reply["leads"] = ["r-2@0"]
+        self.caught_by("inputs_were_given")
+
+    def test_a_correct_node_among_the_known_liars(self) -> None:
+        self.calls["known"].reply["known_liars"].append({**LIED, "node": "r-1"})
+        self.caught_by("no_correct_node_is_called_a_liar")
+
+    def test_an_answer_that_keeps_quiet_about_a_proven_liar(self) -> None:
+        self.calls["known"].reply["known_liars"] = []
+        self.caught_by("proven_liars_are_flagged")
+
+    def test_an_eviction_that_nobody_gave(self) -> None:
+        self.calls["evict"].args["node"] = "r-6"
+        self.caught_by("job_inputs_were_given")
+
+    def test_a_job_that_is_done_without_a_task(self) -> None:
+        self.calls["submit"].args["workers"]["u"] = "r-6"
+        self.caught_by("a_done_job_is_explained_whole")
+
+    def test_an_eviction_that_is_not_blamed(self) -> None:
+        self.calls["stuck"].reply["root_causes"] = []
+        self.caught_by("an_eviction_is_the_cause")
+
+    def test_an_old_seal_that_passes_for_the_present(self) -> None:
+        self.calls["healed"].reply["horizon"] = rfc3339(150)
+        self.caught_by("a_stale_horizon_is_marked")
+
+    def test_the_horizon_follows_a_clock_step_only_at_a_tenth(self) -> None:
+        self.history.faults.append(Fault("clock", 180, 200, NODES))
+        self.calls["healed"].reply["horizon"] = rfc3339(202.5)
+        self.calls["known"].reply["seal"]["horizon"] = rfc3339(202.5)
+        self.assertEqual(self.broken(), set())
+        self.history.faults[-1].start = 195
+        self.caught_by("seals_never_fork")
+
+    def test_an_accepted_loss_is_a_gap_and_no_denial(self) -> None:
+        self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
+        last = self.calls["last"]
+        last.reply |= {"changes": [], "change_count": 0}
+        self.caught_by("confirmed_writes_stay")
+        gap = {"node": "r-0", "under": None, "reason": "it lost its log", "retry": False}
+        last.code, last.reply["complete"], last.reply["missing"] = 3, False, [gap]
+        self.assertEqual(self.broken(), set())

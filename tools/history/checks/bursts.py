@@ -1,0 +1,68 @@
+"""Plain `why` lists the true bursts, names causes that bear on them, and keeps leads apart."""
+
+import re
+from dataclasses import replace
+
+from ..record import Call, History, Json, seconds
+from . import Findings
+
+QUIET_S = 5
+CLIENTS_ROUTE = re.compile(r"route\((10\.\S+/32)\)")
+LEAD_KINDS = {"input", "retract", "choice", "reset"}
+
+
+def bursts_match_history(history: History) -> Findings:
+    """The bursts of `why` are the changes that `history` lists, split at each quiet 5 s."""
+    lists = {answer.question: answer for answer in history.of("history") if answer.clean}
+    for answer in history.of("why"):
+        listed = lists.get(replace(answer, verb="history").question)
+        if not listed or not answer.complete or not history.is_correct(answer.args["node"]):
+            continue
+        true = _bursts(listed)
+        whole = listed.reply["change_count"] == len(listed.reply["changes"])
+        if true and whole and not answer.reply.get("more_bursts"):
+            said = [
+                {name: burst[name] for name in true[0]} for burst in answer.reply.get("bursts", [])
+            ]
+            # The earliest burst is followed back past the start of the window.
+            if said and said[-1]["from"] < answer.args["from"]:
+                true[-1] = said[-1] | {name: true[-1][name] for name in ("to", "last", "after")}
+            held = said == true and answer.reply["root"] == true[0]["last"]
+            yield None if held else f"[{answer}] lists {said}, and not {true}"
+
+
+def route_causes_are_relevant(history: History) -> Findings:
+    """A clean `why` about a route has a root cause: a write of that prefix, a link or a reset."""
+    for answer in history.of("why"):
+        asked = CLIENTS_ROUTE.fullmatch(answer.args["tuple"])
+        if asked and answer.clean and answer.reply["root"]:
+            causes = [v.tuple for v in answer.vertices if v.id in answer.reply["root_causes"]]
+            stray = [c for c in causes if asked[1] not in c and not c.startswith(("link", "reset"))]
+            yield None if causes and not stray else f"[{answer}] gives the causes {causes}"
+
+
+def leads_are_kept_apart(history: History) -> Findings:
+    """A lead is an unverified input, choice or reset behind a fault or a gap, and no root cause."""
+    for answer in history.answers():
+        by_id = {vertex.id: vertex for vertex in answer.vertices}
+        for name in answer.reply.get("leads", []):
+            lead = by_id.get(name)
+            held = lead and lead.kind in LEAD_KINDS and lead.status == "unverified"
+            held = held and name not in answer.reply["root_causes"]
+            yield None if held else f"[{answer}] has the lead {lead or name}"
+
+
+def _bursts(listed: Call) -> list[Json]:
+    """Latest first. A flip to the same tuple only renews its causes, and is no part of one."""
+    bursts: list[Json] = []
+    for change in listed.reply["changes"]:
+        if change["change"] == "flip" and change["before"] == change["tuple"]:
+            continue
+        if not bursts or seconds(change["time"]) - seconds(bursts[0]["to"]) >= QUIET_S:
+            gone = change["tuple"] if change["change"] == "disappear" else change["before"]
+            start = {"from": change["time"], "first": change["id"], "before": gone}
+            bursts.insert(0, {**start, "changes": 0})
+        after = None if change["change"] == "disappear" else change["tuple"]
+        bursts[0] |= {"to": change["time"], "last": change["id"], "after": after}
+        bursts[0]["changes"] += 1
+    return bursts
