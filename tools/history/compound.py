@@ -51,6 +51,7 @@ class CompoundFaults(Faults):
         if len(self.nodes) >= FEWEST_TO_LOSE_ONE:
             self.kinds["total-loss"] = self._total_loss
         self.has_lost_a_log = False
+        self.clock_offsets = list(CLOCK_OFFSETS_S)
         if FAKETIME:
             self.kinds["every-clock"] = self._every_clock
         beside = [kind for kind in BESIDE if kind in self.kinds]
@@ -73,6 +74,8 @@ class CompoundFaults(Faults):
         free = [node for node in self.nodes if node not in spared]
         self.bystanders = self.random.sample(free, min(1, len(free)))
         other = copy.copy(self)
+        # Notaries that start with clocks ahead take that for an outage, and stay ahead for hours.
+        other.clock_offsets = [offset for offset in CLOCK_OFFSETS_S if offset < 0]
         other.kinds = {
             "every-clock": other._every_clock,
             "kill": other._kill,
@@ -185,7 +188,7 @@ class CompoundFaults(Faults):
 
     def _every_clock(self, _: list[str]) -> None:
         self.fault.kind = "clock"
-        set_clock(self.folder / "fleet.clock", self.random.choice(CLOCK_OFFSETS_S))
+        set_clock(self.folder / "fleet.clock", self.random.choice(self.clock_offsets))
         time.sleep(self.random.uniform(2, 8))
         set_clock(self.folder / "fleet.clock", 0)
 

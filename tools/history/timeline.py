@@ -60,12 +60,16 @@ class Timeline:
         return self.lost_to(machine, self.during(start, end))
 
     def has_quorum(self, machine: str, start: float, end: float) -> bool:
-        """Whether enough correct notaries were in reach of `machine` at each instant of a span."""
+        """Whether enough correct notaries were in reach of `machine` at each instant of a span.
+
+        A notary with a slow disk counts.
+        """
         for seats, since, until in self.committees:
             first, last = max(start, since), min(end, until)
             changes = [fault.start for fault in self.during(first, last) if fault.start > first]
             for instant in [first, *changes] if first <= last else []:
-                lost = self.out_of_reach(machine, instant, instant)
+                faults = [f for f in self.during(instant, instant) if f.kind != "slow-disk"]
+                lost = self.lost_to(machine, faults)
                 working = [n for n in seats if n not in lost and self.history.is_correct(n)]
                 if 3 * len(working) <= 2 * len(seats):
                     return False
@@ -88,6 +92,16 @@ class Timeline:
                 found.append(Committee(seats, before, inf))
             version, before = max(version, call.reply["roster_version"]), call.start
         return found
+
+    def time_lost(self, machine: str, now: float) -> float:
+        """How far the cluster's time may be behind, if its notaries started under wrong clocks.
+
+        They then go on from the last seal's time, and make up the outage at a tenth of real time.
+        """
+        steps = [f for f in self.history.faults if f.kind == "clock" and f.start <= now]
+        steps = [step for step in steps if not self.has_quorum(machine, step.start, step.end)]
+        outages = (f for step in steps for f in self.changing(step.start, step.end) if f.end < inf)
+        return max([0, *(f.end - f.start - max(0, now - f.end) / 10 for f in outages)])
 
     def struck(self, kinds: set[str], until: float, since: float = -inf) -> set[str]:
         faults = (f for f in self.during(since, until) if f.kind in kinds)

@@ -53,16 +53,17 @@ def leads_are_kept_apart(history: History) -> Findings:
 
 
 def _bursts(listed: Call) -> list[Json]:
-    """Latest first. A flip to the same tuple only renews its causes, and is no part of one."""
+    """Latest first. A flip to the same tuple only renews its causes, so it begins or ends none."""
     bursts: list[Json] = []
-    for change in listed.reply["changes"]:
+    began = 0
+    for number, change in enumerate(listed.reply["changes"]):
         if change["change"] == "flip" and change["before"] == change["tuple"]:
             continue
         if not bursts or seconds(change["time"]) - seconds(bursts[0]["to"]) >= QUIET_S:
             gone = change["tuple"] if change["change"] == "disappear" else change["before"]
-            start = {"from": change["time"], "first": change["id"], "before": gone}
-            bursts.insert(0, {**start, "changes": 0})
+            bursts.insert(0, {"from": change["time"], "first": change["id"], "before": gone})
+            began = number
         after = None if change["change"] == "disappear" else change["tuple"]
         bursts[0] |= {"to": change["time"], "last": change["id"], "after": after}
-        bursts[0]["changes"] += 1
+        bursts[0]["changes"] = number - began + 1
     return bursts

@@ -144,9 +144,11 @@ def inputs_were_given(history: History) -> Findings:
 
 def recorded_time_is_true(history: History) -> Findings:
     """Whatever a machine's clock says, a write is dated within 4 s of when it was made."""
+    timeline = Timeline(history)
     for write in history.of(*WRITES):
         if write.code == 0 and history.is_correct(write.args["node"]):
-            off = max(write.start - _time(write), _time(write) - write.end)
+            behind = timeline.time_lost(write.machine, write.start)
+            off = max(write.start - behind - _time(write), _time(write) - write.end)
             yield None if off <= CLOCK_BOUND_S else f"[{write}] is dated {write.reply['time']}"
 
 

@@ -437,3 +437,15 @@ class JudgeTest(unittest.TestCase):
         gap = {"node": "r-0", "under": None, "reason": "it lost its log", "retry": False}
         last.code, last.reply["complete"], last.reply["missing"] = 3, False, [gap]
         self.assertEqual(self.broken(), set())
+
+    def test_time_falls_behind_only_if_notaries_start_under_a_wrong_clock(self) -> None:
+        self.calls["evict"].reply["time"] = rfc3339(4)
+        self.history.faults.append(Fault("clock", 5, 9, NODES))
+        self.caught_by("recorded_time_is_true")
+        self.history.faults.append(Fault("cold-start", 4, 8, NODES))
+        self.assertNotIn("recorded_time_is_true", self.broken())
+
+    def test_slow_disks_do_not_excuse_the_horizon(self) -> None:
+        self.calls["healed"].reply["horizon"] = rfc3339(189)
+        self.history.faults.append(Fault("slow-disk", 180, 210, NODES))
+        self.caught_by("horizon_keeps_up")
