@@ -70,7 +70,8 @@ SWITCHES = [
             (
                 "check/src/rule/replay.rs",
                 "visit(self)?;",
-                "visit(self)?; if self.step.is_none() && !self.due.is_empty() { self.stale.clear() }",
+                "visit(self)?; "
+                "if self.step.is_none() && !self.due.is_empty() { self.stale.clear() }",
             )
         ],
     ),

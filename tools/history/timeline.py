@@ -21,6 +21,8 @@ SILENCING = {
     *("kill", "pause", "empty-disk", "cold-start", "lost-quorum", "power-loss", "replace"),
     *("quarantine", "gone", "barred"),
 }
+#: How long a node that has come back may take to get the end of its old log copied and sealed.
+SEALING_S = 3
 
 
 class Committee(NamedTuple):
@@ -112,6 +114,18 @@ class Timeline:
         """The nodes that lost every copy of their log. Each went on empty at the fault's end."""
         lost = (fault for fault in self.outages if fault.kind == "total-loss")
         return {node: fault for fault in lost for node in self.nodes_of(fault.targets)}
+
+    def has_lost_a_tail(self, node: str, by: float) -> bool:
+        """Whether it may lack records from before `by`. Its tail ends where it last worked."""
+        mine = [fault for fault in self.outages if node in self.nodes_of(fault.targets)]
+        reach = -inf
+        for fault in sorted(mine, key=lambda fault: fault.start):
+            if fault.start > max(by, reach):
+                break
+            if fault.kind in LOSE_A_TAIL:
+                return True
+            reach = max(reach, fault.end + SEALING_S)
+        return False
 
     def rebuilt(self, until: float) -> set[str]:
         """The nodes that have both lost a tail and changed their key."""

@@ -5,7 +5,7 @@ from collections import defaultdict
 from math import inf
 
 from ..record import QUESTIONS, Call, History, Json, seconds
-from ..timeline import LOSE_A_TAIL, Timeline
+from ..timeline import Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 
@@ -68,6 +68,6 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     if lost and not gap.get("retry"):
         return True
     culprits &= {fault["node"] for fault in call.reply["faults"]}
-    culprits &= timeline.struck(LOSE_A_TAIL, by_then) | liars.keys()
+    culprits = {one for one in culprits if one in liars or timeline.has_lost_a_tail(one, by_then)}
     # The gaps of an audit do not say whether they are permanent. A limit is.
     return bool(culprits) and not gap.get("retry", "over a limit" not in gap["reason"])

@@ -449,3 +449,11 @@ class JudgeTest(unittest.TestCase):
         self.calls["healed"].reply["horizon"] = rfc3339(189)
         self.history.faults.append(Fault("slow-disk", 180, 210, NODES))
         self.caught_by("horizon_keeps_up")
+
+    def test_a_lost_tail_ends_where_its_node_last_worked(self) -> None:
+        partial = self.calls["partial"]
+        partial.reply["missing"][0]["retry"], partial.reply["faults"] = False, [dict(LOST)]
+        self.history.faults.append(Fault("kill", 21, 90, ["r-3"]))
+        self.caught_by("gaps_fill_after_healing")
+        self.history.faults[-1].end = 99
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
