@@ -1,6 +1,6 @@
 //! A span of a log that its node has admitted to losing. No query may read it as quiet.
 
-use inquest_log::Read;
+use inquest_log::{PageRef, Read, Unread};
 use inquest_roster::{Position, Time};
 
 use crate::View;
@@ -31,6 +31,18 @@ impl Loss {
     /// The last loss that overlaps the time from `from` to `to`.
     pub fn during(view: &View, from: Time, to: Time) -> Read<Option<Self>> {
         Ok(Self::before(view, to)?.filter(|loss| from <= loss.until))
+    }
+
+    /// The total loss that took a missing page. Any other error stays as it is.
+    pub fn explaining(view: &View, error: Unread) -> Read<Self> {
+        let Unread::Missing(page) = error else { return Err(error) };
+        let find = || {
+            let Some(lost) = view.log.loss_before(view.head.body.closed)? else { return Ok(None) };
+            let first = view.log.block_by_time(lost.plus_ms(1))?;
+            let loss = Self { position: first.positions.start, after: None, until: first.closed };
+            Read::Ok((page != PageRef::NONE && page.id.block < first.number).then_some(loss))
+        };
+        find().ok().flatten().ok_or(error)
     }
 
     /// The reason for a gap.

@@ -117,7 +117,11 @@ impl<'w> Graph<'w> {
         let is_past_end =
             head.map_or(forged, |head| head.closed >= receive.record.time && sent_at >= head.end);
         if let Some(error) = logged.err().filter(|_| !is_past_end) {
-            self.unread(peer, Task::Query(LogQuery::step(sent_at)), error, under);
+            let source = Task::Query(LogQuery::Source(Box::new(received.clone())));
+            match self.peek(peer, &source) {
+                Some(Finding::Lost(loss)) => self.gap(peer, under, &loss.describe(), false),
+                _ => self.unread(peer, Task::Query(LogQuery::step(sent_at)), error, under),
+            }
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
         let signed = batch.commitment.body.time;

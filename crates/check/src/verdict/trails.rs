@@ -12,6 +12,7 @@ use inquest_roster::{NodeId, Position};
 use super::graph::{Body, Graph, Trust};
 use super::waits::Wait;
 use crate::queries::{Bursts, Finding, Fold, Follow, Step, TrailFinding, Trigger};
+use crate::seal::LATE_MS;
 use crate::view::message_in;
 use crate::{Task, TrailQuery};
 
@@ -179,8 +180,18 @@ impl<'w> Graph<'w> {
             return None;
         }
         let (sender, query) = self.trigger_of(belief)?.undelivered.clone()?;
-        let TrailFinding::Record(Some(send)) = self.optional(sender, query)? else { return None };
-        Some((belief, sender, send))
+        if let TrailFinding::Record(Some(send)) = self.trail_query(sender, query, Some(reset))? {
+            return Some((belief, sender, send));
+        }
+        // What the sender can still seal on time would be a cause, so the answer is not final.
+        let time = self.step_at(reset)?.record.time;
+        if self.seal.row(sender)?.head.body.closed < time
+            && self.seal.time().ms_since(time) <= LATE_MS
+            && self.cluster.roster().is_active(sender)
+        {
+            self.unsealed(sender, Some(reset));
+        }
+        None
     }
 
     /// What its sender sealed late is only a lead, since earlier answers were complete without it.
