@@ -8,6 +8,7 @@ use inquest_roster::NodeId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::loss::Loss;
 use super::{Finding, LogQuery, Source};
 use crate::{Claim, Evidence, Scope, View};
 
@@ -120,7 +121,9 @@ impl Task {
 
     fn run(&self, view: &View, frame: &Frame) -> Read<Finding> {
         match self {
-            Self::Query(look) => look.run(view, frame),
+            Self::Query(query) => query
+                .run(view, frame)
+                .or_else(|error| Loss::explaining(view, error).map(Finding::Lost)),
             Self::Prove(claim) => {
                 let evidence = Evidence::prove_in(view, (**claim).clone())?;
                 let fault = evidence.as_ref().and_then(|it| it.verify(view.cluster).ok());

@@ -74,7 +74,11 @@ impl<'w> Graph<'w> {
             acked_by: acked_by(moment.time, &self.question.scope),
         };
         // With no session open the peer need not be heard, unless it holds an acknowledgement.
-        if link.is_none() && !matches!(self.find(peer, &Task::Query(question.clone())), Some(Ok(Finding::Sent(_))))
+        if link.is_none()
+            && !matches!(
+                self.find(peer, &Task::Query(question.clone())),
+                Some(Ok(Finding::Sent(_)))
+            )
         {
             return Trust::Verified;
         }
