@@ -61,8 +61,10 @@ pub(super) fn in_answer(answers: &Answers, judged: &Judged) -> Vec<Finding> {
         broken.push(Finding::new(&vertex.id, "is a proven liar's, and the answer does not say so"));
     }
     // A sender that has lost the end of its log cannot show what it sent.
-    let has_damaged_sender =
-        |node| answers.damaged.iter().any(|&sender| !truth.wire.sessions(sender, node).is_empty());
+    let has_damaged_sender = |node| {
+        let mut named = answers.damaged.iter().filter(|&&sender| answers.names(answer, sender));
+        named.any(|&sender| !truth.wire.sessions(sender, node).is_empty())
+    };
     let unnamed = falsehoods.iter().filter(|it| {
         !(it.is_vouched
             || it.is_behind_a_gap

@@ -36,7 +36,8 @@ pub(super) fn is_authentic(Answers { truth, damaged, .. }: &Answers, vertex: &Ve
     let Some((node, position)) = record_of(truth, &vertex.id) else { return true };
     let Some(record) = truth.record(node, position) else {
         // A bit may have flipped in another page of the block, in the only copy that a liar allowed.
-        return truth.liars.contains(&node) && !damaged.is_empty();
+        let is_sealed = position < truth.logs[node.index()].end;
+        return is_sealed && truth.liars.contains(&node) && !damaged.is_empty();
     };
     let (program, roster) = (truth.cluster.latest_program(), truth.cluster.roster());
     let present = record.entry.event().filter(|event| event.present);

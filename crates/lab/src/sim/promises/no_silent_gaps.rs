@@ -46,12 +46,10 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
     let is_neighbour =
         |it: &&Vertex| it.causes.contains(&vertex.id) || vertex.causes.contains(&it.id);
     let mut neighbours = answer.vertices.iter().filter(is_neighbour);
-    let mut damaged = case.world.history.damaged.iter();
     is_doubted(vertex)
         && answer.complete
         && case.told(node).is_empty()
-        && !damaged
-            .any(|&it| it == node || vertex.reason.as_ref().is_some_and(|why| mentions(why, it)))
+        && !needs_a_lost_disk(case, vertex)
         && !((vertex.kind == Kind::Standing
             || vertex.behind.is_some()
             || answer.leads.iter().flatten().any(|lead| *lead == vertex.id)
@@ -60,11 +58,16 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
 }
 
 fn has_a_source_of_doubt(case: &Case, answer: &Answer) -> bool {
-    let doubted = answer.vertices.iter().filter(|vertex| vertex.status != Status::Verified);
-    let mut owners = doubted.filter_map(|vertex| case.answers.node(&vertex.node));
-    !case.world.history.damaged.is_empty()
-        || !answer.faults.is_empty()
-        || owners.any(|node| !case.told(node).is_empty())
+    let has_lied =
+        |it: &Vertex| case.answers.node(&it.node).is_some_and(|node| !case.told(node).is_empty());
+    let mut doubted = answer.vertices.iter().filter(|vertex| vertex.status != Status::Verified);
+    !answer.faults.is_empty() || doubted.any(|it| has_lied(it) || needs_a_lost_disk(case, it))
+}
+
+fn needs_a_lost_disk(case: &Case, vertex: &Vertex) -> bool {
+    let is_named = |node| vertex.reason.as_ref().is_some_and(|why| mentions(why, node));
+    let mut damaged = case.world.history.damaged.iter();
+    damaged.any(|&node| case.answers.node(&vertex.node) == Some(node) || is_named(node))
 }
 
 /// Asking again may only fill an answer in.

@@ -242,7 +242,12 @@ impl<'a> Runner<'a> {
                 });
                 Some(Cursor { session: session?, until: acked.until })
             });
-            acked.inspect(|&cursor| self.told_unlogged(peer, cursor, by));
+            match acked {
+                Some(cursor) => self.told_unlogged(peer, cursor, by),
+                // Its position has come, but what it acknowledges has not been signed yet.
+                None if ack.body.time >= time => self.acks.push(ack),
+                None => {}
+            }
         }
         let expiries = self.links.iter().filter_map(|(&peer, link)| Some((link.expiry?, peer)));
         for (expiry, peer) in expiries.filter(|&(at, _)| at < time).collect::<BTreeSet<_>>() {
@@ -352,7 +357,7 @@ impl<'a> Runner<'a> {
                 let is_in_batch = link.is_some_and(|link| link.batch_until > Some(until));
                 if (&message.tuple, message.present) == (&event.tuple, event.present)
                     && link.and_then(|link| link.cursor) <= Some(cursor)
-                    && (is_in_batch || is_named && *signed <= time)
+                    && (is_in_batch || (is_named || self.reading.is_prompt) && *signed <= time)
                 {
                     found.push((!is_named, cursor));
                 }

@@ -144,13 +144,25 @@ impl<'a> Truth<'a> {
         }
     }
 
-    /// The steps that the node's index denies. A receive among them still counts if its batch does.
+    /// The steps that the node's index denies, and the resets after which it went on as if there had
+    /// been none. A receive among them still counts if its batch does.
     fn deniable(&self, node: NodeId, shown: &BTreeSet<Position>) -> BTreeSet<Position> {
         let log = &self.logs[node.index()];
         let admitted: BTreeSet<_> =
             shown.iter().filter_map(|&at| Some(log.record(at)?.step)).collect();
         let unindexed = log.unindexed.difference(&admitted).filter_map(|&at| log.record(at));
-        unindexed.filter(|record| record.entry.opens_step()).map(|it| it.position).collect()
+        let is_idle = |record: &&Record| {
+            let Entry::Reset { peer, .. } = record.entry else { return false };
+            let mut later = log.within(record.position..Position::MAX).iter();
+            let next = later.find_map(|it| match &it.entry {
+                Entry::Batch(said) if said.signer == peer => said.body.sent,
+                _ => None,
+            });
+            !admitted.contains(&record.position)
+                && next.is_some_and(|span| span.from != span.session)
+        };
+        let denied = unindexed.filter(|record| record.entry.opens_step());
+        denied.chain(log.records.iter().filter(is_idle)).map(|record| record.position).collect()
     }
 
     /// The peers of which the node's index has no batch by `until`, and that none of its own records

@@ -15,6 +15,8 @@ pub struct SealedLog {
     /// Those that could be read, in order.
     pub blocks: Vec<BlockInfo>,
     pub records: Vec<Record>,
+    /// Where its head says that it ends.
+    pub end: Position,
     /// The records that the node's index passes over. Looked for at liars only.
     pub unindexed: BTreeSet<Position>,
 }
@@ -23,6 +25,7 @@ impl SealedLog {
     /// Adds the blocks after the last one that it has.
     pub fn extend(&mut self, head: &Head, pages: &dyn Pages, is_liar: bool) {
         let log = Log::new(head, pages);
+        self.end = head.end;
         for number in self.blocks.last().map_or(0, |last| last.number + 1)..head.blocks {
             let Ok(block) = log.block(number) else { continue };
             let Ok(records) = log.records(block.positions.clone()).collect::<Read<Vec<_>>>() else {
