@@ -94,3 +94,20 @@ I expected pairs of edits to be where the finds were. Single edits found all of 
 
 Seeds added: a sender that lost the withdrawal was named for lost data, and the liar then passed; a message in flight was
 verified with no check of its send; and a withdrawal signed 2 ms before a step was taken to have arrived, which hid an offer.
+
+## The first large sweep
+
+20,009 fresh seeds from 20,000,000 judged 1.39 million answers, in 6.4 core-hours. No correct node was accused, no confirmed
+write was lost and no digest differed. But 259 runs broke a promise, after 300 seeds in a row had shown no false answer.
+
+| runs | what | first look |
+|---|---|---|
+| 124 | a gap or a doubt with no cause | In the one that I read, a withdrawal behind a reset is shown as a lead, with no liar in the run. |
+| 39 | verified in a partial answer, and not in the complete one | `effects` past a log's last seal explains the last sealed change, and later another. |
+| 34 | a lead to a correct node, on another prefix | The trail went on through the trigger that a `false-cause` liar cited. |
+| 14 | a status that differs between askings | Mostly `why-not` at an equivocator: its attestation passes, and its witness's pages convict it. |
+| 53 | a false record, list or absence with no mark | Ten kinds, not yet told apart from mistakes of the truth. |
+| 4 | a correct node departs from the lawful run | In the one that I read, the truth loses a session across a cold start. |
+
+Pairs of edits did find more than single ones: 48 of 10,233 cases with `--reach 6`. They also showed that the truth dropped an
+acknowledgement whose position came before its batch was signed, which had hidden a miss among the single edits.

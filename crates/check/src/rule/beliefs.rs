@@ -95,7 +95,7 @@ impl Doubts {
     ) {
         for send in sends.into_iter().flatten() {
             // A reset before the span may have taken it away again.
-            if send.is_acked_by(start) {
+            if send.is_acked_by(start) && send.time <= start.time {
                 self.moments.push(start);
                 continue;
             }
