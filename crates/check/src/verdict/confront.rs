@@ -245,6 +245,9 @@ impl<'w> Graph<'w> {
                 Ok(signed) => signed,
                 // The sender may have made up the acknowledgement.
                 Err(Trust::Unverified(_)) if self.has_lied(peer) => return Trust::Verified,
+                Err(trust @ Trust::Unverified(_)) => {
+                    return self.prove_false_ack(account, cursor, under).unwrap_or(trust);
+                }
                 Err(trust) => return trust,
             };
         let against_peer = [
@@ -256,6 +259,29 @@ impl<'w> Graph<'w> {
             Some(_) => Trust::Verified,
             None => self.unsettled(peer),
         }
+    }
+
+    /// A node that has no batch for a send must not have acknowledged it.
+    fn prove_false_ack(
+        &mut self,
+        account: &Beliefs,
+        cursor: Cursor,
+        under: Option<usize>,
+    ) -> Option<Trust> {
+        let Beliefs { node, peer, span: [_, moment], .. } = *account;
+        let question = LogQuery::Sent {
+            keys: Box::new(account.keys.mirrored(node)),
+            held: Some((Cursor { until: cursor.until - 1, ..cursor }, moment.time)),
+            time: moment.time,
+            acked_by: acked_by(moment.time, &self.question.scope),
+        };
+        let Ok(Finding::Sent(sent)) = self.find(peer, &Task::Query(question))? else { return None };
+        let own = sent.acks.iter().filter(|ack| {
+            ack.signer == node && !self.cluster.key_was_replaced(ack, self.cluster.roster().version)
+        });
+        let claims: Vec<_> =
+            own.map(|ack| Claim::FalseAck { commitment: Box::new(ack.clone()) }).collect();
+        self.prove(node, claims, under)
     }
 
     fn unsettled(&self, peer: NodeId) -> Trust {
