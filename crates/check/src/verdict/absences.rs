@@ -189,6 +189,9 @@ impl<'w> Graph<'w> {
         let received: HashSet<_> = from_peer.map(|message| message.sent_at).collect();
         let missed = sends.held.iter().filter(|send| !received.contains(&send.position));
         let reason = Reason::Stopped(Outcome::SentNotReceived);
+        if missed.clone().next().is_some() {
+            self.prove_sends(node, &belief.pattern.with_peer(peer), at);
+        }
         for send in missed.take(MAX_IN_FLIGHT) {
             let leaf = self.in_flight(at, peer, send);
             self.obstacles.extend(leaf.map(|leaf| (reason, leaf)));

@@ -48,7 +48,8 @@ impl<'w> Graph<'w> {
         self.trails.bursts?;
         let (mut queue, mut seen) = (vec![self.root?], HashSet::default());
         while let Some(at) = queue.pop() {
-            let Some(step) = self.step_at(at) else { continue };
+            // A step that does not follow can cite anything, and so point a lead at anyone.
+            let Some(step) = self.step_at(at).filter(|step| !step.is_baseless()) else { continue };
             if seen.len() == MAX_STANDING || !seen.insert(at) {
                 continue;
             }

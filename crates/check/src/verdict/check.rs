@@ -129,6 +129,23 @@ impl<'w> Graph<'w> {
         trust
     }
 
+    /// Holds a sealed send that the answer shows against what its receiver logged in the window.
+    /// The sender could attest the one thing and show the other, depending on who serves its log.
+    pub fn prove_sends(&mut self, node: NodeId, beliefs: &Pattern, under: usize) -> Option<()> {
+        let (scope, under) = (&self.question.scope, Some(under));
+        let query = LogQuery::interval(beliefs, scope.from, scope.to);
+        let Finding::Replay(replay) = self.query(node, query, under)? else { return None };
+        for beliefs in &replay.beliefs {
+            if let LogQuery::Told(sends) = beliefs.question(scope)
+                && let Some(Ok(Finding::Told(told))) =
+                    self.find(beliefs.peer, &Task::Query(LogQuery::ProvenTold(sends)))
+            {
+                self.settle(beliefs, &beliefs.doubts(told), under);
+            }
+        }
+        Some(())
+    }
+
     /// Clause 4, once every claim has been compared.
     pub fn agree_on_cursors(&mut self) {
         let compared = std::mem::take(&mut self.compared);

@@ -338,3 +338,20 @@ fn named<'a>(answer: &'a Answer, ids: &[String]) -> Named<'a> {
     let vertex = |id: &String| answer.vertices.iter().find(|vertex| vertex.id == *id).unwrap();
     ids.iter().map(vertex).map(|it: &Vertex| (&*it.node, it.kind, &*it.tuple)).collect()
 }
+
+/// `r-1` cites an offer of another prefix, which `r-2` then withdraws.
+#[test]
+fn what_a_false_step_cites_gives_no_lead() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    stage.put(2, "originate(11.0.0.0/8)");
+    stage.wait(7);
+    let (offer, link) = (stage.held(1, "advert(r-2)"), stage.held(1, "link(r-0)"));
+    let text = format!("route({PREFIX}, r-0, 1, [r-1, r-0])");
+    stage.forge(1, stage.derived(1, "learn", &text, offer, &[offer, link]));
+    stage.wait(1);
+    stage.retract(2, "originate(11.0.0.0/8)");
+    stage.wait(2);
+    let answer = stage.ask(Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) });
+    assert!(answer.names_a_liar());
+    assert!(!answer.leads.iter().flatten().any(|lead| lead.starts_with("r-2@")), "{answer:#?}");
+}
