@@ -75,17 +75,18 @@ export function waits(graph, select) {
 }
 
 /** What the node waited for, to follow its name. @param {Graph} graph @param {Wait} wait */
-export function waitWords(graph, { kind, peer, work, vertex }) {
+export function waitWords(graph, { node, kind, peer, work, vertex }) {
   const step = graph.get(vertex);
   /** @type {Record<string, string>} */
   const words = {
     in_flight: `waited for a message from ${peer}`,
-    unsent: "held a message back",
+    unsent: `had yet to send ${peer} a message`,
     choice: "waited for its application",
     reset: `waited for its link${peer ? ` with ${peer}` : ""} to come back`,
     queued: `was busy with ${work ? `${count(work.records, "record")}, mostly from ${work.tuple}` : "other work"}`,
   };
-  return `${words[kind] ?? kind}${step ? `, and then ${graph.deed(step)}` : ""}`;
+  const who = step?.node === node ? "" : `${step?.node} `;
+  return `${words[kind] ?? kind}${step ? `, and then ${who}${graph.deed(step)}` : ""}`;
 }
 
 class Axis {

@@ -1,5 +1,6 @@
 //! The queries that follow a trail of triggers, and that look around it.
 
+mod backlog;
 mod bursts;
 mod fold;
 mod work;
@@ -47,6 +48,10 @@ pub enum TrailQuery {
     Work { since: Time, before: Position },
     /// The last few records of a record's key before it.
     Earlier(Position),
+    /// Until when the node was behind with a sender's batches, from `since` and up to a position.
+    Backlog { sender: NodeId, since: Time, before: Position },
+    /// Until when the node stood still, from this time on.
+    Stall(Time),
 }
 
 #[derive(Debug)]
@@ -59,6 +64,7 @@ pub(crate) enum TrailFinding {
     Record(Option<Record>),
     Senders(Vec<NodeId>, Time),
     Work(Option<Work>),
+    Until(Time),
     /// Oldest first.
     Records(Vec<Record>),
 }
@@ -129,6 +135,10 @@ impl TrailQuery {
             }
             Self::Work { since, before } => TrailFinding::Work(Work::read(view, *since, *before)?),
             Self::Earlier(position) => TrailFinding::Records(earlier(view, *position)?),
+            Self::Backlog { sender, since, before } => {
+                TrailFinding::Until(backlog::behind_until(view, *sender, *since, *before)?)
+            }
+            Self::Stall(since) => TrailFinding::Until(backlog::stalled_until(view, *since)?),
         })
     }
 

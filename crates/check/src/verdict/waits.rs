@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Cause;
 
 use super::graph::{Body, Graph};
@@ -55,13 +55,13 @@ impl<'w> Graph<'w> {
         self.trails.from.insert(trail[0], trail);
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
         waits.sort_by_key(longest_first);
-        let mut unsent = Vec::new();
+        let mut earlier = Vec::new();
         for wait in waits.iter_mut().take(MAX_EXAMINED) {
             if wait.to.ms_since(wait.from) >= EXAMINED_MS {
-                unsent.extend(self.examine(wait));
+                earlier.extend(self.examine(wait).unwrap_or_default());
             }
         }
-        waits.append(&mut unsent);
+        waits.append(&mut earlier);
         waits.retain(|wait| wait.from < wait.to);
         waits.sort_by_key(longest_first);
         waits.truncate(MAX_WAITS);
@@ -110,16 +110,26 @@ impl<'w> Graph<'w> {
     }
 
     /// Names the work that a wait was behind. A message is in flight only from the time that its
-    /// sender signed it, so this also returns the sender's wait before that.
-    fn examine(&mut self, wait: &mut Wait<'w>) -> Option<Wait<'w>> {
+    /// sender signed it, so this also returns the waits before that: the receiver's for as long as it
+    /// could take nothing, and then the sender's.
+    fn examine(&mut self, wait: &mut Wait<'w>) -> Option<Vec<Wait<'w>>> {
         let (record, under) = (&self.step_at(wait.vertex)?.record, Some(wait.vertex));
-        let mut unsent = None;
+        let mut earlier = Vec::new();
         if let Some(message) = message_in(record) {
             let query = LogQuery::Batch { position: record.position };
             let signed = self.receipt(wait.node, query, under).ok()?.0.commitment.body.time;
             let signed = signed.clamp(wait.from, wait.to);
             let (node, peer) = (message.tuple.peer(), Some(wait.node));
-            unsent = Some(Wait { node, peer, kind: WaitKind::Unsent, to: signed, ..*wait });
+            let ready = self.receiver_ready(wait, node, record.position).clamp(wait.from, signed);
+            earlier.push(Wait { to: ready, ..*wait });
+            earlier.push(Wait {
+                node,
+                peer,
+                kind: WaitKind::Unsent,
+                from: ready,
+                to: signed,
+                ..*wait
+            });
             wait.from = signed;
         }
         if matches!(wait.kind, WaitKind::InFlight | WaitKind::Unsent) {
@@ -130,6 +140,19 @@ impl<'w> Graph<'w> {
                     (WaitKind::Queued, Some(work), true);
             }
         }
-        unsent
+        Some(earlier)
+    }
+
+    /// When the receiver at which `wait` ends could first have taken a new batch from `sender`.
+    fn receiver_ready(&mut self, wait: &Wait, sender: NodeId, receive: Position) -> Time {
+        let since = wait.from;
+        let mut until = |node, query| match self.optional(node, query) {
+            Some(TrailFinding::Until(time)) => *time,
+            _ => since,
+        };
+        let behind = until(wait.node, TrailQuery::Backlog { sender, since, before: receive });
+        let stalled = until(wait.node, TrailQuery::Stall(since));
+        // A sender that stood still for as long would have signed no sooner.
+        if stalled > until(sender, TrailQuery::Stall(since)) { stalled.max(behind) } else { behind }
     }
 }

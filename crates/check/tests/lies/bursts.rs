@@ -274,6 +274,42 @@ fn a_sender_cannot_pass_off_the_time_before_it_signed_as_time_in_flight() {
 }
 
 #[test]
+fn a_sender_is_not_blamed_for_a_receiver_that_stood_still() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(0, ORIGIN);
+    stage.flush(0);
+    for _ in 0..4 {
+        stage.now = stage.now.plus_ms(1_000);
+        stage.close_block(0, stage.now);
+    }
+    stage.close(0);
+    assert_longest_wait_is_the_receivers(stage);
+}
+
+#[test]
+fn a_sender_is_not_blamed_for_a_receiver_that_is_behind_with_its_batches() {
+    let mut stage = Stage::new(&LINE);
+    stage.put(0, "originate(11.0.0.0/8)");
+    let overdue = stage.tell(0, 1);
+    stage.put(0, ORIGIN);
+    stage.flush(0);
+    (0..4).for_each(|_| stage.close(1_000));
+    stage.accept(1, &overdue);
+    assert_longest_wait_is_the_receivers(stage);
+}
+
+/// `r-0` only now signs the offer that it has owed `r-1` for 4 s.
+fn assert_longest_wait_is_the_receivers(mut stage: Stage) {
+    let offer = stage.batch(0, 1);
+    stage.accept(1, &offer);
+    stage.wait(1);
+    let answer = stage.ask(Subject::WhyLate { node: id(1), pattern: stage.pattern(ROUTE) });
+    assert!(answer.is_clean(), "{answer:#?}");
+    let wait = &answer.waits.unwrap()[0];
+    assert_eq!((&*wait.node, wait.kind, wait.ms / 1_000), ("r-1", WaitKind::InFlight, 4));
+}
+
+#[test]
 fn a_message_behind_a_large_step_is_queued_and_the_step_is_named() {
     let mut stage = Stage::new(&LINE);
     for prefix in 0..6_000 {

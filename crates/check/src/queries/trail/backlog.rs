@@ -1,0 +1,40 @@
+//! How long a receiver kept a sender waiting.
+//!
+//! A sender signs no new message while an earlier batch is overdue, and signs afresh one that was
+//! not taken. So a late signature is often the doing of a receiver that was paused or slow.
+
+use inquest_log::{Entry, LinkKey, Read};
+use inquest_roster::{NodeId, Position, Time};
+
+use crate::View;
+
+/// How many of the sender's latest batches are read.
+const MAX_BATCHES: usize = 256;
+
+/// The end of the stretch from `since` in which `sender` always had a signed batch that the node
+/// had yet to log. A node that lies here only takes the blame for more of the wait.
+pub(super) fn behind_until(
+    view: &View,
+    sender: NodeId,
+    since: Time,
+    before: Position,
+) -> Read<Time> {
+    let start = view.search_start(since, view.log.record(before)?.time)?.max(view.floor);
+    let (link, mut until) = (LinkKey::Incoming.of(sender), since);
+    for version in view.log.changes(&link, start.min(before)..before, MAX_BATCHES)? {
+        let record = view.log.record(version.position)?;
+        if matches!(&record.entry, Entry::Batch(signed) if signed.body.time <= until) {
+            until = until.max(record.time);
+        }
+    }
+    Ok(until)
+}
+
+/// A running node closes a block at every interval, even an empty one. If the block that was open at
+/// `since` took over two intervals, the node was paused or down until it closed.
+pub(super) fn stalled_until(view: &View, since: Time) -> Read<Time> {
+    let block = view.log.block_by_time(since)?;
+    let block_ms = view.rules_at(block.positions.end.saturating_sub(1))?.1.block_ms;
+    let stalled = block.closed.ms_since(block.opened) > block_ms.saturating_mul(2);
+    Ok(if stalled { block.closed } else { since })
+}
