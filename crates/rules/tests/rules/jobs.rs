@@ -1,5 +1,5 @@
 use inquest_roster::NodeId;
-use inquest_rules::{Cause, Refused, STANDARD};
+use inquest_rules::{Cause, MAX_SUPPORT, Obstacle, Refused, STANDARD};
 
 use crate::network::Network;
 
@@ -122,4 +122,18 @@ fn done_cites_each_of_50_000_partitions_once() {
     let done = network.pattern("done(j)");
     let Ok(candidates) = network.program.evaluate(NodeId(0), &done, &mut network.nodes[0].engine);
     assert_eq!(candidates[0].support, support);
+}
+
+#[test]
+fn a_rule_that_would_cite_too_much_names_the_limit() {
+    let program = "input part(index: int). input start(). derived whole().
+        rule gather: whole() :- start(), every part(Index) has part(Index).";
+    let mut network = Network::new(program, 1);
+    (0..MAX_SUPPORT / 2).for_each(|index| network.put(0, &format!("part({index})")));
+    network.put(0, "start()");
+
+    let whole = network.pattern("whole()");
+    let Ok(obstacles) = network.program.obstacles(NodeId(0), &whole, &mut network.nodes[0].engine);
+    let [Obstacle::Condition { text, .. }] = &obstacles[..] else { panic!("{obstacles:?}") };
+    assert!(text.contains("limit of 262144 causes"), "{text}");
 }
