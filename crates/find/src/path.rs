@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most hops of one path that are prefetched at a time.
 const MAX_HOPS: usize = 8;
+/// The same where a walk follows every cause, and so each path to its end.
+const MAX_HOPS_OF_CHASE: usize = 128;
 /// Through how many of a key's sends, and how far back, the one with a path is sought.
 const MAX_SENDS: usize = 32;
 const RECENT_MS: u64 = 10_000;
@@ -67,9 +69,10 @@ impl Hop {
     }
 
     /// This hop and those before it, each with its sender.
-    pub(crate) fn along(&self) -> impl Iterator<Item = (NodeId, Self)> {
+    pub(crate) fn along(&self, is_chase: bool) -> impl Iterator<Item = (NodeId, Self)> {
         let receivers = [self.receiver].into_iter().chain(self.path.iter().copied());
-        let hops = self.path.iter().zip(receivers).enumerate().take(MAX_HOPS);
+        let limit = if is_chase { MAX_HOPS_OF_CHASE } else { MAX_HOPS };
+        let hops = self.path.iter().zip(receivers).enumerate().take(limit);
         hops.map(|(index, (&sender, receiver))| {
             (sender, Self { receiver, path: self.path[index..].to_vec(), ..self.clone() })
         })

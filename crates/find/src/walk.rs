@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::{
-    Certified, Cluster, KnownLie, Proof, Question, Refused, Task, Verdict, Verifier,
+    Certified, Cluster, Follow, KnownLie, Proof, Question, Refused, Task, Verdict, Verifier,
 };
 use inquest_roster::{Hash, NodeId};
 
@@ -15,6 +15,8 @@ use crate::{Cache, Family, Hop, Job};
 const MAX_SHARED_FINDINGS: usize = 8_000;
 /// Liars can name any path, so one walk prefetches no more than this.
 const MAX_PREFETCHED_HOPS: usize = 4_096;
+/// A walk that is still following paths after this many round trips is taken to be in a chase.
+const CHASE_ROUND_TRIPS: u32 = 5;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -110,6 +112,9 @@ impl Walk {
             let opened = || Job::new(&self.verifier, node, self.cache.clone());
             let Some(mut job) = self.jobs.remove(&node).or_else(opened) else { continue };
             job.is_shared = self.findings < MAX_SHARED_FINDINGS;
+            job.is_chase = job.check.frame().follow == Follow::Causes
+                && self.round_trips >= CHASE_ROUND_TRIPS
+                && (1..MAX_PREFETCHED_HOPS).contains(&self.hops.len());
             job.entries.extend(tasks.iter().filter(|task| !task.only_confirms()).cloned());
             self.verifier.assign(&mut job.check, tasks);
             job.hops.extend(hops.into_iter().filter(|_| job.check.unheard().is_none()));
@@ -141,7 +146,7 @@ impl Walk {
             self.waiting_for(node, round_trips).families.push(family);
         }
         for hop in std::mem::take(&mut job.next_hops) {
-            self.prefetch_along(&hop, round_trips);
+            self.prefetch_along(&hop, job.is_chase, round_trips);
         }
         for step in std::mem::take(&mut job.steps) {
             self.queue(job.node(), step, round_trips);
@@ -151,8 +156,8 @@ impl Walk {
     }
 
     /// The first hop is asked for anyway. Pages that an earlier walk has prefetched are at hand.
-    fn prefetch_along(&mut self, first: &Hop, round_trips: u32) {
-        for (index, (sender, hop)) in first.along().enumerate() {
+    fn prefetch_along(&mut self, first: &Hop, is_chase: bool, round_trips: u32) {
+        for (index, (sender, hop)) in first.along(is_chase).enumerate() {
             let Some(row) = self.verifier.seal().row(sender) else { return };
             let scope = self.verifier.question().scope;
             let id = Hash::of_value("hop", &(row.head.body.root, scope, hop.identity()));
