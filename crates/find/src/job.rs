@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use inquest_check::{Evidence, Excerpt, LogCheck, LogQuery, Served, Task, Verdict, Verifier, View};
+use inquest_check::{Evidence, Excerpt, LogCheck, Served, Task, Verdict, Verifier, View};
 use inquest_log::{Packed, PageId, PageRef, Unread};
-use inquest_roster::{Hash, NodeId, Position, Signed};
+use inquest_roster::{Hash, NodeId, Signed};
 use itertools::Itertools;
 
 use crate::family::Members;
@@ -56,9 +56,6 @@ pub struct Job {
     /// The sends here whose pages are to be prefetched, and those elsewhere that a reply has named.
     pub(crate) hops: Vec<Hop>,
     pub(crate) next_hops: Vec<Hop>,
-    /// In a chase, every receive that is read names its paths, whether or not a reply brought it.
-    pub(crate) is_chase: bool,
-    followed: HashSet<Position>,
     /// The tasks that came from outside this log, but for confirmations.
     pub(crate) entries: HashSet<Task>,
     /// How many of its findings the walk has counted.
@@ -87,8 +84,6 @@ impl Job {
             relatives: Vec::new(),
             hops: Vec::new(),
             next_hops: Vec::new(),
-            is_chase: false,
-            followed: HashSet::default(),
             entries: HashSet::default(),
             counted: 0,
             round_trips: 0,
@@ -146,14 +141,6 @@ impl Job {
         self.check_and_share(expects_word);
         let (view, node) =
             (View::new(self.check.cluster(), self.check.head(), &self.pages), self.node());
-        if self.is_chase {
-            for position in self.check.messages().into_iter().filter(|&it| self.followed.insert(it))
-            {
-                let step = Task::Query(LogQuery::step(position));
-                self.next_hops
-                    .extend(Hop::after(&view, &self.check.frame(), &step).unwrap_or_default());
-            }
-        }
         for family in std::mem::take(&mut self.families) {
             match Members::read(&view, &family) {
                 Err(Unread::Missing(_) | Unread::Wrong(_)) if self.check.unheard().is_none() => {
@@ -162,7 +149,8 @@ impl Job {
                 }
                 Err(_) => {}
                 Ok(Members { queries, peers }) => {
-                    self.steps.extend(queries.into_iter().map(Task::Query));
+                    let steps = queries.into_iter().filter(|_| !family.is_only_pages());
+                    self.steps.extend(steps.map(Task::Query));
                     let others = peers.into_iter().filter(|&peer| peer != node);
                     self.relatives.extend(others.map(|peer| (peer, family.clone())));
                 }

@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 
 /// The most hops of one path that are prefetched at a time.
 const MAX_HOPS: usize = 8;
-/// The same where a walk follows every cause, and so each path to its end.
-const MAX_HOPS_OF_CHASE: usize = 128;
 /// Through how many of a key's sends, and how far back, the one with a path is sought.
 const MAX_SENDS: usize = 32;
 const RECENT_MS: u64 = 10_000;
@@ -24,12 +22,12 @@ const SKEW_MS: u64 = 100;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hop {
     /// The message's key, as some receiver has it.
-    key: Key,
-    receiver: NodeId,
+    pub(crate) key: Key,
+    pub(crate) receiver: NodeId,
     /// The path in the message, which starts at its sender.
     path: Vec<NodeId>,
     /// It was sent by this time.
-    time: Time,
+    pub(crate) time: Time,
     /// The walk wants the send that took its place, and not this one.
     is_superseded: bool,
     /// The walk follows its trigger, and not only what it rests on.
@@ -69,10 +67,9 @@ impl Hop {
     }
 
     /// This hop and those before it, each with its sender.
-    pub(crate) fn along(&self, is_chase: bool) -> impl Iterator<Item = (NodeId, Self)> {
+    pub(crate) fn along(&self) -> impl Iterator<Item = (NodeId, Self)> {
         let receivers = [self.receiver].into_iter().chain(self.path.iter().copied());
-        let limit = if is_chase { MAX_HOPS_OF_CHASE } else { MAX_HOPS };
-        let hops = self.path.iter().zip(receivers).enumerate().take(limit);
+        let hops = self.path.iter().zip(receivers).enumerate().take(MAX_HOPS);
         hops.map(|(index, (&sender, receiver))| {
             (sender, Self { receiver, path: self.path[index..].to_vec(), ..self.clone() })
         })

@@ -22,12 +22,10 @@ pub const MAX_REQUEST_TASKS: usize = 100_000;
 
 /// The most families that one request is served.
 pub(crate) const MAX_FAMILIES: usize = 4;
-/// The most hops in one reply, and how many tasks are searched for them.
+/// The most hops in one request or reply, and how many tasks are searched for them.
 pub(crate) const MAX_HOPS: usize = 16;
 const MAX_EXITS: usize = 64;
-/// The most hops of one request that are served, and the most tasks that they lead to.
-const MAX_GUESSES: usize = 64;
-const MAX_GUESSED_TASKS: usize = 1024;
+const MAX_GUESSED_TASKS: usize = 256;
 /// The most remarks in one reply.
 const MAX_REMARKS: usize = 30_000;
 
@@ -96,7 +94,7 @@ pub fn serve_until(
     let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, frame, task));
     let next_hops = exits.flatten().take(MAX_HOPS).collect();
     // A guess leads to no further ones, or wrong ones would multiply.
-    let guessed = hops.iter().take(MAX_GUESSES).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
+    let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
     frame.rehearse(View::new(cluster, head, &touched), guessed.collect(), MAX_GUESSED_TASKS);
 
     let (mut pages, _) = touched.listed.into_inner();

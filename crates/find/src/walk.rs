@@ -15,8 +15,9 @@ use crate::{Cache, Family, Hop, Job};
 const MAX_SHARED_FINDINGS: usize = 8_000;
 /// Liars can name any path, so one walk prefetches no more than this.
 const MAX_PREFETCHED_HOPS: usize = 4_096;
-/// A walk that is still following paths after this many round trips is taken to be in a chase.
-const CHASE_ROUND_TRIPS: u32 = 5;
+/// A walk that has come this far along paths, by every cause, is in the chase after a withdrawal.
+const CHASE_ROUND_TRIPS: u32 = 6;
+const CHASE_FINDINGS: usize = 2_000;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -112,9 +113,6 @@ impl Walk {
             let opened = || Job::new(&self.verifier, node, self.cache.clone());
             let Some(mut job) = self.jobs.remove(&node).or_else(opened) else { continue };
             job.is_shared = self.findings < MAX_SHARED_FINDINGS;
-            job.is_chase = job.check.frame().follow == Follow::Causes
-                && self.round_trips >= CHASE_ROUND_TRIPS
-                && (1..MAX_PREFETCHED_HOPS).contains(&self.hops.len());
             job.entries.extend(tasks.iter().filter(|task| !task.only_confirms()).cloned());
             self.verifier.assign(&mut job.check, tasks);
             job.hops.extend(hops.into_iter().filter(|_| job.check.unheard().is_none()));
@@ -145,8 +143,14 @@ impl Walk {
         for (node, family) in next.families.into_iter().chain(job.relatives.drain(..)) {
             self.waiting_for(node, round_trips).families.push(family);
         }
+        let is_chase = job.check.frame().follow == Follow::Causes
+            && round_trips >= CHASE_ROUND_TRIPS
+            && self.findings >= CHASE_FINDINGS;
         for hop in std::mem::take(&mut job.next_hops) {
-            self.prefetch_along(&hop, job.is_chase, round_trips);
+            if is_chase && let Some(family) = self.order.chase(&hop, &self.verifier) {
+                self.waiting_for(hop.receiver, round_trips).families.push(family);
+            }
+            self.prefetch_along(&hop, round_trips);
         }
         for step in std::mem::take(&mut job.steps) {
             self.queue(job.node(), step, round_trips);
@@ -156,8 +160,8 @@ impl Walk {
     }
 
     /// The first hop is asked for anyway. Pages that an earlier walk has prefetched are at hand.
-    fn prefetch_along(&mut self, first: &Hop, is_chase: bool, round_trips: u32) {
-        for (index, (sender, hop)) in first.along(is_chase).enumerate() {
+    fn prefetch_along(&mut self, first: &Hop, round_trips: u32) {
+        for (index, (sender, hop)) in first.along().enumerate() {
             let Some(row) = self.verifier.seal().row(sender) else { return };
             let scope = self.verifier.question().scope;
             let id = Hash::of_value("hop", &(row.head.body.root, scope, hop.identity()));
