@@ -5,7 +5,7 @@
 //! family at once, and each node also names the peers that it shares the family with. None of this
 //! is trusted, and none of it changes an answer.
 //!
-//! The chase after a withdrawal is prefetched in the same way, a period at a time.
+//! The effects of a change are prefetched in the same way, a period at a time.
 
 use inquest_log::Read;
 use inquest_roster::{NodeId, Time};
@@ -35,8 +35,6 @@ pub enum Wanted {
     Absent,
     /// Those that came or went between this time and its own.
     Since(Time),
-    /// Some few of those sent in such a period. Their pages are fetched, but only needed ones checked.
-    AmongSent(Time),
 }
 
 /// One log's part in a family.
@@ -46,14 +44,10 @@ pub(crate) struct Members {
 }
 
 impl Family {
-    pub(crate) fn is_only_pages(&self) -> bool {
-        matches!(self.wanted, Wanted::AmongSent(_))
-    }
-
     /// A message's first column. Where that is the whole key, as a route's prefix is, what stands
     /// under it is the whole fleet's business and no guide.
     pub(crate) fn column_of(program: &Program, message: &Pattern, wanted: Wanted) -> Option<Value> {
-        let guide = if matches!(wanted, Wanted::Since(_) | Wanted::AmongSent(_)) { 1 } else { 2 };
+        let guide = if matches!(wanted, Wanted::Since(_)) { 1 } else { 2 };
         program.table(message.table())?.columns.get(guide).filter(|column| column.is_key)?;
         program.pattern_values(message).into_iter().nth(1)?
     }
@@ -80,7 +74,7 @@ impl Members {
                 }
             }
             let beliefs = match family.wanted {
-                Wanted::Since(since) | Wanted::AmongSent(since) => {
+                Wanted::Since(since) => {
                     let span = position_by(since)?.min(before)..before;
                     let sends = view.log.changes(
                         &pattern.outgoing().prefix(),
@@ -88,8 +82,7 @@ impl Members {
                         MAX_QUERIES,
                     )?;
                     peers.extend(sends.iter().map(|send| Tuple::new(&send.key, &[]).peer()));
-                    let receives = view.log.changes(&pattern.prefix(), span, MAX_QUERIES)?;
-                    if family.is_only_pages() { [receives, sends].concat() } else { receives }
+                    view.log.changes(&pattern.prefix(), span, MAX_QUERIES)?
                 }
                 _ => view.log.state(&pattern.prefix(), before)?,
             };

@@ -149,8 +149,7 @@ impl Job {
                 }
                 Err(_) => {}
                 Ok(Members { queries, peers }) => {
-                    let steps = queries.into_iter().filter(|_| !family.is_only_pages());
-                    self.steps.extend(steps.map(Task::Query));
+                    self.steps.extend(queries.into_iter().map(Task::Query));
                     let others = peers.into_iter().filter(|&peer| peer != node);
                     self.relatives.extend(others.map(|peer| (peer, family.clone())));
                 }

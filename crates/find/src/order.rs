@@ -9,7 +9,6 @@ use inquest_check::{LogQuery, Verifier};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, TableId, Value};
 
-use crate::Hop;
 use crate::family::{Family, Wanted};
 use crate::serve::MAX_FAMILIES;
 
@@ -20,8 +19,6 @@ const DEEP_EFFECTS_ROUND_TRIPS: u32 = 6;
 /// Effects are prefetched for this many times as long as they have lasted, and at least so long.
 const AHEAD: u64 = 4;
 const MIN_AHEAD_MS: u64 = 2_000;
-/// How much of a chase is prefetched at a time, going back.
-const CHASE_MS: u64 = 5_000;
 
 type FollowUp = (NodeId, LogQuery);
 
@@ -36,8 +33,6 @@ pub(crate) struct Order {
     covered: BTreeMap<Value, Time>,
     /// When the first of the effects left its node.
     first_sent: Option<Time>,
-    /// How far back a chase has been prefetched.
-    chased_from: Option<Time>,
 }
 
 /// What to do now.
@@ -70,20 +65,6 @@ impl Order {
             next.now.push((node, query));
         }
         next
-    }
-
-    /// The family to prefetch at the receiver of `hop`, if a walk back has run into a chase.
-    pub fn chase(&mut self, hop: &Hop, verifier: &Verifier) -> Option<Family> {
-        let is_covered = self.chased_from.is_some_and(|from| from <= hop.time);
-        if is_covered || self.families == MAX_FAMILIES {
-            return None;
-        }
-        let (program, since) = (verifier.cluster().latest_program(), hop.time.minus_ms(CHASE_MS));
-        let (message, wanted) = (program.pattern_of_key(&hop.key)?, Wanted::AmongSent(since));
-        let first_column = Family::column_of(program, &message, wanted)?;
-        let time = hop.time.plus_ms(MIN_AHEAD_MS).min(verifier.question().scope.to);
-        (self.families, self.chased_from) = (self.families + 1, Some(since));
-        Some(Family { first_column, tables: vec![message.table()], time, wanted })
     }
 
     /// What was held back, for when nothing else is left to do.

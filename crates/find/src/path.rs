@@ -22,12 +22,12 @@ const SKEW_MS: u64 = 100;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hop {
     /// The message's key, as some receiver has it.
-    pub(crate) key: Key,
-    pub(crate) receiver: NodeId,
+    key: Key,
+    receiver: NodeId,
     /// The path in the message, which starts at its sender.
     path: Vec<NodeId>,
     /// It was sent by this time.
-    pub(crate) time: Time,
+    time: Time,
     /// The walk wants the send that took its place, and not this one.
     is_superseded: bool,
     /// The walk follows its trigger, and not only what it rests on.

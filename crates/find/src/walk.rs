@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::{
-    Certified, Cluster, Follow, KnownLie, Proof, Question, Refused, Task, Verdict, Verifier,
+    Certified, Cluster, KnownLie, Proof, Question, Refused, Task, Verdict, Verifier,
 };
 use inquest_roster::{Hash, NodeId};
 
@@ -15,9 +15,6 @@ use crate::{Cache, Family, Hop, Job};
 const MAX_SHARED_FINDINGS: usize = 8_000;
 /// Liars can name any path, so one walk prefetches no more than this.
 const MAX_PREFETCHED_HOPS: usize = 4_096;
-/// A walk that has come this far along paths, by every cause, is in the chase after a withdrawal.
-const CHASE_ROUND_TRIPS: u32 = 6;
-const CHASE_FINDINGS: usize = 2_000;
 
 /// Take [`Walk::jobs`], get each one done and [`Walk::finish`] it, in any order. Whenever none is
 /// out, call [`Walk::conclude`], which either gives the verdict or makes more jobs.
@@ -143,13 +140,7 @@ impl Walk {
         for (node, family) in next.families.into_iter().chain(job.relatives.drain(..)) {
             self.waiting_for(node, round_trips).families.push(family);
         }
-        let is_chase = job.check.frame().follow == Follow::Causes
-            && round_trips >= CHASE_ROUND_TRIPS
-            && self.findings >= CHASE_FINDINGS;
         for hop in std::mem::take(&mut job.next_hops) {
-            if is_chase && let Some(family) = self.order.chase(&hop, &self.verifier) {
-                self.waiting_for(hop.receiver, round_trips).families.push(family);
-            }
             self.prefetch_along(&hop, round_trips);
         }
         for step in std::mem::take(&mut job.steps) {
