@@ -110,10 +110,10 @@ class Timeline:
         return self.nodes_of(target for fault in faults for target in fault.targets)
 
     @cached_property
-    def losses(self) -> dict[str, Fault]:
-        """The nodes that lost every copy of their log. Each went on empty at the fault's end."""
+    def losses(self) -> dict[str, float]:
+        """The nodes that lost every copy of their log. Each has an instant at which it waited."""
         lost = (fault for fault in self.outages if fault.kind == "total-loss")
-        return {node: fault for fault in lost for node in self.nodes_of(fault.targets)}
+        return {node: (f.start + f.end) / 2 for f in lost for node in self.nodes_of(f.targets)}
 
     def has_lost_a_tail(self, node: str, by: float) -> bool:
         """Whether it may lack records from before `by`. Its tail ends where it last worked."""

@@ -51,7 +51,7 @@ def every_write_is_read_back(history: History) -> Findings:
             node, given = write.args["node"], write.args["tuples"][-1]
             owed = given.startswith("deny") and history.is_correct(node)
             owed = owed and (write.verb, given) in writes[node]
-            owed = owed and not (node in losses and write.start < losses[node].start)
+            owed = owed and write.end > losses.get(node, -inf)
             if owed and since[node] <= _time(write) <= seconds(settle.args["to"]):
                 held = (write.verb, given, _time(write)) in found[node]
                 yield None if held else f"[{write}] was confirmed, but never read back"
@@ -105,7 +105,7 @@ def state_follows_writes(history: History) -> Findings:
             if drop and drop.code != 0 and drop.start - CLOCK_BOUND_S <= at:
                 continue
             stands = _time(put) <= at and not (drop and _time(drop) <= at)
-            stands = stands and not (loss and put.start < loss.start < at)
+            stands = stands and not (loss and put.end < loss < at)
             held = stands == (given in answer.reply["tuples"])
             yield None if held else f"[{answer}] should {'' if stands else 'not '}show {given}"
 
@@ -172,7 +172,7 @@ def _writes(history: History) -> Writes:
         mine, loss = writes[call.args["node"]], losses.get(call.args["node"])
         for given in call.args["tuples"]:
             put = mine.get(("put", given))
-            if not (loss and put and put.start < loss.start < call.end):
+            if not (loss and put and put.end < loss < call.end):
                 mine[call.verb, given] = call
     return writes
 
