@@ -210,6 +210,11 @@ impl<'a, S: Source> Search<'a, S> {
                 continue;
             }
             let (known, is_all) = self.names_in(wider.unwrap_or(holder), &all).await;
+            // A log that could not be read a moment ago may have it after all.
+            if let Some((_, node)) = known.iter().find(|(name, _)| *name == typed) {
+                holder = Some(*node);
+                continue;
+            }
             let distance =
                 |name: &str| strsim::osa_distance(&name.to_lowercase(), &typed.to_lowercase());
             let nearest = known.into_iter().map(|(name, _)| name).min_by_key(|name| distance(name));
