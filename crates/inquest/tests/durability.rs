@@ -76,6 +76,56 @@ fn unsealed_writes_survive(mishap: impl Fn(&Cluster)) {
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
+/// The node cannot tell this from a start with one silent liar, so it goes on.
+#[test]
+fn a_late_witness_publishes_and_keeps_the_writes_that_its_owner_went_on_without() {
+    let cluster = with_a_sealed_write(NODES);
+    (4..NODES).for_each(|node| cluster.kill(&name(node)));
+    (0..3).for_each(|node| back_up(&cluster, node));
+    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    (0..4).for_each(|node| cluster.kill(&name(node)));
+    (0..3).for_each(|node| restore(&cluster, node));
+    let held = copy_of_r0(&cluster.data_path("r-3"));
+    let blocks = (0..held.head().unwrap().body.blocks).filter_map(|number| held.block(number));
+    let blocks: Vec<_> = blocks.collect();
+    drop(held);
+
+    start(&cluster, (0..NODES).filter(|&node| node != 3));
+    cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
+    sleep(ABSENCE);
+    start(&cluster, 3..4);
+    let faults = eventually(|| {
+        let faults = cluster.ask(&["status"]).json()["faults"].clone();
+        Some(faults).filter(|it| it.to_string().contains("went on without")).ok_or(String::new())
+    });
+    for fault in faults.as_array().unwrap() {
+        assert_eq!((&fault["node"], &fault["kind"]), (&json!("r-0"), &json!("lost_data")));
+    }
+
+    // A restart makes the witness look at a new seal, and the blocks must outlast both.
+    sleep(ABSENCE / 5);
+    cluster.kill("r-3");
+    start(&cluster, 3..4);
+    cluster.write("put", "r-0", "originate(10.3.0.0/16)");
+    cluster.kill("r-3");
+    let kept = copy_of_r0(&cluster.data_path("r-3"));
+    assert!(!kept.has(blocks.last().unwrap().head()));
+    assert!(blocks.iter().all(|block| kept.block_of(block.head()).as_ref() == Some(block)));
+}
+
+#[test]
+fn a_crash_with_unsealed_writes_and_a_late_witness_is_no_loss() {
+    let cluster = with_a_sealed_write(NODES);
+    (4..NODES).for_each(|node| cluster.kill(&name(node)));
+    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    (0..4).for_each(|node| cluster.kill(&name(node)));
+    start(&cluster, (0..NODES).filter(|&node| node != 3));
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    start(&cluster, 3..4);
+    sleep(ABSENCE);
+    assert_eq!(cluster.ask(&["status"]).json()["faults"], json!([]));
+}
+
 #[test]
 fn a_wiped_node_waits_for_its_witnesses() {
     a_wiped_node_waits(Duration::ZERO);
@@ -261,12 +311,17 @@ fn blocks_of_r0(cluster: &Cluster, keeper: usize) -> PathBuf {
     cluster.data_path(&name(keeper)).join("logs/0/00000000.blocks")
 }
 
+/// From the data folder of a node that is down.
+fn copy_of_r0(data: &Path) -> inquest_store::LogStore {
+    let folder = inquest_store::Folder::open(data).unwrap();
+    inquest_store::Shelf::open(&folder).unwrap().log(inquest_roster::NodeId(0)).unwrap()
+}
+
 /// A byte in the block that has the last write but one.
 fn position_of_a_write(file: &Path) -> u64 {
     let bytes = fs::read(file).unwrap();
     let slots = bytes[..32 << 10].as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot));
-    let folder = inquest_store::Folder::open(file.ancestors().nth(3).unwrap()).unwrap();
-    let log = inquest_store::Shelf::open(&folder).unwrap().log(inquest_roster::NodeId(0)).unwrap();
+    let log = copy_of_r0(file.ancestors().nth(3).unwrap());
     let has_events = |&(number, _): &(u64, u64)| {
         log.label(number).is_some_and(|it| it.head.body.events > it.previous.events)
     };

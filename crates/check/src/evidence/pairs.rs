@@ -9,13 +9,17 @@ use super::words::Words;
 use crate::Cluster;
 use crate::seal::Vote;
 
-/// A restart may abandon a head that nobody relied on, so only one incarnation's heads count.
+/// A head leaves its node only once its block is on the disk, so a restart alone abandons none.
+/// Heads of two incarnations show a lost disk or a second process, and no lie.
 pub(super) fn heads(cluster: &Cluster, both: &[Signed<Head>; 2]) -> Result<Finding, Unproven> {
     let [one, other] = by_one_node(cluster, both)?;
-    Unproven::unless(both[0].incarnation == both[1].incarnation)?;
     Unproven::unless(one.blocks == other.blocks && one.root != other.root)?;
     let say = |head: &Head| format!("its first {} blocks have the hash {}", head.blocks, head.root);
-    Ok(Finding::lie("signed two different histories", [say(one), say(other)]))
+    if both[0].incarnation == both[1].incarnation {
+        return Ok(Finding::lie("signed two different histories", [say(one), say(other)]));
+    }
+    let deed = "went on without blocks that it had signed, which may hold confirmed writes";
+    Ok(Finding::loss(deed, [one, other].map(|head| format!("at {}, {}", head.closed, say(head)))))
 }
 
 /// A retransmission may cut spans anew, so only two accounts of the very same span conflict.

@@ -1,7 +1,8 @@
-//! Blocks that have given way to another history, but that a late report could still get sealed.
+//! Blocks that have given way to another history. A late report could still get them sealed, or
+//! they may be the last copy of a write.
 //!
 //! Their frames stay where they were, and the file `aside` lists them. They are served like any
-//! other block, by hash, until the store holds what was sealed in their place.
+//! other block, by hash, until they expire or are [settled](LogStore::settle).
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -56,9 +57,18 @@ impl LogStore {
     /// The block that ends in `head`, be it stored or aside.
     pub fn block_of(&self, head: &Head) -> Option<SignedBlock> {
         let number = head.blocks.checked_sub(1)?;
-        let aside = self.frames_aside(number..=number).into_iter();
-        let aside = aside.filter_map(|frame| self.read(number, |it| it.block_at(frame, number)));
-        self.block(number).into_iter().chain(aside).find(|block| block.head().root == head.root)
+        let mut rivals = self.block(number).into_iter().chain(self.blocks_aside(number));
+        rivals.find(|block| block.head().root == head.root)
+    }
+
+    pub fn blocks_aside(&self, number: u64) -> impl Iterator<Item = SignedBlock> {
+        let frames = self.frames_aside(number..=number).into_iter();
+        frames.filter_map(move |frame| self.read(number, |it| it.block_at(frame, number)))
+    }
+
+    /// Whether half of the room for blocks aside is taken.
+    pub fn has_much_aside(&self) -> bool {
+        self.0.state.lock().aside.len() > MAX_BLOCKS / 2
     }
 
     /// Unchecked.

@@ -2,6 +2,7 @@
 //!
 //! An owner that has lost its disk may rightly abandon an unsealed tail. No one may make a witness
 //! drop a block that is sealed, so one that a late report could still seal is only set aside.
+//! So is one that a seal has ruled out: it may hold a confirmed write, and its loss is published.
 
 use std::io;
 use std::iter::successors;
@@ -48,6 +49,7 @@ pub(super) fn append(
     found.into_iter().for_each(|evidence| context.accuse(evidence));
     let (block, pages) = verified.ok_or(Refusal::NotGenuine)?;
     make_way(store, &block.label, insisted, context)?;
+    publish_loss(store, std::slice::from_ref(&block), context);
     store.append(&block).map_err(Refusal::Disk)?;
     // If these fail, they are a gap like any other.
     let _ = fill(store, Fetch { head: block.label.previous, ..fetch }, earlier, context);
@@ -79,9 +81,9 @@ pub(super) fn fill(
         if lowest < sealed.blocks && !under_seal {
             return Err(Refusal::WouldDisplace);
         }
-        let unsealed = displaced.into_iter().filter(|&number| number >= sealed.blocks);
-        store.set_aside(unsealed).map_err(Refusal::Disk)?;
+        set_aside(store, displaced, sealed.blocks)?;
     }
+    publish_loss(store, &blocks, context);
     store.fill(&blocks).map_err(Refusal::Disk)
 }
 
@@ -112,12 +114,41 @@ fn make_way(
     if !abandoned && !ruled_out {
         return Err(Refusal::WouldDisplace);
     }
-    if ruled_out && store.whole_from() < sealed.blocks {
-        return Ok(());
-    }
+    let may_be_sealed = !ruled_out || store.whole_from() >= sealed.blocks;
     let stored = successors(store.last_before(tail.body.blocks), |&it| store.last_before(it));
-    let unsealed: Vec<_> = stored.take_while(|&it| it >= first.max(sealed.blocks)).collect();
-    store.set_aside(unsealed).map_err(Refusal::Disk)
+    let displaced = stored.take_while(|&it| it >= first).collect();
+    set_aside(store, displaced, if may_be_sealed { sealed.blocks } else { u64::MAX })
+}
+
+/// The blocks from `sealable` on must be kept. The others are kept if they can be, since they must
+/// not stand in the way of the sealed log.
+fn set_aside(store: &LogStore, displaced: Vec<u64>, sealable: u64) -> Result<(), Refusal> {
+    let (needed, ruled_out): (Vec<_>, Vec<_>) = displaced.iter().partition(|&&it| it >= sealable);
+    store.set_aside(needed).map_err(Refusal::Disk)?;
+    if let Err(error) = store.set_aside(ruled_out) {
+        tracing::error!("cannot keep abandoned blocks: {error}");
+    }
+    Ok(())
+}
+
+/// Tells the fleet if one of `blocks` takes the place of another incarnation's that has events.
+fn publish_loss(store: &LogStore, blocks: &[SignedBlock], context: &mut Context) {
+    let loss = blocks.iter().find_map(|block| {
+        let new = &block.label.head;
+        let is_lost = |Label { head, previous }: &Label| {
+            head.incarnation != new.incarnation
+                && head.body.root != new.body.root
+                && head.body.events > previous.events
+        };
+        let old = store.blocks_aside(block.number()).map(|old| old.label).find(is_lost)?;
+        Some([old.head, new.clone()])
+    });
+    if let Some(heads) = loss {
+        let log = context.cluster.rosters().latest().name(store.owner());
+        let (block, closed) = (heads[0].body.blocks - 1, heads[0].body.closed);
+        tracing::warn!(%log, block, %closed, "the owner has abandoned a block; keeping it aside");
+        context.accuse(Evidence::TwoHeads(Box::new(heads)));
+    }
 }
 
 /// Whether the store has another block where `head`'s belongs.

@@ -62,7 +62,7 @@ fn a_false_commitment_is_a_lie_only_in_the_incarnation_of_the_log() {
 }
 
 #[test]
-fn heads_conflict_only_within_one_incarnation() {
+fn two_heads_are_a_lie_only_within_one_incarnation() {
     with_sender(|view, signer, _| {
         let past = view.log.head_at(2).unwrap();
         let rival = Head { root: Hash([1; 32]), ..past };
@@ -70,7 +70,9 @@ fn heads_conflict_only_within_one_incarnation() {
         for (other, expected) in [
             (signer.sign(rival), Some(FaultKind::Lied)),
             (signer.sign(past), None),
-            (restarted.sign(rival), None),
+            (restarted.sign(rival), Some(FaultKind::LostData)),
+            (restarted.sign(past), None),
+            (restarted.sign(Head { blocks: 3, ..rival }), None),
         ] {
             let pair = Evidence::TwoHeads(Box::new([signer.sign(past), other]));
             assert_eq!(kind(view, pair), expected);
