@@ -43,6 +43,7 @@ pub enum CopyMessage {
     /// "I keep it, and my copy ends here."
     Adopted(NodeId, Option<Head>),
     /// The next block of a log whose owner is gone. It may have been confirmed and never sealed.
+    /// Sent to the owner itself, without pages, it says where a surplus copy ends.
     Handover(Box<SignedBlock>),
     /// "Do you keep all this? Then I can delete my copy." Answered only if so.
     AskSpan(Span),

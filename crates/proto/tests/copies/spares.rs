@@ -1,6 +1,8 @@
 //! What a spare witness fetches, how fast, and when it deletes it again.
 
+use inquest_check::FaultKind;
 use inquest_proto::copies::{CopyMessage, Holding};
+use inquest_store::MemoryDisk;
 
 use crate::Fleet;
 
@@ -81,6 +83,39 @@ fn a_released_spare_keeps_what_the_named_holders_lack() {
     fleet.kill(0);
     fleet.run(130_000);
     assert!(!is_empty(&fleet, 4));
+}
+
+#[test]
+fn a_late_spare_keeps_and_reports_its_tail_only_if_the_owner_has_abandoned_it() {
+    for loses_disk in [false, true] {
+        let mut fleet = crate::running(8, 0);
+        fleet.kill(3);
+        fleet.run_until(10_000, |fleet| fleet.holders(0) == [1, 2, 4]);
+        fleet.run(3_000);
+        fleet.meddler = Box::new(|from, to, message| {
+            let withheld = from.0 == 0 && to.0 != 4 || to.0 == 0 && !message.is_for_owner();
+            (!withheld && !matches!(message, CopyMessage::Fetch(_))).then_some((from, to, message))
+        });
+        fleet.run(3_000);
+        let tail = fleet.store(4, 0).unwrap().head().unwrap().body;
+        [0, 4].into_iter().for_each(|node| fleet.kill(node));
+        fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+        fleet.start(3);
+        if loses_disk {
+            fleet.restart_on(0, MemoryDisk::new(0))
+        } else {
+            fleet.start(0)
+        }
+        fleet.run(30_000);
+        fleet.start(4);
+        fleet.run(240_000);
+
+        let faults = fleet.evidence.iter().map(|it| it.verify(&fleet.cluster).unwrap());
+        let mut faults: Vec<_> = faults.map(|fault| (fault.node.0, fault.kind)).collect();
+        faults.dedup();
+        assert_eq!(faults, Vec::from_iter(loses_disk.then_some((0, FaultKind::LostData))));
+        assert_eq!(fleet.store(4, 0).is_some_and(|store| store.has(&tail)), loses_disk);
+    }
 }
 
 #[test]

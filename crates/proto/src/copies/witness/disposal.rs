@@ -5,8 +5,8 @@
 
 use inquest_check::{Certified, Row};
 use inquest_log::{Head, Log};
-use inquest_roster::{COPIES, NodeId, Time};
-use inquest_store::LogStore;
+use inquest_roster::{COPIES, NodeId, Signed, Time};
+use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
 use crate::copies::{CopyMessage, Span};
@@ -39,16 +39,21 @@ impl Surplus {
         keepers: Option<Vec<NodeId>>,
         context: &mut Context,
     ) {
-        let Some(tail) = store.head().filter(|_| context.now >= self.next_inquiry) else { return };
+        let Some(tail) = store.tail().filter(|_| context.now >= self.next_inquiry) else { return };
         let Some(seal) = context.recent_seal(SEAL_AGE_MS) else { return };
         self.next_inquiry = context.now.plus_ms(context.now.ms_since(self.since).min(MAX_PAUSE_MS));
         let Some(row) = seal.row(store.owner()) else { return };
+        let span = span_of(store, &tail.head, row);
+        if tail.head.incarnation != row.head.incarnation {
+            // This node is offered no more blocks, so only the owner can see that it has left these.
+            let block = Box::new(SignedBlock { label: tail, pages: Vec::new() });
+            context.send(store.owner(), CopyMessage::Handover(block));
+        }
         let keepers = keepers.unwrap_or_else(|| row.holders.iter().copied().take(COPIES).collect());
         let line = context.cluster.rosters().duties().witness_line(store.owner());
         let ahead =
             line.take_while(|&node| node != context.me).filter(|node| keepers.contains(node));
         if ahead.count() == COPIES {
-            let span = span_of(store, tail.body, row);
             keepers.iter().for_each(|&keeper| context.send(keeper, CopyMessage::AskSpan(span)));
             self.asked = Some((span, keepers));
         }
@@ -70,9 +75,12 @@ impl Span {
     }
 }
 
-/// What others must have, for nothing to be lost with this copy.
-fn span_of(store: &LogStore, tail: Head, row: &Row) -> Span {
-    let head = if tail.blocks > row.head.body.blocks { tail } else { row.head.body };
+/// What others must have, for nothing to be lost with this copy. Another incarnation's sealed head
+/// need not extend the tail.
+fn span_of(store: &LogStore, tail: &Signed<Head>, row: &Row) -> Span {
+    let is_covered =
+        tail.incarnation == row.head.incarnation && tail.body.blocks <= row.head.body.blocks;
+    let head = if is_covered { row.head.body } else { tail.body };
     Span { owner: store.owner(), from: store.first().unwrap_or(0), head }
 }
 

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use inquest_check::Evidence;
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId};
+use inquest_roster::{COPIES, NodeId, Signed};
 use inquest_store::SignedBlock;
 
 use super::{QUIET_MS, Replica};
@@ -73,11 +74,25 @@ impl Replica {
     }
 
     pub fn handed_over(&mut self, keeper: NodeId, block: &SignedBlock, context: &mut Context) {
-        if let Duty::Orphan(orphan) = &mut self.duty
+        if self.store.owner() == context.me {
+            self.admit_if_abandoned(&block.label.head, context);
+        } else if let Duty::Orphan(orphan) = &mut self.duty
             && self.budget.has_credit(context.now)
         {
             self.budget.spend(block.packed_bytes());
             orphan.take_handover(keeper, block, &self.store, context);
+        }
+    }
+
+    /// A former witness has shown this node where its copy ends.
+    fn admit_if_abandoned(&self, shown: &Signed<Head>, context: &mut Context) {
+        let own = shown.body.blocks.checked_sub(1).and_then(|number| self.store.label(number));
+        if let Some(own) = own.map(|label| label.head)
+            && own.incarnation != shown.incarnation
+            && own.body.root != shown.body.root
+            && shown.verify(context.cluster.rosters()).is_ok()
+        {
+            context.accuse(Evidence::TwoHeads(Box::new([shown.clone(), own])));
         }
     }
 
