@@ -63,9 +63,14 @@ impl Frame {
     /// Sets where the view's standing causes end.
     pub(crate) fn focus(&self, view: &mut View) -> Read<()> {
         let (cutoff, head) = (self.scope.cutoff(), &view.head.body);
+        let is_cutoff_lost = || match view.log.loss_before(self.scope.to) {
+            Ok(loss) => Ok(loss.is_some_and(|loss| cutoff <= loss)),
+            // If the window itself is lost, each task finds that and says so.
+            Err(error) => Loss::explaining(view, error).map(|_| true),
+        };
         view.floor = if head.closed < cutoff {
             head.end
-        } else if view.log.loss_before(self.scope.to)?.is_some_and(|loss| cutoff <= loss) {
+        } else if is_cutoff_lost()? {
             // The cutoff is in a part that nobody has, which must not hide what came after.
             0
         } else {
