@@ -43,7 +43,14 @@ impl Step {
         }
         let lowered = view.lowered_to(position);
         let view = lowered.as_ref().unwrap_or(view);
-        let claims = [Claim::DoesNotFollow { position }, Claim::Misdated { position }];
+        let mut claims = vec![Claim::DoesNotFollow { position }, Claim::Misdated { position }];
+        // A record can agree with the one before it, and still not with the start of its step.
+        let opener = step.record.step;
+        if (view.floor..position).contains(&opener)
+            && view.log.record(opener)?.time != step.record.time
+        {
+            claims.push(Claim::Misdated { position: opener + 1 });
+        }
         step.offence = first_that_holds(view, claims)?.map(Box::new);
         if let Entry::Upgrade { roster_version } = step.record.entry {
             step.is_misplaced = !is_upgrade(view, position, roster_version)?;

@@ -164,6 +164,7 @@ fn belief(view: &View, record: &Record) -> Read<Replay> {
     if !replayer.has_change(record)? {
         replayer.accuse([Claim::Unindexed { position, before }])?;
     }
+    replayer.run(|_| Ok(()))?;
     replayer.finish(Vec::new())
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use inquest_log::{Key, LinkKey, Read, Record, Unread};
+use inquest_log::{Entry, Key, LinkKey, Read, Record, Unread};
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{
     Cause, Derivation, Facts, Kind, Pattern, Program, Shortfall, Support, TableId, Tuple,
@@ -17,7 +17,7 @@ use itertools::{EitherOrBoth, Itertools};
 
 use super::timeline::{Timeline, event};
 use super::{Beliefs, Moment, Strangers, Window};
-use crate::queries::first_that_holds;
+use crate::queries::{all_versions, first_that_holds};
 use crate::view::{gallop, message_in, tuples_matching};
 use crate::{Claim, LogQuery, Scope, View};
 
@@ -26,6 +26,9 @@ const MAX_WORK: usize = 1 << 23;
 
 /// A key that takes more than this is not worked out again while it is far from being derived.
 const COSTLY_WORK: usize = 64;
+
+/// How many steps or records are searched for the flush on either side of a send that is owed.
+const MAX_FLUSH_SEARCH: usize = 1024;
 
 /// All that one log can tell of a claim.
 #[derive(Debug, Default)]
@@ -63,6 +66,9 @@ pub(super) struct Replayer<'a> {
     far: HashMap<Pattern, Shortfall>,
     /// What [`Self::candidates`] last gave, if no step has been applied since.
     evaluated: Option<(Pattern, Vec<Derivation>)>,
+    /// Whether an owed send is checked at the nearest flushes, and not only at the ends of its block.
+    /// A step checks its own flushes, and only if they bear on its cause.
+    checks_flushes: bool,
     work: usize,
     pub result: Replay,
 }
@@ -81,13 +87,22 @@ impl Replay {
         let end = Moment { before: view.position_after(to)?, time: to };
         let Some(last) = end.before.checked_sub(1) else { return Ok(Self::default()) };
         let mut start = Moment { before: view.search_start(from.minus_ms(1), to)?, time: from };
+        let keys = keys.keys_only();
+        // What a send replaces is what was owed at the flush before it, which the window may miss.
+        if keys.is_outgoing() && start.before < end.before {
+            let block = view.log.block_at(start.before)?.positions;
+            let (first, rest) = (block.start.max(view.floor), block.end.min(end.before));
+            if first < start.before && !all_versions(view, &keys, start.before..rest)?.is_empty() {
+                start = Moment::at(&view.log.record(first)?);
+            }
+        }
         // What came before a total loss is a gap, which the question lists.
         let origin = view.log.block_at(last)?.origin;
         if origin > 0 && origin >= start.before {
             start = Moment { before: origin + 1, time: view.log.record(origin)?.time };
         }
-        let keys = keys.keys_only();
         let mut replayer = Replayer::new(view, start, end)?;
+        replayer.checks_flushes = true;
         replayer.timeline(&keys)?;
         replayer.run(|_| Ok(()))?;
         let mut relied: Vec<_> = replayer.live(&keys)?.map(|record| record.position).collect();
@@ -138,6 +153,7 @@ impl<'a> Replayer<'a> {
             stale: BTreeSet::new(),
             far: HashMap::default(),
             evaluated: None,
+            checks_flushes: false,
             work: 0,
             result: Replay::default(),
         })
@@ -254,8 +270,7 @@ impl<'a> Replayer<'a> {
         let Some(last) = self.now.checked_sub(1) else { return Ok(()) };
         let Range { start: block_start, end: block_end } = self.view.log.block_at(last)?.positions;
         let is_settled = self.now == block_end
-            || self.view.log.record(self.view.log.record(last)?.step)?.entry
-                == inquest_log::Entry::Flush;
+            || self.view.log.record(self.view.log.record(last)?.step)?.entry == Entry::Flush;
         let goes_on = self.due.first().is_some_and(|&(step, _)| step < block_end);
         if is_settled {
             self.accuse_key(key)?;
@@ -263,12 +278,48 @@ impl<'a> Replayer<'a> {
             // It may have been owed before the span began, and be moot by the end of the block.
             let earlier =
                 (self.step.is_none() && block_start > self.view.floor).then_some(block_start);
-            let ends = earlier.into_iter().chain((!goes_on).then_some(block_end));
+            let mut ends = Vec::from_iter(earlier);
+            if self.checks_flushes {
+                if self.step.is_none() {
+                    ends.extend(self.last_flush(block_start.max(self.view.floor))?);
+                }
+                ends.extend(self.next_flush(block_end.min(self.end.before))?);
+            }
+            let ends = ends.into_iter().chain((!goes_on).then_some(block_end));
             let claims = ends.map(|before| Claim::Inconsistent { key: key.clone(), before });
             self.result.offence = first_that_holds(self.view, claims)?.map(Box::new);
             self.result.is_false = self.result.offence.is_some();
         }
         Ok(())
+    }
+
+    /// The end of the last flush before now, if that began at `floor` or later.
+    fn last_flush(&self, floor: Position) -> Read<Option<Position>> {
+        let (log, mut end) = (&self.view.log, self.now);
+        for _ in 0..MAX_FLUSH_SEARCH {
+            if end <= floor {
+                break;
+            }
+            let step = log.record(end - 1)?.step.clamp(floor, end - 1);
+            if log.record(step)?.entry == Entry::Flush {
+                return Ok(Some(end));
+            }
+            end = step;
+        }
+        Ok(None)
+    }
+
+    /// The end of the next flush, if that comes before `limit` and before the next change that is
+    /// followed.
+    fn next_flush(&self, limit: Position) -> Read<Option<Position>> {
+        let limit = self.due.first().map_or(limit, |&(step, _)| step.min(limit));
+        for record in self.view.log.records(self.now..limit.max(self.now)).take(MAX_FLUSH_SEARCH) {
+            let record = record?;
+            if record.entry == Entry::Flush {
+                return self.view.step_end(record.position).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Notes that the record of `key` is not what the rules give now.
@@ -389,6 +440,10 @@ impl<'a> Replayer<'a> {
                 Some(peer) => _ = by_peer.entry(peer).or_default(),
                 None => {
                     let mut peers = self.view.linked(self.span())?.to_vec();
+                    // One whose next word is logged just after the span may have one hidden in it.
+                    for &peer in peers.iter().filter(|peer| speaking.contains(peer)) {
+                        by_peer.entry(peer).or_default();
+                    }
                     peers.retain(|peer| !by_peer.contains_key(peer));
                     let keys = timeline.keys.clone();
                     self.result.strangers.push(Strangers { node, keys, span, peers });

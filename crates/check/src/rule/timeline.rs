@@ -21,7 +21,7 @@ pub(super) struct Timeline {
     /// The keys that change in the rest of the block.
     pub soon: Vec<Key>,
     /// A claim against an index entry that points at another key's record, or against a record that
-    /// names another than the one that it replaces.
+    /// misstates what it replaces.
     pub flaw: Option<Claim>,
 }
 
@@ -69,9 +69,13 @@ impl Timeline {
         let first = self.next;
         while let Some(change) = self.records.get(self.next).filter(|it| it.step <= step) {
             let place = self.place_of(event(change).tuple.key());
-            if let Cause::Rule { replaces, .. } = event(change).cause
-                && replaces != place.ok().map(|at| self.records[self.live[at]].position)
-            {
+            let stood = place.ok().map(|at| self.records[self.live[at]].position);
+            let is_misreplaced = match event(change).cause {
+                Cause::Rule { replaces, .. } => replaces != stood,
+                Cause::Reset { .. } => stood.is_none(),
+                _ => false,
+            };
+            if is_misreplaced {
                 self.flaw = Some(Claim::Misreplaced { position: change.position });
             }
             match (place, event(change).present) {

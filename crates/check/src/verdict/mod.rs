@@ -72,6 +72,7 @@ pub(crate) fn reach(
     graph.doubt_circles();
     graph.demand_connection();
     graph.mark_leads();
+    graph.explain_late_leads();
     Ok(graph.into_verdict())
 }
 

@@ -10,11 +10,15 @@ use inquest_log::Record;
 use inquest_roster::{NodeId, Position};
 
 use super::graph::{Body, Graph, Trust};
+use super::trust::DISCONNECTED;
 use super::waits::Wait;
 use crate::queries::{Bursts, Finding, Fold, Follow, Step, TrailFinding, Trigger};
 use crate::seal::LATE_MS;
 use crate::view::message_in;
 use crate::{Task, TrailQuery};
+
+const SEALED_LATE: &str =
+    "authentic, but the message that links it to the question was sealed late";
 
 /// Vertices, from a change back towards its cause.
 pub(super) type Trail = Vec<usize>;
@@ -41,6 +45,8 @@ pub(super) struct Trails<'w> {
     pub undelivered: Vec<(usize, usize)>,
     /// Such sends that were sealed late, each with its sender and the reset.
     pub late: Vec<(NodeId, &'w Record, usize)>,
+    /// The vertices on their trails.
+    behind_late: Vec<usize>,
     /// Choices, each with the earlier records of its key.
     pub retries: Vec<(usize, &'w [Record])>,
     /// For `effects`: sends that were true once, and that their node should have withdrawn.
@@ -194,12 +200,30 @@ impl<'w> Graph<'w> {
         None
     }
 
+    /// Call this after the leads are marked. No fault or gap cuts off what was only sealed late, so
+    /// the reasons must not say that one does.
+    pub fn explain_late_leads(&mut self) {
+        let mut queue = std::mem::take(&mut self.trails.behind_late);
+        while let Some(at) = queue.pop() {
+            let vertex = &mut self.vertices[at];
+            let is_cut_off = matches!(&vertex.trust, Trust::Unverified(reason)
+                if reason == DISCONNECTED || self.trails.leads.contains(&at) && reason != SEALED_LATE);
+            if is_cut_off {
+                vertex.trust = Trust::unverified(SEALED_LATE);
+                queue.extend(&vertex.next);
+            }
+        }
+    }
+
     /// What its sender sealed late is only a lead, since earlier answers were complete without it.
     fn follow_undelivered(&mut self, start: usize) -> Option<()> {
         let trail = self.trails.from.get(&start)?.clone();
         let ((belief, sender, send), reset) = (self.undelivered(&trail)?, *trail.last()?);
         if self.seal.row(sender)?.was_late(send.time, send.time) {
             self.trails.late.push((sender, send, reset));
+            let send = self.expanded(sender, send.position, reset)?;
+            let trail = self.trail_from(send);
+            self.trails.behind_late.extend(trail);
             return None;
         }
         let send = self.expanded(sender, send.position, reset)?;

@@ -6,6 +6,9 @@ use inquest_rules::Cause;
 
 use super::graph::{Body, Graph, Id, Trust};
 
+pub(super) const DISCONNECTED: &str =
+    "authentic, but only steps that are not verified link it to the question";
+
 impl Graph<'_> {
     /// "Connected": a true event that only a false step cites is authentic, but not a cause.
     pub fn demand_connection(&mut self) {
@@ -19,8 +22,7 @@ impl Graph<'_> {
         }
         self.keep_as_leads(&connected);
         for (vertex, _) in self.vertices.iter_mut().zip(connected).filter(|(_, linked)| !linked) {
-            let reason = "authentic, but only steps that are not verified link it to the question";
-            vertex.trust.lower_to(Trust::unverified(reason));
+            vertex.trust.lower_to(Trust::unverified(DISCONNECTED));
         }
     }
 

@@ -92,6 +92,10 @@ impl<'a> Sweep<'a> {
             return self.finish(window.end);
         }
         let (mut at, mut cost) = (window.start, 0);
+        // New rules can give a tuple although nothing that they read has changed.
+        let rules = |before| Instant::new(self.view, self.scope, before).map(|it| it.program);
+        self.needs_replay |=
+            self.has_rules() && !std::ptr::eq(rules(window.start)?, rules(window.end)?);
         loop {
             let mut instant = Instant::new(self.view, self.scope, at)?;
             let is_absent = instant.matching(self.pattern)?.is_empty();

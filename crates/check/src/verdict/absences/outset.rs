@@ -34,8 +34,11 @@ impl<'w> Graph<'w> {
     fn add_root(&mut self, node: NodeId, asked: &Pattern, outset: &Outset) -> Option<()> {
         let mut prefixes = self.prefixes_elsewhere(asked, outset)?.into_iter();
         let pattern = prefixes.next().unwrap_or_else(|| outset.pattern.clone());
-        let root = self.add(Id::Absent(node, Box::new(pattern)), Body::Absence, None);
+        let root = self.add(Id::Absent(node, Box::new(pattern.clone())), Body::Absence, None);
         self.root = Some(root);
+        // What the question is about is replayed even if its obstacles would vouch for it. A belief
+        // can outlast its send, which no obstacle shows.
+        self.verify_absence(root, &pattern, true);
         prefixes.for_each(|shorter| _ = self.absent_cause(root, node, &shorter));
         Some(())
     }

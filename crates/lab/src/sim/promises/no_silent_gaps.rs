@@ -7,6 +7,7 @@ use inquest_check::answer::{Gap, Kind, Status, Vertex};
 use inquest_roster::{COPIES, NodeId};
 
 use super::answers::Judged;
+use super::falsehoods::record_of;
 use super::{Case, Finding};
 use crate::sim::convergence::leaves_log_alone;
 
@@ -50,11 +51,24 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
         && answer.complete
         && case.told(node).is_empty()
         && !needs_a_lost_disk(case, vertex)
+        && !is_behind_a_late_send(case, answer, vertex)
         && !((vertex.kind == Kind::Standing
             || vertex.behind.is_some()
             || answer.leads.iter().flatten().any(|lead| *lead == vertex.id)
             || neighbours.any(is_doubted))
             && has_a_source_of_doubt(case, answer))
+}
+
+/// Earlier answers were complete without a send that missed its seal, so it can only be a lead. The
+/// vertex must say so, and the seal must agree.
+fn is_behind_a_late_send(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
+    let was_late = |send: &Vertex| {
+        let (node, position) = record_of(case.answers.truth, &send.id)?;
+        let time = case.answers.truth.record(node, position)?.time;
+        Some(send.behind.is_some() && case.seal.row(node)?.was_late(time, time))
+    };
+    vertex.reason.as_ref().is_some_and(|reason| reason.ends_with("was sealed late"))
+        && answer.vertices.iter().any(|send| was_late(send) == Some(true))
 }
 
 fn has_a_source_of_doubt(case: &Case, answer: &Answer) -> bool {

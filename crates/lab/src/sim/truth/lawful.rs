@@ -214,11 +214,16 @@ impl<'a> Runner<'a> {
         time: Time,
         next: Option<&Record>,
     ) {
-        let event = next.and_then(|next| next.entry.event());
-        let receiving_from = event.filter(|it| matches!(it.cause, Cause::Receive { .. }));
+        // A batch goes on past a receive that has been altered to name another sender.
+        let rest = next.map_or(0..0, |next| next.position..block.positions.end);
+        let steps = self.truth.logs[self.me.index()].within(rest).iter();
+        let receives = steps.filter(|it| it.entry.opens_step()).map_while(|it| {
+            it.entry.event().filter(|event| matches!(event.cause, Cause::Receive { .. }))
+        });
+        let senders: BTreeSet<_> = receives.map(|receive| receive.tuple.peer()).collect();
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
             let link = self.link(peer);
-            let is_over = receiving_from.is_none_or(|receive| receive.tuple.peer() != peer);
+            let is_over = !senders.contains(&peer);
             if let (Some(cursor), Some(until)) =
                 (link.cursor, link.batch_until.take_if(|_| is_over))
             {
@@ -293,7 +298,10 @@ impl<'a> Runner<'a> {
         self.begin(time);
         self.run.steps.insert(opener.position, self.moment());
         match &opener.entry {
-            Entry::Event { event, .. } => self.event(opener.position, event, next),
+            Entry::Event { event, .. } => {
+                self.event(opener.position, event, next);
+                self.note_idle_withdrawal(opener.position, event);
+            }
             Entry::Batch(commitment) => self.batch(commitment),
             Entry::Reset { peer, .. } => {
                 *self.link(*peer) = Link::default();
@@ -339,6 +347,17 @@ impl<'a> Runner<'a> {
                 }
                 self.link(peer).cursor = Some(Cursor { until: cursor.until + 1, ..cursor });
                 self.believe(peer);
+            }
+        }
+    }
+
+    /// A withdrawal that arrives after a reset has taken its belief away is still logged.
+    fn note_idle_withdrawal(&mut self, position: Position, event: &Event) {
+        if !event.present && self.run.told.contains(&position) {
+            let moment = self.moment();
+            let changes = self.run.changes.entry(event.tuple.key().to_vec()).or_default();
+            if changes.last().is_none_or(|last| last.moment < moment && last.tuple.is_none()) {
+                changes.push(Change { moment, tuple: None, derivation: None });
             }
         }
     }

@@ -36,6 +36,8 @@ impl Wire {
             sessions.len() - 1
         });
         let (session, time) = (&mut sessions[index], commitment.body.time);
+        // It starts over from the beginning if its receiver has reset the link.
+        session.first = session.first.min(span.from);
         for message in messages {
             session.messages.entry(message.sent_at).or_insert_with(|| (message.clone(), time));
         }
