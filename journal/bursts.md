@@ -67,3 +67,12 @@ answered.
 Marking what follows from a faulty vertex missed the commonest lie. A stale belief leaves every logged send true at its own time.
 `effects NODE` therefore checks each table of sends as it stands, and each send only if its table is false. It also missed an
 equivocation, whose send was shown as still in flight. An arrival is now matched by its position, and signatures settle the rest.
+
+## A withdrawal that is sealed a little late
+
+A sender that the horizon has passed can still seal within 10 s, and so not count as late. A withdrawal in that part then
+adds a cause to an answer that was complete. The digest stays the same.
+
+We listed a gap until the 10 s had run out (c8a774b). That made every answer about a node's death partial for its first 8 s,
+which is when people ask, and the test of a dead worker failed. We took it out again. A seal that recorded which rows were
+behind its horizon would close this with no gap.

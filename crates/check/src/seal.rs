@@ -16,8 +16,6 @@ use serde::{Deserialize, Serialize};
 pub use certificate::{Certificate, Phase, Vote};
 pub use table::{Row, Table, Tree};
 
-/// A record that is sealed longer than this after its time is marked as late.
-pub const LATE_MS: u64 = 10_000;
 /// How many signatures one thread checks at a time.
 const BATCH: usize = 128;
 

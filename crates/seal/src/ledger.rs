@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use inquest_check::seal::{Certificate, Header, LATE_MS, Row, Seal, Table, Tree};
+use inquest_check::seal::{Certificate, Header, Row, Seal, Table, Tree};
 use inquest_log::{Abridged, Extension, Head};
 use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Time};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use crate::{Holding, Report};
 pub(crate) const MAX_HOLDERS: usize = 9;
 const MAX_LATE_SPANS: usize = 8;
 const LOT_PROOF_BYTES: usize = 80;
+const LATE_MS: u64 = 10_000;
 
 /// A seal, with what it takes to check the next one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,6 @@ use super::graph::{Body, Graph, Trust};
 use super::trust::DISCONNECTED;
 use super::waits::Wait;
 use crate::queries::{Bursts, Finding, Fold, Follow, Step, TrailFinding, Trigger};
-use crate::seal::LATE_MS;
 use crate::view::message_in;
 use crate::{Task, TrailQuery};
 
@@ -186,18 +185,9 @@ impl<'w> Graph<'w> {
             return None;
         }
         let (sender, query) = self.trigger_of(belief)?.undelivered.clone()?;
-        if let TrailFinding::Record(Some(send)) = self.trail_query(sender, query, Some(reset))? {
-            return Some((belief, sender, send));
-        }
-        // What the sender can still seal on time would be a cause, so the answer is not final.
-        let time = self.step_at(reset)?.record.time;
-        if self.seal.row(sender)?.head.body.closed < time
-            && self.seal.time().ms_since(time) <= LATE_MS
-            && self.cluster.roster().is_active(sender)
-        {
-            self.unsealed(sender, Some(reset));
-        }
-        None
+        let found = self.trail_query(sender, query, Some(reset))?;
+        let TrailFinding::Record(Some(send)) = found else { return None };
+        Some((belief, sender, send))
     }
 
     /// Call this after the leads are marked. No fault or gap cuts off what was only sealed late, so
