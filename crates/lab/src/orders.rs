@@ -71,7 +71,7 @@ pub struct Usage {
     pub cpu_us: u64,
     /// Zero where the system does not tell.
     pub resident_bytes: u64,
-    pub burden: inquest_node::Burden,
+    pub footprint: inquest_node::Footprint,
     /// All its files, and those of its own log.
     pub disk_bytes: u64,
     pub own_log_bytes: u64,

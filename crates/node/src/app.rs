@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Subscription;
-use crate::hub::{Burden, Hub};
+use crate::hub::{Footprint, Hub};
 
 /// How many changes may wait for the recorder before [`App::submit`] waits too.
 const MAX_QUEUED_CHANGES: usize = 2 * MAX_WRITE_TUPLES;
@@ -51,8 +51,8 @@ impl App {
         self.0.report()
     }
 
-    pub fn burden(&self) -> Burden {
-        self.0.burden()
+    pub fn footprint(&self) -> Footprint {
+        self.0.footprint()
     }
 
     /// Waits until the node records.

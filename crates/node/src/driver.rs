@@ -158,7 +158,7 @@ impl Job {
         match self {
             Self::Input(input) => Some(input),
             Self::Message { from, framed } => {
-                let message: Message = crate::thrifty::decode(framed.get(1..)?)?;
+                let message: Message = crate::bounded::decode(framed.get(1..)?)?;
                 message.roles().contains(&role).then_some(Input::Message { from, message })
             }
         }

@@ -43,7 +43,7 @@ pub(crate) struct Hub {
 
 /// What takes a node's memory, by its own rough count, and how far its replays are behind.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Burden {
+pub struct Footprint {
     pub state_bytes: u64,
     pub replay_bytes: u64,
     pub cached_bytes: u64,
@@ -123,9 +123,9 @@ impl Hub {
         }
     }
 
-    pub fn burden(&self) -> Burden {
+    pub fn footprint(&self) -> Footprint {
         let replays = *self.replays.lock();
-        Burden {
+        Footprint {
             state_bytes: self.status.borrow().state_bytes as u64,
             replay_bytes: replays.bytes as u64,
             cached_bytes: self.shelf.cached_bytes(),

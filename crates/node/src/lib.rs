@@ -12,12 +12,13 @@
 //! Threads hand each other work through bounded queues in which senders take turns.
 
 mod app;
+mod bounded;
 mod clock;
 mod config;
-mod desk;
 mod driver;
 mod faults;
 mod gossip;
+mod handler;
 mod hub;
 mod inboxes;
 mod loss;
@@ -29,12 +30,11 @@ mod serving;
 mod start;
 mod stream;
 mod subscription;
-mod thrifty;
 
 pub use app::{App, Applied, Ticket};
 pub use config::Config;
-pub use desk::Desk;
-pub use hub::Burden;
+pub use handler::RequestHandler;
+pub use hub::Footprint;
 pub use inquest_proto::{Author, Change as Changed};
 pub use serving::{Plainly, Reply, Serving};
 pub use start::{Hooks, Node, raise_open_file_limit, run, start};

@@ -112,11 +112,15 @@ fn machine(hub: &Hub, page: &mut Page) {
     page.add("received_bytes_total", "Bytes received", traffic.bytes_received.load(Relaxed));
     let dropped = traffic.dropped.load(Relaxed);
     page.add("dropped_messages_total", "Messages that met a full queue", dropped);
-    let burden = hub.burden();
-    page.add("state_bytes", "Roughly the memory of the node's own state", burden.state_bytes);
-    page.add("replay_bytes", "The same for the logs that it witnesses", burden.replay_bytes);
-    page.add("cached_bytes", "The memory of decoded pages", burden.cached_bytes);
-    page.add("unreplayed_blocks", "Copied blocks that wait for replay", burden.unreplayed_blocks);
+    let footprint = hub.footprint();
+    page.add("state_bytes", "Roughly the memory of the node's own state", footprint.state_bytes);
+    page.add("replay_bytes", "The same for the logs that it witnesses", footprint.replay_bytes);
+    page.add("cached_bytes", "The memory of decoded pages", footprint.cached_bytes);
+    page.add(
+        "unreplayed_blocks",
+        "Copied blocks that wait for replay",
+        footprint.unreplayed_blocks,
+    );
     let replays = *hub.replays.lock();
     page.add(
         "replayed_spans_total",

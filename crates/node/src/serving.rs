@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use inquest_net::{Call, Refusal, Request, Responder, Response};
 
-use crate::Desk;
-use crate::desk::Answer;
+use crate::RequestHandler;
+use crate::handler::Answer;
 use crate::inboxes::Inboxes;
 use crate::queue::FairQueue;
 
@@ -24,14 +24,14 @@ const NICENESS: i32 = 5;
 
 pub trait Serving: Send + Sync {
     /// Decides what becomes of the response that a correct node gives. Must not block for long.
-    fn reply(&self, desk: &Desk, request: &Request, response: Response) -> Reply;
+    fn reply(&self, handler: &RequestHandler, request: &Request, response: Response) -> Reply;
 }
 
 /// Sends every response as it is.
 pub struct Plainly;
 
 impl Serving for Plainly {
-    fn reply(&self, _: &Desk, _: &Request, response: Response) -> Reply {
+    fn reply(&self, _: &RequestHandler, _: &Request, response: Response) -> Reply {
         Reply::Now(response)
     }
 }
@@ -45,10 +45,11 @@ pub enum Reply {
 }
 
 /// Returns when the node stops.
-pub(crate) fn serve(desk: Desk, seam: Arc<dyn Serving>) {
-    let (Inboxes { calls, patient_calls, .. }, desk, seam) = (&*desk.hub.inboxes, &desk, &seam);
-    let patient = Crew::new(desk, seam, patient_calls, None);
-    let prompt = Crew::new(desk, seam, calls, Some(&patient));
+pub(crate) fn serve(handler: RequestHandler, seam: Arc<dyn Serving>) {
+    let (Inboxes { calls, patient_calls, .. }, handler, seam) =
+        (&*handler.hub.inboxes, &handler, &seam);
+    let patient = Crew::new(handler, seam, patient_calls, None);
+    let prompt = Crew::new(handler, seam, calls, Some(&patient));
     thread::scope(|scope| {
         patient.hire(scope, None);
         prompt.hire(scope, None);
@@ -58,7 +59,7 @@ pub(crate) fn serve(desk: Desk, seam: Arc<dyn Serving>) {
 /// One thread waits for calls. Whoever takes a call leaves another waiting, so that a short request
 /// runs beside a long one and not after it.
 struct Crew<'a> {
-    desk: &'a Desk,
+    handler: &'a RequestHandler,
     seam: &'a Arc<dyn Serving>,
     calls: &'a FairQueue<Call>,
     /// Who takes the calls that can wait, unless it is this crew.
@@ -69,12 +70,12 @@ struct Crew<'a> {
 
 impl<'a> Crew<'a> {
     fn new(
-        desk: &'a Desk,
+        handler: &'a RequestHandler,
         seam: &'a Arc<dyn Serving>,
         calls: &'a FairQueue<Call>,
         patient: Option<&'a Self>,
     ) -> Self {
-        Self { desk, seam, calls, patient, idle: 0.into(), threads: 0.into() }
+        Self { handler, seam, calls, patient, idle: 0.into(), threads: 0.into() }
     }
 
     /// A thread without `linger` stays until the node stops.
@@ -122,7 +123,7 @@ impl<'a> Crew<'a> {
     }
 
     fn take(&self, mut call: Call) {
-        let Self { desk, seam, .. } = *self;
+        let Self { handler, seam, .. } = *self;
         let refuse = |call: Call, refusal| call.responder.send(&Response::Refused(refusal));
         let Ok(request) = inquest_roster::decode(&call.request) else {
             return refuse(call, Refusal::unreadable());
@@ -141,23 +142,26 @@ impl<'a> Crew<'a> {
             _ => {}
         }
         let Call { operator, responder, .. } = call;
-        match desk.answer(&operator, &request, &responder) {
-            Answer::Ready(response) => send(desk, responder, seam.reply(desk, &request, response)),
+        match handler.answer(&operator, &request, &responder) {
+            Answer::Ready(response) => {
+                send(handler, responder, seam.reply(handler, &request, response))
+            }
             Answer::Later(response) => {
-                let (runtime, desk, seam) = (&desk.hub.runtime, desk.clone(), seam.clone());
+                let (runtime, handler, seam) =
+                    (&handler.hub.runtime, handler.clone(), seam.clone());
                 runtime.spawn(async move {
                     let response = response.await;
-                    send(&desk, responder, seam.reply(&desk, &request, response));
+                    send(&handler, responder, seam.reply(&handler, &request, response));
                 });
             }
         }
     }
 }
 
-fn send(desk: &Desk, responder: Responder, reply: Reply) {
+fn send(handler: &RequestHandler, responder: Responder, reply: Reply) {
     match reply {
         Reply::Now(response) => responder.send(&response),
-        Reply::After(delay, response) => drop(desk.hub.runtime.spawn(async move {
+        Reply::After(delay, response) => drop(handler.hub.runtime.spawn(async move {
             tokio::time::sleep(delay).await;
             responder.send(&response);
         })),

@@ -23,7 +23,7 @@ use crate::faults::Faults;
 use crate::hub::Hub;
 use crate::inboxes::Inboxes;
 use crate::{
-    App, Config, Desk, Plainly, Serving, driver, gossip, metrics, roster, serving, stream,
+    App, Config, Plainly, RequestHandler, Serving, driver, gossip, metrics, roster, serving, stream,
 };
 
 const AUDITOR_THREAD: &str = "auditor";
@@ -123,7 +123,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         driver::drive(&hub.for_driver(), Role::Auditor, machines.auditor)
     })?;
     node.spawn("gossip", |hub| gossip::gossip(&hub.for_gossip()))?;
-    node.spawn("serving", |hub| serving::serve(Desk::new(hub), hooks.serving))?;
+    node.spawn("serving", |hub| serving::serve(RequestHandler::new(hub), hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
     tokio::spawn(mesh.listen(listener));
     Ok(node)

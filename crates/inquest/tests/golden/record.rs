@@ -21,8 +21,9 @@ const BEGAN: Time = Time(1_735_689_600_000);
 /// A set must never expire.
 const RETENTION_MS: u64 = 365_000 * DAY_MS;
 
-const QUESTIONS: [&[&str]; 6] = [
+const QUESTIONS: [&[&str]; 7] = [
     &["why", "r-2", "route(10.1.0.0/16)"],
+    &["why-late", "r-2", "route(10.1.0.0/16)"],
     &["why-not", "r-1", "route(10.2.0.0/16)"],
     &["effects", "r-0", "originate(10.2.0.0/16)"],
     &["history", "r-2", "route(_)"],

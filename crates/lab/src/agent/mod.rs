@@ -13,7 +13,7 @@ use application::Application;
 use futures::executor::block_on;
 use inquest_check::Cluster;
 use inquest_net::{Change, Dir, Request, Response, read_key};
-use inquest_node::{App, Config, Desk, Hooks, Reply, Serving, Update};
+use inquest_node::{App, Config, Hooks, Reply, RequestHandler, Serving, Update};
 use inquest_roster::{NodeId, Time, decode, encode};
 use inquest_rules::Value;
 use ipnet::IpNet;
@@ -76,9 +76,9 @@ struct Agent {
 }
 
 impl Serving for Agent {
-    fn reply(&self, desk: &Desk, request: &Request, response: Response) -> Reply {
+    fn reply(&self, handler: &RequestHandler, request: &Request, response: Response) -> Reply {
         let Request::Custom(bytes) = request else {
-            return self.liar.reply(desk, request, response);
+            return self.liar.reply(handler, request, response);
         };
         let order = decode(bytes).map_err(|_| "this node runs another version of the lab".into());
         let report = order.and_then(|order| self.obey(order));
@@ -106,7 +106,7 @@ impl Agent {
                 let app = self.app.get().ok_or("the node is starting")?;
                 let data = self.lab.dir.data_path(&self.lab.name(self.me));
                 let mut usage = usage::measure(&app.status(), &data, self.me);
-                usage.burden = app.burden();
+                usage.footprint = app.footprint();
                 usage.filling = self.application.lock().is_filling();
                 let standing = self.standing.lock();
                 usage.rate = standing.rate;

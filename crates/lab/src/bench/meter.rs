@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inquest_node::Burden;
+use inquest_node::Footprint;
 use inquest_roster::{NodeId, Time};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -101,8 +101,8 @@ impl Meter {
         figures
             .measure("node_memory_mean_mb", memory_mb.iter().sum::<f64>() / memory_mb.len() as f64);
         figures.measure("node_memory_most_mb", quantile(&memory_mb, 1.0));
-        let mean = |of: fn(&Burden) -> u64| {
-            correct.iter().map(|(_, node)| of(&node.burden) as f64).sum::<f64>()
+        let mean = |of: fn(&Footprint) -> u64| {
+            correct.iter().map(|(_, node)| of(&node.footprint) as f64).sum::<f64>()
                 / correct.len() as f64
         };
         figures.measure("node_state_mean_mb", mean(|it| it.state_bytes) / 1e6);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use inquest_check::Cluster;
 use inquest_log::{Batch, Commitment, Message, Record};
 use inquest_net::{Request, Response};
-use inquest_node::{Desk, Reply, Serving};
+use inquest_node::{Reply, RequestHandler, Serving};
 use inquest_proto::{Conduct, Input, Invention, Now, Output, Role, Scene, Step};
 use inquest_roster::{Incarnation, NodeId, Position, SecretKey, Signer, Time};
 use inquest_rules::{Cause, Engine, Event, Refused};
@@ -214,7 +214,7 @@ impl Conduct for Liar {
 }
 
 impl Serving for Liar {
-    fn reply(&self, _: &Desk, request: &Request, response: Response) -> Reply {
+    fn reply(&self, _: &RequestHandler, request: &Request, response: Response) -> Reply {
         self.answer(request, response)
     }
 }

@@ -34,12 +34,12 @@ pub(super) struct Packing {
 
 #[derive(Default)]
 struct Away {
-    desk: Mutex<Desk>,
+    queue: Mutex<WorkQueue>,
     changed: Condvar,
 }
 
 #[derive(Default)]
-struct Desk {
+struct WorkQueue {
     /// The packer, if it is away and has nothing to do.
     idle: Option<Box<Packer>>,
     tasks: VecDeque<Task>,
@@ -105,7 +105,7 @@ impl Packing {
     pub fn send_away(&mut self) {
         if let Some(packer) = self.here.take() {
             self.head = packer.head();
-            self.away.desk.lock().idle = Some(packer);
+            self.away.queue.lock().idle = Some(packer);
         }
     }
 
@@ -114,8 +114,8 @@ impl Packing {
         if self.unfed == 0 {
             return Ok(());
         }
-        self.wait(|desk| desk.backlog_bytes < MAX_BACKLOG_BYTES)?;
-        self.away.desk.lock().backlog_bytes += records.bytes().len();
+        self.wait(|queue| queue.backlog_bytes < MAX_BACKLOG_BYTES)?;
+        self.away.queue.lock().backlog_bytes += records.bytes().len();
         if let Some(after) = &mut self.after {
             after.extend(records);
         }
@@ -135,20 +135,20 @@ impl Packing {
     /// The block that was being closed, once it is ready, and the records that were fed after it.
     pub fn take_block(&mut self) -> io::Result<Option<(Block, Encoded)>> {
         self.wait(|_| true)?;
-        let block = self.away.desk.lock().closed.take();
+        let block = self.away.queue.lock().closed.take();
         self.head = block.as_ref().map_or(self.head, |block| block.head);
         Ok(block.and_then(|block| Some((block, self.after.take()?))))
     }
 
     pub fn wait_until_idle(&self) -> io::Result<()> {
-        self.wait(|desk| self.here.is_some() || desk.idle.is_some())
+        self.wait(|queue| self.here.is_some() || queue.idle.is_some())
     }
 
     /// Brings the packer back, if it has done all its work and that has been taken. `records` are as
     /// for [`Packing::feed`].
     pub fn recall(&mut self, records: &Encoded) {
         if self.here.is_none() && !self.is_closing() {
-            self.here = self.away.desk.lock().idle.take();
+            self.here = self.away.queue.lock().idle.take();
             if let Some(packer) = self.here.as_mut().filter(|_| self.unfed > 0) {
                 let known = records.len() - take(&mut self.unfed);
                 push_all(packer, records, known, &take(&mut self.unindexed));
@@ -157,39 +157,39 @@ impl Packing {
     }
 
     fn order(&self, task: Task) {
-        let mut desk = self.away.desk.lock();
-        desk.tasks.push_back(task);
-        if let Some(packer) = desk.idle.take() {
-            drop(desk);
+        let mut queue = self.away.queue.lock();
+        queue.tasks.push_back(task);
+        if let Some(packer) = queue.idle.take() {
+            drop(queue);
             let shift = Shift { away: self.away.clone(), finished: false };
             (self.aside)(Box::new(move || shift.work(packer)));
         }
     }
 
-    fn wait(&self, done: impl Fn(&Desk) -> bool) -> io::Result<()> {
-        let mut desk = self.away.desk.lock();
-        self.away.changed.wait_while(&mut desk, |desk| !desk.failed && !done(desk));
-        if desk.failed { Err(io::Error::other("packing failed")) } else { Ok(()) }
+    fn wait(&self, done: impl Fn(&WorkQueue) -> bool) -> io::Result<()> {
+        let mut queue = self.away.queue.lock();
+        self.away.changed.wait_while(&mut queue, |queue| !queue.failed && !done(queue));
+        if queue.failed { Err(io::Error::other("packing failed")) } else { Ok(()) }
     }
 }
 
 impl Shift {
     fn work(mut self, mut packer: Box<Packer>) {
         loop {
-            let mut desk = self.away.desk.lock();
-            let Some(task) = desk.tasks.pop_front() else {
-                (desk.idle, self.finished) = (Some(packer), true);
+            let mut queue = self.away.queue.lock();
+            let Some(task) = queue.tasks.pop_front() else {
+                (queue.idle, self.finished) = (Some(packer), true);
                 return;
             };
-            drop(desk);
+            drop(queue);
             match task {
                 Task::Push { records, known, unindexed } => {
                     push_all(&mut packer, &records, known, &unindexed);
-                    self.away.desk.lock().backlog_bytes -= records.bytes().len();
+                    self.away.queue.lock().backlog_bytes -= records.bytes().len();
                 }
                 Task::Close(closed, incarnation, version) => {
                     let block = packer.close(closed, incarnation, version);
-                    self.away.desk.lock().closed = Some(block);
+                    self.away.queue.lock().closed = Some(block);
                 }
             }
             self.away.changed.notify_all();
@@ -199,7 +199,7 @@ impl Shift {
 
 impl Drop for Shift {
     fn drop(&mut self) {
-        self.away.desk.lock().failed |= !self.finished;
+        self.away.queue.lock().failed |= !self.finished;
         self.away.changed.notify_all();
     }
 }

@@ -30,7 +30,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a node answers operators from.
 #[derive(Clone)]
-pub struct Desk {
+pub struct RequestHandler {
     pub(crate) hub: Arc<Hub>,
     waiting: Arc<Semaphore>,
 }
@@ -40,7 +40,7 @@ pub(crate) enum Answer {
     Later(Pin<Box<dyn Future<Output = Response> + Send>>),
 }
 
-impl Desk {
+impl RequestHandler {
     pub fn cluster(&self) -> Arc<Cluster> {
         self.hub.cluster()
     }
