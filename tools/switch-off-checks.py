@@ -91,8 +91,8 @@ SWITCHES = [
         [
             (
                 "check/src/verdict/check.rs",
-                "for beliefs in &replay.beliefs {",
-                "for beliefs in &replay.beliefs[..0] {",
+                "&replay.beliefs {\n            self.read",
+                "&replay.beliefs[..0] {\n            self.read",
             )
         ],
     ),
