@@ -82,3 +82,11 @@ checked upstream. The second question competes with the first, so only a termina
 - A node runs every check to learn which pages to send, and the asker then runs it again.
 - A replay takes about 20 µs in a job and 80 µs in a storm, where each send to each peer selects the route again.
 - The graph is still built twice where there is a dispute.
+
+## The effects of a liar under load
+
+On 24 nodes with many resets (104,843 vertices, debug build, 4 shared cores, one run each), the profile was half replays and about 40%
+verdict. A timeline of the samples showed the verdict running four times, mostly on one core, for half of the wait. One pass served only
+to learn the liar's known lies, which are now fetched first. One account in doubt also made the serial pass compare all of that step's
+accounts again; now it compares only that one. The wait went from 17.7 s to 13.7 s and user CPU from 26.4 s to 21.6 s, with the same
+digest and statuses. What remains is a replay for each step, and two passes that only find the next round of disputes.

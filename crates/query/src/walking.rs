@@ -83,7 +83,8 @@ impl Walker {
         self.lies.prepare(&cluster);
         loop {
             let walk = Walk::new(cluster.clone(), seal.clone(), question.clone())?;
-            match self.attempt(walk.with_cache(self.cache.clone()), slot, &lane, watch).await? {
+            let walk = walk.with_cache(self.cache.clone());
+            match self.attempt(walk, &question.subject, slot, &lane, watch).await? {
                 Ended::Answered(inquiry) => return Ok(*inquiry),
                 Ended::Outgrown(class) => slot = self.budget.take(class).await,
             }
@@ -93,6 +94,7 @@ impl Walker {
     async fn attempt(
         &self,
         mut walk: Walk,
+        subject: &Subject,
         mut slot: Slot,
         lane: &Lane,
         watch: &mut impl FnMut(Stage),
@@ -137,6 +139,11 @@ impl Walker {
                 out.join_next().await.into_iter().chain(iter::from_fn(|| out.try_join_next()));
             back = ended.map(|job| job.unwrap_or_else(|e| resume_unwind(e.into_panic()))).collect();
             if back.is_empty() {
+                // To learn of the node's lies from the verdict would mean reaching that twice.
+                if let Subject::Effects { node, .. } = subject {
+                    let lies = self.lies.among(walk.cluster(), |liar| liar == *node).await;
+                    lies.into_iter().for_each(|lie| _ = walk.know(lie));
+                }
                 let verdict;
                 (walk, verdict) =
                     lane.run(Size::Findings(walk.progress()), walk, Walk::conclude).await;

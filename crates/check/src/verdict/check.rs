@@ -35,6 +35,12 @@ pub(super) struct Compared<'w> {
     under: Option<usize>,
 }
 
+/// A record's replay, and for each of its accounts whether that passed with nothing to settle.
+struct Agreed<'w> {
+    replay: &'w Replay,
+    accounts: Vec<bool>,
+}
+
 impl<'w> Graph<'w> {
     /// Checks the records among the vertices from `first` on.
     pub fn check_records(&mut self, first: usize) {
@@ -150,8 +156,10 @@ impl<'w> Graph<'w> {
     pub fn agree_on_cursors(&mut self) {
         let compared = std::mem::take(&mut self.compared);
         let cursors = Cursors::of(compared.iter().map(|compared| compared.beliefs));
-        for Compared { beliefs, waiting, under } in compared {
-            if let Some((moment, arrived)) = cursors.overtaken(beliefs, waiting) {
+        let overtaken =
+            map(&compared, |_, it| cursors.overtaken(it.beliefs, it.waiting).map(Box::new));
+        for (Compared { beliefs, under, .. }, overtaken) in compared.into_iter().zip(overtaken) {
+            if let Some((moment, arrived)) = overtaken.map(|found| *found) {
                 let trust = self.confront(beliefs, moment, Some(arrived), under);
                 match under {
                     Some(at) => self.vertices[at].trust.lower_to(trust),
@@ -161,8 +169,7 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// The replay of a record, if its senders confirm all of its beliefs with nothing to settle.
-    fn agreed_replay(&self, vertex: &Vertex) -> Option<&'w Replay> {
+    fn agreed_replay(&self, vertex: &Vertex) -> Option<Agreed<'w>> {
         let Body::Step(step) = vertex.body else { return None };
         let found = self.peek(vertex.id.node(), &Task::Query(step.replay()?))?;
         let Finding::Replay(replay) = found else { return None };
@@ -172,14 +179,14 @@ impl<'w> Graph<'w> {
             matches!(told, Some(Finding::Told(told)) if beliefs.doubts(told) == Doubts::default())
                 && self.has_sealed(beliefs.peer, beliefs.span[1].time)
         };
-        replay.beliefs.iter().all(is_agreed).then_some(replay)
+        Some(Agreed { replay, accounts: replay.beliefs.iter().map(is_agreed).collect() })
     }
 
     fn has_sealed(&self, node: NodeId, time: Time) -> bool {
         self.seal.row(node).is_some_and(|row| row.head.body.closed >= time)
     }
 
-    fn verify_record(&mut self, at: usize, step: &'w Step, agreed: Option<&'w Replay>) -> Trust {
+    fn verify_record(&mut self, at: usize, step: &'w Step, agreed: Option<Agreed<'w>>) -> Trust {
         let (node, under) = (self.vertices[at].id.node(), Some(at));
         if let Some(claim) = &step.offence {
             return self.convict(node, claim, under);
@@ -187,7 +194,9 @@ impl<'w> Graph<'w> {
             return Trust::unverified("the rules did not change there");
         } else if let Some(query) = step.replay() {
             let (trust, replay) = match agreed {
-                Some(replay) => (self.judge(node, replay, true, under), agreed),
+                Some(Agreed { replay, accounts }) => {
+                    (self.judge(node, replay, &accounts, under), Some(replay))
+                }
                 None => self.verify_replay(node, query, under),
             };
             self.vertices[at].runner_up = replay.and_then(|replay| replay.runner_up.as_deref());
@@ -210,14 +219,14 @@ impl<'w> Graph<'w> {
         let Some(Finding::Replay(replay)) = self.query(node, query, under) else {
             return (Trust::unverified("the state that it rests on could not be read"), None);
         };
-        (self.judge(node, replay, false, under), Some(replay))
+        (self.judge(node, replay, &[], under), Some(replay))
     }
 
     fn judge(
         &mut self,
         node: NodeId,
         replay: &'w Replay,
-        is_agreed: bool,
+        agreed: &[bool],
         under: Option<usize>,
     ) -> Trust {
         if let Some(claim) = &replay.offence {
@@ -227,7 +236,8 @@ impl<'w> Graph<'w> {
         if replay.is_false {
             trust = Trust::unverified(NOT_BY_THE_RULES);
         }
-        for beliefs in &replay.beliefs {
+        for (index, beliefs) in replay.beliefs.iter().enumerate() {
+            let is_agreed = agreed.get(index) == Some(&true);
             self.read.extend(is_agreed.then_some(beliefs.peer));
             let (found, waiting) = if is_agreed {
                 (Trust::Verified, None)

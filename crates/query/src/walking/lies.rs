@@ -64,20 +64,10 @@ impl Lies {
         answer: &Answer,
         found: &[Evidence],
     ) -> Vec<Arc<KnownLie>> {
-        if !self.is_listed_within(STALE) {
-            self.list(cluster, STALE).await;
-        }
         let vertices = answer.vertices.iter().map(|vertex| &vertex.node);
         let names: HashSet<_> =
             vertices.chain(&answer.nodes).chain(&answer.question.node).collect();
-        let is_shown = |node: &NodeId| names.contains(&cluster.roster().name(*node));
-        let offered: Vec<_> = self.state.lock().offers.keys().copied().filter(is_shown).collect();
-        join_all(offered.into_iter().map(|liar| self.fetch(cluster, liar))).await;
-        let known = {
-            let state = self.state.lock();
-            let shown = state.proven.iter().filter(|(liar, _)| is_shown(liar));
-            shown.flat_map(|(_, (lies, _))| lies.iter().cloned()).collect()
-        };
+        let known = self.among(cluster, |node| names.contains(&cluster.roster().name(node))).await;
         // The next answer must not have to wait for the notaries to pass this on.
         for evidence in found {
             if !self.state.lock().proven.contains_key(&evidence.accused()) {
@@ -85,6 +75,23 @@ impl Lies {
             }
         }
         known
+    }
+
+    /// The lies of some nodes.
+    pub async fn among(
+        &self,
+        cluster: &Arc<Cluster>,
+        is_wanted: impl Fn(NodeId) -> bool,
+    ) -> Vec<Arc<KnownLie>> {
+        if !self.is_listed_within(STALE) {
+            self.list(cluster, STALE).await;
+        }
+        let offered: Vec<_> =
+            self.state.lock().offers.keys().copied().filter(|&liar| is_wanted(liar)).collect();
+        join_all(offered.into_iter().map(|liar| self.fetch(cluster, liar))).await;
+        let state = self.state.lock();
+        let wanted = state.proven.iter().filter(|(liar, _)| is_wanted(**liar));
+        wanted.flat_map(|(_, (lies, _))| lies.iter().cloned()).collect()
     }
 
     fn is_listed_within(&self, age: Duration) -> bool {
