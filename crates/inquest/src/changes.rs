@@ -12,7 +12,7 @@ use crate::exit;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Such as `route` or 10.4.0.0/16; `_` means every input and reset
+    /// Such as `route` or 10.4.0.0/16; `reset` means links that were reset, and `_` adds every input
     #[arg(default_value = "_")]
     tuple: String,
     /// Only at this node

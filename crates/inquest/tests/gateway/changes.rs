@@ -52,6 +52,7 @@ fn the_busiest_key_comes_first_with_the_command_that_explains_it() {
         assert_eq!(keys(&changes(&["10.7.1.1", "--node", "r-2"]).ok().json()), flaps[2..3]);
         let inputs = changes(&["_"]).ok().json();
         assert_eq!(keys(&inputs), [("r-4", FLAPPING, 4), ("r-2", "deny(r-3, 10.9.0.0/16)", 1)]);
+        assert!(keys(&changes(&["reset"]).ok().json()).is_empty());
         let quiet = changes(&[ROUTE]).ok().json();
         assert!(keys(&quiet).is_empty() && !quiet["notes"].to_string().contains("spelling"));
         changes(&["route(_, r-1)"]).exits(2);
@@ -81,6 +82,8 @@ fn the_busiest_key_comes_first_with_the_command_that_explains_it() {
     });
     let reset = reset.exits(3).json();
     assert_eq!(keys(&reset), [("r-3", "reset(r-4)", 1)]);
+    let by_name = cluster.ask(&["changes", "reset", "--from", &later]).exits(3).json();
+    assert_eq!(keys(&by_name), keys(&reset));
     assert_eq!(reset["missing"][0]["node"], "r-4");
     cluster.run(&["why", "--event", reset["keys"][0]["last"].as_str().unwrap()]).ok();
     cluster.signal("r-4", Signal::CONT);

@@ -25,6 +25,8 @@ pub use self::report::{ChangedKey, ChangedTuple, Changes};
 use crate::typed::read_in_cluster_time;
 use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
 
+/// Resets are listed like a table of this name, and can be asked for by it.
+const RESET: &str = "reset";
 /// The window's length if only its end is given.
 const DEFAULT_SPAN_MS: u64 = 600_000;
 /// How many of the leading tuples have their busiest count proven, and how long that may take.
@@ -36,7 +38,7 @@ pub struct ChangesQuestion {
     pub node: Option<NodeId>,
     /// As the answer shows it.
     pub tuple: String,
-    /// For `_`, the first table of inputs.
+    /// For `_` and `reset`, the first table of inputs.
     pattern: Pattern,
     keys: Counted,
     pub scope: Scope,
@@ -64,7 +66,14 @@ impl Query {
     fn changes(&self, cluster: &Cluster, now: &Zoned) -> Result<ChangesQuestion, BadQuery> {
         let program = cluster.latest_program();
         let is_all = |text: &String| matches!(&*inquest_rules::unpasted(text), "_" | "*");
-        let pattern = if self.tuple.iter().all(is_all) { None } else { self.pattern(cluster)? };
+        // A table of the program's own keeps its name.
+        let is_resets = self.tuple.as_ref().is_some_and(|it| inquest_rules::unpasted(it) == RESET)
+            && program.tables().iter().all(|table| table.name != RESET);
+        let is_table = !is_resets && !self.tuple.iter().all(is_all);
+        let pattern = if is_table { self.pattern(cluster)? } else { None };
+        let inputs = program.tables().iter().filter(|table| table.kind == Kind::Input);
+        let inputs = inputs.filter_map(|table| program.pattern(table.id, &[]).ok()).collect_vec();
+        let first_input = inputs.first().cloned();
         let (tuple, keys) = match &pattern {
             Some(pattern) if pattern.keys_only() != *pattern => {
                 return Err(BadQuery::Usage(
@@ -75,11 +84,8 @@ impl Query {
                 let keys = Counted { patterns: pattern.covering(), resets: false };
                 (program.show_pattern(pattern, cluster.roster()), keys)
             }
-            None => {
-                let inputs = program.tables().iter().filter(|table| table.kind == Kind::Input);
-                let patterns = inputs.filter_map(|table| program.pattern(table.id, &[]).ok());
-                ("_".to_owned(), Counted { patterns: patterns.collect(), resets: true })
-            }
+            None if is_resets => (RESET.to_owned(), Counted { patterns: Vec::new(), resets: true }),
+            None => ("_".to_owned(), Counted { patterns: inputs, resets: true }),
         };
         let mut scope = self.scope(cluster, now)?;
         if scope.from == scope.to && self.from.is_none() {
@@ -87,7 +93,7 @@ impl Query {
             scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS.min(kept_ms / 2));
         }
         let node = self.node.as_ref().map(|_| self.node(cluster)).transpose()?;
-        let pattern = pattern.or_else(|| keys.patterns.first().cloned());
+        let pattern = pattern.or(first_input);
         let pattern = pattern.ok_or(BadQuery::Usage("the program has no inputs; give a table"))?;
         Ok(ChangesQuestion { node, tuple, pattern, keys, scope })
     }

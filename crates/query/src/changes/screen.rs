@@ -41,7 +41,11 @@ impl Changes {
         let asked = &self.question;
         let window =
             format!("from {} to {}", time(&asked.from, "%F %T"), time(&asked.to, "%F %T %Z"));
-        let what = asked.tuple.as_deref().filter(|&it| it != "_").unwrap_or("inputs and resets");
+        let what = match asked.tuple.as_deref() {
+            None | Some("_") => "inputs and resets",
+            Some(super::RESET) => "resets",
+            Some(tuple) => tuple,
+        };
         let place = match &asked.node {
             Some(node) => format!("at {node}"),
             None if self.keys.is_empty() => format!("on {} nodes", self.nodes_counted),
