@@ -118,7 +118,7 @@ fn a_paused_worker_is_the_longest_wait_of_a_job() {
 
     let late = cluster.ask(&["why-late", "r-0", "done(j)", "--at", &at]).ok().answer();
     let longest = &late.waits.as_ref().unwrap()[0];
-    assert!(longest.node == "r-6" || longest.peer.as_deref() == Some("r-6"), "{:?}", late.waits);
+    assert!(longest.node == "r-6", "{:?}", late.waits);
     let why = cluster.run(&["why", "r-0", "done(j)", "--at", &at]).ok();
     assert!(why.stdout.contains("steps over") && why.stdout.contains("a wait of"), "{why}");
 }
