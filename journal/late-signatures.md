@@ -26,6 +26,14 @@ kept for a receiver that is slow but running.
 Both tests read the receiver's log, so a lying sender cannot invent them, and a lying receiver only takes more blame. A sender that
 stood still for as long keeps the wait.
 
+## A change that the paused node dated back
+
+Asked at the paused node itself, such a change showed no wait. The receive now waits until its block closed, if the node cannot have
+finished a tick at that date: the block was already overdue, or a send that the change caused went out over an interval later. The
+first test alone missed the usual case, a message sent at the start of the pause. On real processes paused for about 10 s, the answer
+went from "no time" to 10.4 s at the paused node.
+
 ## Still open
 
-A message that the paused node has dated back shows no wait when the question is asked at that node itself.
+A change that is dated in the first two intervals of the stalled block and causes no send still shows no wait. Its log reads the same
+as if the message had come just before the pause.

@@ -65,6 +65,11 @@ pub(crate) enum TrailFinding {
     Senders(Vec<NodeId>, Time),
     Work(Option<Work>),
     Until(Time),
+    /// If it `had_begun` by the time asked about, what is dated then took effect only at its end.
+    Stall {
+        until: Time,
+        had_begun: bool,
+    },
     /// Oldest first.
     Records(Vec<Record>),
 }
@@ -138,7 +143,11 @@ impl TrailQuery {
             Self::Backlog { sender, since, before } => {
                 TrailFinding::Until(backlog::behind_until(view, *sender, *since, *before)?)
             }
-            Self::Stall(since) => TrailFinding::Until(backlog::stalled_until(view, *since)?),
+            Self::Stall(since) => {
+                let until = backlog::stalled_until(view, *since)?;
+                let had_begun = until > *since && backlog::had_stalled_by(view, *since)?;
+                TrailFinding::Stall { until, had_begun }
+            }
         })
     }
 

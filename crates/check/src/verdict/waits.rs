@@ -53,6 +53,7 @@ impl<'w> Graph<'w> {
             trail.push(cause);
         }
         self.trails.from.insert(trail[0], trail);
+        let paused = self.wait_for_paused_root(&waits);
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
         waits.sort_by_key(longest_first);
         let mut earlier = Vec::new();
@@ -62,6 +63,7 @@ impl<'w> Graph<'w> {
             }
         }
         waits.append(&mut earlier);
+        waits.extend(paused);
         waits.retain(|wait| wait.from < wait.to);
         waits.sort_by_key(longest_first);
         waits.truncate(MAX_WAITS);
@@ -94,6 +96,17 @@ impl<'w> Graph<'w> {
             is_self_reported,
             work: None,
         })
+    }
+
+    /// A node that catches up after a pause dates each batch by when it was sent. Further up the
+    /// trail, its next send shows the delay. For the change itself, only its block's close does.
+    fn wait_for_paused_root(&mut self, waits: &[Wait<'w>]) -> Option<Wait<'w>> {
+        let time = waits.first()?.to;
+        let mut at_root = waits.iter().take_while(|wait| wait.to == time);
+        let receive = at_root.find(|wait| wait.kind == WaitKind::InFlight)?;
+        let stall = self.optional(receive.node, TrailQuery::Stall(time))?;
+        let &TrailFinding::Stall { until: to, had_begun: true } = stall else { return None };
+        Some(Wait { from: time, to, is_self_reported: true, ..*receive })
     }
 
     /// When a reset took away the very belief that a receive brings back.
@@ -147,7 +160,7 @@ impl<'w> Graph<'w> {
     fn receiver_ready(&mut self, wait: &Wait, sender: NodeId, receive: Position) -> Time {
         let since = wait.from;
         let mut until = |node, query| match self.optional(node, query) {
-            Some(TrailFinding::Until(time)) => *time,
+            Some(TrailFinding::Until(until) | TrailFinding::Stall { until, .. }) => *until,
             _ => since,
         };
         let behind = until(wait.node, TrailQuery::Backlog { sender, since, before: receive });

@@ -298,6 +298,33 @@ fn a_sender_is_not_blamed_for_a_receiver_that_is_behind_with_its_batches() {
     assert_longest_wait_is_the_receivers(stage);
 }
 
+#[test]
+fn a_change_that_a_paused_node_dated_back_waited_until_the_node_woke() {
+    // In the first case it passed the route on before the pause.
+    for (sent_ms, flushed, seconds) in
+        [(0, true, None), (0, false, Some(7)), (2_500, false, Some(7))]
+    {
+        let mut stage = Stage::new(&LINE);
+        stage.now = stage.now.plus_ms(sent_ms);
+        stage.put(0, ORIGIN);
+        let offer = stage.tell(0, 1);
+        stage.accept(1, &offer);
+        stage.now = stage.now.plus_ms(1);
+        if flushed {
+            stage.flush(1);
+        }
+        stage.now = stage.now.plus_ms(7_000);
+        stage.flush(1);
+        stage.close(1);
+        stage.wait(1);
+        let answer = stage.ask(Subject::WhyLate { node: id(1), pattern: stage.pattern(ROUTE) });
+        assert!(answer.is_clean(), "{answer:#?}");
+        let waits = answer.waits.unwrap();
+        let long = waits.iter().find(|wait| wait.ms >= 1_000);
+        assert_eq!(long.map(|it| (&*it.node, it.ms / 1_000)), seconds.map(|it| ("r-1", it)));
+    }
+}
+
 /// `r-0` only now signs the offer that it has owed `r-1` for 4 s.
 fn assert_longest_wait_is_the_receivers(mut stage: Stage) {
     let offer = stage.batch(0, 1);

@@ -20,7 +20,10 @@ impl Screen<'_> {
             self.causes();
             return self.trail(root);
         };
-        let (total, since) = (words::ms_between(first, &root.time), self.clock(first, "%T%.3f"));
+        // A node that was paused dates a change before the end of its wait.
+        let ends = waits.iter().map(|wait| words::ms_between(first, &wait.from) + wait.ms);
+        let total = ends.fold(words::ms_between(first, &root.time), u64::max);
+        let since = self.clock(first, "%T%.3f");
         let (took, share) = (words::span(total), 100 * longest.ms / total.max(1));
         self.line("TOOK", format!("{took} since {since}, {share}% of it in one wait"));
         for wait in waits.iter().take(LISTED_WAITS) {

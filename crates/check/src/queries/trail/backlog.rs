@@ -5,11 +5,14 @@
 
 use inquest_log::{Entry, LinkKey, Read};
 use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Cause;
 
 use crate::View;
 
 /// How many of the sender's latest batches are read.
 const MAX_BATCHES: usize = 256;
+/// How many records are searched for the end of a tick.
+const MAX_RECORDS: usize = 4096;
 
 /// The end of the stretch from `since` in which `sender` always had a signed batch that the node
 /// had yet to log. A node that lies here only takes the blame for more of the wait.
@@ -37,4 +40,26 @@ pub(super) fn stalled_until(view: &View, since: Time) -> Read<Time> {
     let block_ms = view.rules_at(block.positions.end.saturating_sub(1))?.1.block_ms;
     let stalled = block.closed.ms_since(block.opened) > block_ms.saturating_mul(2);
     Ok(if stalled { block.closed } else { since })
+}
+
+/// Whether a node that stood still in the block of `time` cannot have finished a tick at that time:
+/// the block was overdue, or a send that was due by then went out only much later.
+pub(super) fn had_stalled_by(view: &View, time: Time) -> Read<bool> {
+    let block = view.log.block_by_time(time)?;
+    let block_ms = view.rules_at(block.positions.end.saturating_sub(1))?.1.block_ms;
+    if block.closed.ms_since(time) <= block_ms {
+        return Ok(false);
+    } else if time.ms_since(block.opened) > block_ms.saturating_mul(2) {
+        return Ok(true);
+    }
+    let due = view.position_after(time.minus_ms(1))?..view.position_after(time)?;
+    for record in view.log.records(due.end..block.positions.end).take(MAX_RECORDS) {
+        let record = record?;
+        if let Some(event) = record.entry.event().filter(|event| event.tuple.is_outgoing())
+            && matches!(event.cause, Cause::Rule { trigger, .. } if due.contains(&trigger))
+        {
+            return Ok(record.time.ms_since(time) > block_ms);
+        }
+    }
+    Ok(false)
 }
