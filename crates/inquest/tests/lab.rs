@@ -110,6 +110,17 @@ fn every_benchmark_verifies_its_planted_causes() {
 }
 
 #[test]
+fn every_incident_gets_its_cause_through_a_gateway() {
+    let flags = ["--nodes", "16", "--liars", "0", "--rate", "0", "--seed", "3", "--window-s", "1"];
+    let short = ["--seconds", "4", "--qps", "25"];
+    let ran =
+        Cluster::empty().ask(&[&["lab", "bench", "incident"], &flags[..], &short].concat()).ok();
+    // Any answer that lacks its cause makes it exit 1, unless the node that died is on the trail.
+    assert!(ran.json()["verified_cause_percent"].as_f64() >= Some(90.0), "{ran}");
+    assert!(ran.json()["incidents"].as_u64() >= Some(14), "{ran}");
+}
+
+#[test]
 fn a_change_that_a_liar_keeps_from_happening_is_not_expected() {
     let cluster = Cluster::up(&["--nodes", "12", "--seed", "5"]);
     cluster.run(&["lab", "lie", "r-1", "stale-belief"]).ok();
