@@ -57,3 +57,9 @@ then held a question for 32 s. It is eight now.
 They used to wait for a place while holding their memory, on threads that a busy machine never ran. Now a question that
 outgrows its class and finds no free slot drops everything and starts again later. That wastes at most the work of the
 class below, and a waiting question holds nothing.
+
+## It was not enough
+
+At 300 nodes the p99 came down to 0.3 to 1.3 s. At 2,400 a question reads twice as many logs, questions share less, and the
+gateway is saturated at 50 a second. [runs/incident.md](runs/incident.md) has the figures. I tuned on 120 and 300 nodes, where
+round trips led. At the full size the number of peers that each step must hear from leads, and nothing here reduces that.
