@@ -87,3 +87,45 @@ A second reader went through its excuses. Under the old ones, the gaps at the ba
 
 One promise was narrowed by the product. Without a quorum, a node used to confirm writes with any three nodes in reach, which
 a replacement on the other side could never have found. Now it needs its sealed witnesses, and the check follows that.
+
+## The second round
+
+Bursts, leads, `known_liars`, a gateway that keeps findings, and accepted losses all came after the checks above. A new
+tester added ten checks for them.
+
+- **Bursts are judged against `history`.** The clients ask both about one window, and the judge splits the list of changes
+  itself. That needs no ground truth about routes, and the two come from different code in the product.
+- **Jobs have ground truth.** A client submits small pinned graphs with no retries and evicts one output, so it knows every
+  input and the one right cause.
+- **One question is asked in five ways in a row:** through the gateway twice, directly, as the gateway's saved file, and with `--gateway`.
+
+| what broke | cause | state |
+|---|---|---|
+| After `accept-loss`, 65 of 338 answers kept a gap that said "asking again may help" | Only queries about a whole window knew of the loss. The first fix missed windows in the sealed part, where the search for the lookback's start failed before any query ran. | fixed |
+| A right question exited with 2: "no job `client-0-1` was found; did you mean `done(client-0-1)`?" | The search for typos read a log twice, and only the second read found the name. | fixed |
+| A partial `effects` verified 651 vertices, and the complete one had none | For a node that is sealed only up to some time before the window, it explains the last sealed change. | open |
+| A gateway's answer had gaps "the proof lacks its pages" at running nodes | Not traced. Two other logs were unreadable. One answer in 812. | open |
+| A permanent gap between two correct nodes was gone when asked again | Not traced. Two answers, both before `bb05a84` raised the limit on disputes. | not seen since |
+
+### Trying to lose a write
+
+On 16 processes, a node confirmed writes, and three of the four copies were then emptied, rolled back, damaged or deleted.
+The sound one started up to 30 s late. There were 25 mixes, most of them with sealing stopped.
+
+| mixes | result |
+|---|---|
+| 20 | Nothing was lost, and no operator was needed. |
+| 2, with only the owner's copy left | It waits for `accept-loss`, since it cannot know that it lacks nothing. |
+| 2, with two witnesses rolled back to one backup and the third late | The unsealed writes were lost. The manual lists this limit. |
+| 1, with the whole fleet rolled back but for one late witness | Sealed writes were lost. Started together with the rest, that witness saves them. |
+
+Those three losses were silent, even once the sound witness was back. Since `ec7599e` it reports them. So an empty disk is
+safer than a restored one: it does not pass for a sound copy.
+
+### Where the checker was wrong this time
+
+| it reported | because | now |
+|---|---|---|
+| 51 gaps at a node whose disk was lost 20 s after their windows | It had been down in between, so its lost tail was that old. | A tail ends where its node last worked. |
+| Writes dated 4.7 s early | Notaries had started while the clocks were behind, and went on from the last seal. | That outage is allowed for. Paired clock steps only go backwards, since a start under clocks that are ahead leaves the cluster ahead for hours. |
+| A burst that lacked its last change | That record only renewed the route's causes. | A renewal begins or ends no burst. |
