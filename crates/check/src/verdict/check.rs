@@ -15,6 +15,8 @@ use crate::{LogQuery, Task, Window};
 
 /// How many moments of one account are settled by signatures. Each reset of its link takes two to four.
 const MAX_DOUBTS: usize = 1024;
+/// A peer that sealed nothing for this many hold times has no session left.
+const DEAD_AFTER_HOLDS: u64 = 3;
 /// How many states are checked upstream of one tuple, or of all that one `find` lists. A job
 /// that is done rests on two for each task.
 const MAX_UPSTREAM: usize = 300_000;
@@ -319,19 +321,26 @@ impl<'w> Graph<'w> {
             Ok(Finding::Told(told)) => return self.with_cursor(beliefs, beliefs.doubts(told)),
             Ok(_) | Err(Unread::Unsealed) => {}
             // Both ends of a span can agree although a message in between was left out.
-            Err(error) if self.had_session(beliefs)? => self.unread(peer, question, error, under),
+            Err(error) if self.may_hide_messages(beliefs)? => {
+                self.unread(peer, question, error, under)
+            }
             Err(_) => {}
         }
         Some(Doubts::at_both_ends(beliefs))
     }
 
-    /// Whether the node admits to a session from the peer in a span that is not empty.
-    fn had_session(&mut self, beliefs: &Beliefs) -> Option<bool> {
+    /// Whether only the peer's log could show that the node left out a message.
+    fn may_hide_messages(&mut self, beliefs: &Beliefs) -> Option<bool> {
         let ends =
             beliefs.span.map(|at| self.find(beliefs.node, &Task::Query(beliefs.session_at(at))));
         let is_open = |end| matches!(end, Ok(&Finding::Session(Session { link: Some(_), .. })));
         let is_open = is_open(ends[0]?) || is_open(ends[1]?) || !beliefs.records.is_empty();
-        Some(is_open && beliefs.span[0] != beliefs.span[1])
+        if is_open {
+            return Some(beliefs.span[0] != beliefs.span[1]);
+        }
+        // A liar may have left out the whole session, unless the peer was long dead by then.
+        let silence_ms = self.cluster.longest_hold_ms(u32::MAX).saturating_mul(DEAD_AFTER_HOLDS);
+        Some(self.has_sealed(beliefs.peer, beliefs.span[0].time.minus_ms(silence_ms)))
     }
 
     fn with_cursor(&mut self, beliefs: &Beliefs, mut doubts: Doubts) -> Option<Doubts> {

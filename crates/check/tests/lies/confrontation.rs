@@ -76,8 +76,22 @@ fn an_acknowledged_offer_is_not_hidden_by_leaving_out_its_session() {
 }
 
 #[test]
+fn a_session_that_was_left_out_is_a_gap_while_its_sender_cannot_be_read() {
+    let (mut stage, better) = two_offers();
+    let Span { session, until, .. } = better.commitment.body.sent.unwrap();
+    stage.nodes[1].incoming[0] = Some(Cursor { session, until });
+    stage.deliver(1, 0);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    let answer = takes_the_worse(stage);
+    assert!(answer.missing.iter().any(|gap| gap.node == "r-0"), "{answer:#?}");
+}
+
+#[test]
 fn a_peer_that_is_long_dead_leaves_no_gap() {
     let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 9)]);
+    stage.close(1_000);
+    stage.nodes[0].is_dead = true;
+    stage.close(60_000);
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
     assert!(takes_the_worse(stage).is_clean());
 }

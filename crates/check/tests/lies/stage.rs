@@ -39,6 +39,8 @@ pub struct Node {
     pub skew_ms: i64,
     /// How many more records its head claims than its log has.
     pub extra_records: u64,
+    /// A dead node ends no more blocks.
+    pub is_dead: bool,
     /// By peer: the session to it, with all that has not been delivered.
     pub outgoing: Vec<Option<(Cursor, Vec<Message>)>>,
     /// By peer: what it acknowledges.
@@ -67,6 +69,7 @@ impl Node {
             records: Vec::new(),
             skew_ms: 0,
             extra_records: 0,
+            is_dead: false,
             outgoing: vec![None; cluster.roster().nodes.len()],
             incoming: vec![None; cluster.roster().nodes.len()],
         }
@@ -340,7 +343,9 @@ impl Stage {
     }
 
     pub fn close_block(&mut self, node: usize, closed: Time) {
-        let Node { packer, pages, signer, .. } = &mut self.nodes[node];
+        let Node { packer, pages, signer, is_dead: false, .. } = &mut self.nodes[node] else {
+            return;
+        };
         pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
     }
 
