@@ -220,9 +220,13 @@ impl Beliefs {
         let waiting = later.get(next).filter(|send| send.time <= end.time);
         doubts.waiting = waiting.map(Later::cursor);
         let is_overdue = waiting.is_some_and(|send| end.time.ms_since(send.time) > IN_FLIGHT_MS);
+        // The first one may be of a session that never arrives, and says nothing of the next session.
+        let mut due = later.iter().skip(next).take_while(|send| send.time <= end.time);
+        let is_reopened = waiting.is_some_and(|first| due.any(|it| it.session != first.session));
         let is_held_in_silence =
             self.at(end.before).iter().any(|it| told.is_expired(it.sent_at, end.time));
         if is_overdue
+            || is_reopened
             || is_held_in_silence
             || !doubts.moments.is_empty()
             || !doubts.skipped.is_empty()

@@ -433,6 +433,7 @@ impl<'a> Replayer<'a> {
             if let Some(odd) = records.clone().find(is_odd) {
                 self.accuse([Claim::DoesNotFollow { position: odd.position }])?;
             }
+            self.check_batched(&timeline)?;
             let speaking: HashSet<_> =
                 timeline.soon.iter().map(|key| Tuple::new(key, &[]).peer()).collect();
             let mut by_peer = records.into_group_map_by(|it| event(it).tuple.peer());
@@ -460,6 +461,20 @@ impl<'a> Replayer<'a> {
             }
         }
         Ok(self.result)
+    }
+
+    /// A receive is logged along with its batch. One that stands alone may repeat a true one.
+    fn check_batched(&mut self, timeline: &Timeline) -> Read<()> {
+        for receive in timeline.changes().iter().filter(|it| message_in(it).is_some()) {
+            let (view, position) = (self.view, receive.position);
+            if position > view.floor
+                && view.log.record(position - 1)?.time != receive.time
+                && let Some(claim) = first_that_holds(view, [Claim::Unbatched { position }])?
+            {
+                return self.accuse([claim]);
+            }
+        }
+        Ok(())
     }
 
     /// A belief outlives neither its session nor a reset, and a session that was reset does not go on.

@@ -72,6 +72,8 @@ struct Link {
     cursor: Option<Cursor>,
     /// The end of the batch that the node is in the middle of.
     batch_until: Option<Position>,
+    /// Whether the node has ever reset it. Without a cursor, only a batch then brings messages.
+    was_reset: bool,
     /// When its beliefs run out.
     expiry: Option<Time>,
     /// The `sent_at` of each belief.
@@ -304,7 +306,7 @@ impl<'a> Runner<'a> {
             }
             Entry::Batch(commitment) => self.batch(commitment),
             Entry::Reset { peer, .. } => {
-                *self.link(*peer) = Link::default();
+                *self.link(*peer) = Link { was_reset: true, ..Link::default() };
                 let is_belief = |key: &&Key| {
                     let tuple = Tuple::new(key, &[]);
                     self.is_belief(&tuple) && tuple.peer() == *peer
@@ -369,6 +371,9 @@ impl<'a> Runner<'a> {
             return None;
         }
         let (link, mut found) = (self.links.get(&peer), Vec::new());
+        if link.is_some_and(|link| link.was_reset && link.cursor.is_none()) {
+            return None;
+        }
         for (session, sent) in self.truth.wire.sessions(peer, self.me).iter().enumerate() {
             for (&until, (message, signed)) in sent.messages.range(sent.first..) {
                 let cursor = Cursor { session, until };
