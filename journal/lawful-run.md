@@ -111,3 +111,43 @@ write was lost and no digest differed. But 259 runs broke a promise, after 300 s
 
 Pairs of edits did find more than single ones: 48 of 10,233 cases with `--reach 6`. They also showed that the truth dropped an
 acknowledgement whose position came before its batch was signed, which had hidden a miss among the single edits.
+
+## What the red runs were
+
+Sorted by the text of the violation and then traced, the 124 and the 53 came down to a few kinds.
+
+| kind | seeds | fix |
+|---|---|---|
+| A withdrawal behind a reset was sealed late, so it is only a lead (122 of the 124, and all 27 with no liar) | 20000401 | The doubt is by design (`bursts.md`), but its reasons named a fault, a gap or an unverified step that did not exist. They now say that it was sealed late. The judge allows that reason only if the seal agrees. Such an answer is still not clean. |
+| A reset took away a belief that did not stand | 20002027 | The replay of a receive or a reset never applied its own step, and timelines tested `replaces` only for rules. |
+| The root of a why-not was not replayed | 20002280, 20016279, 9196 | It always is. New rules can give a tuple with no change to what they read, and a belief can outlast its send. Deeper absences are replayed if the rules changed. |
+| A send was wrong at a flush just outside a list's span | 20004072, 20016957 | Spans of sends start at their block, and an owed send is tested at the nearest flushes. |
+| A hidden offer came from a peer with nothing standing, or behind a send of a dead session | 20017347, 20009585 | Both now put the account in doubt. |
+| A true receive was repeated with no batch | 20017343 | A receive that is dated apart from the record before it must show its batch. |
+| A record was dated like its neighbour, but not like its step | 20000290 | Tested against the step's first record. |
+| A burst of an address showed a match from halfway through a step | 20009076 | It reads the state between steps. |
+
+Four were mistakes of the truth. The first two raised false alarms against true records, and the third against true lists.
+
+| the truth | seeds |
+|---|---|
+| did not let a restarted sender begin its session again from the start | 20016632, 20006061 |
+| ended a batch at a receive that was altered to name another sender, so the true ones after it came twice | 20010871 |
+| did not count a true withdrawal that arrives after a reset as a change | 20004682 |
+| let one receive with no batch bring back a whole session after a reset | 20012285 |
+
+My wrong guess was that the resets passed because their senders had not sealed. The senders' logs were whole.
+
+Still red:
+
+| seeds | what is known |
+|---|---|
+| 20012684 | A real miss. The liar logged a batch without its withdrawal, the sender lost that send with its disk, and the later reset is verified. The receiver's own batch would convict it, and is not read. |
+| 9100, 20010567 | A burst of sends has a false `before`. The lie is more than 5 s older than the burst, with no flush in between. |
+| 20012583 | A list of sends lacks one. The liar logged no flush after its false route ended, so this may be the truth being too strict. |
+| 20005030 | A list shows a renewal where a hidden withdrawal made it a change. Probably a real miss; the cause was not found. |
+| 20003376, 20005651, 20015962, 20019184 | False and unmarked, at liars that delay, drop or hide acknowledged messages. Not diagnosed. |
+| 20014401 | A correct node's reset is unverified on a lead's trail, behind a liar, with no edge for the judge to follow. |
+| 20009934, 20013152, 20001408 | A gap at a correct node next to a random liar, an unserved log under `stonewall`, and a late step that no witness proved. Not diagnosed. |
+
+Only the red seeds were run again, and the sweep was not. Kinds as rare as these will have more members.

@@ -201,6 +201,8 @@ impl<'w> Graph<'w> {
             if is_cut_off {
                 vertex.trust = Trust::unverified(SEALED_LATE);
                 queue.extend(&vertex.next);
+                let behind = self.trails.behind.iter().filter(|&(_, &under)| under == at);
+                queue.extend(behind.map(|(first, _)| first));
             }
         }
     }

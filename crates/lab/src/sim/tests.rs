@@ -69,12 +69,6 @@ fn every_promise_holds_where_one_once_broke() {
             FalseSnapshot,
             "a liar forgot in a power cut what it had kept out of its index",
         ),
-        (20_002_027, FalseSnapshot, "a reset took away a belief that no longer stood"),
-        (20_002_280, HideChange, "new rules gave a tuple that was shown as absent"),
-        (20_009_585, HideRival, "a hidden offer waited behind one of an earlier session"),
-        (20_017_347, HideRival, "a peer's only standing offer was hidden from a list"),
-        (20_004_072, HideBetter, "a listed send replaced one that was false at the last flush"),
-        (20_017_343, FalseObstacle, "a true receive was repeated without its batch"),
         (14_006_764, FalseSnapshot, "a hidden withdrawal was lost with its sender's disk"),
         (4_059, HideRival, "a withdrawal that was yet to arrive hid an ignored offer"),
         (5_394, HideRival, "the same, for an offer and its withdrawal within 2 ms"),
@@ -84,6 +78,23 @@ fn every_promise_holds_where_one_once_broke() {
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, Some(kind)).violations, [], "{case}");
+    }
+}
+
+#[test]
+fn seeds_of_a_sweep_that_once_showed_something_false() {
+    let cases = [
+        (20_002_027, "a reset took away a belief that no longer stood"),
+        (20_002_280, "new rules gave a tuple that was shown as absent"),
+        (20_009_585, "a hidden offer waited behind one of an earlier session"),
+        (20_017_347, "a peer's only standing offer was hidden from a list"),
+        (20_004_072, "a listed send replaced one that was false at the last flush"),
+        (20_017_343, "a true receive was repeated without its batch"),
+        (20_009_076, "an address was shown with a match from halfway through a step"),
+        (20_012_771, "a lead that was only sealed late blamed steps that are not verified"),
+    ];
+    for (seed, case) in cases {
+        assert_eq!(run(seed, None).violations, [], "{case}");
     }
 }
 

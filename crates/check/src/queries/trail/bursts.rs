@@ -165,7 +165,12 @@ impl Burst {
 
     /// An address has its next longest match while this key has no value.
     fn seen_by(mut self, view: &View, pattern: &Pattern) -> Read<Self> {
-        for (value, before) in [(&mut self.before, self.first), (&mut self.after, self.last + 1)] {
+        // One step can change several prefixes, and what stands halfway through it never applied.
+        let mut ends = [self.first, self.last + 1];
+        if pattern.address() && self.first >= view.floor {
+            ends = [view.log.record(self.first)?.step.max(view.floor), view.step_end(self.last)?];
+        }
+        for (value, before) in [&mut self.before, &mut self.after].into_iter().zip(ends) {
             if value.is_none()
                 && pattern.address()
                 && let Some(keys) = longest_match(view, &pattern.keys_only(), before)?
