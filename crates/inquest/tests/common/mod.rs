@@ -6,6 +6,8 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -20,7 +22,10 @@ use tempfile::TempDir;
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// The tests of one file take turns, so that clusters do not starve one another.
-static TURN: Mutex<()> = Mutex::new(());
+static TURNS: [Mutex<()>; 4] = [const { Mutex::new(()) }; 4];
+static CLUSTERS: AtomicUsize = AtomicUsize::new(0);
+/// The cores that a cluster has to itself, on a machine that runs several at once.
+const CORES_EACH: usize = 8;
 
 /// A running cluster. Dropping it stops the nodes and deletes the folder.
 pub struct Cluster {
@@ -80,7 +85,9 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
 impl Cluster {
     /// A folder with no cluster in it yet.
     pub fn empty() -> Self {
-        let turn = Some(TURN.lock().unwrap_or_else(PoisonError::into_inner));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let queue = CLUSTERS.fetch_add(1, Relaxed) % (cores / CORES_EACH).clamp(1, TURNS.len());
+        let turn = Some(TURNS[queue].lock().unwrap_or_else(PoisonError::into_inner));
         Self { folder: tempfile::tempdir().unwrap(), turn }
     }
 
