@@ -32,8 +32,10 @@ status, and in 60 runs no single page that was left out changed a complete answe
 
 ## Still open
 
-- A node that acknowledges a session and logs none of it passes, with no gap, if that peer's log is not served. A gateway
-  can arrange that. A gap instead would make every answer next to a long-dead peer partial.
+- A node that acknowledged a session and logged none of it passed, with no gap, if that peer's log was not served. A gateway
+  could arrange that. We first left it, thinking that a gap would make every answer next to a long-dead peer partial. That was
+  wrong: the seal says when the peer last closed a block, so the gap is now listed unless that was three hold times earlier.
+  The old test of a "long dead" peer had staged a live one that was merely not served, which is the attack itself.
 - A replaced key of a correct receiver can still sign an acknowledgement that puts it in doubt. Ignoring such keys would
   let a liar clear its past by replacing its own.
 - A file that claims checker 1 can leave out the pages that would convict. `check` then shows those vertices as

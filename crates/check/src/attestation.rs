@@ -24,18 +24,18 @@ pub enum Topic {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Remark {
+pub enum AttestedFact {
     Told(Told),
     Quiet(bool),
     /// The places of those under which something stood.
     Covering(Vec<u8>),
 }
 
-/// Remarks about the log with this root.
+/// Facts about the log with this root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {
     pub root: Hash,
-    pub remarks: Vec<(Topic, Remark)>,
+    pub facts: Vec<(Topic, AttestedFact)>,
 }
 
 impl Statement for Attestation {
@@ -56,90 +56,98 @@ impl Genuine {
     }
 }
 
-/// Where a view gets its remarks. `prove` reads one from the view's own pages.
+/// Where a view gets its facts. `prove` reads one from the view's own pages.
 pub trait Attester: Sync {
-    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark>;
+    fn fact(
+        &self,
+        topic: Topic,
+        prove: &dyn Fn(&Topic) -> Read<AttestedFact>,
+    ) -> Read<AttestedFact>;
 }
 
-/// The asker's side. A topic has one remark for a whole walk, so that repeating the walk offline,
-/// with every word known from the start, gives the same answer.
+/// The asker's side. A topic has one fact for a whole walk, so that repeating the walk offline,
+/// with every attestation known from the start, gives the same answer.
 #[derive(Default)]
 pub(crate) struct Attested {
     pub signed: Vec<Signed<Attestation>>,
     /// While set, a topic that has not been spoken of waits for the next reply. Proving it from
     /// cached pages costs far more than being told, and mostly ends at a page that is not there.
     pub is_expected: bool,
-    said: HashMap<Topic, Remark>,
+    said: HashMap<Topic, AttestedFact>,
     /// What the pages gave, even where that is an error.
-    proven: Mutex<HashMap<Topic, Read<Remark>>>,
+    proven: Mutex<HashMap<Topic, Read<AttestedFact>>>,
 }
 
 impl Topic {
-    pub fn read(&self, view: &View) -> Read<Remark> {
+    pub fn read(&self, view: &View) -> Read<AttestedFact> {
         Ok(match self {
-            Self::Told(sends) => Remark::Told(Told::read(view, sends)?),
-            Self::Quiet(window) => Remark::Quiet(is_quiet(view, window)?),
+            Self::Told(sends) => AttestedFact::Told(Told::read(view, sends)?),
+            Self::Quiet(window) => AttestedFact::Quiet(is_quiet(view, window)?),
             Self::Covering(window, longest) => {
-                Remark::Covering(sent_covering(view, window, *longest)?)
+                AttestedFact::Covering(sent_covering(view, window, *longest)?)
             }
         })
     }
 }
 
 impl View<'_> {
-    pub(crate) fn remark(&self, topic: Topic) -> Read<Remark> {
+    pub(crate) fn fact(&self, topic: Topic) -> Read<AttestedFact> {
         match self.attester {
-            Some(attester) => attester.remark(topic, &|topic| topic.read(self)),
+            Some(attester) => attester.fact(topic, &|topic| topic.read(self)),
             None => topic.read(self),
         }
     }
 }
 
 impl Attested {
-    /// Keeps a word if the log's owner signed it, and it goes against nothing known.
+    /// Keeps an attestation if the log's owner signed it, and it goes against nothing known.
     pub fn add(
         &mut self,
-        Genuine { attestation: word, rosters }: &Genuine,
+        Genuine { attestation, rosters }: &Genuine,
         head: &Signed<Head>,
         cluster: &Cluster,
     ) -> bool {
         let proven = self.proven.lock();
-        let remarks = &word.body.remarks;
-        let agrees = |(topic, remark): &(Topic, Remark)| {
-            self.said.get(topic).is_none_or(|said| said == remark)
-                && proven.get(topic).is_none_or(|proven| proven.as_ref() == Ok(remark))
+        let facts = &attestation.body.facts;
+        let agrees = |(topic, fact): &(Topic, AttestedFact)| {
+            self.said.get(topic).is_none_or(|said| said == fact)
+                && proven.get(topic).is_none_or(|proven| proven.as_ref() == Ok(fact))
         };
-        let is_news = remarks.iter().any(|(topic, _)| !self.said.contains_key(topic));
-        let fits = word.signer == head.signer
-            && word.body.root == head.body.root
-            && !cluster.key_was_replaced(word, head.roster_version);
+        let is_news = facts.iter().any(|(topic, _)| !self.said.contains_key(topic));
+        let fits = attestation.signer == head.signer
+            && attestation.body.root == head.body.root
+            && !cluster.key_was_replaced(attestation, head.roster_version);
         if !(fits
             && is_news
-            && remarks.iter().all(agrees)
+            && facts.iter().all(agrees)
             && *rosters == cluster.rosters().fingerprint())
         {
             return false;
         }
-        for (topic, remark) in remarks {
-            self.said.entry(topic.clone()).or_insert_with(|| remark.clone());
+        for (topic, fact) in facts {
+            self.said.entry(topic.clone()).or_insert_with(|| fact.clone());
         }
-        self.signed.push(word.clone());
+        self.signed.push(attestation.clone());
         true
     }
 }
 
 impl Attester for Attested {
-    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
-        if let Some(remark) = self.said.get(&topic) {
-            return Ok(remark.clone());
+    fn fact(
+        &self,
+        topic: Topic,
+        prove: &dyn Fn(&Topic) -> Read<AttestedFact>,
+    ) -> Read<AttestedFact> {
+        if let Some(fact) = self.said.get(&topic) {
+            return Ok(fact.clone());
         }
         if self.is_expected {
             return Err(Unread::Missing(PageRef::NONE));
         }
-        let remark = prove(&topic);
-        if !matches!(remark, Err(Unread::Missing(_) | Unread::Wrong(_))) {
-            self.proven.lock().insert(topic, remark.clone());
+        let fact = prove(&topic);
+        if !matches!(fact, Err(Unread::Missing(_) | Unread::Wrong(_))) {
+            self.proven.lock().insert(topic, fact.clone());
         }
-        remark
+        fact
     }
 }

@@ -20,7 +20,7 @@ mod verifier;
 mod view;
 
 pub use answer::Answer;
-pub use attestation::{Attestation, Attester, Genuine, Remark, Topic};
+pub use attestation::{Attestation, AttestedFact, Attester, Genuine, Topic};
 pub use cluster::{BadProgram, Cluster};
 pub use evidence::{Claim, Damaged, Evidence, Fault, FaultKind, KnownLie, Served, Unproven};
 pub use log_check::{Finished, LogCheck, MAX_TASKS_PER_LOG};

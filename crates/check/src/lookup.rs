@@ -29,7 +29,7 @@ pub enum Lookup {
     Rules { position: Position },
 }
 
-/// A [`Log`] that notes the first call to find it malformed. Every call that a look makes needs a
+/// A [`Log`] that notes the first call to find it malformed. Every call that a query makes needs a
 /// method here, or the flaw is a gap without evidence. Replays reach the rest through `Deref`.
 pub struct Reader<'a> {
     log: Log<'a>,

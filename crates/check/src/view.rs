@@ -25,7 +25,7 @@ pub struct View<'a> {
     pub log: Reader<'a>,
     /// Causes before this position are read from a snapshot, so that their blocks may expire.
     pub floor: Position,
-    /// Where remarks come from, if not from the pages. No claim reads them.
+    /// Where facts come from, if not from the pages. No claim reads them.
     pub attester: Option<&'a dyn Attester>,
     pub memo: Memo,
 }

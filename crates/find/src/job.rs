@@ -44,7 +44,7 @@ pub struct Job {
     served: Vec<(Signed<Served>, Listed)>,
     holders: Vec<NodeId>,
     pub(crate) pages: Fetched,
-    pub(crate) takes_word: bool,
+    pub(crate) takes_attestations: bool,
     /// Whether its findings are kept for other walks.
     pub(crate) is_shared: bool,
     /// The families to prefetch here, and those that have been.
@@ -76,7 +76,7 @@ impl Job {
             served: Vec::new(),
             holders: verifier.seal().row(node)?.holders.clone(),
             pages: Fetched::new(node, cache),
-            takes_word: true,
+            takes_attestations: true,
             is_shared: true,
             families: Vec::new(),
             prefetched: Vec::new(),
@@ -110,7 +110,7 @@ impl Job {
         self.recall();
         let has_any = self.pages.may_have_any() || !self.check.attestations().is_empty();
         if has_any || self.check.unheard().is_some() {
-            self.run(self.takes_word);
+            self.run(self.takes_attestations);
         } else {
             self.check.accept_added();
         }
@@ -137,8 +137,8 @@ impl Job {
         }
     }
 
-    fn run(&mut self, expects_word: bool) {
-        self.check_and_share(expects_word);
+    fn run(&mut self, expects_attestation: bool) {
+        self.check_and_share(expects_attestation);
         let (view, node) =
             (View::new(self.check.cluster(), self.check.head(), &self.pages), self.node());
         for family in std::mem::take(&mut self.families) {
@@ -181,7 +181,7 @@ impl Job {
             families: self.families.clone(),
             hops: self.hops.clone(),
             have,
-            takes_word: self.takes_word,
+            takes_attestations: self.takes_attestations,
             can_wait: false,
         }
     }
@@ -194,7 +194,10 @@ impl Job {
         self.hops.clear();
         self.next_hops.extend(reply.hops.iter().take(MAX_HOPS).cloned());
         let listed = self.pages.add(source, &reply.pages);
-        let heard = reply.word.as_ref().is_some_and(|word| self.take_attestation(word));
+        let heard = reply
+            .attestation
+            .as_ref()
+            .is_some_and(|attestation| self.take_attestation(attestation));
         self.run(false);
         if source == self.node() && self.check.evidence.is_none() {
             self.check.evidence = self.evidence_in(reply, &listed);
@@ -212,7 +215,7 @@ impl Job {
         {
             Progress::Partial
         } else if source != self.node() && !self.check.attestations().is_empty() {
-            self.forget_words();
+            self.forget_attestations();
             Progress::Partial
         } else {
             self.pages.forget_unused(source);
@@ -255,8 +258,8 @@ impl Job {
     }
 
     /// A false word can lead to pages that no witness sees a need for. So start over without any.
-    fn forget_words(&mut self) {
-        (self.takes_word, self.counted) = (false, 0);
+    fn forget_attestations(&mut self) {
+        (self.takes_attestations, self.counted) = (false, 0);
         self.check.forget_attestations();
         self.run(false);
     }

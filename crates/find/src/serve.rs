@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::{HashMap, HashSet};
 use inquest_check::{
-    Attestation, Attester, Cluster, Damaged, Frame, Remark, Served, Task, Topic, View,
+    Attestation, AttestedFact, Attester, Cluster, Damaged, Frame, Served, Task, Topic, View,
 };
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Signed, Signer};
@@ -26,8 +26,8 @@ pub(crate) const MAX_FAMILIES: usize = 4;
 pub(crate) const MAX_HOPS: usize = 16;
 const MAX_EXITS: usize = 64;
 const MAX_GUESSED_TASKS: usize = 256;
-/// The most remarks in one reply.
-const MAX_REMARKS: usize = 30_000;
+/// The most facts in one reply.
+const MAX_FACTS: usize = 30_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -41,8 +41,8 @@ pub struct Request {
     pub hops: Vec<Hop>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
-    /// Whether the owner may give its word in place of proofs.
-    pub takes_word: bool,
+    /// Whether the owner may attest in place of proofs.
+    pub takes_attestations: bool,
     /// Whether it is part of a huge question, and so should give way to other work.
     pub can_wait: bool,
 }
@@ -54,7 +54,7 @@ pub struct Reply {
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
     /// What the owner says in place of proofs. A witness proves everything.
-    pub word: Option<Signed<Attestation>>,
+    pub attestation: Option<Signed<Attestation>>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
     /// Where the walk is likely to go next.
@@ -74,14 +74,14 @@ pub fn serve_until(
     request: &Request,
     is_enough: &(dyn Fn(usize) -> bool + Sync),
 ) -> Reply {
-    let Request { head, frame, tasks, families, hops, have, takes_word, .. } = request;
+    let Request { head, frame, tasks, families, hops, have, takes_attestations, .. } = request;
     let bytes = AtomicUsize::new(0);
     let pages = &Limited { pages, bytes: &bytes, is_enough };
     let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
     let mut view = View::new(cluster, head, &touched);
     let is_owner = signer.node == head.signer;
-    let speaker = Speaker::new(View::new(cluster, head, pages));
-    view.attester = (is_owner && *takes_word).then_some(&speaker);
+    let attester = OwnerAttester::new(View::new(cluster, head, pages));
+    view.attester = (is_owner && *takes_attestations).then_some(&attester);
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
         let queries = Members::read(&view, family).map(|members| members.queries);
@@ -102,7 +102,7 @@ pub fn serve_until(
     let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
     let pages = pages.iter().map(|page| page.packed().clone()).collect();
     let mut reply = Reply { pages, hops: next_hops, ..Reply::default() };
-    reply.word = speaker.word(signer, MAX_REMARKS);
+    reply.attestation = attester.sign(signer, MAX_FACTS);
     if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
@@ -146,44 +146,48 @@ impl Pages for ToSend<'_> {
     }
 }
 
-/// An owner reads its remarks from a view whose pages are not sent.
-struct Speaker<'a> {
+/// An owner reads its facts from a view whose pages are not sent.
+struct OwnerAttester<'a> {
     view: View<'a>,
     said: Mutex<Said>,
 }
 
 #[derive(Default)]
 struct Said {
-    remarks: Vec<(Topic, Remark)>,
+    facts: Vec<(Topic, AttestedFact)>,
     index: HashMap<Topic, usize>,
 }
 
-impl<'a> Speaker<'a> {
+impl<'a> OwnerAttester<'a> {
     fn new(view: View<'a>) -> Self {
         Self { view, said: Mutex::default() }
     }
 
-    /// The first `limit` remarks, if there are any.
-    fn word(&self, signer: &Signer, limit: usize) -> Option<Signed<Attestation>> {
-        let mut remarks = std::mem::take(&mut self.said.lock().remarks);
-        remarks.truncate(limit);
-        (!remarks.is_empty())
-            .then(|| signer.sign(Attestation { root: self.view.head.body.root, remarks }))
+    /// The first `limit` facts, if there are any.
+    fn sign(&self, signer: &Signer, limit: usize) -> Option<Signed<Attestation>> {
+        let mut facts = std::mem::take(&mut self.said.lock().facts);
+        facts.truncate(limit);
+        (!facts.is_empty())
+            .then(|| signer.sign(Attestation { root: self.view.head.body.root, facts }))
     }
 }
 
-impl Attester for Speaker<'_> {
-    fn remark(&self, topic: Topic, prove: &dyn Fn(&Topic) -> Read<Remark>) -> Read<Remark> {
-        if let Said { remarks, index } = &*self.said.lock()
+impl Attester for OwnerAttester<'_> {
+    fn fact(
+        &self,
+        topic: Topic,
+        prove: &dyn Fn(&Topic) -> Read<AttestedFact>,
+    ) -> Read<AttestedFact> {
+        if let Said { facts, index } = &*self.said.lock()
             && let Some(&known) = index.get(&topic)
         {
-            return Ok(remarks[known].1.clone());
+            return Ok(facts[known].1.clone());
         }
         // The asker must see for itself why a lookup fails.
-        let Ok(remark) = topic.read(&self.view) else { return prove(&topic) };
-        let Said { remarks, index } = &mut *self.said.lock();
-        index.insert(topic.clone(), remarks.len());
-        remarks.push((topic, remark.clone()));
-        Ok(remark)
+        let Ok(fact) = topic.read(&self.view) else { return prove(&topic) };
+        let Said { facts, index } = &mut *self.said.lock();
+        index.insert(topic.clone(), facts.len());
+        facts.push((topic, fact.clone()));
+        Ok(fact)
     }
 }

@@ -85,8 +85,8 @@ impl Walk {
         while self.out.is_empty()
             && let Some(held) = self.order.release()
         {
-            for (node, look) in held {
-                self.queue(node, Task::Query(look), self.round_trips);
+            for (node, query) in held {
+                self.queue(node, Task::Query(query), self.round_trips);
             }
             jobs = self.ready_jobs();
         }

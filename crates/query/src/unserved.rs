@@ -44,7 +44,7 @@ impl Asker {
             families: Vec::new(),
             hops: Vec::new(),
             have: Vec::new(),
-            takes_word: false,
+            takes_attestations: false,
             can_wait: false,
         }));
         let reply = match self.client().call(head.signer, &request).await {

@@ -40,7 +40,7 @@ pub(crate) use trail::{Burst, Bursts, Fold, PAUSE_MS, TrailFinding, Trigger, Wor
 
 use crate::rule::Replay;
 use crate::{
-    Certified, ChangeKind, Claim, Cluster, Evidence, Fault, Remark, Sends, Told, Topic, View,
+    AttestedFact, Certified, ChangeKind, Claim, Cluster, Evidence, Fault, Sends, Told, Topic, View,
     Window,
 };
 
@@ -203,8 +203,8 @@ impl LogQuery {
                 Finding::Changes(Box::new(Changes::read(view, scope, pattern, *kind, *limit)?))
             }
             Self::State(pattern) => Finding::State(Box::new(State::read(view, scope, pattern)?)),
-            Self::Told(sends) => view.remark(Topic::Told((**sends).clone()))?.into(),
-            Self::Quiet(window) => view.remark(Topic::Quiet((**window).clone()))?.into(),
+            Self::Told(sends) => view.fact(Topic::Told((**sends).clone()))?.into(),
+            Self::Quiet(window) => view.fact(Topic::Quiet((**window).clone()))?.into(),
             Self::ProvenTold(sends) => Finding::Told(Told::prove(view, sends)?),
             Self::Absence(pattern) => {
                 Finding::Absence(Box::new(Absence::read(view, scope, pattern)?))
@@ -258,7 +258,7 @@ impl LogQuery {
                 Finding::Covering(Box::new(covering::Covering::read(view, window)?))
             }
             Self::SentCovering { window, longest } => {
-                view.remark(Topic::Covering((**window).clone(), *longest))?.into()
+                view.fact(Topic::Covering((**window).clone(), *longest))?.into()
             }
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
@@ -268,12 +268,12 @@ impl LogQuery {
     }
 }
 
-impl From<Remark> for Finding {
-    fn from(remark: Remark) -> Self {
-        match remark {
-            Remark::Told(told) => Self::Told(told),
-            Remark::Quiet(is_quiet) => Self::Quiet(is_quiet),
-            Remark::Covering(places) => Self::SentCovering(places),
+impl From<AttestedFact> for Finding {
+    fn from(fact: AttestedFact) -> Self {
+        match fact {
+            AttestedFact::Told(told) => Self::Told(told),
+            AttestedFact::Quiet(is_quiet) => Self::Quiet(is_quiet),
+            AttestedFact::Covering(places) => Self::SentCovering(places),
         }
     }
 }

@@ -25,7 +25,7 @@ pub(crate) struct Source {
 }
 
 impl Received {
-    /// The look that finds its send, and the log to run that on.
+    /// The query that finds its send, and the log to run that on.
     pub(crate) fn source(receiver: NodeId, message: Message) -> (NodeId, LogQuery) {
         (message.tuple.peer(), LogQuery::Source(Box::new(Self { receiver, message })))
     }

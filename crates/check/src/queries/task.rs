@@ -1,4 +1,4 @@
-//! Running looks and proofs on one log, and following where each one leads.
+//! Running queries and proofs on one log, and following where each one leads.
 
 use std::sync::Arc;
 
@@ -19,11 +19,11 @@ const PARALLEL_TASKS: usize = 512;
 pub enum Task {
     Query(LogQuery),
     Prove(Box<Claim>),
-    /// Proves the flaw in the log that this look runs into, by the one lookup that fails.
+    /// Proves the flaw in the log that this query runs into, by the one lookup that fails.
     Expose(Box<LogQuery>),
 }
 
-/// What every look of one question shares.
+/// What every query of one question shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Frame {
     pub scope: Scope,
@@ -106,7 +106,7 @@ impl Frame {
                 go_on &= report(task, found, &leads);
                 let local = leads.into_iter().filter(|(node, _)| *node == view.node());
                 tasks.extend(
-                    local.map(|(_, look)| Task::Query(look)).filter(|t| seen.insert(t.clone())),
+                    local.map(|(_, query)| Task::Query(query)).filter(|t| seen.insert(t.clone())),
                 );
             }
         }
@@ -134,9 +134,9 @@ impl Task {
                 let fault = evidence.as_ref().and_then(|it| it.verify(view.cluster).ok());
                 Ok(Finding::Proof(evidence.zip(fault).map(Box::new)))
             }
-            Self::Expose(look) => {
+            Self::Expose(query) => {
                 let mut view = View::new(view.cluster, view.head, view.pages);
-                let outcome = frame.focus(&mut view).and_then(|()| look.run(&view, frame));
+                let outcome = frame.focus(&mut view).and_then(|()| query.run(&view, frame));
                 match view.log.flaw().cloned() {
                     Some(lookup) => {
                         Self::Prove(Box::new(Claim::Malformed(lookup))).run(&view, frame)

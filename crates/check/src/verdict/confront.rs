@@ -172,12 +172,12 @@ impl<'w> Graph<'w> {
     pub fn receipt(
         &mut self,
         node: NodeId,
-        look: LogQuery,
+        query: LogQuery,
         under: Option<usize>,
     ) -> Result<(&'w Batch, Position), Trust> {
         let unsettled =
             || Trust::unverified("its log and its peer's disagree, and neither is shown false");
-        let Some(Finding::Receipt(receipt)) = self.query(node, look, under) else {
+        let Some(Finding::Receipt(receipt)) = self.query(node, query, under) else {
             return Err(unsettled());
         };
         match &**receipt {

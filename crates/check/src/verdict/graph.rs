@@ -196,10 +196,10 @@ impl<'w> Graph<'w> {
     pub fn query(
         &mut self,
         node: NodeId,
-        look: LogQuery,
+        query: LogQuery,
         under: Option<usize>,
     ) -> Option<&'w Finding> {
-        let task = Task::Query(look);
+        let task = Task::Query(query);
         match self.find(node, &task)? {
             Ok(Finding::Lost(loss)) => {
                 self.gap(node, under, &loss.describe(), false);
@@ -253,8 +253,8 @@ impl<'w> Graph<'w> {
                 );
             }
             Unread::Malformed(flaw) => {
-                if let Task::Query(look) = task {
-                    self.convict_by(node, Task::Expose(Box::new(look)), under);
+                if let Task::Query(query) = task {
+                    self.convict_by(node, Task::Expose(Box::new(query)), under);
                 }
                 self.gap(node, under, &format!("its sealed log is malformed: {flaw}"), false);
             }

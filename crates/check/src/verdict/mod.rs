@@ -1,4 +1,4 @@
-//! From what the looks found to an answer. Only this module says what is verified.
+//! From what the queries found to an answer. Only this module says what is verified.
 //!
 //! The verdict is a pure function of the findings. It is built afresh each time, in an order that
 //! does not depend on when pages arrived. If it needs a finding that is not there yet, it says so
@@ -162,8 +162,8 @@ impl<'w> Graph<'w> {
         kind: Option<ChangeKind>,
         limit: u16,
     ) -> Option<&'w Changes> {
-        let look = LogQuery::Changes { pattern: Box::new(pattern.clone()), kind, limit };
-        let Finding::Changes(changes) = self.query(node, look, None)? else { return None };
+        let query = LogQuery::Changes { pattern: Box::new(pattern.clone()), kind, limit };
+        let Finding::Changes(changes) = self.query(node, query, None)? else { return None };
         if let Some(claim) = &changes.offence {
             let trust = self.convict(node, claim, None);
             self.doubt_question(node, trust);

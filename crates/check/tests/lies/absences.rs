@@ -1,7 +1,7 @@
 //! Liars under a why-not.
 
 use inquest_check::answer::{Kind, Outcome, Status};
-use inquest_check::{Remark, Scope, Subject};
+use inquest_check::{AttestedFact, Scope, Subject};
 use inquest_log::{Entry, Message};
 use inquest_rules::{Cause, Event, STANDARD, Value};
 
@@ -94,10 +94,10 @@ fn a_word_that_leaves_out_a_belief_does_not_change_the_answer() {
     stage.wait(2);
     let still = Subject::WhyStill { node: id(1), pattern: stage.pattern("data(to r-2, j, a, b)") };
     let truth = stage.ask(still.clone());
-    stage.reword(1, |_| Remark::Told(Default::default()));
+    stage.alter_attestations(1, |_| AttestedFact::Told(Default::default()));
     // It gets no further with the pages for its word than without them.
     let without_pages = stage.ask(still.clone());
-    let (reword, pages) = (
+    let (alter_attestations, pages) = (
         std::mem::replace(&mut stage.meddle, Box::new(|_, _, _| None)),
         stage.nodes[1].pages.packed(),
     );
@@ -105,7 +105,7 @@ fn a_word_that_leaves_out_a_belief_does_not_change_the_answer() {
         if request.head.signer == id(1) {
             reply.pages.clone_from(&pages);
         }
-        reword(signer, request, reply)
+        alter_attestations(signer, request, reply)
     });
     let answer = stage.ask(still);
     assert!(without_pages.is_clean() && without_pages.digest == truth.digest);

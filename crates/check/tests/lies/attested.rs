@@ -1,6 +1,6 @@
 //! An attestation only saves pages: every status is the one that the pages give.
 
-use inquest_check::{Answer, Later, Remark, Subject, Told};
+use inquest_check::{Answer, AttestedFact, Later, Subject, Told};
 use inquest_log::Message;
 use inquest_roster::Time;
 use rand::seq::IndexedRandom;
@@ -53,7 +53,7 @@ fn attestations_whether_true_false_or_withheld_give_the_same_answers() {
         let mut stage = random_run(&mut ChaCha8Rng::seed_from_u64(seed));
         let attested = answers(&stage);
         named += attested.iter().filter(|answer| answer.names_a_liar()).count();
-        stage.reword(1, |_| Remark::Told(Told::default()));
+        stage.alter_attestations(1, |_| AttestedFact::Told(Told::default()));
         assert_eq!(answers(&stage), attested, "seed {seed}, false");
         stage.meddle = Box::new(|signer, request, reply| {
             (signer.node != request.head.signer).then_some(reply)
@@ -71,9 +71,9 @@ fn no_attested_send_lowers_a_status() {
         let (truth, now) = (answers(&stage), stage.now.0);
         let tuple = stage.tuple(&format!("advert(r-2, {PREFIX}, 0, [r-2])"));
         let rng = std::cell::RefCell::new(ChaCha8Rng::seed_from_u64(seed));
-        stage.reword(2, move |remark| {
-            let (Remark::Told(mut told), rng) = (remark.clone(), &mut *rng.borrow_mut()) else {
-                return Remark::Quiet(false);
+        stage.alter_attestations(2, move |fact| {
+            let (AttestedFact::Told(mut told), rng) = (fact.clone(), &mut *rng.borrow_mut()) else {
+                return AttestedFact::Quiet(false);
             };
             let mut near =
                 |to: u64, by| *[0, u64::MAX, to - rng.random_range(0..by), to].choose(rng).unwrap();
@@ -83,7 +83,7 @@ fn no_attested_send_lowers_a_status() {
             let message = Message { tuple: tuple.clone(), present: rng.random(), sent_at };
             let place = rng.random_range(0..=told.later.len());
             told.later.insert(place, Later { message, time, session, acked });
-            Remark::Told(told)
+            AttestedFact::Told(told)
         });
         for (answer, truth) in answers(&stage).iter().zip(&truth) {
             let is_kept = answer.digest == truth.digest && answer.is_clean();

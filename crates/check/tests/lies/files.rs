@@ -5,8 +5,8 @@ use std::cell::RefCell;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_check::{
-    Answer, Attestation, CHECKER, Content, LogQuery, Match, Remark, Subject, Task, Told, Topic,
-    Verdict, check_file, save_answer, save_evidence,
+    Answer, Attestation, AttestedFact, CHECKER, Content, LogQuery, Match, Subject, Task, Told,
+    Topic, Verdict, check_file, save_answer, save_evidence,
 };
 use inquest_find::Reply;
 use inquest_roster::Hash;
@@ -267,16 +267,16 @@ fn a_late_word_does_not_spoil_a_saved_answer() {
         if request.head.signer != id(0) {
             return Some(reply);
         }
-        let remarks = asked.take();
+        let facts = asked.take();
         asked.borrow_mut().extend(request.tasks.iter().filter_map(|task| match task {
             Task::Query(LogQuery::Told(window)) => {
-                Some((Topic::Told((**window).clone()), Remark::Told(Told::default())))
+                Some((Topic::Told((**window).clone()), AttestedFact::Told(Told::default())))
             }
             _ => None,
         }));
-        let word = (!remarks.is_empty())
-            .then(|| signer.sign(Attestation { root: request.head.body.root, remarks }));
-        (signer.node == id(0)).then(|| Reply { word, ..Reply::default() })
+        let attestation = (!facts.is_empty())
+            .then(|| signer.sign(Attestation { root: request.head.body.root, facts }));
+        (signer.node == id(0)).then(|| Reply { attestation, ..Reply::default() })
     });
     assert!(!stage.why_event(1, stage.held(1, ROUTE)).complete);
 }

@@ -1,7 +1,7 @@
 //! Senders that try to cast doubt on a correct receiver without being named for it.
 
 use inquest_check::answer::Status;
-use inquest_check::{Answer, Later, Remark, Subject};
+use inquest_check::{Answer, AttestedFact, Later, Subject};
 use inquest_log::{Batch, Cursor, Entry, Message};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
@@ -37,10 +37,10 @@ fn a_send_that_is_only_attested_puts_nothing_in_doubt() {
 
     let tuple = stage.tuple(&format!("advert(r-2, {PREFIX}, 0, [r-2])"));
     let message = Message { tuple, present: true, sent_at: session };
-    stage.reword(2, move |remark| {
-        let Remark::Told(mut told) = remark.clone() else { return remark.clone() };
+    stage.alter_attestations(2, move |fact| {
+        let AttestedFact::Told(mut told) = fact.clone() else { return fact.clone() };
         told.later.push(Later { message: message.clone(), time, session, acked: None });
-        Remark::Told(told)
+        AttestedFact::Told(told)
     });
     let answer = stage.why_event(1, route);
     assert_eq!((answer.vertices, answer.missing), (truth.vertices, truth.missing));

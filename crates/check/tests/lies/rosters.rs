@@ -3,7 +3,7 @@
 use inquest_check::answer::{Kind, Status};
 use inquest_check::seal::Uncertified;
 use inquest_check::{
-    Answer, Content, Damaged, Evidence, Proof, Rejected, Remark, Row, Seal, Served, Subject,
+    Answer, AttestedFact, Content, Damaged, Evidence, Proof, Rejected, Row, Seal, Served, Subject,
     check_file, save_answer,
 };
 use inquest_find::{Reply, Walk, serve};
@@ -171,12 +171,15 @@ fn a_replaced_key_does_not_speak_for_its_node() {
     stage.close(1_000);
     // The owner is slow, and the thief answers as one of its witnesses.
     stage.meddle = Box::new(move |_, _, mut reply| {
-        if let Some(word) = reply.word.as_mut().filter(|word| word.signer == id(0)) {
-            word.body
-                .remarks
+        if let Some(attestation) =
+            reply.attestation.as_mut().filter(|attestation| attestation.signer == id(0))
+        {
+            attestation
+                .body
+                .facts
                 .iter_mut()
-                .for_each(|(_, said)| *said = Remark::Told(Default::default()));
-            *word = stolen.sign(word.body.clone());
+                .for_each(|(_, said)| *said = AttestedFact::Told(Default::default()));
+            *attestation = stolen.sign(attestation.body.clone());
         }
         Some(reply)
     });

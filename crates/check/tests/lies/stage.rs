@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_check::{Answer, Cluster, Question, Remark, Row, Scope, Seal, Subject, Verdict};
+use inquest_check::{Answer, AttestedFact, Cluster, Question, Row, Scope, Seal, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
 use inquest_roster::{
@@ -349,12 +349,18 @@ impl Stage {
         pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
     }
 
-    /// From now on, `liar` says something else in place of each remark.
-    pub fn reword(&mut self, liar: usize, say: impl Fn(&Remark) -> Remark + 'static) {
+    /// From now on, `liar` says something else in place of each fact.
+    pub fn alter_attestations(
+        &mut self,
+        liar: usize,
+        say: impl Fn(&AttestedFact) -> AttestedFact + 'static,
+    ) {
         self.meddle = Box::new(move |signer, _, mut reply| {
-            if let Some(word) = reply.word.as_mut().filter(|_| signer.node == id(liar)) {
-                word.body.remarks.iter_mut().for_each(|(_, remark)| *remark = say(remark));
-                *word = signer.sign(word.body.clone());
+            if let Some(attestation) =
+                reply.attestation.as_mut().filter(|_| signer.node == id(liar))
+            {
+                attestation.body.facts.iter_mut().for_each(|(_, fact)| *fact = say(fact));
+                *attestation = signer.sign(attestation.body.clone());
             }
             Some(reply)
         });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_check::Remark;
+use inquest_check::AttestedFact;
 use inquest_log::Message;
 use inquest_net::Request;
 use inquest_node::Reply;
@@ -11,7 +11,7 @@ use inquest_roster::{NodeId, Position};
 use inquest_rules::{Engine, Tuple};
 
 use super::cover::MAX_REMEMBERED;
-use super::forgery::{altered, reword, standing_messages};
+use super::forgery::{alter_attestations, altered, standing_messages};
 use super::story::{Plot, Span, Story};
 
 #[derive(Default)]
@@ -37,8 +37,8 @@ impl Story for Equivocate {
 
     /// Its word is what each peer heard.
     fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
-        reword(plot, reply, |_, _, remark| {
-            let Remark::Told(told) = remark else { return };
+        alter_attestations(plot, reply, |_, _, fact| {
+            let AttestedFact::Told(told) = fact else { return };
             for message in
                 told.settled.iter_mut().chain(told.later.iter_mut().map(|it| &mut it.message))
             {

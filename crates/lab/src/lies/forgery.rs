@@ -1,6 +1,6 @@
 //! Plausible tuples and replies that are not true.
 
-use inquest_check::{Remark, Served, Topic};
+use inquest_check::{AttestedFact, Served, Topic};
 use inquest_log::{Packed, Page, Record};
 use inquest_net::{Request, Response};
 use inquest_node::Reply;
@@ -47,29 +47,29 @@ pub(super) fn tempting(plot: &Plot, message: &Tuple) -> Option<Tuple> {
     Some(if message.is_outgoing() { stored.mirrored(message.peer()) } else { stored })
 }
 
-/// A message from `speaker` about what the order names, as its receiver holds it.
-pub(super) fn message(plot: &Plot, speaker: NodeId) -> Option<Tuple> {
+/// A message from `sender` about what the order names, as its receiver holds it.
+pub(super) fn message(plot: &Plot, sender: NodeId) -> Option<Tuple> {
     let program = plot.program();
     let named = plot.aim.table.and_then(|table| program.table(table));
     let usual = if plot.aim.given("job").is_some() { "stored" } else { "advert" };
     let table = named.filter(|table| table.kind == Kind::Message).or(program.table_named(usual))?;
-    let tuple = filled(plot, table, speaker)?;
+    let tuple = filled(plot, table, sender)?;
     // The peer is the key's last column, whatever the order gave for it.
-    Some(tuple.mirrored(speaker).mirrored(speaker))
+    Some(tuple.mirrored(sender).mirrored(sender))
 }
 
 /// A tuple with the columns that the order gives, and the likeliest values for the rest.
-pub(super) fn filled(plot: &Plot, table: &Table, speaker: NodeId) -> Option<Tuple> {
+pub(super) fn filled(plot: &Plot, table: &Table, sender: NodeId) -> Option<Tuple> {
     let value = |column: &inquest_rules::Column| match (plot.aim.given(&column.name), column.ty) {
         (Some(Value::Path(_)), _) if plot.aim.table != Some(table.id) => {
-            Some(Value::Path(vec![speaker]))
+            Some(Value::Path(vec![sender]))
         }
         (Some(given), _) => Some(given.clone()),
         (None, Type::Int) => Some(Value::Int(u64::from(column.name == "attempt"))),
-        (None, Type::Node) => Some(Value::Node(speaker)),
+        (None, Type::Node) => Some(Value::Node(sender)),
         (None, Type::Text) => Some(Value::Text("forged".into())),
         (None, Type::Prefix) => DOCUMENTATION_PREFIX.parse().ok().map(Value::Prefix),
-        (None, Type::Path) => Some(Value::Path(vec![speaker])),
+        (None, Type::Path) => Some(Value::Path(vec![sender])),
     };
     let values: Vec<_> = table.columns.iter().map(value).collect::<Option<_>>()?;
     plot.program().tuple(table.id, &values).ok()
@@ -147,19 +147,19 @@ pub(super) fn serve_edited(
     }
 }
 
-/// Edits the remarks in the owner's word, and signs for the result.
-pub(super) fn reword(
+/// Edits the facts in the owner's attestation, and signs for the result.
+pub(super) fn alter_attestations(
     plot: &mut Plot,
     reply: &mut Reply,
-    mut edit: impl FnMut(&mut Plot, &Topic, &mut Remark),
+    mut edit: impl FnMut(&mut Plot, &Topic, &mut AttestedFact),
 ) {
     if let Reply::Now(Response::Read(reply)) = reply
-        && let Some(word) = &mut reply.word
+        && let Some(attestation) = &mut reply.attestation
     {
-        let mut body = word.body.clone();
-        body.remarks.iter_mut().for_each(|(topic, remark)| edit(plot, topic, remark));
-        if body != word.body {
-            *word = plot.signer.sign(body);
+        let mut body = attestation.body.clone();
+        body.facts.iter_mut().for_each(|(topic, fact)| edit(plot, topic, fact));
+        if body != attestation.body {
+            *attestation = plot.signer.sign(body);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the liar can say of its sends when it is questioned.
 
-use inquest_check::{Remark, Told};
+use inquest_check::{AttestedFact, Told};
 use inquest_find::Reply;
 use inquest_roster::Signer;
 
@@ -21,24 +21,24 @@ impl Attestations {
     ];
 
     pub fn edit(self, signer: &Signer, mut reply: Reply) -> Option<Reply> {
-        if let Some(signed) = &mut reply.word {
-            signed.body.remarks.iter_mut().for_each(|(_, remark)| self.edit_remark(remark));
+        if let Some(signed) = &mut reply.attestation {
+            signed.body.facts.iter_mut().for_each(|(_, fact)| self.edit_remark(fact));
             *signed = signer.sign(signed.body.clone());
         }
         (self != Self::None).then_some(reply)
     }
 
-    fn edit_remark(self, remark: &mut Remark) {
-        match (self, remark) {
-            (Self::NothingSent, Remark::Told(told)) => {
+    fn edit_remark(self, fact: &mut AttestedFact) {
+        match (self, fact) {
+            (Self::NothingSent, AttestedFact::Told(told)) => {
                 *told = Told { alive: told.alive.clone(), ..Told::default() }
             }
-            (Self::NoNews, Remark::Told(told)) => told.later.clear(),
-            (Self::AllAcknowledged, Remark::Told(told)) => {
+            (Self::NoNews, AttestedFact::Told(told)) => told.later.clear(),
+            (Self::AllAcknowledged, AttestedFact::Told(told)) => {
                 told.later.iter_mut().for_each(|send| send.acked = Some((0, send.time)))
             }
-            (_, Remark::Quiet(is_quiet)) => *is_quiet = self != Self::AllAcknowledged,
-            (_, Remark::Covering(places)) => places.clear(),
+            (_, AttestedFact::Quiet(is_quiet)) => *is_quiet = self != Self::AllAcknowledged,
+            (_, AttestedFact::Covering(places)) => places.clear(),
             (Self::None, _) => {}
         }
     }
