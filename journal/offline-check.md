@@ -27,4 +27,4 @@ What is left on one thread is reading the file, and about 40 ms of page faults a
 None of this was timed on a quiet machine. On the shared one, `lab bench wide --nodes 48 --rate 0` gave 366 to 540 ms
 in eight runs at the end, and one run had given 262 ms when only the parsing had been moved. Five alternating runs of the
 whole command, on that version and the last, had medians of 677 and 588 ms. Meanwhile the walk and the page format changed
-too, and the check's CPU time did not fall. docs/question-figures.md has the figure to go by.
+too, and the check's CPU time did not fall. docs/figures.md has the figure to go by.

@@ -1,7 +1,7 @@
 # From one machine to a fleet
 
 The first series was 64 nodes on 16 machines, 512 on 64, and 2,400 on 300. Its figures are [below](#the-first-series).
-A second run at 2,400 followed, and [docs/scale.md](runs/release-1-scale.md) has those.
+A second run at 2,400 followed, and [its report](runs/release-1-scale.md) has those.
 
 We expected trouble from the notaries and from connections at the start, and neither gave any: 2,400 processes on 64
 machines were up and sealed in 13 s, and a notary took 12% of a core. What broke was elsewhere.
