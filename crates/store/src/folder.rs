@@ -172,7 +172,8 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn a_folder_opens_under_a_parent_that_may_not_be_read() {
         use std::os::unix::fs::PermissionsExt;
-        let parent = tempfile::tempdir().unwrap();
+        // Not under $TMPDIR, which another user may be unable to enter.
+        let parent = tempfile::tempdir_in("/tmp").unwrap();
         let set_mode = |mode| std::fs::set_permissions(&parent, PermissionsExt::from_mode(mode));
         set_mode(0o333).unwrap();
         let data = parent.path().join("data");
