@@ -77,6 +77,8 @@ pub(crate) struct Doubts {
     pub waiting: Option<Cursor>,
     /// A withdrawal that must have arrived by the start, although the node may log it only later.
     pub presumed: Option<Cursor>,
+    /// The sender restarted, so its log may lack a send that the node left out of a batch.
+    pub has_restarted: bool,
 }
 
 impl Doubts {
@@ -172,7 +174,7 @@ impl Beliefs {
     /// Where this is not plainly what a correct receiver of `told` holds.
     pub fn doubts(&self, told: &Told) -> Doubts {
         let ([start, end], later) = (self.span, &told.later[..]);
-        let mut doubts = Doubts::default();
+        let mut doubts = Doubts { has_restarted: told.has_restarted, ..Doubts::default() };
         let arrived = self.arrived_by_start(told);
         let mut next =
             arrived.unwrap_or_else(|| later.partition_point(|send| send.time <= start.time));

@@ -370,6 +370,9 @@ impl<'w> Graph<'w> {
         let (node, peer, mut trust) = (beliefs.node, beliefs.peer, Trust::Verified);
         for &moment in moments.iter().take(MAX_DOUBTS) {
             trust.lower_to(self.confront(beliefs, moment, None, under));
+            if doubts.has_restarted {
+                trust.lower_to(self.check_last_batch(beliefs, moment, under));
+            }
             if matches!(trust, Trust::Faulty(_)) {
                 return trust;
             }

@@ -101,6 +101,28 @@ impl<'w> Graph<'w> {
         trust
     }
 
+    /// Holds the last batch before a moment against its own signature, which needs no sender.
+    /// The batch may have expired, so one that cannot be read is no gap.
+    pub fn check_last_batch(
+        &mut self,
+        account: &Beliefs,
+        moment: Moment,
+        under: Option<usize>,
+    ) -> Trust {
+        let Beliefs { node, peer, .. } = *account;
+        let last = |cursor| LogQuery::Missed { peer, before: moment.before, cursor };
+        if let Some(Ok(Finding::Session(session))) =
+            self.find(node, &Task::Query(account.session_at(moment)))
+            && let Some(Link { cursor, .. }) = session.link
+            && cursor.until > cursor.session
+            && let Some(Ok(Finding::Receipt(receipt))) = self.find(node, &Task::Query(last(cursor)))
+            && let Receipt::Offence(claim) = &**receipt
+        {
+            return self.convict(node, claim, under);
+        }
+        Trust::Verified
+    }
+
     /// Whether another incarnation of the sender signed for a receive. One that has lost the end of
     /// its log uses those positions again.
     fn came_before_a_loss(&mut self, node: NodeId, position: Position, link: &Link) -> bool {
