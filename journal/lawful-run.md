@@ -126,6 +126,9 @@ Sorted by the text of the violation and then traced, the 124 and the 53 came dow
 | A true receive was repeated with no batch | 20017343 | A receive that is dated apart from the record before it must show its batch. |
 | A record was dated like its neighbour, but not like its step | 20000290 | Tested against the step's first record. |
 | A burst of an address showed a match from halfway through a step | 20009076 | It reads the state between steps. |
+| A batch was logged without its withdrawal, and the sender lost that send | 20012684 | If the sender restarted, the receiver's last batch is held against its own signature. Earlier batches are not read, so a liar that logs a true one afterwards may still pass. |
+| A cut burst of sends had a false `before` | 9100, 20010567 | Its first send is replayed, although no trail starts there. Checking an owed send at the start of its block, before the lookback, was tried first and fixed neither. |
+| A withdrawal was on its way at the start of a list, and was then kept out of the index | 20005030 | With no recent acknowledgement, the sender's account took it to have arrived. If the start does not fit that account, the first receive is now settled by signatures too. |
 
 Four were mistakes of the truth. The first two raised false alarms against true records, and the third against true lists.
 
@@ -142,11 +145,10 @@ Still red:
 
 | seeds | what is known |
 |---|---|
-| 20012684 | A real miss. The liar logged a batch without its withdrawal, the sender lost that send with its disk, and the later reset is verified. The receiver's own batch would convict it, and is not read. |
-| 9100, 20010567 | A burst of sends has a false `before`. The lie is more than 5 s older than the burst, with no flush in between. |
 | 20012583 | A list of sends lacks one. The liar logged no flush after its false route ended, so this may be the truth being too strict. |
-| 20005030 | A list shows a renewal where a hidden withdrawal made it a change. Probably a real miss; the cause was not found. |
-| 20003376, 20005651, 20015962, 20019184 | False and unmarked, at liars that delay, drop or hide acknowledged messages. Not diagnosed. |
+| 20015962, 20019184 | The liar dropped or hid an offer, and the step comes after a pause or a cut. A guess: its link was older than the hold time, which counts as no session although no reset is logged. |
+| 20003376, 20005651 | False and unmarked, at liars that delay acknowledged messages. Not diagnosed. |
+| 30000396, 32000017 | In `effects`, an equivocator's send is faulty in one asking and not in another. |
 | 20014401 | A correct node's reset is unverified on a lead's trail, behind a liar, with no edge for the judge to follow. |
 | 20009934, 20013152, 20001408 | A gap at a correct node next to a random liar, an unserved log under `stonewall`, and a late step that no witness proved. Not diagnosed. |
 

@@ -214,6 +214,8 @@ impl Beliefs {
             } else if index == 0 && arrived.is_none() {
                 // After a reset, this must start a new session.
                 doubts.receives.push(change.at.before);
+                // Otherwise it may follow a send that the sender took to have arrived by the start.
+                doubts.moments.push(change.at);
             }
             next = later.partition_point(|send| send.message.sent_at <= message.sent_at);
             held = held.or(Some(message.sent_at));

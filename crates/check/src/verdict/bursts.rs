@@ -7,9 +7,9 @@ use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
 use super::graph::Graph;
-use crate::TrailQuery;
 use crate::queries::{Burst, TrailFinding};
 use crate::view::message_in;
+use crate::{LogQuery, TrailQuery};
 
 /// How many records are searched for news that is on its way.
 const MAX_STANDING: usize = 1024;
@@ -28,7 +28,12 @@ impl<'w> Graph<'w> {
             let ends = burst.ends().into_iter().filter_map(|end| self.record(node, end, None));
             let ends: Vec<_> = ends.collect();
             // Only the changes in between tie the first one to the question.
-            let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+            let mut trust = self.verify_span(node, &span.keys, span.from, span.to, None);
+            // A send replaces what was owed at the flush before it, which the span may not reach.
+            if span.keys.is_outgoing() && !burst.ends().contains(&burst.first) {
+                let first = LogQuery::Replay { position: burst.first };
+                trust.lower_to(self.verify_replay(node, first, None).0);
+            }
             match ends[..] {
                 [_, first] => self.tie(first, trust),
                 _ => self.doubt_question(node, trust),

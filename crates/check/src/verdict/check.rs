@@ -212,7 +212,7 @@ impl<'w> Graph<'w> {
         }
     }
 
-    fn verify_replay(
+    pub fn verify_replay(
         &mut self,
         node: NodeId,
         query: LogQuery,

@@ -92,6 +92,10 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (20_017_343, "a true receive was repeated without its batch"),
         (20_009_076, "an address was shown with a match from halfway through a step"),
         (20_012_771, "a lead that was only sealed late blamed steps that are not verified"),
+        (20_012_684, "a batch was logged without a withdrawal that its sender then lost"),
+        (9_100, "a cut burst of sends began from a false send"),
+        (20_010_567, "a cut burst of sends began with a late step"),
+        (20_005_030, "a withdrawal that was on its way at the start of a list was hidden"),
     ];
     for (seed, case) in cases {
         assert_eq!(run(seed, None).violations, [], "{case}");
