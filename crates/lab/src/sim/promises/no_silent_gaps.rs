@@ -60,15 +60,27 @@ fn is_doubted_for_nothing(case: &Case, answer: &Answer, vertex: &Vertex) -> bool
 }
 
 /// Earlier answers were complete without a send that missed its seal, so it can only be a lead. The
-/// vertex must say so, and the seal must agree.
+/// vertex must say so, and lie on the trail of a send that the seal marks as late.
 fn is_behind_a_late_send(case: &Case, answer: &Answer, vertex: &Vertex) -> bool {
     let was_late = |send: &Vertex| {
         let (node, position) = record_of(case.answers.truth, &send.id)?;
         let time = case.answers.truth.record(node, position)?.time;
         Some(send.behind.is_some() && case.seal.row(node)?.was_late(time, time))
     };
-    vertex.reason.as_ref().is_some_and(|reason| reason.ends_with("was sealed late"))
-        && answer.vertices.iter().any(|send| was_late(send) == Some(true))
+    if !vertex.reason.as_ref().is_some_and(|reason| reason.ends_with("was sealed late")) {
+        return false;
+    }
+    let (mut next, mut rest): (Vec<_>, Vec<_>) =
+        answer.vertices.iter().partition(|send| was_late(send) == Some(true));
+    while let Some(reached) = next.pop() {
+        if reached.id == vertex.id {
+            return true;
+        }
+        next.extend(rest.extract_if(.., |it| {
+            reached.causes.contains(&it.id) || it.behind.as_ref() == Some(&reached.id)
+        }));
+    }
+    false
 }
 
 fn has_a_source_of_doubt(case: &Case, answer: &Answer) -> bool {
