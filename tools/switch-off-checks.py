@@ -23,6 +23,12 @@ class Switch(NamedTuple):
     patches: list[tuple[str, str, str]]
 
 
+NO_BELIEFS = (
+    "check/src/verdict/check.rs",
+    "replay.beliefs.iter().enumerate()",
+    "replay.beliefs[..0].iter().enumerate()",
+)
+
 SWITCHES = [
     Switch(
         "sealed-certificate",
@@ -49,18 +55,20 @@ SWITCHES = [
     ),
     Switch(
         "matches",
-        "conditions::matches_needs_the_send_or_its_signature",
+        "bursts::what_a_liar_signed_and_did_not_log_is_tainted",
         [
             (
                 "check/src/queries/source.rs",
                 "&& message_out(self.message.tuple.peer(), send).as_ref() == Some(&self.message)",
                 "|| true",
-            )
+            ),
+            # Comparing beliefs with their senders finds the same lie.
+            NO_BELIEFS,
         ],
     ),
     Switch(
         "after",
-        "conditions::still_stood_needs_the_latest_of_each_cause",
+        "confrontation::a_belief_that_was_only_just_withdrawn_is_not_a_cause",
         [("check/src/rule/replay.rs", "false => self.accuse_key(key)?,", "false => {}")],
     ),
     Switch(
@@ -88,13 +96,7 @@ SWITCHES = [
     Switch(
         "beliefs",
         "confrontation::confrontation_finds_an_offer_that_was_left_out",
-        [
-            (
-                "check/src/verdict/check.rs",
-                "&replay.beliefs {\n            self.read",
-                "&replay.beliefs[..0] {\n            self.read",
-            )
-        ],
+        [NO_BELIEFS],
     ),
 ]
 
