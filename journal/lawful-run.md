@@ -129,6 +129,7 @@ Sorted by the text of the violation and then traced, the 124 and the 53 came dow
 | A batch was logged without its withdrawal, and the sender lost that send | 20012684 | If the sender restarted, the receiver's last batch is held against its own signature. Earlier batches are not read, so a liar that logs a true one afterwards may still pass. |
 | A cut burst of sends had a false `before` | 9100, 20010567 | Its first send is replayed, although no trail starts there. Checking an owed send at the start of its block, before the lookback, was tried first and fixed neither. |
 | A withdrawal was on its way at the start of a list, and was then kept out of the index | 20005030 | With no recent acknowledgement, the sender's account took it to have arrived. If the start does not fit that account, the first receive is now settled by signatures too. |
+| In `effects`, an equivocator's send was faulty in one asking and not in another | 30000396, 32000017 | Only evidence marked the logged send, and only three claims against a node become evidence. Now the later claims mark it too. |
 
 Four were mistakes of the truth. The first two raised false alarms against true records, and the third against true lists.
 
@@ -148,7 +149,6 @@ Still red:
 | 20012583 | A list of sends lacks one. The liar logged no flush after its false route ended, so this may be the truth being too strict. |
 | 20015962, 20019184 | The liar dropped or hid an offer, and the step comes after a pause or a cut. A guess: its link was older than the hold time, which counts as no session although no reset is logged. |
 | 20003376, 20005651 | False and unmarked, at liars that delay acknowledged messages. Not diagnosed. |
-| 30000396, 32000017 | In `effects`, an equivocator's send is faulty in one asking and not in another. |
 | 20014401 | A correct node's reset is unverified on a lead's trail, behind a liar, with no edge for the judge to follow. |
 | 20009934, 20013152, 20001408 | A gap at a correct node next to a random liar, an unserved log under `stonewall`, and a late step that no witness proved. Not diagnosed. |
 

@@ -108,7 +108,7 @@ pub(super) struct Graph<'w> {
     /// Each with the vertex that it was found under.
     pub faults: Vec<(Fault, &'w Evidence, Option<usize>)>,
     /// The records that admitted evidence shows to be false.
-    disproved: Vec<(NodeId, Position, Trust)>,
+    pub disproved: Vec<(NodeId, Position, Trust)>,
     /// Whether the commitment logged at a position verifies.
     pub genuine: HashMap<(NodeId, Position), bool>,
     /// What stood in the way in a why-not, nearest to the question first.

@@ -144,7 +144,12 @@ impl<'w> Graph<'w> {
         } else {
             Claim::SentOtherwise { batch: Box::new(batch.clone()), position: sent_at }
         };
-        self.vertices[send].trust = self.convict(peer, &claim, Some(send));
+        let trust = self.convict(peer, &claim, Some(send));
+        // Only a liar's first few claims become evidence, which would disprove what it logged.
+        if !is_unreached && matches!(trust, Trust::Faulty(_)) && self.has_lied(peer) {
+            self.disproved.push((peer, sent_at, trust.clone()));
+        }
+        self.vertices[send].trust = trust;
         Some(send)
     }
 

@@ -96,6 +96,8 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (9_100, "a cut burst of sends began from a false send"),
         (20_010_567, "a cut burst of sends began with a late step"),
         (20_005_030, "a withdrawal that was on its way at the start of a list was hidden"),
+        (30_000_396, "an equivocator's send was verified once three others had been disproved"),
+        (32_000_017, "an equivocator's send was faulty only if it was among the first proven"),
     ];
     for (seed, case) in cases {
         assert_eq!(run(seed, None).violations, [], "{case}");
