@@ -18,7 +18,7 @@ from typing import TypeVar
 
 from .jobs import Jobs
 from .product import Product
-from .record import READ_BACK, SETTLE, TOO_OLD, Call, Json, Setup, rfc3339
+from .record import READ_BACK, SETTLE, TOO_OLD, Call, Json, Setup, rfc3339, seconds
 
 LEDGER = "deny(_, _)"
 LINKS = "link(_)"
@@ -31,6 +31,8 @@ RETRY_AFTER_S = 15
 #: The last audit of every node covers the run, or this much of its end.
 LAST_AUDIT_S = 120
 LAST_CLIENTS = 8
+#: A write or a horizon that is further in the future shows that the cluster's time is ahead.
+AHEAD_S = 1
 
 Question = tuple[str, Json]
 T = TypeVar("T")
@@ -66,7 +68,9 @@ class Clients:
         #: The nodes that a fault is about to hit or has hit, if known. Writes favour them.
         self.aimed: list[str] = []
         self.counted_until = int(time.time())
-        self.jobs = Jobs(product, setup, self.random, index, self._ask_first)
+        #: The latest time that the cluster has shown while it was ahead of real time.
+        self.latest = 0.0
+        self.jobs = Jobs(product, setup, self.random, index, self._ask_first, self._now)
 
     def place_beacons(self) -> None:
         correct = [node for node in self.setup.nodes if node not in self.setup.liars]
@@ -90,17 +94,17 @@ class Clients:
 
     def settle(self) -> None:
         """Once all is healed: reads back every write, fills every gap and audits every node."""
-        end = time.time()
+        began, end = time.time(), self._now()
         window = self._since_start(end)
         ledgers = [{"node": node, **window} for node in self.setup.nodes]
         for row in self.product.call("status", {}).reply.get("nodes", []):
             if window["from"] < (row["sealed_until"] or "") < rfc3339(end - RETRY_AFTER_S):
                 ledgers.append({"node": row["name"], **window, "to": row["sealed_until"]})
         _at_once(self._ask, [("history", {**one, "tuple": LEDGER}) for one in ledgers])
-        done = Call(SETTLE, window, self.product.machine, end, time.time(), 0)
+        done = Call(SETTLE, window, self.product.machine, began, time.time(), 0)
         self.product.recorder.call(done)
 
-        instant = next(t for t in itertools.count(int(end) - 4) if _is_census(t))
+        instant = next(t for t in itertools.count(int(began) - 4) if _is_census(t))
         time.sleep(max(0, instant - time.time()))
         state = {"tuple": "originate(_)", **_at(end)}
         questions = _census(instant) + [("get", {"node": n, **state}) for n in self.setup.nodes]
@@ -111,6 +115,17 @@ class Clients:
         _at_once(partial(self.product.call, "audit", save=True), audits)
         self._watch()
         self.product.call("faults", {}, save=True)
+
+    def _now(self) -> float:
+        """Questions follow a cluster whose time is ahead, or they would miss its writes."""
+        return max(time.time(), self.latest)
+
+    def _follow(self, shown: str | None) -> bool:
+        """Takes note of a time that the cluster has shown. True if that is ahead."""
+        if ahead := seconds(shown) > time.time() + AHEAD_S:
+            with self.lock:
+                self.latest = max(self.latest, seconds(shown))
+        return ahead
 
     def _since_start(self, end: float) -> Json:
         since = max(self.setup.started, end - self.setup.retention_s / 2)
@@ -133,7 +148,7 @@ class Clients:
             return
         write = self.random.choice(self.writes[-self.random.choice((5, 100)) :])
         born = min(one.time for one in self.writes if one.prefix == write.prefix)
-        window = {"from": rfc3339(born - 5), "to": rfc3339(min(time.time(), write.time + 3))}
+        window = {"from": rfc3339(born - 5), "to": rfc3339(min(self._now(), write.time + 3))}
         node = self.random.choice(self.setup.nodes)
         args = {"node": node, "tuple": f"route({write.prefix})", **window}
         self._ask_first(("history", args))
@@ -157,6 +172,8 @@ class Clients:
         tuples = [f"originate({write.prefix})", f"deny({write.peer}, {write.prefix})"]
         call = self.product.call(verb, {"node": write.node, "tuples": tuples})
         done = Write(write.node, write.peer, write.prefix, call.start)
+        if write.node not in self.setup.liars and self._follow(call.reply.get("time")):
+            done.time = seconds(call.reply["time"])
         with self.lock:
             self.writes.append(done)
             if verb == "put" and call.code == 0:
@@ -175,9 +192,9 @@ class Clients:
         write = self.random.choice(self.writes[-self.random.choice((5, 50, 5000)) :])
         node, route = self.random.choice(self.setup.nodes), f"route({write.prefix})"
         origin = {"node": write.node, "tuple": f"originate({write.prefix})"}
-        then = min(time.time(), write.time + self.random.choice((0.1, 1, 10)))
+        then = min(self._now(), write.time + self.random.choice((0.1, 1, 10)))
         span = {"from": rfc3339(write.time - 1), "to": rfc3339(then)}
-        lately = _at(max(self.setup.started, time.time() - self.random.choice((0, 3, 20))))
+        lately = _at(max(self.setup.started, self._now() - self.random.choice((0, 3, 20))))
         questions: list[Question] = [
             ("why", {"node": node, "tuple": route, **_at(then)}),
             ("why", {"node": node, "tuple": route, **lately}),
@@ -200,7 +217,7 @@ class Clients:
         self._ask_first(self.random.choice(questions))
 
     def _read_ledger(self) -> None:
-        window = self._since_start(time.time())
+        window = self._since_start(self._now())
         node = self.random.choice(self.setup.nodes)
         self._ask_first(("history", {"node": node, "tuple": LEDGER, **window}))
 
@@ -223,13 +240,14 @@ class Clients:
 
     def _audit(self) -> None:
         nodes = self.random.choice((self.setup.nodes, [*self.troubled] or self.setup.nodes))
-        now, node = time.time(), self.random.choice(nodes)
+        now, node = self._now(), self.random.choice(nodes)
         since = now - self.random.choice((5, 20, 60))
         window = {"from": rfc3339(since), "to": rfc3339(now - self.random.choice((0, 3)))}
         self.product.call("audit", {"node": node, **window}, save=True)
 
     def _watch(self) -> None:
         status = self.product.call("status", {}).reply
+        self._follow(status.get("horizon"))
         self.overdue = status.get("overdue", [])
         self.troubled.extend(self.overdue)
         named = {(fault["node"], fault["kind"]) for fault in status.get("faults", [])}

@@ -51,7 +51,6 @@ class CompoundFaults(Faults):
         if len(self.nodes) >= FEWEST_TO_LOSE_ONE:
             self.kinds["total-loss"] = self._total_loss
         self.has_lost_a_log = False
-        self.clock_offsets = list(CLOCK_OFFSETS_S)
         if FAKETIME:
             self.kinds["every-clock"] = self._every_clock
         beside = [kind for kind in BESIDE if kind in self.kinds]
@@ -74,8 +73,6 @@ class CompoundFaults(Faults):
         free = [node for node in self.nodes if node not in spared]
         self.bystanders = self.random.sample(free, min(1, len(free)))
         other = copy.copy(self)
-        # Notaries that start with clocks ahead take that for an outage, and stay ahead for hours.
-        other.clock_offsets = [offset for offset in CLOCK_OFFSETS_S if offset < 0]
         other.kinds = {
             "every-clock": other._every_clock,
             "kill": other._kill,
@@ -187,8 +184,8 @@ class CompoundFaults(Faults):
         return self._data(keeper) / "logs" / str(self.setup.nodes.index(owner))
 
     def _every_clock(self, _: list[str]) -> None:
-        self.fault.kind = "clock"
-        set_clock(self.folder / "fleet.clock", self.random.choice(self.clock_offsets))
+        self.fault.kind, self.fault.offset_s = "clock", self.random.choice(CLOCK_OFFSETS_S)
+        set_clock(self.folder / "fleet.clock", self.fault.offset_s)
         time.sleep(self.random.uniform(2, 8))
         set_clock(self.folder / "fleet.clock", 0)
 

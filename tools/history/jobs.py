@@ -21,9 +21,10 @@ class Jobs:
         draw: random.Random,
         index: int,
         ask: Callable[[tuple[str, Json]], None],
+        now: Callable[[], float],
     ) -> None:
         self.product, self.setup, self.random = product, setup, draw
-        self.index, self.ask, self.submitted = index, ask, 0
+        self.index, self.ask, self.now, self.submitted = index, ask, now, 0
 
     def run_one(self) -> None:
         job = self._draw()
@@ -31,12 +32,12 @@ class Jobs:
             return
         time.sleep(RUNNING_S)
         done = {"node": job["node"], "tuple": f"done({job['job']})"}
-        before = _now()
+        before = self._this_instant()
         task = self.random.choice([*job["workers"]])
         eviction = {"node": job["workers"][task], "tuples": [f"evict({job['job']}, {task})"]}
         self.product.call("put", eviction)
         time.sleep(RUNNING_S)
-        after = _now()
+        after = self._this_instant()
         self.ask(("why", done | before))
         self.ask(("why-late", done | before))
         self.ask(("why", done | after))
@@ -56,6 +57,5 @@ class Jobs:
             },
         }
 
-
-def _now() -> Json:
-    return dict.fromkeys(("from", "to"), rfc3339(time.time()))
+    def _this_instant(self) -> Json:
+        return dict.fromkeys(("from", "to"), rfc3339(self.now()))

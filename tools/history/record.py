@@ -125,6 +125,8 @@ class Fault:
     surprise: str = ""
     #: When undoing it began, if that took a while. Until `end`, the targets may work or not.
     undone: float | None = None
+    #: How far every clock of the fleet was stepped, forward if positive. 0 for one node's clock.
+    offset_s: int = 0
 
     def covers(self, start: float, end: float) -> bool:
         """Whether it was certainly in force for a whole span."""

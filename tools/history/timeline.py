@@ -95,15 +95,35 @@ class Timeline:
             version, before = max(version, call.reply["roster_version"]), call.start
         return found
 
-    def time_lost(self, machine: str, now: float) -> float:
-        """How far the cluster's time may be behind, if its notaries started under wrong clocks.
+    def time_lost(self, now: float) -> float:
+        """How far the cluster's time may be behind, if its notaries started with clocks behind.
 
         They then go on from the last seal's time, and make up the outage at a tenth of real time.
         """
-        steps = [f for f in self.history.faults if f.kind == "clock" and f.start <= now]
-        steps = [step for step in steps if not self.has_quorum(machine, step.start, step.end)]
-        outages = (f for step in steps for f in self.changing(step.start, step.end) if f.end < inf)
-        return max([0, *(f.end - f.start - max(0, now - f.end) / 10 for f in outages)])
+        outages = (f for step, f in self.restarts if step.offset_s < 0 and step.start <= now)
+        return max([0, *(_left(f.end - f.start, f.end, now) for f in outages)])
+
+    def time_gained(self, now: float) -> float:
+        """How far the cluster's time may be ahead, if its notaries started with clocks ahead.
+
+        They take the step for an outage, and undo it at a tenth of real time.
+        """
+        steps = ((s, f) for s, f in self.restarts if s.offset_s > 0 and s.start <= now)
+        return max([0, *(_left(step.offset_s, max(step.end, f.end), now) for step, f in steps)])
+
+    @cached_property
+    def restarts(self) -> list[tuple[Fault, Fault]]:
+        """Each step of all clocks while sealing was down, with each restart of notaries in it."""
+        notaries = {seat for committee in self.committees for seat in committee.seats}
+        steps = (step for step in self.history.faults if step.offset_s)
+        return [
+            (step, fault)
+            for step in steps
+            if not self.has_quorum("", step.start, step.end)
+            for fault in self.during(step.start, step.end)
+            if fault.kind in ("kill", "cold-start") and fault.end < inf
+            if notaries & self.nodes_of(fault.targets)
+        ]
 
     def struck(self, kinds: set[str], until: float, since: float = -inf) -> set[str]:
         faults = (f for f in self.during(since, until) if f.kind in kinds)
@@ -130,3 +150,8 @@ class Timeline:
     def rebuilt(self, until: float) -> set[str]:
         """The nodes that have both lost a tail and changed their key."""
         return self.struck(CHANGE_THE_KEY, until) & self.struck(LOSE_A_TAIL, until)
+
+
+def _left(error_s: float, since: float, now: float) -> float:
+    """What remains of an error in the cluster's time."""
+    return error_s - max(0, now - since) / 10

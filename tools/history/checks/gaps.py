@@ -58,6 +58,7 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     One is at a liar that hides its log. One is at a node that had gone for good by the window's
     end. The others are permanent. They name a node that has lost every copy of its log, or else
     one that the answer names too: a liar, or one that had lost a tail by the window's end.
+    A `get` about a time after a total loss is complete again.
     """
     liars, by_then = timeline.setup.liars, seconds(call.args["to"]) + HORIZON_S
     gone = [fault for fault in timeline.outages if fault.end == inf and fault.start <= by_then]
@@ -66,7 +67,8 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     culprits = {gap["node"], *re.findall(r"r-\d+", gap["reason"])}
     lost = culprits & timeline.struck({"total-loss"}, call.end)
     if lost and not gap.get("retry"):
-        return True
+        since = seconds(call.args["to"]) - timeline.time_gained(call.end) - HORIZON_S
+        return call.verb != "get" or bool(lost & timeline.struck({"total-loss"}, call.end, since))
     culprits &= {fault["node"] for fault in call.reply["faults"]}
     culprits = {one for one in culprits if one in liars or timeline.has_lost_a_tail(one, by_then)}
     # The gaps of an audit do not say whether they are permanent. A limit is.

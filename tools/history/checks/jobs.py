@@ -51,9 +51,13 @@ def an_eviction_is_the_cause(history: History) -> Findings:
     for answer, submit in _about_jobs(history, "why", "why-not"):
         job, at = submit.args, seconds(answer.args["to"])
         put, team = evictions.get(job["job"]), {job["node"], *job["workers"].values()}
-        if not put or not finished.get(job["job"], at) <= put.start <= put.end < at - DELIVERY_S:
+        if not put:
             continue
-        faults = timeline.during(submit.start - RECOVERY_S, at)
+        dated = seconds(put.reply["time"])
+        first_s, last_s = (dated, dated) if timeline.time_gained(put.end) else (put.start, put.end)
+        if not finished.get(job["job"], at) <= first_s <= last_s < at - DELIVERY_S:
+            continue
+        faults = timeline.during(submit.start - RECOVERY_S, min(at, answer.end))
         calm = not any(fault.sides or team & timeline.nodes_of(fault.targets) for fault in faults)
         if calm and all(map(history.is_correct, team)):
             first = answer.reply["root_causes"][:1]

@@ -75,7 +75,8 @@ def writes_go_on(history: History) -> Findings:
         elif call.args["tuples"][-1].startswith("deny") and node not in timeline.struck(
             LOSE_A_TAIL, call.end + RECOVERY_S, since
         ):
-            yield from (_lacks(ledger, call) for ledger in ledgers if _spans(ledger, call))
+            ahead = timeline.time_gained(call.end)
+            yield from (_lacks(one, call) for one in ledgers if _spans(one, call, ahead))
 
 
 def operations_work(history: History) -> Findings:
@@ -84,10 +85,10 @@ def operations_work(history: History) -> Findings:
         yield f"{fault.kind} of {fault.targets}: {fault.surprise}" if fault.surprise else None
 
 
-def _spans(ledger: Call, write: Call) -> bool:
+def _spans(ledger: Call, write: Call, ahead: float) -> bool:
     start, end = seconds(ledger.args["from"]), seconds(ledger.args["to"])
     whole = ledger.reply["change_count"] == len(ledger.reply["changes"])
-    covers = start <= write.start - CLOCK_BOUND_S and write.end + CLOCK_BOUND_S <= end
+    covers = start <= write.start - CLOCK_BOUND_S and write.end + ahead + CLOCK_BOUND_S <= end
     return ledger.args["node"] == write.args["node"] and whole and covers
 
 

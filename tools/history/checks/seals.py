@@ -19,13 +19,15 @@ def horizon_keeps_up(history: History) -> Findings:
 def seals_never_fork(history: History) -> Findings:
     """One height has one horizon for every asker, never below an earlier one or in the future."""
     horizons: dict[int, float] = {}
-    steps = [fault for fault in history.faults if fault.kind == "clock"]
+    timeline, steps = Timeline(history), [fault for fault in history.faults if fault.offset_s > 0]
     for call in history.calls:
         seal = call.reply.get("seal") or {**call.reply, "height": call.reply.get("seal_height")}
         if "horizon" in seal:
             horizon = seconds(seal["horizon"])
             same = horizons.setdefault(seal["height"], horizon) == horizon
-            ahead = 1 + sum(_drift(step, call.end) for step in steps)
+            ahead = (
+                1 + timeline.time_gained(call.end) + sum(_drift(step, call.end) for step in steps)
+            )
             yield (
                 None if same and horizon <= call.end + ahead else f"[{call}] saw {seal['horizon']}"
             )
@@ -66,7 +68,9 @@ def only_the_expired_is_too_old(history: History) -> Findings:
     timeline, kept_s = Timeline(history), history.setup.retention_s
     for call in history.of(*QUESTIONS, "audit"):
         if call.code == TOO_OLD:
-            held = seconds(call.args["from"]) < call.end - kept_s + 1
+            held = (
+                seconds(call.args["from"]) < call.end + timeline.time_gained(call.end) - kept_s + 1
+            )
             yield None if held else f"[{call}] was refused: {call.error}"
         elif seconds(call.args["to"]) < call.start - kept_s - HORIZON_S:
             if timeline.has_quorum(call.machine, call.start - HORIZON_S, call.end):
@@ -76,5 +80,5 @@ def only_the_expired_is_too_old(history: History) -> Findings:
 
 
 def _drift(step: Fault, now: float) -> float:
-    """The cluster's time follows a step of the clocks at a tenth of real time, and comes back."""
+    """The cluster's time follows a step of all clocks at a tenth of real time, and comes back."""
     return max(0, min(now, step.end) - step.start - max(0, now - step.end)) / 10

@@ -93,16 +93,18 @@ def causes_are_the_writes(history: History) -> Findings:
 
 def state_follows_writes(history: History) -> Findings:
     """`get` shows what was put and not dropped by then, and nothing that was dropped."""
-    writes, losses = _writes(history), Timeline(history).losses
+    writes, timeline = _writes(history), Timeline(history)
     for answer in _complete_at_correct_nodes(history, "get"):
         at, mine = seconds(answer.args["to"]), writes[answer.args["node"]]
-        loss = losses.get(answer.args["node"])
+        loss = timeline.losses.get(answer.args["node"])
         for (verb, given), put in mine.items():
             asked = answer.args["tuple"] in (given, "originate(_)")
             if verb != "put" or put.code != 0 or not asked or not given.startswith("originate"):
                 continue
             drop = mine.get(("drop", given))
             if drop and drop.code != 0 and drop.start - CLOCK_BOUND_S <= at:
+                continue
+            if loss and put.end < loss < at <= loss + timeline.time_gained(loss):
                 continue
             stands = _time(put) <= at and not (drop and _time(drop) <= at)
             stands = stands and not (loss and put.end < loss < at)
@@ -147,8 +149,9 @@ def recorded_time_is_true(history: History) -> Findings:
     timeline = Timeline(history)
     for write in history.of(*WRITES):
         if write.code == 0 and history.is_correct(write.args["node"]):
-            behind = timeline.time_lost(write.machine, write.start)
-            off = max(write.start - behind - _time(write), _time(write) - write.end)
+            behind = timeline.time_lost(write.start)
+            ahead = timeline.time_gained(write.end)
+            off = max(write.start - behind - _time(write), _time(write) - write.end - ahead)
             yield None if off <= CLOCK_BOUND_S else f"[{write}] is dated {write.reply['time']}"
 
 

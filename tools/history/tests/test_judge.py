@@ -422,12 +422,53 @@ class JudgeTest(unittest.TestCase):
         self.caught_by("a_stale_horizon_is_marked")
 
     def test_the_horizon_follows_a_clock_step_only_at_a_tenth(self) -> None:
-        self.history.faults.append(Fault("clock", 180, 200, NODES))
+        self.history.faults.append(Fault("clock", 180, 200, offset_s=60))
         self.calls["healed"].reply["horizon"] = rfc3339(202.5)
         self.calls["known"].reply["seal"]["horizon"] = rfc3339(202.5)
         self.assertEqual(self.broken(), set())
-        self.history.faults[-1].start = 195
-        self.caught_by("seals_never_fork")
+        step = self.history.faults[-1]
+        backward, at_one_node = replace(step, offset_s=-60), Fault("clock", 180, 200, ["r-1"])
+        for other in (replace(step, start=195), backward, at_one_node):
+            self.history.faults[-1] = other
+            self.caught_by("seals_never_fork")
+
+    def test_time_leaps_ahead_only_by_the_step_under_which_notaries_started(self) -> None:
+        checks = {"recorded_time_is_true", "seals_never_fork"}
+        put = replace(self.calls["put"], start=200, end=200, reply={"time": rfc3339(249)})
+        status = self.calls["healed"]
+        status.reply["horizon"] = rfc3339(249)
+        self.history.calls = [put, status]
+        step, restart = Fault("clock", 95, 100, offset_s=60), Fault("kill", 90, 98, NODES)
+        self.history.faults = [step, restart]
+        self.assertEqual(self.broken() & checks, set())
+        for faults in (
+            [step],
+            [step, replace(restart, kind="pause")],
+            [step, replace(restart, end=94)],
+            [step, replace(restart, targets=["r-1"])],
+            [replace(step, offset_s=-60), restart],
+            [replace(step, start=25, end=30), replace(restart, start=20, end=28)],
+        ):
+            self.history.faults = faults
+            self.assertLessEqual(checks, self.broken())
+
+    def test_a_leap_ahead_excuses_no_lost_write_other_digest_or_accusation(self) -> None:
+        self.history.faults += [Fault("clock", 1, 3, offset_s=3600), Fault("kill", 1, 2, NODES)]
+        self.test_a_lost_write()
+        self.test_a_lost_tuple()
+        self.test_another_digest()
+        self.test_a_false_accusation()
+
+    def test_an_accepted_loss_excuses_no_gap_in_a_later_state(self) -> None:
+        self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
+        gap = {"node": "r-0", "under": None, "reason": "it lost its log", "retry": False}
+        state = self.calls["get"]
+        state.start = state.end = 200
+        state.reply |= {"complete": False, "missing": [gap]}
+        state.args["to"] = rfc3339(179)
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        state.args["to"] = rfc3339(181)
+        self.caught_by("gaps_fill_after_healing")
 
     def test_an_accepted_loss_is_a_gap_and_no_denial(self) -> None:
         self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
@@ -440,10 +481,14 @@ class JudgeTest(unittest.TestCase):
 
     def test_time_falls_behind_only_if_notaries_start_under_a_wrong_clock(self) -> None:
         self.calls["evict"].reply["time"] = rfc3339(4)
-        self.history.faults.append(Fault("clock", 5, 9, NODES))
+        self.history.faults.append(Fault("clock", 5, 9, offset_s=-60))
         self.caught_by("recorded_time_is_true")
         self.history.faults.append(Fault("cold-start", 4, 8, NODES))
         self.assertNotIn("recorded_time_is_true", self.broken())
+        self.history.faults[-1].kind = "pause"
+        self.caught_by("recorded_time_is_true")
+        self.history.faults.append(Fault("kill", 4, 8, ["r-7"]))
+        self.caught_by("recorded_time_is_true")
 
     def test_slow_disks_do_not_excuse_the_horizon(self) -> None:
         self.calls["healed"].reply["horizon"] = rfc3339(189)
