@@ -70,6 +70,8 @@ class Clients:
         self.counted_until = int(time.time())
         #: The latest time that the cluster has shown while it was ahead of real time.
         self.latest = 0.0
+        #: How far the cluster's time was ahead at the last quick write.
+        self.ahead_s = 0
         self.jobs = Jobs(product, setup, self.random, index, self._ask_first, self._now)
 
     def place_beacons(self) -> None:
@@ -107,7 +109,8 @@ class Clients:
         instant = next(t for t in itertools.count(int(began) - 4) if _is_census(t))
         time.sleep(max(0, instant - time.time()))
         state = {"tuple": "originate(_)", **_at(end)}
-        questions = _census(instant) + [("get", {"node": n, **state}) for n in self.setup.nodes]
+        questions = _census(instant + self.ahead_s)
+        questions += [("get", {"node": n, **state}) for n in self.setup.nodes]
         questions += [question for _, question in self.open.values()]
         _at_once(self._ask, questions + self.random.sample(self.asked, min(len(self.asked), 100)))
         window = {**window, "from": max(window["from"], rfc3339(end - LAST_AUDIT_S))}
@@ -174,6 +177,8 @@ class Clients:
         done = Write(write.node, write.peer, write.prefix, call.start)
         if write.node not in self.setup.liars and self._follow(call.reply.get("time")):
             done.time = seconds(call.reply["time"])
+        if write.node not in self.setup.liars and call.is_quick_write:
+            self.ahead_s = round(done.time - call.start)
         with self.lock:
             self.writes.append(done)
             if verb == "put" and call.code == 0:
@@ -225,7 +230,7 @@ class Clients:
         while self.counted_until < time.time() - 4 and not self.stopping.is_set():
             self.counted_until += 1
             if _is_census(self.counted_until):
-                for question in _census(self.counted_until):
+                for question in _census(self.counted_until + self.ahead_s):
                     self._ask_first(question)
 
     def _ask_again(self) -> None:

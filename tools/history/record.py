@@ -100,6 +100,11 @@ class Call:
         return self.complete and verified and not self.reply["faults"]
 
     @property
+    def is_quick_write(self) -> bool:
+        """Confirmed so soon that its date shows how the cluster's time stands to real time."""
+        return self.verb in WRITES and self.code == 0 and self.end - self.start < 1
+
+    @property
     def vertices(self) -> list[Vertex]:
         vertices: list[Vertex] = self.reply.get("vertices", [])
         return vertices

@@ -23,6 +23,8 @@ SILENCING = {
 }
 #: How long a node that has come back may take to get the end of its old log copied and sealed.
 SEALING_S = 3
+#: Over this long, the cluster's time and real time part by at most a second.
+NEARBY_S = 10
 
 
 class Committee(NamedTuple):
@@ -110,6 +112,21 @@ class Timeline:
         """
         steps = ((s, f) for s, f in self.restarts if s.offset_s > 0 and s.start <= now)
         return max([0, *(_left(step.offset_s, max(step.end, f.end), now) for step, f in steps)])
+
+    def real_time(self, instant: float) -> float | None:
+        """When the cluster's time was `instant`. After a leap ahead, only a nearby write tells."""
+        if not any(step.offset_s > 0 and step.start <= instant for step, _ in self.restarts):
+            return instant
+        nearby = ((abs(dated - instant), instant - dated + made) for dated, made in self.dates)
+        distance, real = min(nearby, default=(inf, instant))
+        return real if distance <= NEARBY_S else None
+
+    @cached_property
+    def dates(self) -> list[tuple[float, float]]:
+        """The cluster's time and real time at each quick write to a correct node."""
+        quick = (call for call in self.history.calls if call.is_quick_write)
+        correct = (call for call in quick if self.history.is_correct(call.args["node"]))
+        return [(seconds(call.reply["time"]), call.start) for call in correct]
 
     @cached_property
     def restarts(self) -> list[tuple[Fault, Fault]]:

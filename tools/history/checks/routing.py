@@ -73,8 +73,10 @@ def _misrouted(
 
 def _sides(timeline: Timeline, instant: float) -> dict[str, int] | None:
     """The side of each running node, or None if a fault came or went too lately."""
-    start, end = instant - CONVERGENCE_S - SKEW_S, instant + SKEW_S
-    start -= timeline.time_gained(end)
+    real = timeline.real_time(instant)
+    if real is None:
+        return None
+    start, end = real - CONVERGENCE_S - SKEW_S, real + SKEW_S
     side_of = dict.fromkeys(timeline.setup.nodes, 0)
     for fault in timeline.during(start, end):
         if not fault.covers(start, end) or not (fault.sides or fault.kind in SILENCING):

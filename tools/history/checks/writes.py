@@ -114,11 +114,13 @@ def state_follows_writes(history: History) -> Findings:
 
 def the_present_has_every_write(history: History) -> Findings:
     """A complete `get` with no time shows each write confirmed before it, whatever the clocks."""
-    writes = _writes(history)
+    writes, losses = _writes(history), Timeline(history).losses
     for answer in _complete_at_correct_nodes(history, READ_BACK):
         given = answer.args["tuple"]
         drop = writes[answer.args["node"]].get(("drop", given))
         dropped = drop is not None and drop.code == 0 and drop.end <= answer.start
+        put = writes[answer.args["node"]].get(("put", given))
+        dropped |= bool(put and put.end < losses.get(answer.args["node"], inf) < answer.start)
         if dropped or not drop or drop.start > answer.end + CLOCK_BOUND_S:
             held = dropped != (given in answer.reply["tuples"])
             yield None if held else f"[{answer}] misses the write before it"

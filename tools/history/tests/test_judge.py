@@ -362,6 +362,14 @@ class JudgeTest(unittest.TestCase):
         self.calls["read-back"].reply["tuples"] = []
         self.caught_by("the_present_has_every_write")
 
+    def test_the_present_lacks_what_went_with_a_whole_log(self) -> None:
+        self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
+        self.history.calls.append(replace(self.calls["put"], verb="drop", start=180, end=180))
+        self.calls["read-back"].start = self.calls["read-back"].end = 181
+        self.caught_by("the_present_has_every_write")
+        self.calls["read-back"].reply["tuples"] = []
+        self.assertNotIn("the_present_has_every_write", self.broken())
+
     def test_an_outcome_that_changes_under_one_digest(self) -> None:
         self.calls["again"].reply["outcome"] = "withdrawn"
         self.caught_by("complete_answers_agree")
@@ -451,6 +459,16 @@ class JudgeTest(unittest.TestCase):
         ):
             self.history.faults = faults
             self.assertLessEqual(checks, self.broken())
+
+    def test_routes_are_judged_after_a_leap_ahead(self) -> None:
+        self.history.faults += [Fault("clock", 1, 3, offset_s=3600), Fault("kill", 1, 2, NODES)]
+        self.calls["routes"].reply |= {"nodes": ["r-0"], "tuples": [AT_ORIGIN]}
+        self.assertNotIn("routing_converges", self.broken())
+        for name in ("links", "routes"):
+            self.calls[name].args |= {"from": rfc3339(3663), "to": rfc3339(3663)}
+        dated = {"time": rfc3339(3662)}
+        self.history.calls.append(replace(self.calls["evict"], start=69, end=69.1, reply=dated))
+        self.caught_by("routing_converges")
 
     def test_a_leap_ahead_excuses_no_lost_write_other_digest_or_accusation(self) -> None:
         self.history.faults += [Fault("clock", 1, 3, offset_s=3600), Fault("kill", 1, 2, NODES)]
