@@ -143,16 +143,20 @@ impl<'w> Graph<'w> {
     ) -> Option<()> {
         let (to, in_force) = (self.question.scope.to, self.resolve(node, pattern));
         // Asked for together, so that both travel in the first request.
-        if let Some((keys, _)) = in_force {
+        if let Some((keys, _)) = in_force.filter(|(keys, _)| keys.is_exact()) {
             self.find(node, &Task::Query(LogQuery::interval(keys, to, to)));
         }
         let changes = self.list_changes(node, pattern, kind, CHANGES_BESIDE)?;
         self.root = changes.lead.and_then(|position| self.record(node, position, None));
+        let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
         if let Some(root) = self.root {
-            let change = changes.latest.iter().find(|change| Some(change.position) == changes.lead);
             self.vertices[root].before = change.and_then(|change| change.before.as_ref());
         }
-        self.question_state(node, in_force?.0)
+        // Of many keys, the answer speaks of what lies upstream only for the one that it explains.
+        let (keys, program) = (in_force?.0, self.cluster.latest_program());
+        let explained = change.filter(|_| !keys.is_exact());
+        let explained = explained.and_then(|change| program.pattern_of_key(change.tuple.key()));
+        self.question_state(node, explained.as_ref().unwrap_or(keys))
     }
 
     fn list_changes(
