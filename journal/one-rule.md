@@ -54,3 +54,10 @@ same" or name the moments in doubt. That kept every claim and all evidence forma
 Fetching, pacing, prefetching and caches moved to `crates/find`. The verifier takes pages by hash and signed statements, and
 says what it still needs. It keeps its list of follow-ups: without them an offline check would rebuild the graph once a hop.
 The parallel construction of the graph went, since building edges is now only hash lookups.
+
+## A wildcard followed every key upstream
+
+`why` checks the state at the end of its window all the way upstream, to find a withdrawal that was kept back. For `route(_)` over
+1,000 prefixes that meant 1,000 such walks, for an answer about one. The history checker found it: 25 s at the median on 80 nodes.
+No benchmark asks a wildcard. Now only the explained key is followed, and the list of changes is still checked at the node for all
+keys. On 40 nodes, two questions went from 16.4 and 16.6 s and 63 MB to 0.74 and 0.34 s and 2 to 4 MB, with the same digests.

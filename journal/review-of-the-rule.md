@@ -34,7 +34,8 @@ status, and in 60 runs no single page that was left out changed a complete answe
 
 - A node that acknowledged a session and logged none of it passed, with no gap, if that peer's log was not served. A gateway
   could arrange that. We first left it, thinking that a gap would make every answer next to a long-dead peer partial. That was
-  wrong: the seal says when the peer last closed a block, so the gap is now listed unless that was three hold times earlier.
+  wrong: a long-dead peer's head already says that it sealed nothing about that time, and no page is asked for. The gap is
+  now listed. A margin of three hold times was added and removed, since a test showed that it never had any effect.
   The old test of a "long dead" peer had staged a live one that was merely not served, which is the attack itself.
 - A replaced key of a correct receiver can still sign an acknowledgement that puts it in doubt. Ignoring such keys would
   let a liar clear its past by replacing its own.

@@ -15,8 +15,6 @@ use crate::{LogQuery, Task, Window};
 
 /// How many moments of one account are settled by signatures. Each reset of its link takes two to four.
 const MAX_DOUBTS: usize = 1024;
-/// A peer that sealed nothing for this many hold times has no session left.
-const DEAD_AFTER_HOLDS: u64 = 3;
 /// How many states are checked upstream of one tuple, or of all that one `find` lists. A job
 /// that is done rests on two for each task.
 const MAX_UPSTREAM: usize = 300_000;
@@ -335,12 +333,8 @@ impl<'w> Graph<'w> {
             beliefs.span.map(|at| self.find(beliefs.node, &Task::Query(beliefs.session_at(at))));
         let is_open = |end| matches!(end, Ok(&Finding::Session(Session { link: Some(_), .. })));
         let is_open = is_open(ends[0]?) || is_open(ends[1]?) || !beliefs.records.is_empty();
-        if is_open {
-            return Some(beliefs.span[0] != beliefs.span[1]);
-        }
-        // A liar may have left out the whole session, unless the peer was long dead by then.
-        let silence_ms = self.cluster.longest_hold_ms(u32::MAX).saturating_mul(DEAD_AFTER_HOLDS);
-        Some(self.has_sealed(beliefs.peer, beliefs.span[0].time.minus_ms(silence_ms)))
+        // A liar may have left out the whole session.
+        Some(!is_open || beliefs.span[0] != beliefs.span[1])
     }
 
     fn with_cursor(&mut self, beliefs: &Beliefs, mut doubts: Doubts) -> Option<Doubts> {
