@@ -55,8 +55,10 @@ impl Bursts {
         for _ in 0..MAX_BURSTS {
             let changes = Changes::read(view, &window, pattern, None, AT_A_TIME)?;
             for last in changes.latest.iter().rev().filter(|c| Some(c.position) <= changes.lead) {
-                let is_late = bursts.latest.is_empty() || last.time >= scope.from;
-                if is_late && let Some(burst) = bursts.ending_with(view, scope, last)? {
+                let only_renews =
+                    last.kind != ChangeKind::Disappear && last.before.as_ref() == Some(&last.tuple);
+                let counts = bursts.latest.is_empty() || (last.time >= scope.from && !only_renews);
+                if counts && let Some(burst) = bursts.ending_with(view, scope, last)? {
                     bursts.latest.push(burst.seen_by(view, pattern)?);
                 }
             }
