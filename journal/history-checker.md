@@ -105,7 +105,7 @@ tester added ten checks for them.
 | A right question exited with 2: "no job `client-0-1` was found; did you mean `done(client-0-1)`?" | The search for typos read a log twice, and only the second read found the name. | fixed |
 | A partial `effects` verified 651 vertices, and the complete one had none | For a node that is sealed only up to some time before the window, it explains the last sealed change. | open |
 | A gateway's answer had gaps "the proof lacks its pages" at running nodes | Not traced. Two other logs were unreadable. One answer in 812. | open |
-| A permanent gap between two correct nodes was gone when asked again | Not traced. Two answers, both before `bb05a84` raised the limit on disputes. | not seen since |
+| A permanent gap between two correct nodes was gone when asked again | Not traced. Two answers, both to `why` about `route(_)`. | seen again below |
 
 ### Trying to lose a write
 
@@ -129,3 +129,76 @@ safer than a restored one: it does not pass for a sound copy.
 | 51 gaps at a node whose disk was lost 20 s after their windows | It had been down in between, so its lost tail was that old. | A tail ends where its node last worked. |
 | Writes dated 4.7 s early | Notaries had started while the clocks were behind, and went on from the last seal. | That outage is allowed for. Paired clock steps only go backwards, since a start under clocks that are ahead leaves the cluster ahead for hours. |
 | A burst that lacked its last change | That record only renewed the route's causes. | A renewal begins or ends no burst. |
+
+### On real machines, at `ed1d9f8`
+
+**35 of 42 checks passed.** No confirmed write was lost, no correct node was called a liar, no false step was seen verified, and no
+complete answer changed. One run, of a release build: 80 nodes at 2,000 events a second on 16 VMs of 3 cores, and four client
+processes on two VMs of 6. Four nodes told three kinds of lie each, and one of them withheld its log.
+
+| | |
+|---|---|
+| faults, over 10 minutes | Five power losses, two of all machines; four partitions, one three-way and one one-way; all clocks an hour ahead for 15 s; a pause of the fleet; four machines emptied, three of them at once; two rolled back, one before its witnesses returned; flipped bits; two full disks; all disks at 20 operations a second; a twin beyond a partition; a rotation; a restart; a machine gone and retired; a total loss, accepted |
+| events sealed | 162 million |
+| confirmed writes; lost | 9,249; 0, apart from those of the one node whose every copy was deleted |
+| answers (partial; through a gateway) | 11,150 (3,072; 4,286) |
+| audits; saved files, which all checked | 959; 5,813 |
+| the horizon on slow disks, at worst | 7.3 s |
+| copies of a log, a minute after the last cold start | 3 to 7 |
+
+| failure | checks | state |
+|---|---|---|
+| `why NODE 'route(_)'` took 69 s at the median, and 26 of 118 took over 120 s. Those that were looked at read all 80 logs, 36 to 155 MB, for under 100 vertices, and took 2 GB each. They saturated the clients' machines. | `exit_codes_match`, `service_goes_on` | open |
+| Three of those had a permanent gap at a correct node: "more resets or disputes than can be settled". | `gaps_fill_after_healing` | open |
+| After five `roster retire` in a row, many rows stood still for about 6 s, and 21 questions about the present were partial. The first round saw 3.5 s after one. | `gaps_fill_after_healing` | open |
+| Six `find` questions lacked a running node's sealed log, within 20 s of one another. The saturated clients may be the cause. | `the_past_stays_answerable`, `gaps_fill_after_healing` | not traced |
+| A record that only renewed a route's causes was listed as a burst, or as the end of an earlier one. Two questions. | `bursts_match_history` | fixed since, and checked on one machine only |
+| One node had no sealed head in the first second of the record, before any fault. | `nodes_come_back`, `copies_return_to_three`, `gaps_fill_after_healing` | The clients had started before the fleet was sealed. |
+| Three nodes kept a witness that was beyond a partition, while its twin ran on their side. | `copies_return_to_three` | The twin was probably serving as that witness. Not confirmed. |
+
+Every write was read back, but the run was stopped during the last round of questions, and before the last audit of each node.
+
+| check | cases | broken |
+|---|---|---|
+| `confirmed_writes_stay` | 96,541 | 0 |
+| `every_write_is_read_back` | 32,924 | 0 |
+| `state_follows_writes` | 17,071 | 0 |
+| `the_present_has_every_write` | 737 | 0 |
+| `inputs_were_given` | 100,763 | 0 |
+| `recorded_time_is_true` | 9,030 | 0 |
+| `causes_are_the_writes` | 260 | 0 |
+| `verified_steps_follow` | 105,554 | 0 |
+| `verified_is_connected` | 3,887 | 0 |
+| `bursts_match_history` | 1,986 | 10 |
+| `route_causes_are_relevant` | 1,579 | 0 |
+| `leads_are_kept_apart` | 731 | 0 |
+| `job_inputs_were_given` | 4,188 | 0 |
+| `a_done_job_is_explained_whole` | 281 | 0 |
+| `an_eviction_is_the_cause` | 282 | 0 |
+| `no_correct_node_is_called_a_liar` | 15,112 | 0 |
+| `only_hurt_disks_lose_data` | 31,868 | 0 |
+| `distrust_has_a_name` | 115,270 | 0 |
+| `liars_are_named` | 2 | 0 |
+| `proven_liars_are_flagged` | 884 | 0 |
+| `saved_files_check` | 5,813 | 0 |
+| `complete_answers_agree` | 3,079 | 0 |
+| `causes_hold_still` | 2,148 | 0 |
+| `statuses_hold_still` | 3,079 | 0 |
+| `records_hold_still` | 293,231 | 0 |
+| `seals_never_fork` | 14,873 | 0 |
+| `horizon_keeps_up` | 1,809 | 0 |
+| `a_stale_horizon_is_marked` | 2,067 | 0 |
+| `only_the_sealed_is_answered` | 11,150 | 0 |
+| `the_sealed_past_is_not_refused` | 4,375 | 0 |
+| `only_the_expired_is_too_old` | 12,089 | 0 |
+| `gaps_are_listed` | 11,150 | 0 |
+| `asking_again_only_fills_in` | 735 | 0 |
+| `gaps_fill_after_healing` | 4,654 | 29 |
+| `exit_codes_match` | 25,345 | 26 |
+| `service_goes_on` | 10,004 | 7 |
+| `writes_go_on` | 7,323 | 0 |
+| `the_past_stays_answerable` | 7,117 | 2 |
+| `nodes_come_back` | 106,570 | 3 |
+| `copies_return_to_three` | 106,570 | 42 |
+| `operations_work` | 27 | 0 |
+| `routing_converges` | 3,831 | 0 |
