@@ -123,46 +123,36 @@ impl Burst {
     /// Goes back a quiet time at a step, so that it reads few records of a busy key.
     fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {
         let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
-        let (mut positions, mut from, mut is_cut) = (vec![last.position], last.time, true);
+        let (mut first, mut from, mut before) = (last.position, last.time, last.before.clone());
+        let (mut changes, mut is_cut) = (1, true);
         for _ in 0..MAX_STRETCHES {
-            let (first, quiet) = (positions[positions.len() - 1], from.minus_ms(QUIET_MS));
+            let quiet = from.minus_ms(QUIET_MS);
             let start =
                 if first < view.floor { first } else { view.search_start(quiet.max(limit), from)? };
             let (earlier, _) = versions(view, &key, start.max(view.floor)..first, MAX_VERSIONS)?;
-            let Some(earliest) = earlier.first() else {
+            let found = earlier.iter().enumerate().find_map(|(index, version)| {
+                let change = real_change(view, &key, version.position).transpose()?;
+                Some((index, change))
+            });
+            let Some((index, change)) = found else {
                 is_cut = quiet < limit && first >= view.floor;
                 break;
             };
-            from = view.log.record(earliest.position)?.time;
-            positions.extend(earlier.iter().rev().map(|version| version.position));
+            (first, (from, before)) = (earlier[index].position, change?);
+            changes += earlier.len() - index;
         }
-        let is_too_long = is_cut && positions.len() > MAX_CHECKED_CHANGES;
-        let checked_from = if is_too_long { last.time } else { from };
-        let mut burst = Self {
-            first: last.position,
+        let checked_from = if is_cut && changes > MAX_CHECKED_CHANGES { last.time } else { from };
+        Ok(Self {
+            first,
             last: last.position,
-            from: last.time,
+            from,
             to: last.time,
-            before: last.before.clone(),
+            before,
             after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
-            changes: 1,
+            changes: changes as u64,
             is_cut,
             span: Span::quiet_before(key, checked_from, last.time, scope),
-        };
-        // A record that only renews its causes ends nothing.
-        for (later, &position) in positions.iter().enumerate().skip(1).rev() {
-            let Some(record) = record_of(view, &burst.span.keys.prefix(), position)? else {
-                continue;
-            };
-            let Some(event) = record.entry.event() else { continue };
-            let before = superseded(view, position, event)?;
-            if !event.present || before.as_ref() != Some(&event.tuple) {
-                (burst.first, burst.from, burst.before) = (position, record.time, before);
-                burst.changes += later as u64;
-                break;
-            }
-        }
-        Ok(burst)
+        })
     }
 
     /// An address has its next longest match while this key has no value.
@@ -183,6 +173,14 @@ impl Burst {
         }
         Ok(self)
     }
+}
+
+/// A change's time and the value before it. None if the record only renews its causes.
+fn real_change(view: &View, key: &Pattern, at: Position) -> Read<Option<(Time, Option<Tuple>)>> {
+    let Some(record) = record_of(view, &key.prefix(), at)? else { return Ok(None) };
+    let Some(event) = record.entry.event() else { return Ok(None) };
+    let before = superseded(view, at, event)?;
+    Ok((!event.present || before.as_ref() != Some(&event.tuple)).then_some((record.time, before)))
 }
 
 fn has_changes(view: &View, window: &Scope, key: &Pattern) -> Read<bool> {
