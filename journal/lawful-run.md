@@ -153,3 +153,18 @@ Still red:
 | 20009934, 20013152, 20001408 | A gap at a correct node next to a random liar, an unserved log under `stonewall`, and a late step that no witness proved. Not diagnosed. |
 
 Only the red seeds were run again, and the sweep was not. Kinds as rare as these will have more members.
+
+## The second sweep
+
+At `23beb73`: 20,009 seeds from 40000000, 1,388,657 answers and 1,518,500 confirmed writes. 22 runs were red, against 259 in the first
+sweep, under a judge that now allows a lead that was only sealed late. None accused a correct node, lost a write or changed a digest.
+None of the 22 has been traced, so some may be faults of the judge. Several hundred new seeds had passed just before, which shows how
+little a small sweep says at a rate of one in a thousand.
+
+| runs | what the judge said | seeds |
+|---|---|---|
+| 12 | Something false is unmarked | 40003057, 40005775, 40006325, 40006822, 40007602, 40007856, 40009909, 40015300, 40015448, 40018453, 40018906, 40019383 |
+| 4 | A status differs between two complete answers | 40000463, 40007410, 40011686, 40011768 |
+| 4 | A doubt or gap has no cause | 40002306, 40011760, 40017688, 40019524 |
+| 1 | No witness proved a hidden withdrawal | 40001654 |
+| 1 | A seal was dated 1.5 s ahead, with no liar | 40010400 |
