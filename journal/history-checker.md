@@ -202,3 +202,9 @@ Every write was read back, but the run was stopped during the last round of ques
 | `copies_return_to_three` | 106,570 | 42 |
 | `operations_work` | 27 | 0 |
 | `routing_converges` | 3,831 | 0 |
+
+### Again, at `23beb73`
+
+The same fleet, with 3 minutes of faults: two power losses, a partition, a pause, an empty disk and an old one. 41 of 42 checks passed.
+None of 3,073 confirmed writes was lost. The wildcard `why` took 1.9 s at the median and 59 s at worst. In 3 of 2,804 cases, the gap "it
+has lost sends that it had signed" came without its `lost_data` fault, probably because the proof could not be fetched. That is open.

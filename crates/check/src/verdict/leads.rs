@@ -175,6 +175,10 @@ impl<'w> Graph<'w> {
     /// logged as sent to it, and its own inputs and resets. Adds a break for a sender that is named
     /// and cannot be read.
     fn reached(&mut self, at: &Break, breaks: &mut VecDeque<Break>) -> Vec<(NodeId, &'w Record)> {
+        // What lies before the lookback may have expired, and asking for it would give up on the log.
+        if at.time < self.question.scope.cutoff() {
+            return Vec::new();
+        }
         let wanted = self.wanted.len();
         let query = TrailQuery::Senders { time: at.time, record: at.record };
         let (senders, time, is_readable) = match self.optional(at.node, query) {
