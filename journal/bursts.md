@@ -76,3 +76,8 @@ adds a cause to an answer that was complete. The digest stays the same.
 We listed a gap until the 10 s had run out (c8a774b). That made every answer about a node's death partial for its first 8 s,
 which is when people ask, and the test of a dead worker failed. We took it out again. A seal that recorded which rows were
 behind its horizon would close this with no gap.
+
+It is closed now without either. Every seal that can answer the question has its horizon past the window's end, and a row that is
+not late is at most 10 s behind that. So every complete answer has a prompt withdrawal from 10 s or more before the window's end, and that
+one is a cause. A later one is a lead in every answer, whether or not it happened to be sealed. The price is that a question which
+ends right after a reset shows the withdrawal only as a lead. The judge now fails two complete answers whose root causes differ.

@@ -21,11 +21,31 @@ The rate is a tenth. Faster makes up a real step sooner, and lets an accident do
 also stays within a second of the median; otherwise notaries that restart one by one during an accident each take the
 wrong time, and become a majority.
 
-A cold start cannot tell three days off from clocks that are three days fast. The machine's uptime could, unless it was
-rebooted, which is the usual case. So the wall clock is believed there, unless that would expire all history, and the
-rest of the system is made to work with time that is ahead.
-
 A suspended laptop looked like a step, since the monotonic clock stops. The steady clock is now the boot clock.
+
+## Restarts
+
+At first a notary believed its wall clock whenever it started. We had dismissed the machine's uptime, because a fleet that
+starts cold has usually been rebooted. Seed 40010400 of the simulator showed what that missed. While all clocks were 2 s ahead,
+one notary of five restarted and two others met a full disk, after which a notary starts over within its process. Each took
+the wall clock, and those three were the median. A rolling upgrade or a crash loop during a time server's accident would do the same.
+
+| option | verdict |
+|---|---|
+| Never leap, and catch up at a tenth | Three days off would take thirty to make up. |
+| Ask an operator before any leap | Every long outage would need a person, for an accident that is far rarer. |
+| Ask the nodes that stayed up | It helps only where the uptime does too, unless just the notaries were rebooted, and they may be liars. |
+| **Note when the machine booted, by the notary's clock, under the kernel's boot id** | Kept. One small file, written again after each 250 ms of slewing. |
+
+The note only caps the start. A wall clock that is behind it is still believed down to the last seal, so that an outage
+can use up a lead that the cluster has.
+
+The price is that a restart no longer makes the cluster follow a *right* jump forward, as after a virtual machine was frozen
+for a day. The operator deletes that file, and the notary's log says so. That mistake can be mended, and a sealed future cannot.
+
+After a reboot nothing is left to go by. A fleet that was off for three days, and one that was off for a minute and boots with clocks
+three days fast, have the same disks and read the same clocks. Every notary must act alike in both, and in the first it has to
+resume. So the wall clock is believed there, unless that would expire all history, and the rest of the system works with time that is ahead.
 
 ## "Now"
 

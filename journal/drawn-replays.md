@@ -42,9 +42,23 @@ had drawn another liar, which is 28% of that fleet. At 5%, 95% are listed within
 
 ## What we chose
 
-Two. It pays for the drawn replay, so CPU and memory stay where they were, and the network carries a quarter more. One would
+Two at first, and then three again; see below. Two pays for the drawn replay, so CPU and memory stay where they were, and the network carries a quarter more. One would
 save another 9%, but six liars of 120 would take minutes to be listed, against a target of 10 s, and one witness that restarts
 would leave a log unwatched. Neither brings 5 µs within reach: without any replay a node would take about 6.8 in this run.
+
+## Back to three
+
+With two, a lie took 130 s or more to be listed when just the first two witnesses looked away, where release 1 needed any one of
+three to be correct. Two judges were relaxed to match, which hid the loss. We looked for a way to have both:
+
+| the third witness replays | why not |
+|---|---|
+| once one of the first two is a proven liar | One that only looks away can never be proven. |
+| unless the others show a digest that takes a replay | They can replay, and say nothing. |
+| the blocks that a later draw gives it | It must follow the state through all the others, which is much of the cost, and still misses a third of single lies. |
+
+A correct witness cannot know that it is the only one, so each must replay everything. The price is one more replay, about a sixth of a node's
+CPU, of which [a cheaper fingerprint](recording-cost.md#a-second-look) won some back. `1001a00` has the version with two.
 
 ## What is left
 

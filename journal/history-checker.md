@@ -90,8 +90,8 @@ a replacement on the other side could never have found. Now it needs its sealed 
 
 ## The second round
 
-Bursts, leads, `known_liars`, a gateway that keeps findings, and accepted losses all came after the checks above. A new
-tester added ten checks for them.
+Bursts, leads, `known_liars`, a gateway that keeps findings, and accepted losses all came after the checks above. We
+added ten checks for them.
 
 - **Bursts are judged against `history`.** The clients ask both about one window, and the judge splits the list of changes
   itself. That needs no ground truth about routes, and the two come from different code in the product.
@@ -103,7 +103,7 @@ tester added ten checks for them.
 |---|---|---|
 | After `accept-loss`, 65 of 338 answers kept a gap that said "asking again may help" | Only queries about a whole window knew of the loss. The first fix missed windows in the sealed part, where the search for the lookback's start failed before any query ran. | fixed |
 | A right question exited with 2: "no job `client-0-1` was found; did you mean `done(client-0-1)`?" | The search for typos read a log twice, and only the second read found the name. | fixed |
-| A partial `effects` verified 651 vertices, and the complete one had none | For a node that is sealed only up to some time before the window, it explains the last sealed change. | open |
+| A partial `effects` verified 651 vertices, and the complete one had none | For a node that is sealed only up to some time before the window, it explains the last sealed change. | fixed in 850c34d; a test in `losses.rs` holds it |
 | A gateway's answer had gaps "the proof lacks its pages" at running nodes | Not traced. Two other logs were unreadable. One answer in 812. | open |
 | A permanent gap between two correct nodes was gone when asked again | Not traced. Two answers, both to `why` about `route(_)`. | seen again below |
 
@@ -208,3 +208,83 @@ Every write was read back, but the run was stopped during the last round of ques
 The same fleet, with 3 minutes of faults: two power losses, a partition, a pause, an empty disk and an old one. 41 of 42 checks passed.
 None of 3,073 confirmed writes was lost. The wildcard `why` took 1.9 s at the median and 59 s at worst. In 3 of 2,804 cases, the gap "it
 has lost sends that it had signed" came without its `lost_data` fault, probably because the proof could not be fetched. That is open.
+
+## The third round: three nodes from one backup
+
+Since late witnesses [give writes back](taking-writes-back.md), the checker restores a node and two witnesses from one backup, alone and beside
+another fault. Seventeen runs of about four minutes, each with 16 nodes at 200 events a second on a VM of 4 cores, debug build, in seven mixes of faults.
+They confirmed 14,376 writes and lost none, but for those of logs whose every copy was deleted. Of the eight runs after the first fixes, six passed every check.
+
+| what broke | cause | state |
+|---|---|---|
+| After `accept-loss`, a few gaps still said that asking again may help | Queries knew of the loss, but proofs did not. One needed a lost block to test an old acknowledgement. | fixed, and checked on the cluster that showed it |
+| "It has lost sends" without its fault | The proof could not be fetched, and the gap called itself permanent all the same. Reproduced by leaving out each page in turn. | fixed |
+| A doubt from a lost disk said that asking again may help | It said so whenever any other gap did. | fixed |
+| Rows stood still during a run of `roster retire` | A seal takes heads only up to the roster that the seal before it handed over to. Nodes offered only their newest head, which stayed one roster ahead. They now offer the last that can be taken. On 24 processes, five retires made 6 nodes overdue before and none after; the oldest row fell from 4.8 to 3.9 s. One run each. | fixed |
+| A gateway closed the connection on a large answer | It started the body's writer from outside its runtime. | fixed |
+| "r-3 and it disagree on what was sent" is filed under the reachable node, while r-3 is not sealed that far | Five answers in one run. The gap itself is right. | open |
+
+Two excuses were added. A write that only the late witness had may be listed at a later time, but the last of each tuple must hold in the end. And the
+trail of a message that was sealed late may be unverified with nobody named, as the manual says.
+
+The simulator found one more. Three witnesses refused a block whose roster they did not have yet, and then each asked the others for it, and not the
+owner. A reply to a repeated question was also taken for the first, so the second waited 6 s. That log went unsealed for over 10 s.
+
+## The fourth round: a new tester, and bad luck
+
+One check was tightened first. A write that a late witness gave back had been excused from every ledger for good. Now a ledger about its
+first time must list it or have a gap, once that witness is back. That check found the gateway's defect below.
+
+### On real machines
+
+60 nodes at 1,000 events a second on 12 VMs of 2 cores, with three liars and four client processes. Both runs had the same seven minutes of faults: three
+machines restored from one backup with the fourth late, three power losses (one of all machines), two partitions (one with a twin, one one-way),
+two empty disks and an old one, all clocks an hour ahead, one clock behind, two full disks, slow disks, a pause of the fleet, flipped bits, a rotation and a restart.
+
+| build | confirmed writes | lost | answers | checks passed |
+|---|---|---|---|---|
+| `83ab871` | 8,735 | 5 | 17,462 | 38 of 42 |
+| `4a62fe8`, with drafts of `c549425` and `56b85c0` | 8,076 | 0 | 15,424 | 38 of 42 |
+
+**No later commit was checked on real machines**, since none could be had.
+
+### On one machine
+
+| build | seed | nodes | faults | confirmed writes | lost | answers | checks passed |
+|---|---|---|---|---|---|---|---|
+| as the second above | 31 | 16 | mostly `one-backup` | 706 | 0 | 2,192 | 40; routing met no case |
+| `7e68cdf` | 1 | 20 | drawn from all | 1,416 | 0 | 4,611 | 42 |
+| `7e68cdf` | 32 | 16 | mostly `one-backup` | 1,382 | 0 | 4,680 | 41 |
+| `79650f7` | 32 | 16 | the same | 1,438 | 0 | 4,423 | 41 |
+| `ac2c041` | 2 | 20 | drawn from all | 2,011 | 0 | 6,014 | 38 |
+| `ac2c041` | 33 | 16 | mostly `one-backup` | 1,972 | 0 | 5,133 | 41 |
+
+Writes of a log whose every copy was deleted do not count as lost.
+
+We also staged 38 mishaps on 12 processes, each leaving one sound copy. The late witness came back after five minutes, again and again, or while the owner was down. The
+fleet was rolled back twice, or wiped but for one node. Only a spare had the copy. The rules changed in between. At `7e68cdf`, 35 lost nothing. One rotated
+the owner's key, which is a stated limit, and two had clocks behind.
+
+| what broke | cause | state |
+|---|---|---|
+| The gateway panicked on large answers, 150 times or more | The fix that the third round lists had not reached the main branch. | fixed in `e8a1fbd` |
+| Five confirmed drops were overturned | Each had changed nothing, so only the owner's disk noted it. Minutes after the late witness had returned, that disk was emptied, and the old puts were restored. | fixed in `56b85c0` |
+| After that, a permanent gap reached back to 1970 | The owner read past the fork while it was still fetching its older history. | fixed in `f4ea421` |
+| Leads were `verified` | `b42855b` had kept their status. | fixed in `4d65872` |
+| A gateway's complete answers lacked restored writes, for minutes | A lost span comes from the notaries. One that cannot be fetched leaves no gap, and a notary that times out once is not asked for 10 minutes. To see it, pause the notaries, ask five times, and resume them. | Since `8a95446` they are asked again at once, and the reproduction passes. That an unreachable notary leaves no gap is **open**. |
+| All nodes waited for an operator, or sealing stopped | The fleet was restored with clocks behind, and a notary that was not restored drew it back. Accepting the loss then cost the writes confirmed since the restore. | **open** |
+| `why NODE 'route(_)'` took over 120 s, or had gaps at correct nodes | The asker spends 90% of its time in `compare_stale`, probably on the whole table at each change of a link. Its fetches time out meanwhile. One `find` beside it had a gap too. | open |
+| `why-not --gone` said `happened` of a drop up to 0.5 s before its window, twice | It counts a removal shortly before the window. The manual does not say so. | open |
+| Two partial answers verified an origin that the complete one lacks | Not traced. Sealing had stopped, and the origin was not sealed to the end of the window. | open |
+| Four answers through a gateway said that a node was not sealed far enough, beside its accepted loss | They cite an older seal. A direct question had only the loss. | open |
+| Two nodes kept routes through a node that had been dead for 14 s | Not traced. It had just been restarted, and may have had the longer grace. | open |
+
+## A run at `7397e41`
+
+`run --nodes 16 --rate 200 --seconds 100`, on one machine, lost none of 596 confirmed writes and accused no correct node. 39 of 42 checks passed.
+All three failures concern r-4, which had a `total-loss` and later an `empty-disk`. None has been traced.
+
+| check | what the client got |
+|---|---|
+| `causes_are_the_writes` | `why-not --gone` about one of its inputs said `never_held`, where `never_retracted` was expected. |
+| `the_past_stays_answerable`, `gaps_fill_after_healing` | Questions about one job had the gap "neither it nor its witnesses served its log", before and after healing. |

@@ -41,7 +41,7 @@ Forwards, a walk that has taken six round trips prefetches every change under th
 long as the effects have lasted so far, and at least 2 s. Without a bound in time, a prefix that churns would bring all of
 its later storms.
 
-Backwards, nothing that we built reached 30 round trips.
+Backwards, none of these reached 30 round trips. [A later design](large-answers-again.md#the-chase) did.
 
 | option | commit | round trips | MB |
 |---|---|---|---|
@@ -82,6 +82,8 @@ checked upstream. The second question competes with the first, so only a termina
 - A node runs every check to learn which pages to send, and the asker then runs it again.
 - A replay takes about 20 µs in a job and 80 µs in a storm, where each send to each peer selects the route again.
 - The graph is still built twice where there is a dispute.
+
+[The next round](large-answers-again.md) took up the first and the last.
 
 ## The effects of a liar under load
 

@@ -168,3 +168,112 @@ little a small sweep says at a rate of one in a thousand.
 | 4 | A doubt or gap has no cause | 40002306, 40011760, 40017688, 40019524 |
 | 1 | No witness proved a hidden withdrawal | 40001654 |
 | 1 | A seal was dated 1.5 s ahead, with no liar | 40010400 |
+
+## The third round
+
+We traced those seeds, nine older ones and the 31 red pairs of edits, and sorted them by cause before changing anything. Most were one
+mistake: the checker compared a receiver with its sender only where something *looked* wrong, and presumed the rest.
+
+| part of the rule | what was presumed | now |
+|---|---|---|
+| Beliefs | A withdrawal that was sent before a span had arrived, since it leaves no belief to show. | The commitment that the node held must have reached it. |
+| Beliefs | A link past its hold time had no session, although no reset was logged. | It is compared like any other. |
+| Beliefs | A receive that was next in order was in time. | One that is over 1 s late must show its batch and a link that was alive. |
+| Beliefs | An absent belief needs no sender, if no send stood in the window. | A send that is not acknowledged is followed, back to the longest transit. |
+| Beliefs | After a sender lost its tail, the last batch spoke for the earlier ones. | Each batch over the rewritten part is checked. |
+| Beliefs | Acknowledgements come within 2 s, at the end of a batch, and after the send. | They are read 12 s past the window. The other two are offences. |
+| Before and after | A send that lagged the state was waiting for its tick. | It is compared again after each step, from the start of its block. |
+| Before and after | New rules took effect at the next change. | An upgrade is a step of its own. |
+| Difference | A trigger, a reset or an upgrade that the index lacks was real. | Each is an offence. |
+| Same statuses | An attestation settled a send that had no receive. | Pages settle it, so it does not matter who answered. |
+| Every gap is listed | One gap or lost disk anywhere stood for every doubt. | Each doubt has its own. |
+
+A replaced key's acknowledgement is now void if the sender had known of the new key for a hold time. That keeps a liar from clearing its past by replacing its own.
+
+Two findings were not in the checker. A witness that could not read a block until a repair never replayed it. And a witness that is
+offered a block under a roster that it lacks refused it, and then waited on other sources for longer than the run.
+
+### Where the judge was wrong
+
+Each has a commit of its own, with its seeds.
+
+| the judge | the honest run that looks the same |
+|---|---|
+| let a link run out whose batches a liar logged late | The same signed batches came just in time. |
+| let a link run out while its sender stood still | The sender resumed the session, and signed renewals for the pause. |
+| held an answer to acknowledgements that no seal had | The message was still in flight. A status may drop once one is sealed, but only with a newly named lie. |
+| moved a message by a later acknowledgement that named an early position | It came where its first acknowledgement says. |
+| took an acknowledged batch at the last moment | It came when it was signed. |
+| called every receive false after a garbled first batch | That batch came whole, just before the second. |
+| counted a send that was owed before the window as a change within it | The node flushed at once. |
+| held a named liar to effects that the answer marks as faulty | The run without them has the same verified trail. |
+
+It also lost one of two commitments with the same end and date, missed trails that go on under the digest, and counted on a witness that had been
+replaced. It became stricter in one way: two complete answers must have the same root causes.
+
+### What we left
+
+A step can cite a condition's old record after the condition went and came back. To rule that out, every condition of every step would have to be
+replayed back to its record, which for a job's tasks is most of the log. It is listed as a known weakness.
+
+A fix of ours caused the one regression: a false date made a fully sealed log look unsealed. It showed in a storm's `effects` before our next sweep found it.
+
+### Sweeps
+
+"Focused" runs force one lie: `random`, or one that tampers with links. They are red about three times as often.
+
+| commit | seeds | red |
+|---|---|---|
+| just before `b52ba5b` | 12,000 from 50000000, and 8,000 focused from 51000000 | 6 and 10 |
+| `80a8929` | 1,500 focused from 52000000 | 9, of which 8 were that regression |
+| `80a8929` | 12,000 from 53000000, and 7,875 focused from 54000000 | 8 and 9, not counting that regression |
+| `715d632` | 15,000 from 55000000, and 4,800 focused from 55100000 | 7 and 3, and 58 more where the judge took an admitted loss for a known lie |
+| between `12c724a` and `bb0e1d4` | 18,000 from 56000000 | 5. In one, a backdated send changed a digest. |
+| `22db5a9` | 18,000 from 57000000 | 5 |
+| `ba7a23f` | 20,000 from 58000000, with 12.4 million vertices and 1,521,082 confirmed writes | 9 |
+
+At `ba7a23f` none of the 971 single edits or 10,233 pairs is red, nor is any of the 30 seeds that this round began with. No sweep
+accused a correct node. The rate fell from 11 in 10,000 to between 3 and 5, and each sweep still finds new kinds.
+
+Still red:
+
+| seeds | what is known |
+|---|---|
+| 57004581, 54000884 (`drop-acked`) | False and unmarked. If no acknowledgement has come for a hold time, `Told` lists none of the sends since, so a liar can hide an offer that was withdrawn but not delivered. Listing them would add a round to honest answers for 72 s after each link failure. The second is traced, and the first looks the same. |
+| 58019373 (`drop-acked`) | A `find` omits a liar that logged a batch without its offer. The sender then stood still for 8 s, so the link had run out, and the batch is older than the lookback of 1.5 s, where `had_brought` stops. A correct node would have logged a reset and held no route either. The liar logged none, so the truth keeps the link. This is from reading the trace, and no fix was tried. |
+| 58013032 | False and unmarked. In a question by address, a burst's `before` and `after` fall back to a shorter prefix, which `Burst::seen_by` reads from the index alone. The liar had dropped its /8 without cause before the window, so `before` is empty. Replaying the shorter prefixes at each such end should close it, but adds replays to honest answers, and was not built. |
+| 55103136 (`random`) | The judge calls a record misdated because an earlier one was dated 1 ms after it. |
+| 55102925 (`random`) | A status drops when a liar's commitment is sealed later. The judge allows that only for `lied`, and this liar had restarted. |
+| 57001045, 58002971 | A doubt next to a withheld log is worded as a disagreement. In the second, the receiver holds a withdrawal from 1 ms past the sender's sealed log. The answer is partial and lists that log too. |
+| 57017680 | The only correct witness was down during the lie, and probably replayed from a later snapshot. No answer was wrong. |
+| 58005693, 56013580 | A restored write overturned a later one, each time with a twin process. The first is the known weakness of a write that changed nothing. |
+| 56006973 | A correct node loses power while all three of its witnesses are restored from a backup. None can say what it had confirmed, so it waits for `inquest accept-loss`, and the run has no operator to give it. The trace shows no write of its own at risk. |
+| 50000374, 58007614 | A damaged log with lying witnesses is not served. |
+
+58008586 was a mistake of the judge: the restored write had the same value as the later one.
+
+Two kinds from the last sweep were fixed after it. The sweep was not run again.
+
+| seeds | the liar | fix |
+|---|---|---|
+| 58004051 | logged a withdrawal and kept it out of its index, and the sender lost that send | The batches over the lost part are held against the index too, for the keys in question. |
+| 58000952, 58004375 | hid a message that `in_flight` then listed, upstream of another liar | The check of upstream states stops at a liar, and the search for news did not. If it has stopped, each receiver of news is now replayed. |
+
+Our first try at the second marked the message as faulty, which blames its correct sender. It is unverified instead, and the judge allows
+that only if the receiver lied and is named.
+
+A verified input under the digest was once left verified when it was also a lead, because in seed 55100243 only one asking found it as a
+lead. That broke the promise that a lead is `unverified`, so we took it back. The seed passes today, but nothing was done about its cause:
+such an input's status may still differ between askings.
+
+### The last sweep
+
+`ac2c041` ran 20,000 seeds from 62000000, and 6 were red. None accused a correct node or lost a write. None has been traced.
+58005693 and 56013580, above, pass since `56b85c0` logs writes that change nothing.
+
+| seeds | what broke |
+|---|---|
+| 62003362 (`hide-change`) | False and unmarked: a `why-not` shows something as never gone. |
+| 62009455 (`drop-acked`) | False and unmarked: `changes` leaves out a change. |
+| 62008642 (`erase-log`), 62012166 (`random`) | A vertex has another status in an earlier complete answer. |
+| 62005045 (`hide-better`), 62010013 (`hide-withdrawal`) | No witness proved the lie. |

@@ -60,6 +60,10 @@ about 2,200 events a node a second of churn on others, and 144 of the steady rou
 
 The 38 are one for each link, at the end that still ran release 1. We did not find where the 7 more on VMs came from.
 
+A later check, at `3a3786f`, rolled a tree of 12 nodes at 20,000 events a second and watched 36 steady routes. From release 1 they changed 84
+times, and in a second roll never. A release 1 peer resets a link at the first span of another incarnation, so only signing under the old
+one could avoid that, at the price in the table above.
+
 ## What is left
 
 A node that is silent for longer than the hold time without warning is reset by its peers, and sends its whole table

@@ -67,9 +67,9 @@ Lookups stop at a `Lost`, which is right for state and was wrong for history: th
 happened". We did not make that an error in the lookup, because evidence relies on it and `history` would then list nothing.
 The queries that speak for a span check the block header's `origin` instead, which they have read anyway.
 
-## The loss that is left, and making it loud
+## A start that cannot know
 
-A tester stopped sealing, confirmed two writes, restored the node and two of its witnesses from one backup taken just before,
+A test stopped sealing, confirmed two writes, restored the node and two of its witnesses from one backup taken just before,
 and started the third witness 30 s late. The node went on with two sound answers, and the writes were gone. When the third
 witness came back it overwrote the only copy, and said nothing.
 
@@ -79,26 +79,25 @@ or give up the start. We reasoned about these, and built none.
 
 | rule | why not |
 |---|---|
-| Confirm quickly only while sealing is seen to be live | It passes the tester's script and leaves the fault: take the backup a second before the fleet goes down. It also ends confirmed writes on the minority side of a partition, which release 1 documents. |
+| Confirm quickly only while sealing is seen to be live | It passes that test and leaves the fault: take the backup a second before the fleet goes down. It also ends confirmed writes on the minority side of a partition, which release 1 documents. |
 | A witness that has restarted counts for less | After a cold start all have. Then three answers are needed, and a node with a silent liar among its witnesses never starts: 14% of nodes at 5% liars. |
 | Wait a while longer for the third | A timer again. The witness comes a little later still. |
 | More witnesses for each write | One backup restores any number of them. |
-| Confirm at the seal | 937 ms a write. And the same tester lost sealed writes by restoring the notaries from that backup too. |
+| Confirm at the seal | 937 ms a write. And the same test lost sealed writes by restoring the notaries from that backup too. |
 
-So the loss stays possible, but is no longer silent. A head leaves its node only after its block is synced, and a restart takes the
+So the start stays as it is, and the writes are [taken back afterwards](taking-writes-back.md). That rests on the loss being noticed. A head leaves its node only after its block is synced, and a restart takes the
 longest log, so crashes alone never give two heads of one length. Two such heads from two incarnations used to prove nothing.
 Now they prove `lost_data`.
 
 - A witness sets aside every block that it replaces, not only those that could still be sealed, and keeps them until they expire.
-  If over 32,768 are aside for one log, it lets go of those that a seal has ruled out.
+  It lets go of those that a seal has ruled out only to make room for some that could still be sealed.
 - It publishes the two heads when it stores a block in the place of one that has events. Waiting for a seal to pick the loser would
   add polling and tell nothing more, as one of the two is abandoned either way.
 - A spare that returns late is offered no blocks, so it never sees the conflict. It deleted its copy once three keepers vouched for
   the *sealed* head. Now they must vouch for its own tail if another incarnation signed that, and it shows the tail to the owner,
   which publishes the evidence. That takes over a minute, and a lying owner can keep quiet.
 
-A witness cannot know which blocks were confirmed, so the fault also shows when a lost disk cost only unconfirmed writes. The fault
-does not make a gap in answers: a `get` still exits 0 without the write. No command reads the kept blocks yet.
+A witness cannot know which blocks were confirmed, so the fault also shows when a lost disk cost only unconfirmed writes.
 
 ## Wrong guesses
 

@@ -93,3 +93,17 @@ the first, and the planted cause must come first. The cases are 300 random progr
 
 It showed one limit. For a value that never existed, such as a cost that a filter has always ruled out, no log says what would have given it.
 The answer is then the condition or the selection that it fails.
+
+## A link that came back made a why-not cover the fleet
+
+In one run on 200 nodes, 88 of 113 why-nots about a withdrawal had 3,500 vertices and no cause, and they took the p99 of all questions to 41 s.
+Earlier seeds had shown none of this. A liar that withholds acknowledgements keeps a withdrawn route until its link is reset, 16 s later. So
+the last burst at nearly every node began with that reset. The link then came back, the why-not took the cause to be undone, and it fell back
+on listing the absence at every node. At 2,400 nodes there are about four such liars, and such an answer has 43,000 vertices.
+
+`why` already looked behind the reset, and found the withdrawal that could not be delivered. Now a why-not does so before it calls a reset
+undone, and both go on through up to eight resets in a row. Sixteen such questions went from about 3,500 vertices (14 of them) to between 7 and 153,
+and each verified the withdrawal or showed it as a lead.
+
+The choice between the short answer and the long one is in the digest, so it must not depend on the seal. It goes by the sender's log alone,
+and a sender that has not sealed as far as the reset is a gap. Whether the withdrawal was sealed in time still decides only between cause and lead.

@@ -139,6 +139,29 @@ added. Dropping only the excess would break the chain of spans, which is a prova
 So the limit of 256 MiB is a last guard against running out of memory, and acts as a cut link does. It convicts nobody, and
 a warning at half of it gives the operator time to quarantine the origin.
 
+## A second look
+
+Two clusters of 14 nodes ran side by side on five cores, and were measured for a minute once draws were under way. Two seeds.
+
+| | µs an event | sent, MB/s | memory, MB |
+|---|---|---|---|
+| two live replays (`efa4dd6`) | 5.57, 5.53 | 1.29, 1.23 | 117, 121 |
+| three, and the changes below (`339fc70`) | 6.25, 6.01 | 1.21, 1.18 | 133, 136 |
+
+- A replay fingerprints each record, and three SipHash calls for that were a sixth of it. The key is secret and no hash is ever shown, so
+  Polymur, a universal hash, is enough. Fingerprints are now about a twelfth.
+- One liar that logged at random made a witness start from a snapshot again and again, at six times the usual cost. A replay that loses
+  track of a proven liar now waits for its next snapshot.
+- Snapshots were read through the page cache, which decoded them twice.
+
+Replays are now 46% of a node, its own log 36%, the network 13% and the copies 5%. No function has over 6%. The same code took about 8.5 µs on
+virtual machines that were 85% busy.
+
+`heaptrack` showed no leak behind the memory that was not accounted for. At its peak a restarted node held 108 MB: about 45 in replays, whose
+own count says 31 since it leaves out spare capacity; 22 of snapshots in the page cache; 12 in its own state and index; and 15 in blocks on their way. The resident
+size adds 21 MB of the program, which processes share, and 20 that the allocator keeps for a second. Giving that back at once cost 9% more CPU.
+We did not look at a node of a large fleet.
+
 ## Not tried
 
 - Fewer bytes. [Larger pages](log-encoding.md) are the only known gain, and they slow every question.

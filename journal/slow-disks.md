@@ -33,3 +33,12 @@ The grace cannot shrink without changing what a valid header is.
 
 In both runs every node was overdue for most or part of the time, since witnesses could not keep up with the blocks. Once the
 limit was lifted, nobody was overdue within 4 s. Questions about the past took 0.1 s in both, from the page cache.
+
+## Why nodes still go overdue
+
+We timed each sync on ten machines at 20 operations a second. One takes 1.0 to 1.4 s, since a node's threads share the disk. The owner then
+closes a block with each sync. A witness stores a backlog of each of its three logs with three syncs, one log after another, so a pass takes
+3.5 to 8 s. Rows were 11 to 18 s old.
+
+Syncing the three logs at once might bring that down to about 5 s. It would not end the lateness: a row waits for the block to close, for
+the owner's sync and for a witness's, which is 3.3 s or more before any queueing, against a grace of 3.5. So we left it.

@@ -78,7 +78,7 @@ before replays were drawn, and 81 to 88% with them. The machines differed in spe
   running fleet, ended that within seconds. We had feared that replay would then starve. It took all that was left over.
 - **One log got a seventh copy**, just after the partition healed. Two of its witnesses still seemed silent, so they did not count
   against the budget when a spare lagged. Now only a missing witness can be replaced on those terms, and not a slow one. That is
-  our reading of the cause; the run was not repeated.
+  our reading of the cause, and it was [wrong](full-disks.md#the-seventh-copy).
 
 A node that seemed stuck after the full disk was the liar that withholds its log. It had given its witnesses nothing, and rightly
 waited for an operator.

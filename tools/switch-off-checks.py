@@ -25,8 +25,8 @@ class Switch(NamedTuple):
 
 NO_BELIEFS = (
     "check/src/verdict/check.rs",
-    "replay.beliefs.iter().enumerate()",
-    "replay.beliefs[..0].iter().enumerate()",
+    "for beliefs in &replay.beliefs {",
+    "for beliefs in &replay.beliefs[..0] {",
 )
 
 SWITCHES = [

@@ -100,3 +100,52 @@ Release 1's waits are probably mostly queueing. It has nine fewer kinds of liar,
 Geant2012 (40 nodes, 2 liars, 500 events a second) with the airrflow workflow, at `c7aeb7c`: all 200 questions verified their
 cause, with a p50 of 16 ms and a p99 of 94 ms at 20 a second. TataNld with 17 copies of montage overloaded those cores. No job
 ended, and the run failed on an unconfirmed write.
+
+## 300 and 2,400 nodes at `ac2c041`
+
+Both fleets ran `lab up --rate 20000 --liars 5` on machines of 8 cores: 21 of them with seed 27010534, and 140 with seed 27010533. The
+larger was at 53% CPU, and 69% at most. The gateway and the client had a machine each. Runs a, b and c followed one another, each with
+a fresh gateway and 1,000 questions in 20 s, about one set of incidents. Every run is listed.
+
+| nodes | run | p50, ms | p99, ms | p99 of any answer | verified + lead, % | wrong | median logs, KB, trips |
+|---|---|---|---|---|---|---|---|
+| 2,400 | a | 140 | 3,524 | 2,809 | 90.4 + 8.0 | 3 | 231, 650, 5 |
+| | b | 284 | 6,197 | 4,991 | 86.4 + 12.5 | 4 | 235, 721, 6 |
+| | c | 176 | 1,539 | 1,539 | 91.6 + 7.4 | 0 | 241, 718, 6 |
+| | cold, 50 questions | 246 | 1,057 | 1,057 | 92.0 + 8.0 | 0 | 211, 1,266, 7 |
+| | 150 at 10 a second | 101 | 1,181 | 1,181 | 93.3 + 6.7 | 0 | 171, 959, 5 |
+| 300 | a | 55 | 821 | 558 | 91.8 + 7.6 | 6 | 93, 78, 2 |
+| | b | 59 | 638 | 614 | 96.5 + 3.4 | 1 | 99, 179, 3 |
+| | c | 46 | 517 | 480 | 84.3 + 15.4 | 3 | 95, 43, 2 |
+| | cold, 50 questions | 130 | infinite | 478 | 84.0 + 4.0 | 6 | 94, 859, 7 |
+| | a machine dies, 600 | 65 | infinite | 636 | 97.2 + 1.7 | 7 | 101, 237, 3 |
+| | a quarter silent, 500 | 229 | 2,638 | 2,638 | 59.0 + 27.6 | 0 | 83, 335, 4 |
+
+At `e0f049b`, on other machines and seeds, 2,400 nodes gave a p99 of 43 and 21 s. That is not a side-by-side comparison. The 300 nodes' p99 is
+worse than two of that commit's three runs (1,276, 316 and 443 ms), which had 20 s windows in place of 60 s. Slow questions were mostly about withdrawals and added filters.
+
+The gateway's CPU is its process time, less that of an idle gateway on the same fleet. At 2,400 nodes an idle one used 15 s in three minutes,
+and one that answered reached 2.3 to 4.6 GB.
+
+Of the seven wrong answers at 2,400 nodes, none was traced. One verified the drop of another link than the planted one, three did not
+verify a raised cost at r-268, and three lacked a lead. In the first, the benchmark may have planted two causes on one path.
+
+The same 2,400 nodes then ran the other workloads, one at a time. No answer was wrong.
+
+| workload | result |
+|---|---|
+| `everyday`, 500 questions through a gateway | p50 300 ms, p99 11.6 s. `why-not` had a median of 2.2 s. The largest answer moved 26 MB. 93.4% verified, and 6.4% ended at a liar or an outage. |
+| `wide`, 3 questions | Median 624 ms, worst 731 ms. 47,862 vertices, 1,844 logs, 21 MB, 10 round trips, 397 ms offline. |
+| `absent`, 3 questions | Median 692 ms, worst 832 ms. 43,092 vertices, 61 MB. Each ended at a liar or an outage; four nodes were dead. |
+| `deep` | No figure. Its job had not finished after the 100 s that we allowed. |
+
+### A lead lost in a tie
+
+All 23 wrong answers at 300 nodes asked about one prefix. Its withdrawal passed through r-73, which backdates. Each answer named r-73, and had no lead.
+
+Behind a false step we followed the first and the last send that reached the liar. Here the withdrawal reached r-73, and two of its peers
+passed r-73's reaction back to it, all in one millisecond. The "first" send was one of those echoes, and so was the last. Both trails led back to the liar.
+
+Now up to eight sends that tie for first are followed. Ten of the answers had a saved proof. From each, the new checker reaches the planted
+withdrawal, with the same digest. It does not list it as a lead there, probably because the old proofs lack the pages that check those steps.
+The benchmark has not been run again on a large fleet.

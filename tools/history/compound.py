@@ -44,6 +44,7 @@ class CompoundFaults(Faults):
         super().__init__(product, setup, seed, longest_s)
         aimed = {
             "late-witnesses": self._late_witnesses,
+            "one-backup": self._one_backup,
             "twin-beyond-partition": self._twin_beyond_partition,
             "damaged-backlog": self._damaged_backlog,
         }
@@ -102,6 +103,31 @@ class CompoundFaults(Faults):
                 self._start([*nodes, *notaries])
                 self._start_later(witnesses)
         shutil.rmtree(backup, ignore_errors=True)
+
+    def _one_backup(self, nodes: list[str]) -> None:
+        """A node and two of its witnesses go back to one backup. The third is correct and late."""
+        backups = {nodes[0]: self.folder / "backup"}
+        with self._confirming_unsealed(nodes, backups[nodes[0]]) as (witnesses, notaries):
+            late = [one for one in witnesses if one not in self.setup.liars][-1:]
+            early = [one for one in witnesses if one not in late]
+            began = time.time()
+            with self._also("pause", early):
+                for witness in early:
+                    backups[witness] = self.folder / f"backup-{witness}"
+                    self._copy([witness], backups[witness])
+            time.sleep(WRITING_S)
+            self._go_on_as("old-copy")
+            with self._also("old-copy", early), self._also("kill", late):
+                self._stop([*nodes, *witnesses])
+                stopped = time.time()
+                for node, backup in backups.items():
+                    shutil.rmtree(self._data(node))
+                    backup.rename(self._data(node))
+                self._start([*backups, *notaries])
+                self._start_later(late)
+        # The next fault must not take the last copy before the node has read it.
+        time.sleep(HORIZON_S)
+        self.product.recorder.fault(Fault("last-copy", began, time.time(), nodes, undone=stopped))
 
     def _twin_beyond_partition(self, nodes: list[str]) -> None:
         """The original has its witnesses, and then a twin has the rest. The sides run in turn."""

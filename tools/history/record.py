@@ -28,6 +28,8 @@ SUBMIT = "submit"
 SETTLE = "settle"
 #: The exit codes of a question that is newer than the horizon, and of one that is past retention.
 TOO_NEW, TOO_OLD = 5, 6
+#: Time that is sealed more than this after it has passed is marked as late.
+LATE_S = 10
 
 
 class Vertex(NamedTuple):
@@ -98,6 +100,25 @@ class Call:
         """Complete, with no fault and every vertex verified."""
         verified = all(vertex.status == "verified" for vertex in self.vertices)
         return self.complete and verified and not self.reply["faults"]
+
+    @property
+    def late_trails(self) -> set[str]:
+        """The vertices that say that they are only leads since a message was sealed late, and
+        that do lie on the trail of a send which is marked as being behind another vertex. The
+        seal must have that send as late, unless it is too near the window's end for that."""
+        late = {v.id: v for v in self.vertices if v.reason and v.reason.endswith("sealed late")}
+        recent = seconds(self.reply.get("question", {}).get("to")) - LATE_S
+        found = {
+            v.id
+            for v in late.values()
+            if v.behind and (v.node in self.reply.get("late", ()) or seconds(v.time) >= recent)
+        }
+        waiting = list(found)
+        while waiting:
+            causes = (late.keys() & set(late[waiting.pop()].causes)) - found
+            found |= causes
+            waiting += causes
+        return found
 
     @property
     def is_quick_write(self) -> bool:

@@ -15,7 +15,7 @@ LOSE_A_TAIL = {
 }
 CHANGE_THE_KEY = {"rotate", "quarantine"}
 #: The faults under which a node must work as if there were none.
-HARMLESS = {"clock", "second-process", "rules", "retire", "expiry", "catching-up"}
+HARMLESS = {"clock", "second-process", "rules", "retire", "expiry", "catching-up", "last-copy"}
 #: The faults that keep a node silent until they are undone.
 SILENCING = {
     *("kill", "pause", "empty-disk", "cold-start", "lost-quorum", "power-loss", "replace"),

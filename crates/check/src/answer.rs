@@ -251,9 +251,11 @@ impl Answer {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Lied)
     }
 
-    /// Complete, with every vertex verified and nobody at fault.
+    /// Complete, with nobody at fault, and with every vertex under the digest verified. The rest
+    /// depend on the seal, and must not change this.
     pub fn is_clean(&self) -> bool {
-        let verified = self.vertices.iter().all(|vertex| vertex.status == Status::Verified);
+        let mut digested = self.vertices.iter().take(self.digested.unwrap_or(usize::MAX));
+        let verified = digested.all(|vertex| vertex.status == Status::Verified);
         self.complete && verified && self.faults.is_empty()
     }
 

@@ -7,7 +7,7 @@
 
 use foldhash::HashMap;
 use inquest_log::{Head, PageRef, Read, Unread};
-use inquest_roster::{Hash, Signed, Statement};
+use inquest_roster::{Hash, NodeId, Signed, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,19 @@ impl Genuine {
     pub fn check(attestation: Signed<Attestation>, cluster: &Cluster) -> Option<Self> {
         attestation.verify(cluster.rosters()).ok()?;
         Some(Self { attestation, rosters: cluster.rosters().fingerprint() })
+    }
+
+    pub(crate) fn signer(&self) -> NodeId {
+        self.attestation.signer
+    }
+
+    /// The same as [`Genuine::check`] on each, at half the cost unless one is forged.
+    pub(crate) fn check_all(all: Vec<Signed<Attestation>>, cluster: &Cluster) -> Vec<Self> {
+        let rosters = cluster.rosters().fingerprint();
+        match Signed::verify_all(&all, cluster.rosters()) {
+            Ok(()) => all.into_iter().map(|attestation| Self { attestation, rosters }).collect(),
+            Err(_) => all.into_iter().filter_map(|one| Self::check(one, cluster)).collect(),
+        }
     }
 }
 

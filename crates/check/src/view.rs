@@ -9,11 +9,12 @@ use inquest_log::{
     Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Read, Record, Unread,
     Version,
 };
+use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 use parking_lot::{Mutex, RwLock};
 
-use crate::rule::Progress;
+use crate::rule::{Listings, Progress};
 use crate::{Attester, Cluster, LogQuery, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
@@ -37,10 +38,14 @@ pub struct Memo {
     progress: Remembered<(NodeId, Position), Option<Progress>>,
     positions: Remembered<Time, Position>,
     blocks: Remembered<Time, Range<Position>>,
-    states: Remembered<(Vec<u8>, Position), Arc<[Version]>>,
+    states: Remembered<(Short, Position), Arc<[Version]>>,
+    pub(crate) listings: Listings,
+    batches: Remembered<Position, Option<Logged>>,
     asked: Mutex<HashSet<(LogQuery, Vec<NodeId>)>>,
 }
 
+/// A batch, with the position of each receive.
+type Logged = (Arc<Batch>, Arc<[Position]>);
 type Remembered<K, V> = RwLock<HashMap<K, V>>;
 
 /// An open session, as its receiver's log has it.
@@ -144,11 +149,11 @@ impl<'a> View<'a> {
     /// The index entries of [`View::live`], which cost no page of records.
     pub fn indexed(&self, pattern: &Pattern, before: Position) -> Read<Vec<Version>> {
         if let Some(key) = pattern.exact_key() {
-            return Ok(Vec::from_iter(self.log.version(&key, before)?));
+            return Ok(Vec::from_iter(self.log.version(key, before)?));
         }
         let prefix = pattern.prefix();
-        let read = || self.log.state(&prefix, before).map(Arc::from);
-        let versions = remembered(&self.memo.states, (prefix.clone(), before), read)?;
+        let read = || self.log.state(prefix, before).map(Arc::from);
+        let versions = remembered(&self.memo.states, (prefix.into(), before), read)?;
         Ok(versions.iter().filter(|version| pattern.matches_key(&version.key)).cloned().collect())
     }
 
@@ -230,7 +235,11 @@ impl<'a> View<'a> {
 
     /// The batch logged at `position`, with the position of each receive, if its sender signed
     /// exactly that.
-    pub fn batch(&self, position: Position) -> Read<Option<(Batch, Vec<Position>)>> {
+    pub fn batch(&self, position: Position) -> Read<Option<Logged>> {
+        remembered(&self.memo.batches, position, || self.read_batch(position))
+    }
+
+    fn read_batch(&self, position: Position) -> Read<Option<Logged>> {
         let Entry::Batch(commitment) = self.log.record(position)?.entry else { return Ok(None) };
         let Some(span) = commitment.body.sent else { return Ok(None) };
         let (mut messages, mut positions) = (Vec::new(), Vec::new());
@@ -247,7 +256,7 @@ impl<'a> View<'a> {
         let genuine = commitment.body.to == self.node()
             && Message::hash_all(&messages) == span.hash
             && commitment.verify(self.cluster.rosters()).is_ok();
-        Ok(genuine.then_some((Batch { commitment: *commitment, messages }, positions)))
+        Ok(genuine.then(|| (Batch { commitment: *commitment, messages }.into(), positions.into())))
     }
 
     /// The first position after the step that `position` is in.

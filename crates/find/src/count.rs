@@ -68,7 +68,8 @@ impl Counted {
         let common = |a: Vec<u8>, b: Vec<u8>| {
             a.into_iter().zip(b).take_while(|(a, b)| a == b).map(|(byte, _)| byte).collect()
         };
-        self.patterns.iter().map(Pattern::prefix).chain(resets).reduce(common).unwrap_or_default()
+        let prefixes = self.patterns.iter().map(|pattern| pattern.prefix().to_vec());
+        prefixes.chain(resets).reduce(common).unwrap_or_default()
     }
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use inquest_check::{LogQuery, View};
 
 /// The most queries on one node that are run in case they are needed.
-const MAX_QUERIES: usize = 8192;
+const MAX_QUERIES: usize = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Family {
@@ -58,7 +58,7 @@ impl Members {
         let position_by = |time: Time| view.position_after(time.min(view.head.body.closed));
         let (before, is_absent) = (position_by(family.time)?, family.wanted == Wanted::Absent);
         let program = view.cluster.latest_program();
-        let (mut receives, mut absences, mut peers) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut records, mut absences, mut peers) = (Vec::new(), Vec::new(), Vec::new());
         for table in program.tables().iter().filter(|table| table.kind == Kind::Message) {
             let given = [None, Some(family.first_column.clone())];
             let Ok(pattern) = program.pattern(table.id, &given) else { continue };
@@ -76,23 +76,26 @@ impl Members {
             let beliefs = match family.wanted {
                 Wanted::Since(since) => {
                     let span = position_by(since)?.min(before)..before;
-                    let sends = view.log.changes(
-                        &pattern.outgoing().prefix(),
-                        span.clone(),
-                        MAX_QUERIES,
-                    )?;
+                    let sends =
+                        view.log.changes(pattern.outgoing().prefix(), span.clone(), MAX_QUERIES)?;
                     peers.extend(sends.iter().map(|send| Tuple::new(&send.key, &[]).peer()));
-                    view.log.changes(&pattern.prefix(), span, MAX_QUERIES)?
+                    view.log.changes(pattern.prefix(), span, MAX_QUERIES)?
                 }
-                _ => view.log.state(&pattern.prefix(), before)?,
+                Wanted::Standing if is_met => {
+                    // Otherwise each would be asked for only once its receive had been read.
+                    let sends = view.log.state(pattern.outgoing().prefix(), before)?;
+                    records.extend(sends.iter().map(|send| send.position));
+                    view.log.state(pattern.prefix(), before)?
+                }
+                _ => view.log.state(pattern.prefix(), before)?,
             };
             for belief in beliefs {
                 peers.push(Tuple::new(&belief.key, &[]).peer());
-                receives.extend((is_met && !is_absent).then_some(belief.position));
+                records.extend((is_met && !is_absent).then_some(belief.position));
             }
         }
-        receives.sort_unstable_by_key(|&position| std::cmp::Reverse(position));
-        let queries = receives.into_iter().map(LogQuery::step).chain(absences);
+        records.sort_unstable_by_key(|&position| std::cmp::Reverse(position));
+        let queries = records.into_iter().map(LogQuery::step).chain(absences);
         peers.sort_unstable();
         peers.dedup();
         Ok(Self { queries: queries.take(MAX_QUERIES).collect(), peers })

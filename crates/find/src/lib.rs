@@ -6,12 +6,14 @@
 //! [`Request`] to a node, which picks the pages with [`serve`].
 
 mod cache;
+mod chase;
 mod count;
 mod family;
 mod fetched;
 mod job;
 mod order;
 mod path;
+mod sample;
 mod serve;
 mod sharing;
 mod walk;

@@ -3,9 +3,9 @@
 //! A walk meets the same nodes at hop after hop. So it finds the far end of its trail first, and
 //! then asks each peer once for all that it has to confirm.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use inquest_check::{LogQuery, Verifier};
+use inquest_check::{LogQuery, Task, TrailQuery, Verifier};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, TableId, Value};
 
@@ -26,8 +26,9 @@ type FollowUp = (NodeId, LogQuery);
 pub(crate) struct Order {
     /// Held back until the trail has been followed to its end.
     held: Vec<FollowUp>,
-    /// The message tables that the walk has met.
-    tables: BTreeSet<TableId>,
+    has_sought_leads: bool,
+    /// How often the walk has met each message table.
+    tables: BTreeMap<TableId, usize>,
     /// How many families it has prefetched, and up to what time under each first column.
     families: usize,
     covered: BTreeMap<Value, Time>,
@@ -51,7 +52,7 @@ impl Order {
                 continue;
             }
             if let Some(met) = Met::by(node, &query, verifier) {
-                self.tables.insert(met.message.table());
+                *self.tables.entry(met.message.table()).or_default() += 1;
                 let mut deep = DEEP_ROUND_TRIPS;
                 if let Wanted::Since(sent) = met.wanted {
                     self.first_sent.get_or_insert(sent);
@@ -72,6 +73,29 @@ impl Order {
         (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))
     }
 
+    /// Of the tasks that a verdict lacks, those to run now. A vertex is in doubt for as long as it is
+    /// being checked, and mostly passes in the end, so a search for leads behind it comes last.
+    pub fn most_needed(&mut self, mut wanted: Vec<(NodeId, Task)>) -> Vec<(NodeId, Task)> {
+        let seeks_leads = |(_, task): &(NodeId, Task)| {
+            use TrailQuery::{Recent, Senders};
+            matches!(task, Task::Query(LogQuery::Trail(Senders { .. } | Recent { .. })))
+        };
+        if wanted.iter().all(seeks_leads) {
+            self.has_sought_leads = true;
+            return wanted;
+        }
+        wanted.retain(|task| !seeks_leads(task));
+        // A step that the search has found is the start of a trail.
+        let trail = |(node, task): &(NodeId, Task)| match *task {
+            Task::Query(LogQuery::Step { position }) if self.has_sought_leads => {
+                Some((*node, Task::Query(TrailQuery::Trigger(position).into())))
+            }
+            _ => None,
+        };
+        wanted.extend(Vec::from_iter(wanted.iter().filter_map(trail)));
+        wanted
+    }
+
     fn new_family(&mut self, met: &Met, verifier: &Verifier) -> Option<Family> {
         let program = verifier.cluster().latest_program();
         let first_column = Family::column_of(program, &met.message, met.wanted)?;
@@ -86,7 +110,10 @@ impl Order {
         }
         self.families += 1;
         self.covered.insert(first_column.clone(), time);
-        let tables = self.tables.iter().copied().collect();
+        // One that was met once is how the walk came in, and no part of the chain.
+        let recurs =
+            |&(&table, &times): &(&TableId, &usize)| times > 1 || table == met.message.table();
+        let tables = self.tables.iter().filter(recurs).map(|(&table, _)| table).collect();
         Some(Family { first_column, tables, time, wanted: met.wanted })
     }
 }

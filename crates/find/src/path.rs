@@ -10,6 +10,8 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Program, Tuple, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::chase;
+
 /// The most hops of one path that are prefetched at a time.
 const MAX_HOPS: usize = 8;
 /// Through how many of a key's sends, and how far back, the one with a path is sought.
@@ -24,10 +26,11 @@ pub struct Hop {
     /// The message's key, as some receiver has it.
     key: Key,
     receiver: NodeId,
-    /// The path in the message, which starts at its sender.
+    /// The path in the message, which starts at its sender. Without one, this stands for all of a
+    /// node's part in a [chase](crate::chase).
     path: Vec<NodeId>,
     /// It was sent by this time.
-    time: Time,
+    pub(crate) time: Time,
     /// The walk wants the send that took its place, and not this one.
     is_superseded: bool,
     /// The walk follows its trigger, and not only what it rests on.
@@ -66,6 +69,16 @@ impl Hop {
         Ok(messages.filter_map(hop).collect())
     }
 
+    pub(crate) fn in_chase(key: &[u8], time: Time) -> Self {
+        let (key, receiver, path) = (key.into(), NodeId(0), Vec::new());
+        Self { key, receiver, path, time, is_superseded: false, is_trigger: false }
+    }
+
+    /// About how many tasks it takes to serve.
+    pub(crate) fn work(&self) -> usize {
+        if self.path.is_empty() { chase::TASKS_PER_PART } else { 0 }
+    }
+
     /// This hop and those before it, each with its sender.
     pub(crate) fn along(&self) -> impl Iterator<Item = (NodeId, Self)> {
         let receivers = [self.receiver].into_iter().chain(self.path.iter().copied());
@@ -86,6 +99,9 @@ impl Hop {
         let program = view.cluster.latest_program();
         if !is_belief(program, &self.key) {
             return Ok(Vec::new());
+        }
+        if let Some(like) = program.pattern_of_key(&self.key).filter(|_| self.path.is_empty()) {
+            return Ok(chase::part(view, &like, self.time)?.into_iter().map(Task::Query).collect());
         }
         let key = Tuple::new(&self.key, &[]).mirrored(self.receiver);
         let Some(send) = self.find_send(view, key.key())? else { return Ok(Vec::new()) };
@@ -136,8 +152,11 @@ fn is_belief(program: &Program, key: &[u8]) -> bool {
 }
 
 fn path_in(program: &Program, record: &Record) -> Option<Vec<NodeId>> {
-    let event = record.entry.event().filter(|event| event.present)?;
-    program.values(&event.tuple).into_iter().find_map(|value| match value? {
+    path_of(program, &record.entry.event().filter(|event| event.present)?.tuple)
+}
+
+pub(crate) fn path_of(program: &Program, tuple: &Tuple) -> Option<Vec<NodeId>> {
+    program.values(tuple).into_iter().find_map(|value| match value? {
         Value::Path(path) => Some(path),
         _ => None,
     })

@@ -5,14 +5,16 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::{HashMap, HashSet};
 use inquest_check::{
-    Attestation, AttestedFact, Attester, Cluster, Damaged, Frame, Served, Task, Topic, View,
+    Attestation, AttestedFact, Attester, Cluster, Damaged, Frame, LogQuery, Served, Task, Topic,
+    View,
 };
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
-use inquest_roster::{Signed, Signer};
+use inquest_roster::{Signed, Signer, Time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::family::Members;
+use crate::sample::run_enough;
 use crate::{Family, Hop};
 
 /// A reply stops at the first page past this size. The asker comes back for the rest.
@@ -22,12 +24,13 @@ pub const MAX_REQUEST_TASKS: usize = 100_000;
 
 /// The most families that one request is served.
 pub(crate) const MAX_FAMILIES: usize = 4;
+const TASKS_PER_FAMILY: usize = 2_048;
 /// The most hops in one request or reply, and how many tasks are searched for them.
 pub(crate) const MAX_HOPS: usize = 16;
 const MAX_EXITS: usize = 64;
 const MAX_GUESSED_TASKS: usize = 256;
 /// The most facts in one reply.
-const MAX_FACTS: usize = 30_000;
+pub(crate) const MAX_FACTS: usize = 30_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -61,6 +64,14 @@ pub struct Reply {
     pub hops: Vec<Hop>,
 }
 
+impl Request {
+    /// About how many tasks it takes to serve.
+    pub fn work(&self) -> usize {
+        let hops = self.hops.iter().map(Hop::work).sum::<usize>();
+        self.tasks.len() + TASKS_PER_FAMILY * self.families.len() + hops
+    }
+}
+
 /// The pages that the request's tasks read, and those of all that they lead to in the same log.
 pub fn serve(cluster: &Cluster, signer: &Signer, pages: &dyn Pages, request: &Request) -> Reply {
     serve_until(cluster, signer, pages, request, &|_| false)
@@ -78,19 +89,23 @@ pub fn serve_until(
     let bytes = AtomicUsize::new(0);
     let pages = &Limited { pages, bytes: &bytes, is_enough };
     let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
-    let mut view = View::new(cluster, head, &touched);
     let is_owner = signer.node == head.signer;
     let attester = OwnerAttester::new(View::new(cluster, head, pages));
-    view.attester = (is_owner && *takes_attestations).then_some(&attester);
+    let attests = (is_owner && *takes_attestations).then_some(&attester as &dyn Attester);
+    let view = || View { attester: attests, ..View::new(cluster, head, &touched) };
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
-        let queries = Members::read(&view, family).map(|members| members.queries);
+        let queries = Members::read(&view(), family).map(|members| members.queries);
         tasks.extend(queries.into_iter().flatten().map(Task::Query));
     }
     // What is read only to make guesses is not sent.
     let aside = View::new(cluster, head, pages);
     tasks.truncate(MAX_REQUEST_TASKS);
-    let exits = frame.rehearse(view, tasks, MAX_REQUEST_TASKS);
+    // In any other order, a long job's facts push one another's pages out of the cache.
+    tasks.sort_by_key(window_end);
+    let mut exits = Vec::new();
+    let rehearse = |tasks| exits.extend(frame.rehearse(view(), tasks, MAX_REQUEST_TASKS));
+    run_enough(tasks, || bytes.load(Relaxed), rehearse);
     let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, frame, task));
     let next_hops = exits.flatten().take(MAX_HOPS).collect();
     // A guess leads to no further ones, or wrong ones would multiply.
@@ -107,6 +122,13 @@ pub fn serve_until(
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
     reply
+}
+
+fn window_end(task: &Task) -> Option<Time> {
+    match task {
+        Task::Query(LogQuery::Told(sends) | LogQuery::ProvenTold(sends)) => Some(sends.window.to),
+        _ => None,
+    }
 }
 
 /// Fails every read once the reply is full, or its caller has had enough.

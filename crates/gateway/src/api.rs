@@ -138,11 +138,11 @@ async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
 }
 
 async fn proof(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    let (question, known_seal): (Question, _) = decode(&body).map_err(|_| {
+    let (question, known_seals): (Question, Vec<_>) = decode(&body).map_err(|_| {
         let fix = "use the same version of inquest as the gateway";
         Problem::new(Cause::Usage, "the body is not an encoded question", fix)
     })?;
-    gateway.answer(question, move |_, inquiry| format::proven(inquiry, known_seal)).await
+    gateway.answer(question, move |_, inquiry| format::proven(inquiry, &known_seals)).await
 }
 
 async fn present(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {

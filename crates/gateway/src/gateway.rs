@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use inquest_check::{Question, Subject};
 use inquest_node::monitor::{Histogram, Monitored, Page};
-use inquest_query::{Asker, Inquiry, Stage};
+use inquest_query::{Asker, Inquiry, Size, Stage, in_lane};
 use inquest_roster::{NodeId, Time, encode};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -17,11 +17,10 @@ use crate::{Limits, Problem};
 
 /// Well within the time for which an asker reuses a seal, so that no question has to fetch one.
 const SEAL_EVERY: Duration = Duration::from_millis(250);
-const WARM_EVERY: Duration = Duration::from_secs(5);
 /// The promised bound on the horizon's lag.
 const MAX_LAG_MS: u64 = 10_000;
-/// An answer with more vertices, tuples and logs than this is written off the async threads.
-const INLINE_ITEMS: usize = 500;
+/// To write a vertex, a tuple or a log of an answer is about as much work as so many findings.
+const FINDINGS_PER_ITEM: usize = 4;
 
 pub(crate) struct Gateway {
     pub asker: Asker,
@@ -60,13 +59,6 @@ impl Gateway {
         }
     }
 
-    pub async fn keep_connections_warm(self: Arc<Self>) {
-        loop {
-            self.asker.cluster().roster().active().for_each(|node| self.asker.client().warm(node));
-            tokio::time::sleep(WARM_EVERY).await;
-        }
-    }
-
     /// Asks, and has `write` turn the result into a reply. Dropping the future stops the walk,
     /// unless others are waiting for the same answer.
     pub async fn answer<T: Send + 'static>(
@@ -98,13 +90,10 @@ impl Gateway {
         write: impl FnOnce(&Self, &Arc<Inquiry>) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let inquiry = self.walks.join(encode(&question), self.clone().walk(question)).await?;
-        let answer = &inquiry.answer;
-        if answer.vertices.len() + answer.tuples.len() + answer.stats.nodes <= INLINE_ITEMS {
-            return Ok(write(self, &inquiry));
-        }
-        let gateway = self.clone();
-        let written = tokio::task::spawn_blocking(move || write(&gateway, &inquiry));
-        Ok(written.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
+        let (answer, gateway) = (&inquiry.answer, self.clone());
+        let items = answer.vertices.len() + answer.tuples.len() + answer.stats.nodes;
+        let size = Size::Findings(FINDINGS_PER_ITEM * items);
+        Ok(in_lane(size, move || write(&gateway, &inquiry)).await)
     }
 
     /// A question that turns out large leaves the queue of small ones, for one of its own kind.

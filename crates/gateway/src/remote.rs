@@ -15,6 +15,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
+use inquest_query::{Size, in_lane};
 use inquest_roster::{NodeId, Rosters, Time, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -22,13 +23,14 @@ use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 
 use crate::format::Proven;
+use crate::server::MAX_IDLE;
 use crate::{Cause, Problem, Token};
 
 const MAX_REPLY_BYTES: usize = 1 << 30;
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
 const REPLY_WAIT: Duration = Duration::from_secs(300);
-/// A longer proof is checked off the async threads.
-const INLINE_BYTES: usize = 64 << 10;
+/// A gateway uses several seals at a time, for windows of different ages.
+const KEPT_SEALS: usize = 8;
 
 /// A gateway as its client sees it. Clones share connections.
 #[derive(Clone)]
@@ -37,8 +39,8 @@ pub struct Remote {
     url: String,
     token: Option<Token>,
     cluster: Arc<Mutex<Arc<Cluster>>>,
-    /// The last that a proof came with.
-    seal: Arc<Mutex<Option<Certified>>>,
+    /// The last few that proofs came with, latest first.
+    seals: Arc<Mutex<Vec<Certified>>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,12 +76,14 @@ impl Remote {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_WAIT));
         let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
-        let http = Client::builder(TokioExecutor::new()).build(connector);
+        // A request that is sent as the gateway closes an idle connection would be lost.
+        let http =
+            Client::builder(TokioExecutor::new()).pool_idle_timeout(MAX_IDLE / 2).build(connector);
         Ok(Self {
             http,
             url,
             token,
-            seal: Arc::default(),
+            seals: Arc::default(),
             cluster: Arc::new(Mutex::new(Arc::new(cluster))),
         })
     }
@@ -113,8 +117,9 @@ impl Remote {
     }
 
     pub async fn ask(&self, question: &Question) -> Result<(Answer, Proof), RemoteError> {
-        let known = self.seal.lock().clone();
-        let body = encode(&(question, known.as_ref().map(|known| known.seal().header.hash())));
+        let known = self.seals.lock().clone();
+        let body =
+            encode(&(question, known.iter().map(|it| it.seal().header.hash()).collect_vec()));
         let reply = self.call(Method::POST, "/api/proof", body).await?;
         match self.check(question, reply.clone(), known.clone()).await {
             Err(RemoteError::Rejected(Rejected::OldRoster(_))) => {
@@ -129,11 +134,21 @@ impl Remote {
         &self,
         question: &Question,
         reply: Bytes,
-        known: Option<Certified>,
+        known: Vec<Certified>,
     ) -> Result<(Answer, Proof), RemoteError> {
-        let Proven { mut proof, hints, stats } = decode(&reply).map_err(|_| self.garbled())?;
-        if let Some(known) = known.as_ref().filter(|known| known.seal().header == proof.seal.header)
-        {
+        let (remote, question) = (self.clone(), question.clone());
+        in_lane(Size::Bytes(reply.len()), move || remote.check_here(&question, &reply, known)).await
+    }
+
+    fn check_here(
+        &self,
+        question: &Question,
+        reply: &Bytes,
+        known: Vec<Certified>,
+    ) -> Result<(Answer, Proof), RemoteError> {
+        let Proven { mut proof, hints, stats } = decode(reply).map_err(|_| self.garbled())?;
+        let known = known.into_iter().find(|known| known.seal().header == proof.seal.header);
+        if let Some(known) = &known {
             proof.seal = known.seal().clone();
         }
         if !is_same(question, proof.question()) {
@@ -143,19 +158,14 @@ impl Remote {
         if proof.has_former_notaries(cluster.rosters()) {
             return Err(RemoteError::Rejected(Uncertified::Former.into()));
         }
-        let last = self.seal.clone();
-        let check = move || {
-            let checked = proof.check_knowing(&cluster, known, hints);
-            let (Verdict { mut answer, .. }, seal) = checked.map_err(RemoteError::Rejected)?;
-            *last.lock() = Some(seal);
-            (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);
-            Ok((answer, proof))
-        };
-        if reply.len() <= INLINE_BYTES {
-            return check();
-        }
-        let checked = tokio::task::spawn_blocking(check).await;
-        checked.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        let checked = proof.check_knowing(&cluster, known, hints);
+        let (Verdict { mut answer, .. }, seal) = checked.map_err(RemoteError::Rejected)?;
+        let seals = &mut *self.seals.lock();
+        seals.retain(|other| other.seal().header != seal.seal().header);
+        seals.insert(0, seal);
+        seals.truncate(KEPT_SEALS);
+        (answer.stats.bytes, answer.stats.round_trips) = (stats.bytes, stats.round_trips);
+        Ok((answer, proof))
     }
 
     pub(crate) async fn get<T: serde::de::DeserializeOwned>(
@@ -172,10 +182,12 @@ impl Remote {
             request = request.header(header::AUTHORIZATION, token.header());
         }
         let request = request.body(body.into()).map_err(|_| RemoteError::Url(self.url.clone()))?;
+        // No request changes anything. The gateway cuts off a client that is paused for long.
         let exchange = async {
-            let (head, body) = self.http.request(request).await?.into_parts();
-            let body = Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes();
-            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body))
+            match self.exchange(request.clone()).await {
+                Err(error) if !is_about_connecting(&*error) => self.exchange(request).await,
+                outcome => outcome,
+            }
         };
         match tokio::time::timeout(REPLY_WAIT, exchange).await.unwrap_or_else(|e| Err(e.into())) {
             Ok((status, body)) if status.is_success() => Ok(body),
@@ -185,6 +197,14 @@ impl Remote {
             }),
             Err(error) => Err(unreachable(&self.url, &*error)),
         }
+    }
+
+    async fn exchange(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
+        let (head, body) = self.http.request(request).await?.into_parts();
+        Ok((head.status, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
     }
 
     pub(crate) fn garbled(&self) -> RemoteError {
@@ -210,6 +230,10 @@ fn is_same(asked: &Question, proven: &Question) -> bool {
         _ => asked.scope == proven.scope,
     };
     same_scope && asked.subject == proven.subject
+}
+
+fn is_about_connecting(error: &(dyn Error + 'static)) -> bool {
+    error.downcast_ref().is_some_and(hyper_util::client::legacy::Error::is_connect)
 }
 
 fn unreachable(url: &str, error: &(dyn Error + 'static)) -> RemoteError {

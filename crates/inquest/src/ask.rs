@@ -127,6 +127,7 @@ pub struct Via {
 }
 
 pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+    crate::admin::log_to_stderr()?;
     let (verb, query, Handling { save, via }) = command.into_query();
     match via.gateway(dir)? {
         None => ask_nodes(verb, query, save, dir, json).await,

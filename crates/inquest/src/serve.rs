@@ -34,6 +34,7 @@ pub struct TokenSource {
 
 pub fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<()> {
     inquest_node::raise_open_file_limit();
+    crate::admin::log_to_stderr()?;
     let limits = Limits { running: args.max_running, waiting: args.max_waiting };
     tokio::runtime::Runtime::new()?.block_on(async {
         let server = Server::bind(dir, &args.listen, args.token.read()?, limits).await?;

@@ -17,7 +17,7 @@ use common::{Cluster, eventually};
 use inquest_check::answer::Outcome;
 use inquest_roster::Hash;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 /// Of these, the notaries are 0, 2, 4, 6, 9, 11 and 13. So five are left without r-0 and its witnesses.
 const NODES: usize = 16;
@@ -31,7 +31,8 @@ fn nothing_is_confirmed_on_top_of_a_damaged_block_that_has_no_copy() {
     let cluster = with_a_sealed_write(5);
     signal(&cluster, 1..5, Signal::STOP);
     let file = blocks_of_r0(&cluster, 0);
-    log_padding(&cluster, || fs::metadata(&file).unwrap().len() < 24 << 20);
+    let flicker = |id| json!({["put", "drop"][id as usize % 2]: "evict(pad, t)"});
+    log_padding(&cluster, flicker, || fs::metadata(&file).unwrap().len() < 24 << 20);
     flip(&file, 21 << 20);
     signal(&cluster, 1..5, Signal::CONT);
     for write in &WRITES[1..] {
@@ -78,7 +79,7 @@ fn unsealed_writes_survive(mishap: impl Fn(&Cluster)) {
 
 /// The node cannot tell this from a start with one silent liar, so it goes on.
 #[test]
-fn a_late_witness_publishes_and_keeps_the_writes_that_its_owner_went_on_without() {
+fn a_late_witness_gives_back_and_keeps_the_writes_that_its_owner_went_on_without() {
     let cluster = with_a_sealed_write(NODES);
     (4..NODES).for_each(|node| cluster.kill(&name(node)));
     (0..3).for_each(|node| back_up(&cluster, node));
@@ -94,6 +95,7 @@ fn a_late_witness_publishes_and_keeps_the_writes_that_its_owner_went_on_without(
     cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
     sleep(ABSENCE);
     start(&cluster, 3..4);
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
     let faults = eventually(|| {
         let faults = cluster.ask(&["status"]).json()["faults"].clone();
         Some(faults).filter(|it| it.to_string().contains("went on without")).ok_or(String::new())
@@ -111,6 +113,85 @@ fn a_late_witness_publishes_and_keeps_the_writes_that_its_owner_went_on_without(
     let kept = copy_of_r0(&cluster.data_path("r-3"));
     assert!(!kept.has(blocks.last().unwrap().head()));
     assert!(blocks.iter().all(|block| kept.block_of(block.head()).as_ref() == Some(block)));
+}
+
+#[test]
+fn sealed_writes_come_back_after_a_rollback_of_all_but_one_witness() {
+    sealed_writes_come_back_from(3);
+}
+
+/// Its seal is higher than the restored notaries' when it returns.
+#[test]
+fn sealed_writes_come_back_after_a_rollback_of_all_but_one_notary() {
+    sealed_writes_come_back_from(2);
+}
+
+fn sealed_writes_come_back_from(late: usize) {
+    let [kept, dropped, dropped_later, put_again, put_and_dropped_later] =
+        [1, 2, 3, 4, 5].map(|number| format!("originate(10.{number}.0.0/16)"));
+    let cluster = with_a_sealed_write(NODES);
+    let write = |verb, tuples: &[&String]| {
+        tuples.iter().for_each(|tuple| drop(cluster.write(verb, "r-0", tuple)));
+    };
+    let others = || (0..NODES).filter(|&node| node != late);
+    write("put", &[&dropped, &put_again]);
+    others().for_each(|node| back_up(&cluster, node));
+    write("put", &[&kept, &dropped_later, &put_and_dropped_later]);
+    write("drop", &[&dropped, &put_again]);
+    sleep(3 * ABSENCE / 2);
+    (0..NODES).for_each(|node| cluster.kill(&name(node)));
+    others().for_each(|node| restore(&cluster, node));
+
+    start(&cluster, others());
+    let meanwhile = cluster.await_tuples("r-0", "originate(_)", &[SEALED, &dropped, &put_again]);
+    // The first of each changes nothing, and has to outlast the disk all the same.
+    write("put", &[&put_again, &put_and_dropped_later]);
+    write("drop", &[&dropped_later, &put_and_dropped_later]);
+    cluster.kill("r-0");
+    fs::remove_dir_all(cluster.data_path("r-0")).unwrap();
+    start(&cluster, 0..1);
+    start(&cluster, late..late + 1);
+    cluster.await_tuples("r-0", "originate(_)", &[SEALED, &kept, &put_again]);
+
+    assert!(cluster.run(&["why", "r-0", &kept]).ok().stdout.contains("restored; first given at"));
+    let history = ["history", "r-0", "originate(_)", "--from", "-1h"];
+    for question in [&["get", "r-0", "originate(_)", "--at", &meanwhile][..], &history] {
+        eventually(|| {
+            let ran = cluster.ask(question);
+            let is_gap = ran.code == 3 && ran.stdout.contains("it lacked writes from");
+            is_gap.then_some(()).ok_or(ran.to_string())
+        });
+    }
+    // The same blocks, shown again to another incarnation, bring nothing back.
+    write("drop", &[&kept]);
+    [0, late].iter().for_each(|&node| cluster.kill(&name(node)));
+    start(&cluster, [late, 0].into_iter());
+    sleep(ABSENCE / 2);
+    cluster.await_tuples("r-0", "originate(_)", &[SEALED, &put_again]);
+    // With two other notaries down, the late one is needed for a quorum.
+    [9, 11].iter().for_each(|&node| cluster.kill(&name(node)));
+    cluster.write("put", &name(late), SEALED);
+    cluster.await_tuples(&name(late), "originate(_)", &[SEALED]);
+    assert!(!cluster.ask(&["status"]).json()["faults"].to_string().contains("lied"));
+}
+
+#[test]
+fn a_node_that_runs_through_a_rollback_of_all_others_goes_on_with_its_writes() {
+    let cluster = with_a_sealed_write(NODES);
+    let others = || (0..NODES).filter(|&node| node != 5);
+    others().for_each(|node| back_up(&cluster, node));
+    cluster.write("put", "r-5", WRITES[1]);
+    sleep(3 * ABSENCE / 2);
+    others().for_each(|node| cluster.kill(&name(node)));
+    others().for_each(|node| restore(&cluster, node));
+    start(&cluster, others());
+    await_log(&cluster, "r-5", "gone back to an earlier seal");
+    eventually(|| {
+        let ran = cluster.run(&["put", "r-5", WRITES[2]]);
+        (ran.code == 0).then_some(()).ok_or(ran.to_string())
+    });
+    cluster.await_tuples("r-5", "originate(_)", &WRITES[1..]);
+    assert!(!cluster.ask(&["status"]).json()["faults"].to_string().contains("lied"));
 }
 
 #[test]
@@ -191,6 +272,44 @@ fn the_loss_of_a_whole_log_is_a_gap_in_each_question_that_covers_it() {
 }
 
 #[test]
+fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
+    let cluster = with_a_sealed_write(7);
+    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    (0..4).for_each(|node| cluster.kill(&name(node)));
+    for file in (0..4).map(|keeper| blocks_of_r0(&cluster, keeper)) {
+        flip(&file, position_of_a_write(&file));
+    }
+    start(&cluster, 0..4);
+    cluster.run(&["accept-loss", "r-0", "--why", "one block is gone"]).ok();
+    cluster.await_tuples("r-0", "originate(_)", &[SEALED, WRITES[2]]);
+    cluster.ask(&["history", "r-0", "originate(_)", "--from", "-1h"]).exits(3);
+}
+
+#[test]
+#[ignore = "takes minutes, and some gigabytes"]
+fn a_node_whose_snapshot_is_too_large_goes_on_with_less_state() {
+    let cluster = with_a_sealed_write(4);
+    let log = cluster.path("logs/r-0.log");
+    let is_stuck = || fs::read_to_string(&log).unwrap().contains("seal nothing more");
+    let written =
+        log_padding(&cluster, |id| json!({"put": format!("evict(pad, t{id})")}), || !is_stuck());
+    let mut socket = UnixStream::connect(cluster.path("sockets/r-0")).unwrap();
+    let mut replies = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    let drops = (0..written).map(|id| json!({"drop": format!("evict(pad, t{id})")}));
+    let changes: Vec<_> = drops.chain([json!({"put": WRITES[1]})]).collect();
+    for (id, changes) in changes.chunks(10_000).enumerate() {
+        writeln!(socket, "{}", json!({"id": id, "changes": changes})).unwrap();
+        replies.find(|reply| reply.contains("logged"));
+    }
+    sleep(ABSENCE / 2);
+    cluster.kill("r-0");
+    start(&cluster, 0..1);
+    cluster.await_tuples("r-0", "originate(_)", &WRITES[..2]);
+    cluster.await_tuples("r-0", "evict(_, _)", &[]);
+}
+
+#[test]
 fn an_operator_gives_up_unsealed_writes_and_the_node_keeps_its_other_inputs() {
     let cluster = with_a_sealed_write(NODES);
     (4..NODES).for_each(|node| cluster.kill(&name(node)));
@@ -253,21 +372,28 @@ fn with_a_sealed_write(nodes: usize) -> Cluster {
     cluster
 }
 
-/// Has r-0 log writes whose reasons do not compress, while `goes_on`.
-fn log_padding(cluster: &Cluster, goes_on: impl Fn() -> bool) {
+/// Has r-0 log writes whose reasons do not compress, while `goes_on`. Gives their number.
+fn log_padding(
+    cluster: &Cluster,
+    change: impl Fn(u32) -> Value,
+    goes_on: impl Fn() -> bool,
+) -> u32 {
     let mut socket = UnixStream::connect(cluster.path("sockets/r-0")).unwrap();
     let mut replies = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
     let noise = |id: u32| {
         (0..16).map(|part| Hash::of_value("noise", &(id, part)).to_string()).collect::<String>()
     };
-    for round in (0..).take_while(|_| goes_on()) {
-        for id in round * 200..(round + 1) * 200 {
-            let changes = [json!({["put", "drop"][id as usize % 2]: "evict(pad, t)"})];
+    let mut written = 0;
+    while goes_on() {
+        for id in written..written + 200 {
+            let changes = [change(id)];
             let write = json!({"id": id, "changes": changes, "who": noise(!id), "why": noise(id), "urgent": true});
             writeln!(socket, "{write}").unwrap();
         }
         replies.by_ref().filter(|reply| reply.contains("logged")).nth(199);
+        written += 200;
     }
+    written
 }
 
 struct Process(Child);

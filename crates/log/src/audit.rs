@@ -121,12 +121,12 @@ impl IndexAudit {
         if count as u64 > MAX_BLOCK_RECORDS {
             return Err(Unread::TooLarge);
         }
-        let mut prints = Vec::with_capacity(count.min(1 << 17));
+        let (mut prints, mut scratch) = (Vec::with_capacity(count.min(1 << 17)), Vec::new());
         block.chunks(Part::Records, |records| {
             if prints.is_empty() {
                 self.index.begin(&records[0]);
             }
-            prints.extend(records.iter().map(Print::of));
+            prints.extend(records.iter().map(|record| Print::of(record, &mut scratch)));
             each(records)
         })?;
 
@@ -208,13 +208,14 @@ fn check_digest<'a>(
 /// A live record whose copy in the snapshot is wrong or missing, and a copy of one that is not live.
 fn check_copies(run: &Tape, block: &Opened) -> Read<(Option<Discrepancy>, Option<Position>)> {
     let (mut live, mut wrong, mut surplus) = (run.live_by_position().peekable(), None, None);
+    let mut scratch = Vec::new();
     block.chunks(Part::Copies, |copies| {
         for copy in copies {
             while let Some(row) = live.next_if(|row| row.position < copy.position) {
                 wrong.get_or_insert(row);
             }
             match live.next_if(|row| row.position == copy.position) {
-                Some(row) if row.payload == Print::of(copy).content => {}
+                Some(row) if row.payload == Print::of(copy, &mut scratch).content => {}
                 Some(row) => _ = wrong.get_or_insert(row),
                 None => _ = surplus.get_or_insert(copy.position),
             }

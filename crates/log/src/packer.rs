@@ -114,6 +114,13 @@ impl Packer {
         self.append(record, false);
     }
 
+    /// Appends a record, of which snapshots will have a false `copy`. Only a liar has a use for this.
+    #[doc(hidden)]
+    pub fn push_miscopied(&mut self, record: &Record, copy: &Record) {
+        self.append(record, false);
+        self.index.push(copy);
+    }
+
     /// Ends the open block, at the time of the last if that is later than `closed`.
     pub fn close(&mut self, closed: Time, incarnation: Incarnation, roster_version: u32) -> Block {
         let (number, closed) = (self.head.blocks, closed.max(self.head.closed));

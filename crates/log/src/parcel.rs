@@ -18,15 +18,17 @@ const BYTES_PER_PAGE: usize = 16;
 /// Below this, compression saves less time than it takes.
 const MIN_COMPRESSED_BYTES: usize = 8 << 10;
 
-pub fn serialize<S: Serializer>(pages: &[Packed], serializer: S) -> Result<S::Ok, S::Error> {
-    let mut plain = Vec::with_capacity(pages.iter().map(|page| page.bytes.len() + 8).sum());
-    let mut last = 0;
-    for Packed { id, bytes } in pages {
-        plain.delta(id.block, std::mem::replace(&mut last, id.block));
-        plain.varint(id.index.into());
-        plain.push(id.piece);
-        plain.sized(bytes);
+/// Pages in the same form, for a sender that has more bandwidth than time to compress them.
+pub struct Plain<'a>(pub &'a [Packed]);
+
+impl Serialize for Plain<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (0_usize, Bytes::from(write(self.0))).serialize(serializer)
     }
+}
+
+pub fn serialize<S: Serializer>(pages: &[Packed], serializer: S) -> Result<S::Ok, S::Error> {
+    let plain = write(pages);
     let frame = (plain.len() >= MIN_COMPRESSED_BYTES).then(|| compress_quickly(&plain)).flatten();
     let is_allowed = |frame: &Vec<u8>| {
         plain.len() <= MAX_RATIO * frame.len() && pages.len() <= most_pages(frame)
@@ -50,6 +52,18 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pac
 
 fn most_pages(parcel: &[u8]) -> usize {
     FREE_PAGES + parcel.len() / BYTES_PER_PAGE
+}
+
+fn write(pages: &[Packed]) -> Vec<u8> {
+    let mut plain = Vec::with_capacity(pages.iter().map(|page| page.bytes.len() + 8).sum());
+    let mut last = 0;
+    for Packed { id, bytes } in pages {
+        plain.delta(id.block, std::mem::replace(&mut last, id.block));
+        plain.varint(id.index.into());
+        plain.push(id.piece);
+        plain.sized(bytes);
+    }
+    plain
 }
 
 /// Each page gets bytes of its own, so that a cache that keeps one does not keep them all.

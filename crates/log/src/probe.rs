@@ -42,7 +42,11 @@ impl Log<'_> {
             Target::Leaf(place) => {
                 let Some(tree) = block.tree(place.part, self.pages) else { return Ok(()) };
                 let leaf = tree.floor(&place.key, place.position)?;
-                place.check_start(&tree, tree.rows(&leaf)?.at(0).position)
+                let first = match tree.kind {
+                    Kind::Run => tree.rows(&leaf)?.at(0).position,
+                    _ => tree.chunk(&leaf)?.first_position(),
+                };
+                place.check_start(&tree, first)
             }
             Target::Succession => self.check_succession(&block),
             Target::Copy(position) => {

@@ -1,7 +1,7 @@
-//! Lists of keys, positions and payloads: runs and chunks as they are in memory.
+//! Lists of keys, positions and payloads: runs and snapshots as they are in memory.
 
+use inquest_roster::Position;
 use inquest_roster::short::{self, same};
-use inquest_roster::{Position, Time};
 
 use crate::Record;
 use crate::codec::read_body;
@@ -32,11 +32,6 @@ pub(crate) struct Row<'a> {
 }
 
 impl Row<'_> {
-    /// The record's time, if the payload came from `put_body`.
-    pub fn time(&self) -> Time {
-        Time(Input(&self.payload[1..]).varint().expect("we wrote this row"))
-    }
-
     /// The record, if the payload came from `put_body`.
     pub fn record(&self) -> Record {
         read_body(self.position, self.key, &mut Input(self.payload)).expect("we wrote this row")

@@ -12,6 +12,7 @@ use inquest_roster::{Hash, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::branch::{self, Child};
+use crate::chunk::Chunk;
 use crate::filing::Stretch;
 use crate::page::{Body, Kind, WRONG_KIND};
 use crate::pages::{fetch, require};
@@ -193,11 +194,21 @@ impl Tree<'_> {
         })
     }
 
-    /// The leaf's entries, once they are checked.
+    /// The entries of a run's leaf, once they are checked.
     pub fn rows<'l>(&self, leaf: &'l Leaf) -> Read<&'l Rows> {
         match leaf.page.body()? {
-            Body::Leaf(kind, rows, extent) if *kind == self.kind => {
+            Body::Run(rows, extent) if self.kind == Kind::Run => {
                 self.check(leaf, extent).map(|()| rows)
+            }
+            _ => Err(WRONG_KIND),
+        }
+    }
+
+    /// The same for a leaf of records.
+    pub fn chunk<'l>(&self, leaf: &'l Leaf) -> Read<&'l Chunk> {
+        match leaf.page.body()? {
+            Body::Chunk(kind, chunk, extent) if *kind == self.kind => {
+                self.check(leaf, extent).map(|()| chunk)
             }
             _ => Err(WRONG_KIND),
         }
@@ -248,7 +259,7 @@ impl Leaf {
 
     /// For a leaf that [`Tree::rows`] has checked.
     pub fn rows(&self) -> Read<&Rows> {
-        let Body::Leaf(_, rows, _) = self.page.body()? else { return Err(WRONG_KIND) };
+        let Body::Run(rows, _) = self.page.body()? else { return Err(WRONG_KIND) };
         Ok(rows)
     }
 

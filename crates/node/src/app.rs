@@ -13,14 +13,24 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Subscription;
-use crate::hub::{Footprint, Hub};
+use crate::board::Board;
+use crate::gauges::{Footprint, Gauges};
+use crate::inboxes::Inboxes;
+use crate::stop::Stopped;
+use crate::subscription::Subscribers;
 
 /// How many changes may wait for the recorder before [`App::submit`] waits too.
 const MAX_QUEUED_CHANGES: usize = 2 * MAX_WRITE_TUPLES;
 
 /// Cheap to clone. Its futures run on any tokio runtime.
 #[derive(Clone)]
-pub struct App(pub(crate) Arc<Hub>);
+pub struct App {
+    pub(crate) gauges: Arc<Gauges>,
+    pub(crate) inboxes: Arc<Inboxes>,
+    pub(crate) writes: Arc<Writes>,
+    pub(crate) subscribers: Arc<Subscribers>,
+    pub(crate) stopped: Stopped,
+}
 
 /// A batch on its way into the log. Dropping the ticket does not take the batch back.
 pub struct Ticket {
@@ -38,26 +48,26 @@ pub struct Applied {
 
 impl App {
     pub fn node(&self) -> NodeId {
-        self.0.me
+        self.board().me
     }
 
     /// The roster and programs as they are now.
     pub fn cluster(&self) -> Arc<Cluster> {
-        self.0.cluster()
+        self.board().cluster()
     }
 
     /// The same as [`Request::Status`](inquest_net::Request::Status) gives. Cheap.
     pub fn status(&self) -> Status {
-        self.0.report()
+        self.gauges.report()
     }
 
     pub fn footprint(&self) -> Footprint {
-        self.0.footprint()
+        self.gauges.footprint()
     }
 
     /// Waits until the node records.
     pub async fn recording(&self) {
-        let _ = self.0.status.subscribe().wait_for(|now| now.phase == Phase::Recording).await;
+        let _ = self.board().status.subscribe().wait_for(|now| now.phase == Phase::Recording).await;
     }
 
     /// Queues `changes`, to be logged in order, each as a step. Waits only while the queue is full,
@@ -76,7 +86,7 @@ impl App {
             let _ = logged.0.send(Err(Refusal::Invalid(reason)));
             return ticket;
         }
-        let writes = &self.0.writes;
+        let writes = &self.writes;
         if let Ok(room) = writes.room.clone().acquire_many_owned(changes.len().max(1) as u32).await
         {
             let tuples = changes.into_iter().map(|change| (change.tuple, change.present)).collect();
@@ -87,7 +97,7 @@ impl App {
                 state.waiters.insert(id, Waiter { logged: Some(logged.0), confirmed: confirmed.0 });
                 state.queue.push_back((Write { id, tuples, author, urgent }, room));
                 drop(state);
-                self.0.inboxes.nudge(urgent);
+                self.inboxes.nudge(urgent);
             }
         }
         ticket
@@ -104,7 +114,12 @@ impl App {
 
     /// Follows `tables`: derived tuples, beliefs, inputs and choices, but not outgoing messages.
     pub fn subscribe(&self, tables: &[TableId]) -> Subscription {
-        Subscription::new(self.0.clone(), tables)
+        let Self { subscribers, inboxes, stopped, .. } = self.clone();
+        Subscription::new(subscribers, inboxes, stopped, tables)
+    }
+
+    pub(crate) fn board(&self) -> &Board {
+        &self.gauges.board
     }
 }
 

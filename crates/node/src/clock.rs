@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use inquest_proto::Now;
-use inquest_roster::Time;
+use inquest_proto::{Boot, Now};
+use inquest_roster::{Hash, Time};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
@@ -19,6 +19,13 @@ impl Clock {
     pub fn now(&self) -> Now {
         let elapsed_ms = (uptime() - self.started).as_millis() as u64;
         Now { steady: self.wall_at_start.plus_ms(elapsed_ms), wall: Time::now() }
+    }
+
+    /// Where the system does not name its boots, each process is taken to follow one.
+    pub fn boot(&self) -> Boot {
+        let name = std::fs::read("/proc/sys/kernel/random/boot_id");
+        let id = name.map_or_else(|_| Hash(rand::random()), |name| Hash::of("boot", &name));
+        Boot { id, began: self.wall_at_start.minus_ms(self.started.as_millis() as u64) }
     }
 
     /// When the steady clock shows `time`, unless that is never.

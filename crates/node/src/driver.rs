@@ -8,15 +8,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inquest_check::{Certified, Cluster};
 use inquest_net::{Lane, Mesh};
-use inquest_proto::copies::Replays;
-use inquest_proto::{Input, Machine, Message, NEVER, Output, Phase, Role, Status};
-use inquest_roster::{NodeId, Time};
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use inquest_proto::{Input, Machine, Message, NEVER, Output, Role};
+use inquest_roster::Time;
 
 use crate::app::Writes;
+use crate::board::Board;
 use crate::clock::Clock;
 use crate::inboxes::{GossipJob, Inboxes, Job};
 use crate::subscription::Subscribers;
@@ -30,29 +27,14 @@ const ROUND_MS: u64 = 25;
 const LAST_WORDS: Duration = Duration::from_millis(100);
 
 /// Where a machine's inputs come from, and where its outputs go.
-pub(crate) struct Handles<'a> {
-    pub me: NodeId,
-    pub clock: &'a Clock,
-    pub mesh: &'a Mesh,
-    pub inboxes: &'a Inboxes,
-    pub writes: &'a Writes,
-    pub subscribers: &'a Subscribers,
-    pub cluster: &'a watch::Sender<Arc<Cluster>>,
-    pub status: &'a watch::Sender<Status>,
-    pub replays: &'a Mutex<Replays>,
-    pub seal: &'a watch::Sender<Option<Certified>>,
-}
-
-impl Handles<'_> {
-    /// What keeps the node from recording as a member, if anything does.
-    pub fn obstacle(&self) -> Option<String> {
-        if !self.cluster.borrow().roster().is_active(self.me) {
-            return Some("the roster does not list it as active".into());
-        }
-        let status = self.status.borrow();
-        let waiting_for = status.waiting_for.as_deref().unwrap_or("its witnesses and a seal");
-        (status.phase != Phase::Recording).then(|| format!("it is waiting for {waiting_for}"))
-    }
+#[derive(Clone)]
+pub(crate) struct Handles {
+    pub clock: Clock,
+    pub mesh: Mesh,
+    pub inboxes: Arc<Inboxes>,
+    pub writes: Arc<Writes>,
+    pub subscribers: Arc<Subscribers>,
+    pub board: Arc<Board>,
 }
 
 /// Returns when the node stops.
@@ -79,7 +61,7 @@ pub(crate) fn drive(node: &Handles, role: Role, machine: Box<dyn Machine>) {
 }
 
 struct Driver<'a> {
-    node: &'a Handles<'a>,
+    node: &'a Handles,
     role: Role,
     machine: Box<dyn Machine>,
     outputs: Vec<Output>,
@@ -169,7 +151,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
     let mut sends = Vec::new();
     for output in outputs.drain(..) {
         match output {
-            Output::Send { to, message } if to == node.me => {
+            Output::Send { to, message } if to == node.board.me => {
                 node.inboxes.tell(&Input::Message { from: to, message });
             }
             Output::Send { to, message } => sends.push((to, lane(&message), framed(&message))),
@@ -177,18 +159,18 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Standing { id, tuples } => node.subscribers.start(id, tuples),
             Output::Changed(changes) => node.subscribers.publish(&changes),
             Output::Status(status) => {
-                let (before, _) = (node.obstacle(), node.status.send_replace(*status));
-                match node.obstacle() {
+                let (before, _) = (node.board.obstacle(), node.board.status.send_replace(*status));
+                match node.board.obstacle() {
                     now if now == before => {}
                     Some(why) => tracing::info!("not recording: {why}"),
                     None => tracing::info!("recording"),
                 }
                 node.writes.forget_abandoned();
             }
-            Output::Replays(replays) => *node.replays.lock() = replays,
+            Output::Replays(replays) => *node.board.replays.lock() = replays,
             Output::Evidence(evidence) => node.inboxes.gossip.push_own(GossipJob::Found(evidence)),
-            Output::Seal(seal) => drop(node.seal.send_if_modified(|known| {
-                let newer = known.as_ref().is_none_or(|old| old.height() < seal.height());
+            Output::Seal(seal) => drop(node.board.seal.send_if_modified(|known| {
+                let newer = known.as_ref().is_none_or(|old| old.time() < seal.time());
                 if newer {
                     *known = Some(seal);
                 }

@@ -12,6 +12,10 @@ const INDEX: &str = "index";
 /// How many pieces of each kind are kept against one node while it has one key. A liar can make
 /// evidence against itself without end.
 const MAX_PIECES: usize = 3;
+/// Lost spans have places of their own, since each makes other gaps.
+const MAX_LOST_SPANS: usize = 12;
+/// How the digest of a lost span begins.
+const LOST_SPAN: &[u8] = b"span";
 
 /// Names a fault, whichever witness found it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +38,17 @@ pub(crate) struct Faults {
 impl FaultId {
     pub fn of(fault: &Fault, evidence: &Evidence, cluster: &Cluster) -> Self {
         let hash = Hash::of_value("fault", &(fault.offence, &fault.disproves));
-        let digest = *hash.0.first_chunk().expect("a hash has 32 bytes");
+        let mut digest = *hash.0.first_chunk().expect("a hash has 32 bytes");
+        if let Some(span) = evidence.lost_span() {
+            let tagged = [LOST_SPAN, &Hash::of_value("lost span", &span).0].concat();
+            digest = *tagged.first_chunk().expect("a hash has 32 bytes");
+        }
         let key_since = key_since(fault.node, evidence.roster_version(), cluster);
         Self { node: fault.node, key_since, kind: fault.kind, digest }
+    }
+
+    fn is_lost_span(&self) -> bool {
+        self.kind == FaultKind::LostData && self.digest.starts_with(LOST_SPAN)
     }
 
     fn file_name(&self) -> String {
@@ -68,7 +80,7 @@ impl Faults {
     }
 
     /// The faults of a kind that are under their nodes' present keys.
-    pub fn current(&self, kind: FaultKind, cluster: &Cluster) -> Vec<FaultId> {
+    fn current(&self, kind: FaultKind, cluster: &Cluster) -> Vec<FaultId> {
         let latest = |node| key_since(node, cluster.roster().version, cluster);
         self.ids()
             .into_iter()
@@ -76,10 +88,18 @@ impl Faults {
             .collect()
     }
 
+    /// The faults that can change an answer: lies, and lost spans.
+    pub fn for_askers(&self, cluster: &Cluster) -> Vec<FaultId> {
+        let losses = self.current(FaultKind::LostData, cluster);
+        let spans = losses.into_iter().filter(FaultId::is_lost_span);
+        self.current(FaultKind::Lied, cluster).into_iter().chain(spans).collect()
+    }
+
     pub fn wants(&self, id: &FaultId) -> bool {
-        let (index, group) = (self.index.lock(), |id: &FaultId| (id.node, id.key_since, id.kind));
-        !index.contains(id)
-            && index.iter().filter(|kept| group(kept) == group(id)).count() < MAX_PIECES
+        let group = |id: &FaultId| (id.node, id.key_since, id.kind, id.is_lost_span());
+        let places = if id.is_lost_span() { MAX_LOST_SPANS } else { MAX_PIECES };
+        let index = self.index.lock();
+        !index.contains(id) && index.iter().filter(|kept| group(kept) == group(id)).count() < places
     }
 
     /// Saves evidence that proves the fault `id`, if that is wanted. Returns whether it was.

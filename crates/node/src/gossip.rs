@@ -7,6 +7,7 @@
 //! Nodes tell each other their roster version when they connect and when it changes, and the one
 //! that is behind asks for the rest.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -17,8 +18,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::faults::{FaultId, Faults};
-use crate::inboxes::GossipJob;
-use crate::queue::FairQueue;
+use crate::inboxes::{GossipJob, Inboxes};
 use crate::roster::Adopter;
 
 /// A notary that these rounds miss catches up in a slow one.
@@ -38,12 +38,12 @@ const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// How far ahead of its share a peer may get before it goes unheard.
 const CREDIT: Duration = Duration::from_secs(2);
 
-pub(crate) struct Handles<'a> {
+pub(crate) struct Handles {
     pub me: NodeId,
-    pub mesh: &'a Mesh,
-    pub inbox: &'a FairQueue<GossipJob>,
-    pub faults: &'a Faults,
-    pub rosters: Adopter<'a>,
+    pub mesh: Mesh,
+    pub inboxes: Arc<Inboxes>,
+    pub faults: Arc<Faults>,
+    pub rosters: Adopter,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +57,7 @@ enum Gossip {
 }
 
 struct Gossiper<'a> {
-    node: &'a Handles<'a>,
+    node: &'a Handles,
     eager_rounds: u32,
     next_round: Instant,
     /// Those who may ask for evidence, once each.
@@ -71,7 +71,7 @@ pub(crate) fn gossip(node: &Handles) {
     let (offered, owing) = Default::default();
     let mut gossiper =
         Gossiper { node, eager_rounds: 0, next_round: Instant::now(), offered, owing };
-    let inbox = node.inbox;
+    let inbox = &node.inboxes.gossip;
     while inbox.wait((node.faults.count() > 0).then_some(gossiper.next_round)) {
         if let Some(job) = inbox.pop() {
             gossiper.take(job);
@@ -89,7 +89,7 @@ pub(crate) fn keep(node: &Handles, evidence: &Evidence) -> Result<(), String> {
     let id = FaultId::of(&fault, evidence, &cluster);
     if node.faults.keep(id, evidence).map_err(|e| e.to_string())? {
         tracing::warn!("proven fault: {}", fault.summary);
-        node.inbox.push_own(GossipJob::Spread);
+        node.inboxes.gossip.push_own(GossipJob::Spread);
     }
     Ok(())
 }

@@ -8,17 +8,19 @@ use inquest_check::{Certified, Cluster, Damaged};
 use inquest_log::{Page, PageRef, Pages, Read, Unread};
 use inquest_net::{Change, Refusal, Request, Responder, Response, Written};
 use inquest_proto::{Author, Input};
-use inquest_roster::{NodeId, Operator, Signer};
-use inquest_store::LogStore;
+use inquest_roster::{NodeId, Operator, SecretKey, Signer};
+use inquest_store::{LogStore, Shelf};
 use itertools::Itertools;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::hub::Hub;
+use crate::board::Board;
+use crate::inboxes::Inboxes;
 use crate::{App, gossip, loss};
 
 /// Requests that wait for a seal or a confirmation.
-const MAX_WAITING: usize = 4_096;
+pub(crate) const MAX_WAITING: usize = 4_096;
 /// A reply with blocks or evidence ends at the first item beyond this.
 const REPLY_BYTES: usize = 4 << 20;
 /// A long read is sent in parts of at least this size, so that the asker sees it get on.
@@ -31,8 +33,16 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a node answers operators from.
 #[derive(Clone)]
 pub struct RequestHandler {
-    pub(crate) hub: Arc<Hub>,
-    waiting: Arc<Semaphore>,
+    pub(crate) inboxes: Arc<Inboxes>,
+    pub(crate) runtime: Handle,
+    pub(crate) board: Arc<Board>,
+    pub(crate) key: SecretKey,
+    pub(crate) shelf: Shelf,
+    pub(crate) app: App,
+    /// Takes evidence and rosters from operators as it does from peers.
+    pub(crate) gossip: Arc<gossip::Handles>,
+    /// A permit for each request that may wait for a seal or a confirmation.
+    pub(crate) waiting: Arc<Semaphore>,
 }
 
 pub(crate) enum Answer {
@@ -42,26 +52,22 @@ pub(crate) enum Answer {
 
 impl RequestHandler {
     pub fn cluster(&self) -> Arc<Cluster> {
-        self.hub.cluster()
+        self.board.cluster()
     }
 
     /// Signs under the node's present incarnation.
     pub fn signer(&self) -> Signer {
-        let incarnation = self.hub.status.borrow().incarnation;
-        Signer::new(self.hub.key.clone(), self.cluster().rosters(), self.hub.me, incarnation)
+        let incarnation = self.board.status.borrow().incarnation;
+        Signer::new(self.key.clone(), self.cluster().rosters(), self.board.me, incarnation)
     }
 
     /// The stored pages of `owner`'s log, if the node owns or witnesses it.
     pub fn pages(&self, owner: NodeId) -> Option<Arc<dyn Pages + Send>> {
-        self.hub.shelf.pages(owner).map(|pages| Arc::new(pages) as _)
+        self.shelf.pages(owner).map(|pages| Arc::new(pages) as _)
     }
 
     pub fn app(&self) -> App {
-        App(self.hub.clone())
-    }
-
-    pub(crate) fn new(hub: Arc<Hub>) -> Self {
-        Self { hub, waiting: Arc::new(Semaphore::new(MAX_WAITING)) }
+        self.app.clone()
     }
 
     /// The caller has checked that `operator` may make this request.
@@ -71,12 +77,12 @@ impl RequestHandler {
         request: &Request,
         responder: &Responder,
     ) -> Answer {
-        let hub = &self.hub;
+        let (board, faults) = (&self.board, &self.gossip.faults);
         let done = |outcome: Result<(), String>| outcome.map_or_else(invalid, |()| Response::Done);
         Answer::Ready(match request {
             Request::Read(read) => self.read(read, responder),
             Request::Seal { after } => return self.seal(*after),
-            Request::Status => Response::Status(Box::new(hub.report())),
+            Request::Status => Response::Status(Box::new(self.app.status())),
             Request::Write { changes, why } => {
                 let author = Author { who: operator.name.clone(), why: why.clone() };
                 let written = write(self.app(), changes.clone(), author);
@@ -85,29 +91,22 @@ impl RequestHandler {
                 });
             }
             Request::Faults { skip } => {
-                let (evidence, total) = hub.faults.list(*skip, REPLY_BYTES);
+                let (evidence, total) = faults.list(*skip, REPLY_BYTES);
                 Response::Faults { evidence, total }
             }
             Request::Liars => {
-                let counts = hub
-                    .faults
-                    .current(inquest_check::FaultKind::Lied, &self.cluster())
-                    .into_iter()
-                    .counts_by(|id| id.node);
+                let counts = faults.for_askers(&self.cluster()).into_iter().counts_by(|id| id.node);
                 Response::Liars(
                     counts.into_iter().map(|(node, count)| (node, count as u8)).collect(),
                 )
             }
             Request::LiesOf(liar) => {
-                let ids = hub
-                    .faults
-                    .current(inquest_check::FaultKind::Lied, &self.cluster())
-                    .into_iter()
-                    .filter(|id| id.node == *liar);
-                let evidence: Vec<_> = ids.filter_map(|id| Some(hub.faults.load(&id)?.0)).collect();
+                let ids =
+                    faults.for_askers(&self.cluster()).into_iter().filter(|id| id.node == *liar);
+                let evidence: Vec<_> = ids.filter_map(|id| Some(faults.load(&id)?.0)).collect();
                 Response::Faults { total: evidence.len() as u64, evidence }
             }
-            Request::Accuse(evidence) => done(gossip::keep(&hub.for_gossip(), evidence)),
+            Request::Accuse(evidence) => done(gossip::keep(&self.gossip, evidence)),
             Request::Blocks { owner, from, until } => self.blocks(*owner, *from, *until),
             Request::Roster { known } => {
                 let cluster = self.cluster();
@@ -115,14 +114,14 @@ impl RequestHandler {
                 Response::Roster(newer.then(|| cluster.rosters().to_json()))
             }
             Request::Count(request) => self.count(request),
-            Request::Adopt(text) => done(hub.adopter().adopt(text)),
-            Request::LogTime => match hub.obstacle() {
+            Request::Adopt(text) => done(self.gossip.rosters.adopt(text)),
+            Request::LogTime => match board.obstacle() {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
-                None => Response::LogTime(hub.status.borrow().time),
+                None => Response::LogTime(board.status.borrow().time),
             },
             Request::AcceptLoss { why } => {
                 let author = Author { who: operator.name.clone(), why: why.clone() };
-                return self.later(loss::accept(hub.clone(), author));
+                return self.later(loss::accept(board.clone(), self.inboxes.clone(), author));
             }
             Request::Retired => Response::Refused(Refusal::unreadable()),
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
@@ -131,7 +130,7 @@ impl RequestHandler {
 
     fn read(&self, request: &inquest_find::Request, responder: &Responder) -> Response {
         let owner = request.head.signer;
-        let Some(log) = self.hub.shelf.pages(owner) else {
+        let Some(log) = self.shelf.pages(owner) else {
             return invalid("this node has no copy of that log".into());
         };
         let (pages, signer) = (NotingDamage { log, first: OnceLock::new() }, self.signer());
@@ -140,14 +139,13 @@ impl RequestHandler {
             |bytes| responder.is_abandoned() || (bytes > PART_BYTES && Instant::now() > due);
         let mut reply =
             inquest_find::serve_until(&self.cluster(), &signer, &pages, request, &is_enough);
-        let damaged = pages.first.into_inner().filter(|_| owner == self.hub.me);
+        let damaged = pages.first.into_inner().filter(|_| owner == self.board.me);
         reply.damaged = damaged.map(|page| signer.sign(Damaged { owner, page }));
         Response::Read(Box::new(reply))
     }
 
     fn count(&self, request: &inquest_find::CountRequest) -> Response {
         match self
-            .hub
             .shelf
             .pages(request.head.signer)
             .map(|log| inquest_find::count(&log.uncached(), request))
@@ -159,7 +157,7 @@ impl RequestHandler {
     }
 
     fn blocks(&self, owner: NodeId, from: u64, until: u64) -> Response {
-        let Some(log) = self.hub.shelf.pages(owner) else { return Response::Blocks(Vec::new()) };
+        let Some(log) = self.shelf.pages(owner) else { return Response::Blocks(Vec::new()) };
         let mut bytes = 0;
         let blocks = (from..until).map_while(|number| {
             let pages = (bytes < REPLY_BYTES).then(|| log.block(number))??.pages;
@@ -175,18 +173,19 @@ impl RequestHandler {
             let seal = seal.filter(|seal| after < Some(seal.height()));
             Response::Seal(seal.map(|seal| Box::new(seal.seal().as_ref().clone())))
         };
-        let (hub, heard_of) = (self.hub.clone(), self.hub.status.borrow().seal_height);
+        let (board, inboxes, heard_of) =
+            (self.board.clone(), self.inboxes.clone(), self.board.status.borrow().seal_height);
         let current = move |seal: &Option<Certified>| {
             seal.as_ref().is_some_and(|seal| seal.height() >= heard_of)
         };
-        let known = hub.seal.borrow().clone();
-        if known.is_some() && self.cluster().rosters().duties().is_notary(hub.me) {
+        let known = board.seal.borrow().clone();
+        if known.is_some() && self.cluster().rosters().duties().is_notary(board.me) {
             return Answer::Ready(respond(known));
         }
         self.later(async move {
-            let mut seals = hub.seal.subscribe();
+            let mut seals = board.seal.subscribe();
             if !current(&known) {
-                hub.tell(&Input::WantSeal);
+                inboxes.tell(&Input::WantSeal);
                 let _ = timeout(SEAL_TIMEOUT, seals.wait_for(current)).await;
             }
             respond(seals.borrow().clone())
@@ -226,12 +225,12 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
     let seconds = WRITE_TIMEOUT.as_secs();
     timeout(WRITE_TIMEOUT, app.recording())
         .await
-        .map_err(|_| Refusal::NotRecording(app.0.obstacle().unwrap_or_default()))?;
+        .map_err(|_| Refusal::NotRecording(app.board().obstacle().unwrap_or_default()))?;
     let submitted = timeout(WRITE_TIMEOUT, app.submit(changes, Some(author), true)).await;
     let mut ticket = submitted.map_err(|_| Refusal::Busy)?;
     timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;
     let late = |_| {
-        Refusal::Unconfirmed(match &app.0.status.borrow().waiting_for {
+        Refusal::Unconfirmed(match &app.board().status.borrow().waiting_for {
             Some(awaited) => format!("the node is waiting for {awaited}"),
             None => {
                 format!("in {seconds} s it was neither sealed nor copied by all three witnesses")

@@ -9,17 +9,19 @@
 //! | `gossip` | evidence and roster versions |
 //! | `stream` | the application's socket, once something connects to it |
 //!
-//! Threads hand each other work through bounded queues in which senders take turns.
+//! Threads hand each other work through bounded queues in which senders take turns. Each is given
+//! only the handles that it uses; `start` shows who gets which.
 
 mod app;
+mod board;
 mod bounded;
 mod clock;
 mod config;
 mod driver;
 mod faults;
+mod gauges;
 mod gossip;
 mod handler;
-mod hub;
 mod inboxes;
 mod loss;
 mod metrics;
@@ -28,13 +30,14 @@ mod queue;
 mod roster;
 mod serving;
 mod start;
+mod stop;
 mod stream;
 mod subscription;
 
 pub use app::{App, Applied, Ticket};
 pub use config::Config;
+pub use gauges::Footprint;
 pub use handler::RequestHandler;
-pub use hub::Footprint;
 pub use inquest_proto::{Author, Change as Changed};
 pub use serving::{Plainly, Reply, Serving};
 pub use start::{Hooks, Node, raise_open_file_limit, run, start};

@@ -7,25 +7,26 @@ use inquest_net::{Refusal, Response};
 use inquest_proto::{Author, Input, Phase, Status};
 use tokio::time::timeout;
 
-use crate::hub::Hub;
+use crate::board::Board;
+use crate::inboxes::Inboxes;
 
 /// A node that has just started takes a few seconds to learn what it lacks.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Refused unless the node has waited in vain, so that the word cannot be given in advance.
-pub(crate) async fn accept(hub: Arc<Hub>, operator: Author) -> Response {
-    let mut updates = hub.status.subscribe();
+pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: Author) -> Response {
+    let mut updates = board.status.subscribe();
     let has_searched =
         |status: &Status| status.awaits_lost_data || status.phase != Phase::CatchingUp;
     let _ = timeout(SEARCH_TIMEOUT, updates.wait_for(has_searched)).await;
     let status = updates.borrow().clone();
     match status.waiting_for.filter(|_| status.awaits_lost_data) {
         Some(awaited) => {
-            hub.tell(&Input::AcceptLoss(operator));
+            inboxes.tell(&Input::AcceptLoss(operator));
             Response::LossAccepted { awaited }
         }
         None => {
-            let doing = hub.obstacle().unwrap_or_else(|| "it is recording".into());
+            let doing = board.obstacle().unwrap_or_else(|| "it is recording".into());
             Response::Refused(Refusal::Invalid(format!("there is no loss to accept: {doing}")))
         }
     }

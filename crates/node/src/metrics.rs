@@ -16,7 +16,8 @@ use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::hub::Hub;
+use crate::board::Board;
+use crate::gauges::Gauges;
 use crate::monitor::{self, Monitored, Page};
 
 /// A notary whose log is sealed less far than this behind the seal is taken to be down.
@@ -44,21 +45,21 @@ pub(crate) async fn serve(process: Arc<impl Monitored>, mut listener: TcpListene
     }
 }
 
-impl Monitored for Hub {
+impl Monitored for Gauges {
     fn readiness(&self) -> Result<&'static str, String> {
-        self.obstacle().map_or(Ok("recording"), Err)
+        self.board.obstacle().map_or(Ok("recording"), Err)
     }
 
     fn measure(&self, page: &mut Page) {
-        own_log(self, page);
+        own_log(&self.board, page);
         cluster(self, page);
         machine(self, page);
     }
 }
 
-fn own_log(hub: &Hub, page: &mut Page) {
-    let status = hub.status.borrow().clone();
-    let wanted = COPIES.min(hub.cluster().roster().active().count().saturating_sub(1));
+fn own_log(board: &Board, page: &mut Page) {
+    let status = board.status.borrow().clone();
+    let wanted = COPIES.min(board.cluster().roster().active().count().saturating_sub(1));
     let missing = wanted.saturating_sub(status.holders.len());
     let unconfirmed = status.blocks.saturating_sub(status.confirmed_blocks);
     let counters = status.counters;
@@ -81,8 +82,8 @@ fn own_log(hub: &Hub, page: &mut Page) {
     page.add("clock_offset_seconds", "Log time minus this machine's clock", offset);
 }
 
-fn cluster(hub: &Hub, page: &mut Page) {
-    let (cluster, status) = (hub.cluster(), hub.status.borrow().clone());
+fn cluster(gauges: &Gauges, page: &mut Page) {
+    let (cluster, status) = (gauges.board.cluster(), gauges.board.status.borrow().clone());
     page.add("roster_version", "The latest roster version here", cluster.roster().version);
     page.add("seal_height", "The latest seal that the node has heard of", status.seal_height);
     if status.horizon > Time(0) {
@@ -91,7 +92,7 @@ fn cluster(hub: &Hub, page: &mut Page) {
         page.add("horizon_lag_seconds", "How far that seal's horizon is behind now", lag);
     }
     let duties = cluster.rosters().duties();
-    let seal = hub.seal.borrow().clone().filter(|_| duties.is_notary(hub.me));
+    let seal = gauges.board.seal.borrow().clone().filter(|_| duties.is_notary(gauges.board.me));
     if let Some(seal) = seal {
         let since = seal.time().minus_ms(NOTARY_SILENCE_MS);
         let rows = duties.notaries().iter().filter_map(|&notary| seal.row(notary));
@@ -99,20 +100,20 @@ fn cluster(hub: &Hub, page: &mut Page) {
         let margin = up as i64 - duties.quorum() as i64;
         page.add("quorum_margin", "Notaries that can still fail before sealing stops", margin);
     }
-    let nodes_with = |kind| hub.faults.nodes_with(kind, &cluster);
+    let nodes_with = |kind| gauges.faults.nodes_with(kind, &cluster);
     page.add("liars", "Active nodes proven to have lied", nodes_with(FaultKind::Lied));
     let lost = nodes_with(FaultKind::LostData);
     page.add("nodes_with_lost_data", "Active nodes proven to have lost data", lost);
 }
 
-fn machine(hub: &Hub, page: &mut Page) {
-    let traffic = hub.mesh.traffic();
+fn machine(gauges: &Gauges, page: &mut Page) {
+    let traffic = gauges.mesh.traffic();
     page.add("connections", "Connections to other nodes", traffic.connections.load(Relaxed));
     page.add("sent_bytes_total", "Bytes sent", traffic.bytes_sent.load(Relaxed));
     page.add("received_bytes_total", "Bytes received", traffic.bytes_received.load(Relaxed));
     let dropped = traffic.dropped.load(Relaxed);
     page.add("dropped_messages_total", "Messages that met a full queue", dropped);
-    let footprint = hub.footprint();
+    let footprint = gauges.footprint();
     page.add("state_bytes", "Roughly the memory of the node's own state", footprint.state_bytes);
     page.add("replay_bytes", "The same for the logs that it witnesses", footprint.replay_bytes);
     page.add("cached_bytes", "The memory of decoded pages", footprint.cached_bytes);
@@ -121,14 +122,14 @@ fn machine(hub: &Hub, page: &mut Page) {
         "Copied blocks that wait for replay",
         footprint.unreplayed_blocks,
     );
-    let replays = *hub.replays.lock();
+    let replays = *gauges.board.replays.lock();
     page.add(
         "replayed_spans_total",
         "Spans of others' logs, drawn and replayed",
         replays.replayed_spans,
     );
     page.add("missed_spans_total", "Those that were not replayed whole", replays.missed_spans);
-    if let Ok(disk) = rustix::fs::statvfs(hub.folder.path()) {
+    if let Ok(disk) = rustix::fs::statvfs(&gauges.data_path) {
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
         page.add("disk_free_bytes", "Free space on the data folder's disk", free);
     }

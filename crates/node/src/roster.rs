@@ -9,26 +9,25 @@ use inquest_proto::Input;
 use inquest_roster::{Hash, NodeId, PublicKey, Rosters, decode, encode};
 use inquest_store::Folder;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::Config;
+use crate::board::Board;
 use crate::inboxes::{GossipJob, Inboxes};
+use crate::stop::Stopper;
 
 const IDENTITY: &str = "identity";
 const SAVED: &str = "roster";
 
 /// All that has to hear of a new roster.
-pub(crate) struct Adopter<'a> {
-    pub me: NodeId,
+pub(crate) struct Adopter {
+    pub board: Arc<Board>,
     pub key: PublicKey,
-    pub folder: &'a Folder,
-    pub mesh: &'a Mesh,
-    pub inboxes: &'a Inboxes,
-    pub cluster: &'a watch::Sender<Arc<Cluster>>,
+    pub folder: Folder,
+    pub mesh: Mesh,
+    pub inboxes: Arc<Inboxes>,
     /// Held while the roster changes.
-    pub adopting: &'a Mutex<()>,
-    /// Ends the node, for this reason.
-    pub stop: Box<dyn Fn(String) + 'a>,
+    pub adopting: Mutex<()>,
+    pub stopper: Stopper,
 }
 
 /// The longer of the configured chain and the one that the node last adopted, and the node's place
@@ -67,9 +66,9 @@ pub(crate) fn load(
     Ok((Cluster::new(rosters)?, me))
 }
 
-impl Adopter<'_> {
+impl Adopter {
     pub fn cluster(&self) -> Arc<Cluster> {
-        self.cluster.borrow().clone()
+        self.board.cluster()
     }
 
     /// Takes the chain in `text` if the cluster's root has signed it and it is longer than the node's.
@@ -90,15 +89,15 @@ impl Adopter<'_> {
         self.folder.save(SAVED, text.as_bytes()).map_err(|error| error.to_string())?;
         let version = cluster.roster().version;
         tracing::info!("adopted roster version {version}");
-        if cluster.roster().member(self.me).map(|member| member.key) != Some(self.key) {
+        if cluster.roster().member(self.board.me).map(|member| member.key) != Some(self.key) {
             // Signing under the new version with the old key would only make forgeries.
-            (self.stop)(format!(
+            self.stopper.stop(Err(format!(
                 "roster version {version} gives this node another key; install it and start again"
-            ));
+            )));
             return Ok(());
         }
         self.mesh.set_rosters(cluster.rosters().clone());
-        self.cluster.send_replace(cluster.clone());
+        self.board.cluster.send_replace(cluster.clone());
         self.inboxes.tell(&Input::Cluster(cluster.clone()));
         self.inboxes.gossip.push_own(GossipJob::Announce);
         Ok(())

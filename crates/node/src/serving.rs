@@ -47,7 +47,7 @@ pub enum Reply {
 /// Returns when the node stops.
 pub(crate) fn serve(handler: RequestHandler, seam: Arc<dyn Serving>) {
     let (Inboxes { calls, patient_calls, .. }, handler, seam) =
-        (&*handler.hub.inboxes, &handler, &seam);
+        (&*handler.inboxes, &handler, &seam);
     let patient = Crew::new(handler, seam, patient_calls, None);
     let prompt = Crew::new(handler, seam, calls, Some(&patient));
     thread::scope(|scope| {
@@ -147,8 +147,7 @@ impl<'a> Crew<'a> {
                 send(handler, responder, seam.reply(handler, &request, response))
             }
             Answer::Later(response) => {
-                let (runtime, handler, seam) =
-                    (&handler.hub.runtime, handler.clone(), seam.clone());
+                let (runtime, handler, seam) = (&handler.runtime, handler.clone(), seam.clone());
                 runtime.spawn(async move {
                     let response = response.await;
                     send(&handler, responder, seam.reply(&handler, &request, response));
@@ -161,7 +160,7 @@ impl<'a> Crew<'a> {
 fn send(handler: &RequestHandler, responder: Responder, reply: Reply) {
     match reply {
         Reply::Now(response) => responder.send(&response),
-        Reply::After(delay, response) => drop(handler.hub.runtime.spawn(async move {
+        Reply::After(delay, response) => drop(handler.runtime.spawn(async move {
             tokio::time::sleep(delay).await;
             responder.send(&response);
         })),

@@ -11,24 +11,26 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use inquest_net::{Mesh, read_key, read_rosters};
 use inquest_proto::{self as proto, Conduct, Honest, Role, Tuning};
-use inquest_store::Folder;
+use inquest_roster::PublicKey;
+use inquest_store::{Folder, Shelf};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::Semaphore;
 
 use crate::app::Writes;
+use crate::board::Board;
 use crate::clock::Clock;
 use crate::faults::Faults;
-use crate::hub::Hub;
+use crate::gauges::Gauges;
 use crate::inboxes::Inboxes;
+use crate::stop::Stopper;
 use crate::{
-    App, Config, Plainly, RequestHandler, Serving, driver, gossip, metrics, roster, serving, stream,
+    App, Config, Plainly, RequestHandler, Serving, driver, gossip, handler, metrics, roster,
+    serving, stream,
 };
 
 const AUDITOR_THREAD: &str = "auditor";
-/// An audit can catch up after a burst, while a recorder that waits for a core delays its peers.
-const AUDITOR_NICENESS: i32 = 19;
 /// How long the last replies have to leave when the node stops.
 const FAREWELL: Duration = Duration::from_millis(50);
 
@@ -51,7 +53,8 @@ impl Default for Hooks {
 
 /// A running node. Dropping it stops the node.
 pub struct Node {
-    hub: Arc<Hub>,
+    app: App,
+    stopper: Stopper,
     threads: Vec<JoinHandle<()>>,
     network: Network,
 }
@@ -81,57 +84,79 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         seed,
         conduct,
         tuning: tuning(),
+        boot: clock.boot(),
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
-    let hub = Arc::new(Hub {
-        me,
+    let (board, shelf) = (Arc::new(Board::new(me, cluster)), machines.shelf.clone());
+    let (writes, faults) = (Arc::new(Writes::new()), Faults::open(folder.subfolder("evidence")?)?);
+    let stopper = Stopper::new(inboxes.clone(), writes.clone());
+    let driving =
+        driver::Handles { clock, mesh, inboxes, writes, subscribers: Arc::default(), board };
+    let gossiping = for_gossip(&driving, faults, folder, key.public(), stopper.clone());
+    let app = for_application(&driving, &gossiping, shelf.clone(), &stopper);
+    let handler = RequestHandler {
+        inboxes: driving.inboxes.clone(),
+        runtime: runtime.clone(),
+        board: driving.board.clone(),
         key,
-        clock,
-        runtime: network.handle().clone(),
-        mesh: mesh.clone(),
-        faults: Faults::open(folder.subfolder("evidence")?)?,
-        folder,
-        shelf: machines.shelf,
-        inboxes,
-        writes: Writes::new(),
-        subscribers: Default::default(),
-        cluster: watch::Sender::new(cluster),
-        adopting: Default::default(),
-        status: Default::default(),
-        replays: Default::default(),
-        seal: Default::default(),
-        stopped: Default::default(),
-    });
+        shelf,
+        app: app.clone(),
+        gossip: gossiping.clone(),
+        waiting: Arc::new(Semaphore::new(handler::MAX_WAITING)),
+    };
 
-    let mut node = Node { hub, threads: Vec::new(), network };
+    let mut node = Node { app, stopper, threads: Vec::new(), network };
     if let Some(path) = &config.socket {
         tokio::spawn(stream::accept(node.app(), stream::bind(path)?));
     }
     if let Some(address) = config.metrics {
         let listener =
             host::bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
-        tokio::spawn(metrics::serve(node.hub.clone(), listener));
+        tokio::spawn(metrics::serve(node.app.gauges.clone(), listener));
     }
-    node.spawn("owner", |hub| driver::drive(&hub.for_driver(), Role::Owner, machines.owner))?;
-    node.spawn("witness", |hub| driver::drive(&hub.for_driver(), Role::Witness, machines.witness))?;
-    node.spawn("notary", |hub| driver::drive(&hub.for_driver(), Role::Notary, machines.notary))?;
-    node.spawn(AUDITOR_THREAD, |hub| {
-        // Only on Linux is this a property of the thread.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::setpriority_process(None, AUDITOR_NICENESS);
-        }
-        driver::drive(&hub.for_driver(), Role::Auditor, machines.auditor)
-    })?;
-    node.spawn("gossip", |hub| gossip::gossip(&hub.for_gossip()))?;
-    node.spawn("serving", |hub| serving::serve(RequestHandler::new(hub), hooks.serving))?;
+    node.spawn_machines(&driving, machines)?;
+    node.spawn("gossip", move || gossip::gossip(&gossiping))?;
+    node.spawn("serving", || serving::serve(handler, hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
-    tokio::spawn(mesh.listen(listener));
+    tokio::spawn(driving.mesh.listen(listener));
     Ok(node)
+}
+
+fn for_gossip(
+    driver::Handles { mesh, inboxes, board, .. }: &driver::Handles,
+    faults: Faults,
+    folder: Folder,
+    key: PublicKey,
+    stopper: Stopper,
+) -> Arc<gossip::Handles> {
+    let rosters = roster::Adopter {
+        board: board.clone(),
+        key,
+        folder,
+        mesh: mesh.clone(),
+        inboxes: inboxes.clone(),
+        adopting: Default::default(),
+        stopper,
+    };
+    let (mesh, inboxes, faults) = (mesh.clone(), inboxes.clone(), Arc::new(faults));
+    Arc::new(gossip::Handles { me: board.me, mesh, inboxes, faults, rosters })
+}
+
+fn for_application(
+    driving: &driver::Handles,
+    gossiping: &gossip::Handles,
+    shelf: Shelf,
+    stopper: &Stopper,
+) -> App {
+    let driver::Handles { mesh, inboxes, writes, subscribers, board, .. } = driving.clone();
+    let (faults, data_path) = (gossiping.faults.clone(), gossiping.rosters.folder.path().into());
+    let gauges = Arc::new(Gauges { board, mesh, faults, shelf, data_path });
+    App { gauges, inboxes, writes, subscribers, stopped: stopper.stopped() }
 }
 
 impl Node {
     pub fn app(&self) -> App {
-        App(self.hub.clone())
+        self.app.clone()
     }
 
     /// The node's network thread, for light tasks that never block.
@@ -141,13 +166,14 @@ impl Node {
 
     /// Blocks until the node fails, or the process gets SIGTERM or SIGINT.
     pub fn wait(mut self) -> anyhow::Result<()> {
+        let mut stopped = self.stopper.stopped();
         let is_told_to_stop = self.runtime().block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
             tokio::select! {
                 _ = terminate.recv() => return Ok(true),
                 _ = interrupt.recv() => return Ok(true),
-                () = self.hub.until_stopped() => tokio::time::sleep(FAREWELL).await,
+                () = stopped.wait() => tokio::time::sleep(FAREWELL).await,
             }
             io::Result::Ok(false)
         })?;
@@ -155,19 +181,38 @@ impl Node {
             // On a busy machine its replay could take longer than peers wait for a restart.
             self.threads.retain(|thread| thread.thread().name() != Some(AUDITOR_THREAD));
         }
-        self.hub.stopped.borrow().clone().unwrap_or(Ok(())).map_err(|reason| anyhow!(reason))
+        self.stopper.outcome().unwrap_or(Ok(())).map_err(|reason| anyhow!(reason))
+    }
+
+    fn spawn_machines(&mut self, handles: &driver::Handles, all: proto::Node) -> io::Result<()> {
+        for (name, role, machine) in [
+            ("owner", Role::Owner, all.owner),
+            ("witness", Role::Witness, all.witness),
+            ("notary", Role::Notary, all.notary),
+            (AUDITOR_THREAD, Role::Auditor, all.auditor),
+        ] {
+            let handles = handles.clone();
+            self.spawn(name, move || {
+                // An audit can catch up after a burst, while a recorder that waits delays its peers.
+                if role == Role::Auditor {
+                    host::run_only_when_idle();
+                }
+                driver::drive(&handles, role, machine)
+            })?;
+        }
+        Ok(())
     }
 
     /// A node with a dead thread would look alive and do nothing, so a panic stops all of it.
     fn spawn(
         &mut self,
         name: &'static str,
-        work: impl FnOnce(Arc<Hub>) + Send + 'static,
+        work: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
-        let hub = self.hub.clone();
+        let stopper = self.stopper.clone();
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
-            if catch_unwind(AssertUnwindSafe(|| work(hub.clone()))).is_err() {
-                hub.stop(Err(format!("the {name} thread panicked")));
+            if catch_unwind(AssertUnwindSafe(work)).is_err() {
+                stopper.stop(Err(format!("the {name} thread panicked")));
             }
         })?);
         Ok(())
@@ -176,7 +221,7 @@ impl Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.hub.stop(Ok(()));
+        self.stopper.stop(Ok(()));
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

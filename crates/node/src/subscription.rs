@@ -10,13 +10,16 @@ use inquest_rules::TableId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::hub::Hub;
+use crate::inboxes::Inboxes;
+use crate::stop::Stopped;
 
 /// How far a subscriber may fall behind.
 const MAX_UNREAD_CHANGES: usize = 200_000;
 
 pub struct Subscription {
-    hub: Arc<Hub>,
+    subscribers: Arc<Subscribers>,
+    inboxes: Arc<Inboxes>,
+    stopped: Stopped,
     id: u64,
     feed: Arc<Feed>,
 }
@@ -52,12 +55,17 @@ enum Unread {
 }
 
 impl Subscription {
-    pub(crate) fn new(hub: Arc<Hub>, tables: &[TableId]) -> Self {
-        let id = hub.subscribers.last_id.fetch_add(1, Relaxed);
+    pub(crate) fn new(
+        subscribers: Arc<Subscribers>,
+        inboxes: Arc<Inboxes>,
+        stopped: Stopped,
+        tables: &[TableId],
+    ) -> Self {
+        let id = subscribers.last_id.fetch_add(1, Relaxed);
         let unread = Mutex::new(Unread::Behind);
         let feed = Arc::new(Feed { tables: tables.to_vec(), unread, filled: Notify::new() });
-        hub.subscribers.feeds.lock().insert(id, feed.clone());
-        let subscription = Self { hub, id, feed };
+        subscribers.feeds.lock().insert(id, feed.clone());
+        let subscription = Self { subscribers, inboxes, stopped, id, feed };
         subscription.take();
         subscription
     }
@@ -70,7 +78,7 @@ impl Subscription {
             }
             tokio::select! {
                 () = self.feed.filled.notified() => {}
-                () = self.hub.until_stopped() => return None,
+                () = self.stopped.wait() => return None,
             }
         }
     }
@@ -79,7 +87,7 @@ impl Subscription {
         match &mut *self.feed.unread.lock() {
             unread @ Unread::Behind => {
                 *unread = Unread::Asked;
-                self.hub.tell(&Input::Watch { id: self.id, tables: self.feed.tables.clone() });
+                self.inboxes.tell(&Input::Watch { id: self.id, tables: self.feed.tables.clone() });
                 None
             }
             Unread::Asked => None,
@@ -92,7 +100,7 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.hub.subscribers.feeds.lock().remove(&self.id);
+        self.subscribers.feeds.lock().remove(&self.id);
     }
 }
 

@@ -107,6 +107,8 @@ pub enum Phase {
     /// Waiting for the first block of this incarnation to be sealed.
     Announcing,
     Recording,
+    /// Holding still until the disk has room for what was recorded last.
+    Stalled,
 }
 
 /// Totals since the process started.

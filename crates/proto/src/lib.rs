@@ -13,6 +13,7 @@ mod machine;
 mod message;
 mod node;
 mod recorder;
+mod salvage;
 
 pub use app::{Author, Change, Counters, MAX_WRITE_TUPLES, Outcome, Phase, Refusal, Status, Write};
 pub use auditor::Auditor;
@@ -21,5 +22,5 @@ pub use inquest_seal::Now;
 pub use link::{Envelope, LinkMessage, MAX_STANDING_BYTES};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
-pub use node::{Config, Node};
+pub use node::{Boot, Config, Node};
 pub use recorder::{Aside, Tuning};

@@ -9,9 +9,11 @@ use inquest_check::{
 use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
 use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
+use tracing::{Instrument, debug, debug_span};
 
 use crate::pinned::Pinned;
 use crate::seals::Seals;
+use crate::sources::Sources;
 use crate::walking::{Inquiry, Stage, Walker};
 
 /// How long a question about the recent past waits for its seal.
@@ -73,6 +75,10 @@ impl Asker {
         &self.0.client
     }
 
+    pub(crate) fn sources(&self) -> &Sources {
+        self.0.walker.sources()
+    }
+
     pub fn cluster(&self) -> Arc<Cluster> {
         self.0.seals.cluster()
     }
@@ -99,8 +105,18 @@ impl Asker {
     pub async fn ask_watched(
         &self,
         question: Question,
+        watch: impl FnMut(Stage),
+    ) -> Result<Inquiry, AskError> {
+        let span = debug_span!("question", id = rand::random::<u32>());
+        self.walk_under_seal(question, watch).instrument(span).await
+    }
+
+    async fn walk_under_seal(
+        &self,
+        question: Question,
         mut watch: impl FnMut(Stage),
     ) -> Result<Inquiry, AskError> {
+        debug!(verb = question.subject.verb(), "began");
         let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
         let newest =
@@ -111,6 +127,7 @@ impl Asker {
         } else {
             newest.clone()
         };
+        debug!(height = seal.height(), "sealed");
         let mut inquiry = walker.walk(cluster.clone(), &seal, &question, &mut watch).await;
         if inquiry.as_ref().is_ok_and(|it| pinned.release_for(&it.answer, &seal, &newest, &cluster))
         {

@@ -8,24 +8,23 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::stream::FuturesUnordered;
-use futures_util::{Stream, StreamExt};
+use foldhash::HashSet;
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{FuturesUnordered, once};
+use inquest_check::Task;
 use inquest_find::{Job, Progress};
-use inquest_net::{CallError, Client};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
+use tracing::debug;
 
 use crate::lane::{Lane, Size};
-use crate::latency::Latency;
-use crate::liveness::Liveness;
+use crate::latency::GRACE;
 use crate::read::{Served, read};
+use crate::sources::{Call, Reply, Sources};
 
-/// How long a source that is up has to reply, and how long if it has let that time run out before.
-const PATIENCE: Duration = Duration::from_secs(6);
-const SHORT_PATIENCE: Duration = Duration::from_millis(100);
-/// How long it has for a small question, if its witnesses have been beating it time after time.
-const LOSER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long one job may take in all, however much its sources drip.
 const JOB_DEADLINE: Duration = Duration::from_secs(30);
 /// How often a waiting job looks at what has been learned about its sources.
@@ -33,215 +32,245 @@ const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// For how long a crowd puts off asking a second source, for a small and for a large question.
 const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(20)];
 /// Each source that is still at work makes the next head start this many times longer.
-const HEAD_START_GROWTH: u32 = 3;
-const GUESS_HEAD_STARTS: u32 = 2;
+const HEAD_START_GROWTH: u32 = 2;
+/// A correct node that has nothing of use sends no more than this.
+const SMALL_REPLY_BYTES: usize = 64 << 10;
 
-type Reply = (NodeId, Result<Served, CallError>);
-
-/// Cheap to clone.
+/// Fetches for one question. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Fetcher {
-    client: Client,
-    liveness: Liveness,
-    /// A node that keeps large questions waiting may be prompt with small ones.
-    latency: Arc<[Mutex<Latency>; 2]>,
+    sources: Sources,
+    lane: Lane,
+    /// The logs and sources for which this question has waited in vain, and will not wait again.
+    dead_ends: Arc<Mutex<HashSet<(NodeId, NodeId)>>>,
+    /// The bytes of all replies so far. One job alone can outgrow a question's memory.
+    received: watch::Sender<u64>,
+    called_off: watch::Sender<()>,
 }
 
-/// A call that has not been answered.
-struct Call<'a> {
-    source: NodeId,
-    started: Instant,
-    head_start: Duration,
-    is_pinged: bool,
-    late: Option<Late<'a>>,
+/// One job's calls.
+struct Race<'a> {
+    fetcher: &'a Fetcher,
+    is_large: bool,
+    /// The sources that are yet to be asked.
+    untried: VecDeque<NodeId>,
+    /// The last so many of those are not known to have the log.
+    long_shots: usize,
+    calls: Vec<Call<'a>>,
+    replies: FuturesUnordered<BoxFuture<'static, Reply>>,
+    /// The sources that cannot be reached, or have no copy.
+    failed: Vec<NodeId>,
+    next_start: Instant,
+    crowd_until: Instant,
+    deadline: Instant,
+    is_probed: bool,
 }
-
-/// Counts a node as late for as long as it lives.
-struct Late<'a>(&'a Mutex<Latency>, NodeId);
 
 impl Fetcher {
-    pub fn new(client: Client) -> Self {
-        Self { client, liveness: Liveness::default(), latency: Arc::default() }
+    pub fn new(sources: Sources, lane: Lane) -> Self {
+        let (dead_ends, received, called_off) = Default::default();
+        Self { sources, lane, dead_ends, received, called_off }
     }
 
-    pub async fn complete(self, mut job: Job, lane: Lane) -> Job {
-        job = lane.run(Size::Pages(job.page_count()), job, Job::work).await.0;
+    /// Changes with each reply that is not small, before that is unpacked.
+    pub fn received(&self) -> watch::Receiver<u64> {
+        self.received.subscribe()
+    }
+
+    /// Ends the guesses that have been started, since nothing waits for their pages.
+    pub fn call_off_guesses(&self) {
+        self.called_off.send_replace(());
+    }
+
+    pub fn complete(&self, job: Job) -> impl Future<Output = Job> + use<> {
+        self.clone().work_on(job, self.called_off.subscribe())
+    }
+
+    async fn work_on(self, mut job: Job, mut called_off: watch::Receiver<()>) -> Job {
+        let (owner, is_large) = (job.node(), self.lane.is_large());
+        let is_out =
+            self.sources.comes_last(owner, is_large) || self.sources.is_suspect(owner, is_large);
+        let work = if is_out { Job::work_without_owner } else { Job::work };
+        job = self.lane.run(Size::Pages(job.page_count()), job, work).await.0;
         let deadline = Instant::now() + JOB_DEADLINE;
         while !job.is_done() {
             let advanced;
             (job, advanced) = match job.is_only_a_guess() {
-                true => (self.guess(job, &lane).await, false),
-                false => self.advance(job, &lane, deadline).await,
+                true => (self.guess(job, &mut called_off).await, false),
+                false => Race::new(&self, &job, deadline).run(job).await,
             };
-            if !job.is_done() && (!advanced || Instant::now() > deadline) {
+            let is_late = Instant::now() > deadline;
+            if !job.is_done() && (!advanced || is_late) {
+                debug!(log = job.node().0, is_a_guess = job.is_only_a_guess(), "gave up");
                 let reason = "neither it nor its witnesses served its log".to_owned();
-                job =
-                    lane.run(Size::Pages(job.page_count()), job, |job| job.give_up(reason)).await.0;
+                let give_up = if is_late { Job::give_up_on_log } else { Job::give_up };
+                let size = Size::Pages(job.page_count());
+                job = self.lane.run(size, job, move |job| give_up(job, reason)).await.0;
             }
         }
         job
     }
 
-    /// Pages that may not be needed are asked of one source, and not waited for long.
-    async fn guess(&self, job: Job, lane: &Lane) -> Job {
-        let (latency, source) = (&self.latency[0], self.sources(&job, lane)[0]);
-        let patience = GUESS_HEAD_STARTS * latency.lock().call(source, 0);
-        let reply = read(self.client.clone(), source, job.request(source), Vec::new());
-        match timeout(patience, reply).await {
-            Ok((_, Ok(served))) => {
-                let size = Size::Bytes(served.bytes());
-                lane.run(size, job, move |job| served.give_to(job, source)).await.0
-            }
-            _ => job,
+    /// Pages that may not be needed are asked of one prompt source, and not waited for long.
+    async fn guess(&self, job: Job, called_off: &mut watch::Receiver<()>) -> Job {
+        let mut holders = self.holders(&job).0.into_iter();
+        let Some(source) = holders.find(|&it| !self.sources.is_suspect(it, false)) else {
+            return job;
+        };
+        let (client, request) = (self.sources.client().clone(), job.request(source));
+        let call = self.sources.call(source, request.work(), false);
+        let mut reply = Box::pin(once(read(client, source, request, Vec::new())));
+        tokio::select! {
+            reply = timeout(call.head_start(), reply.next()) => match reply {
+                Ok(Some((_, Ok(served)))) => return self.accept(job, source, served).await.0,
+                Ok(_) => return job,
+                Err(_) => {}
+            },
+            _ = called_off.changed() => return job,
+        }
+        self.sources.hear_out(&call, reply);
+        job
+    }
+
+    async fn accept(&self, job: Job, source: NodeId, served: Served) -> (Job, Option<Progress>) {
+        let size = Size::Bytes(served.bytes());
+        if size.is_long() {
+            self.lane.set_large();
+        }
+        self.received.send_if_modified(|sum| {
+            *sum += served.bytes() as u64;
+            served.bytes() > SMALL_REPLY_BYTES
+        });
+        self.lane.run(size, job, move |job| served.give_to(job, source)).await
+    }
+
+    /// The owner and its witnesses, those in good standing first; and all others that may have the log.
+    fn holders(&self, job: &Job) -> (Vec<NodeId>, Vec<NodeId>) {
+        let mut holders = job.sources();
+        let mut others = holders.split_off(holders.len().min(1 + inquest_roster::COPIES));
+        let dead_ends = self.dead_ends.lock();
+        for sources in [&mut holders, &mut others] {
+            sources.retain(|&source| !dead_ends.contains(&(job.node(), source)));
+        }
+        drop(dead_ends);
+        self.sources.drop_empty_handed(job.node(), &mut others);
+        holders.sort_by_cached_key(|&node| self.sources.comes_last(node, self.lane.is_large()));
+        (holders, others)
+    }
+}
+
+impl<'a> Race<'a> {
+    fn new(fetcher: &'a Fetcher, job: &Job, deadline: Instant) -> Self {
+        let (is_large, now) = (fetcher.lane.is_large(), Instant::now());
+        let (holders, others) = fetcher.holders(job);
+        Self {
+            fetcher,
+            is_large,
+            long_shots: others.len(),
+            untried: holders.into_iter().chain(others).collect(),
+            calls: Vec::new(),
+            replies: FuturesUnordered::new(),
+            failed: Vec::new(),
+            next_start: now,
+            crowd_until: now + CROWD_WAIT[usize::from(is_large)],
+            deadline,
+            is_probed: false,
         }
     }
 
-    /// Races the sources, and says whether the job got any further.
-    async fn advance(&self, mut job: Job, lane: &Lane, deadline: Instant) -> (Job, bool) {
-        let is_large = lane.is_large();
-        let (latency, mut sources) =
-            (&self.latency[usize::from(is_large)], self.sources(&job, lane));
-        let (mut replies, mut calls) = (FuturesUnordered::new(), Vec::<Call>::new());
-        let (mut advanced, mut next_start) = (false, Instant::now());
-        let crowd_until = Instant::now() + CROWD_WAIT[usize::from(is_large)];
-        loop {
-            let now = Instant::now();
-            calls.iter_mut().for_each(|call| self.watch(call, latency));
-            let working = calls.iter().filter(|call| call.late.is_some()).count();
-            let is_crowded = working > 0 && latency.lock().is_crowded();
-            let is_awaited =
-                |call: &Call| self.is_awaited(call, is_large, is_crowded && now < deadline);
-            let is_waiting = calls.iter().any(is_awaited);
-            let is_due = !is_waiting || (now >= next_start && !(is_crowded && now < crowd_until));
-            if is_due && let Some(source) = sources.pop_front() {
-                let request = inquest_find::Request { can_wait: is_large, ..job.request(source) };
-                let head_start = latency.lock().call(source, request.tasks.len());
-                replies.push(read(self.client.clone(), source, request, job.lacking_blocks()));
-                calls.push(Call { source, started: now, head_start, is_pinged: false, late: None });
-                next_start = match self.is_absent(source, is_large) {
-                    true => now,
-                    false => now + head_start * HEAD_START_GROWTH.pow(working.min(3) as u32),
-                };
-                continue;
+    /// Also says whether the job got any further.
+    async fn run(mut self, mut job: Job) -> (Job, bool) {
+        let (sources, log, mut advanced) = (&self.fetcher.sources, job.node(), false);
+        while let Some((source, reply)) = self.next_reply(&job).await {
+            let index = self.calls.iter().position(|call| call.source == source);
+            let Call { started, due, .. } = self.calls.remove(index.expect("it was called"));
+            let took = started.elapsed();
+            self.next_start = Instant::now();
+            let (bytes, mut progress) = (reply.as_ref().map_or(0, Served::bytes), None);
+            if let Ok(served) = reply {
+                sources.forgive(source);
+                (job, progress) = self.fetcher.accept(job, source, served).await;
+                if progress.is_none() {
+                    sources.note_refusal(log, source);
+                }
             }
-            if !is_waiting {
-                let sources = calls.iter().map(|call| call.source).collect();
-                self.note_ignored(sources, replies, is_large);
-                return (job, advanced);
-            }
-
-            let wake = Some(next_start).filter(|&start| start > now).unwrap_or(now + LOOK_AGAIN);
-            let wake = wake.min(now + LOOK_AGAIN);
-            let Ok(Some((source, reply))) = timeout_at(wake, replies.next()).await else {
-                continue;
-            };
-            let index = calls.iter().position(|call| call.source == source).expect("it was called");
-            let took = calls.remove(index).started.elapsed();
-            next_start = Instant::now();
-            let Ok(served) = reply else { continue };
-            let (size, progress) =
-                (Size::Bytes(served.bytes()), move |job: &mut Job| served.give_to(job, source));
-            let (accepted, progress) = lane.run(size, job, progress).await;
-            job = accepted;
-            forgive(&self.latency, source);
-            let mut latency = latency.lock();
+            debug!(log = log.0, source = source.0, ?took, bytes, ?progress, "replied");
+            let mut latency = sources.latency(self.is_large);
             match progress {
-                None => {}
-                Some(Progress::None) => latency.back_off(source),
+                None => self.failed.push(source),
+                Some(Progress::None) => latency.back_off(source, bytes > SMALL_REPLY_BYTES),
                 Some(Progress::Partial) => advanced = true,
                 Some(Progress::Padded) => {
-                    latency.back_off(source);
+                    latency.back_off(source, true);
                     return (job, true);
                 }
                 Some(Progress::Full) => {
-                    latency.note_win(source, took);
-                    calls[..index].iter().for_each(|call| latency.back_off(call.source));
+                    latency.note_win(source, took, due);
+                    drop(latency);
+                    if let Some(first) = self.calls.first().filter(|it| it.started <= started) {
+                        sources.hear_out(first, self.replies);
+                    }
                     return (job, true);
                 }
             }
         }
+        let silent: Vec<_> = self.calls.iter().map(|call| call.source).collect();
+        let in_vain = silent.iter().chain(self.failed.iter().filter(|_| !advanced));
+        self.fetcher.dead_ends.lock().extend(in_vain.map(|&source| (log, source)));
+        sources.note_ignored(silent, self.replies, self.is_large);
+        (job, advanced)
     }
 
-    /// The owner and its witnesses, those in good standing first, and then the rest.
-    fn sources(&self, job: &Job, lane: &Lane) -> VecDeque<NodeId> {
-        let mut sources = job.sources();
-        let holders = sources.len().min(1 + inquest_roster::COPIES);
-        let latencies = &self.latency[..=usize::from(lane.is_large())];
-        sources[..holders].sort_by_cached_key(|&node| {
-            self.client.lately_failed(node)
-                || self.liveness.is_away(&self.client, node)
-                || latencies.iter().any(|latency| latency.lock().is_slow(node))
-        });
-        sources.into()
-    }
-
-    /// Pings the source of a call that is late, and counts it once it proves to be up.
-    fn watch<'a>(&self, call: &mut Call<'a>, latency: &'a Mutex<Latency>) {
-        if call.started.elapsed() < call.head_start {
-            return;
-        }
-        if !std::mem::replace(&mut call.is_pinged, true) {
-            self.client.ping(call.source);
-        }
-        // An overloaded asker reads the answer to a ping late too, so it counts until it is doubted.
-        if self.client.silence(call.source) > LOOK_AGAIN.max(call.head_start) {
-            call.late = None;
-        } else if call.late.is_none() {
-            latency.lock().begin_late(call.source);
-            call.late = Some(Late(latency, call.source));
-        }
-    }
-
-    /// Whether the reply is still worth waiting for. In a crowd, that of any node that is up is.
-    fn is_awaited(&self, call: &Call, is_large: bool, is_crowded: bool) -> bool {
-        let overdue = call.started.elapsed().saturating_sub(call.head_start);
-        if self.liveness.is_away(&self.client, call.source) {
-            overdue.is_zero()
-        } else if self.ignores(call.source, is_large) {
-            overdue < SHORT_PATIENCE
-        } else {
-            let is_loser = !is_large && self.latency[0].lock().keeps_losing(call.source);
-            overdue < if is_loser { LOSER_PATIENCE } else { PATIENCE }
-                || (is_crowded && call.late.is_some())
-        }
-    }
-
-    fn is_absent(&self, node: NodeId, is_large: bool) -> bool {
-        self.liveness.is_away(&self.client, node) || self.ignores(node, is_large)
-    }
-
-    fn ignores(&self, node: NodeId, is_large: bool) -> bool {
-        let latencies = &self.latency[..=usize::from(is_large)];
-        latencies.iter().any(|latency| latency.lock().ignoring.contains(&node))
-    }
-
-    /// No question waits long for these sources again, until one of them replies after all.
-    fn note_ignored(
-        &self,
-        mut sources: Vec<NodeId>,
-        mut replies: impl Stream<Item = Reply> + Unpin + Send + 'static,
-        is_large: bool,
-    ) {
-        sources.retain(|&source| !self.liveness.is_away(&self.client, source));
-        if sources.is_empty() {
-            return;
-        }
-        let latencies = self.latency.clone();
-        latencies[usize::from(is_large)].lock().ignoring.extend(sources);
-        tokio::spawn(timeout(PATIENCE, async move {
-            while let Some((source, _)) = replies.next().await {
-                forgive(&latencies, source);
+    /// Starts calls as they fall due. None once no reply is worth waiting for.
+    async fn next_reply(&mut self, job: &Job) -> Option<Reply> {
+        let sources = &self.fetcher.sources;
+        loop {
+            let now = Instant::now();
+            self.calls.iter_mut().for_each(Call::watch);
+            let working = self.calls.iter().filter(|call| call.is_late_and_up()).count();
+            let is_crowded = working > 0 && sources.latency(self.is_large).is_crowded();
+            let is_patient = is_crowded && now < self.deadline;
+            let is_waiting = self.calls.iter().any(|call| call.is_awaited(is_patient));
+            let is_put_off = now < self.next_start || (is_crowded && now < self.crowd_until);
+            if !(is_waiting && is_put_off)
+                && let Some(source) = self.untried.pop_front()
+            {
+                self.start(job, source, working);
+                continue;
             }
-        }));
+            if !is_waiting {
+                return None;
+            }
+            if working > 0 && self.untried.is_empty() && !self.is_probed {
+                self.is_probed = true;
+                sources.probe(job.sources(), job.head());
+            }
+            let wake = Some(self.next_start).filter(|&start| start > now);
+            let wake = wake.map_or(now + LOOK_AGAIN, |start| start.min(now + LOOK_AGAIN));
+            if let Ok(reply) = timeout_at(wake, self.replies.next()).await {
+                return reply;
+            }
+        }
     }
-}
 
-impl Drop for Late<'_> {
-    fn drop(&mut self) {
-        self.0.lock().end_late(self.1);
+    /// A node that probably has no copy gets no head start.
+    fn start(&mut self, job: &Job, source: NodeId, working: usize) {
+        let sources = &self.fetcher.sources;
+        let request = inquest_find::Request { can_wait: self.is_large, ..job.request(source) };
+        let call = sources.call(source, request.work(), self.is_large);
+        let is_long_shot = self.untried.len() < self.long_shots;
+        let growth = if is_long_shot { 0 } else { HEAD_START_GROWTH.pow(working.min(3) as u32) };
+        let mut head_start = growth * call.head_start();
+        // A witness's pages cost the asker 30 times as much as the owner's attestation.
+        let attests = source == job.node() && request.tasks.iter().all(Task::only_confirms);
+        if attests && call.head_start() > call.due {
+            head_start += GRACE;
+        }
+        let tasks = request.tasks.len();
+        debug!(log = job.node().0, source = source.0, tasks, ?head_start, "asked");
+        let reply = read(sources.client().clone(), source, request, job.lacking_blocks());
+        self.replies.push(Box::pin(reply));
+        self.next_start = call.started + head_start;
+        self.calls.push(call);
     }
-}
-
-fn forgive(latencies: &[Mutex<Latency>; 2], node: NodeId) {
-    latencies.iter().for_each(|latency| _ = latency.lock().ignoring.remove(&node));
 }

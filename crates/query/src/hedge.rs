@@ -35,6 +35,11 @@ impl<F: Future> Race<F> {
         self.deadline = self.deadline.max(now + patience);
     }
 
+    /// Cuts short the patience with the calls that have been started.
+    pub fn end_within(&mut self, grace: Duration) {
+        self.deadline = self.deadline.min(Instant::now() + grace);
+    }
+
     /// A reply that does not end the race is a failure, so the next call is due at once.
     pub async fn turn(&mut self, more_sources: bool) -> Turn<F::Output> {
         if self.calls.is_empty() {

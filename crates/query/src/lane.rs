@@ -1,7 +1,8 @@
 //! Where checking runs, so that a large question does not hold up small ones.
 //!
-//! A question starts on the async threads. Once it has used its allowance there, or has a large
+//! A question starts on the async threads. Once it has used its allowance there, or has a larger
 //! piece of work, it goes to a pool that always serves the question that has had least time so far.
+//! Work cannot be interrupted, so long pieces have a pool of their own, which the system interrupts.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -12,28 +13,26 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-const INLINE_ALLOWANCE: Duration = Duration::from_millis(200);
+const INLINE_ALLOWANCE: Duration = Duration::from_millis(100);
 /// Work on more than this does not run on an async thread.
-const INLINE_FINDINGS: usize = 2_000;
-const INLINE_PAGES: usize = 2_000;
+const INLINE_ITEMS: usize = 2_000;
 const INLINE_BYTES: usize = 256 << 10;
+/// Work on so many times more is long.
+const LONG: usize = 14;
 const STACK_BYTES: usize = 32 << 20;
-/// Enough to let the async threads go first, and little enough to make progress on a busy machine.
-const NICENESS: i32 = 4;
+/// Enough to let the other threads go first, and little enough to make progress on a busy machine.
+const NICENESS: i32 = 8;
 
-static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let yielding = |_| {
-        // On Linux a priority belongs to one thread.
-        if cfg!(target_os = "linux") {
-            let _best_effort = rustix::process::nice(NICENESS);
-        }
-    };
-    let pool = ThreadPoolBuilder::new().thread_name(|_| "checking".into()).start_handler(yielding);
-    pool.stack_size(STACK_BYTES).build().expect("the system can start threads")
-});
+static PROMPT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking", 0));
+static PATIENT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking-large", NICENESS));
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { work: BTreeMap::new(), arrivals: 0, workers: 0 });
+/// The parallel loops of its work stay on its own threads.
+struct Pool {
+    threads: ThreadPool,
+    queue: Mutex<Queue>,
+}
 
+#[derive(Default)]
 struct Queue {
     /// By the time that its question has used, and then by arrival.
     work: BTreeMap<(u64, u64), Box<dyn FnOnce() + Send>>,
@@ -55,20 +54,31 @@ struct Used {
 
 /// How much one piece of work has to go through.
 #[derive(Clone, Copy)]
-pub(crate) enum Size {
+pub enum Size {
     Findings(usize),
     Pages(usize),
     Bytes(usize),
 }
 
 impl Size {
-    fn is_small(self) -> bool {
+    pub(crate) fn is_long(self) -> bool {
+        self.is_over(LONG)
+    }
+
+    fn is_over(self, times_inline: usize) -> bool {
         match self {
-            Self::Findings(findings) => findings <= INLINE_FINDINGS,
-            Self::Pages(pages) => pages <= INLINE_PAGES,
-            Self::Bytes(bytes) => bytes <= INLINE_BYTES,
+            Self::Findings(items) | Self::Pages(items) => items > times_inline * INLINE_ITEMS,
+            Self::Bytes(bytes) => bytes > times_inline * INLINE_BYTES,
         }
     }
+}
+
+/// Runs work that is no part of a walk, such as writing or checking a proof, where its size belongs.
+pub async fn in_lane<T: Send + 'static>(
+    size: Size,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    Lane::default().run(size, (), |()| work()).await.1
 }
 
 impl Lane {
@@ -95,11 +105,15 @@ impl Lane {
             lane.0.microseconds.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
             (state, result)
         };
-        if size.is_small() && Duration::from_micros(used) < INLINE_ALLOWANCE && !self.is_large() {
+        let pool = if self.is_large() || size.is_long() {
+            &*PATIENT
+        } else if size.is_over(1) || Duration::from_micros(used) > INLINE_ALLOWANCE {
+            &*PROMPT
+        } else {
             return run();
-        }
+        };
         let (done, outcome) = tokio::sync::oneshot::channel();
-        submit(used, move || {
+        pool.submit(used, move || {
             if !done.is_closed() {
                 drop(done.send(catch_unwind(AssertUnwindSafe(run))));
             }
@@ -111,26 +125,69 @@ impl Lane {
 
 /// Frees a value without making the caller wait.
 pub(crate) fn discard(value: impl Send + 'static) {
-    submit(0, move || drop(value));
+    PATIENT.submit(0, move || drop(value));
 }
 
-fn submit(used: u64, work: impl FnOnce() + Send + 'static) {
-    let queue = &mut *QUEUE.lock();
-    queue.arrivals += 1;
-    queue.work.insert((used, queue.arrivals), Box::new(work));
-    if queue.workers < POOL.current_num_threads() {
-        queue.workers += 1;
-        POOL.spawn(|| {
-            while let Some(work) = take() {
-                work();
+impl Pool {
+    fn new(name: &'static str, niceness: i32) -> Self {
+        let yielding = move |_| {
+            // On Linux a priority belongs to one thread.
+            if cfg!(target_os = "linux") {
+                let _best_effort = rustix::process::nice(niceness);
             }
-        });
+        };
+        let threads = ThreadPoolBuilder::new().thread_name(|_| name.into()).start_handler(yielding);
+        let threads = threads.stack_size(STACK_BYTES).build();
+        Self { threads: threads.expect("the system can start threads"), queue: Mutex::default() }
+    }
+
+    fn submit(&'static self, used: u64, work: impl FnOnce() + Send + 'static) {
+        let queue = &mut *self.queue.lock();
+        queue.arrivals += 1;
+        queue.work.insert((used, queue.arrivals), Box::new(work));
+        if queue.workers < self.threads.current_num_threads() {
+            queue.workers += 1;
+            self.threads.spawn(|| {
+                while let Some(work) = self.take() {
+                    work();
+                }
+            });
+        }
+    }
+
+    fn take(&self) -> Option<Box<dyn FnOnce() + Send>> {
+        let queue = &mut *self.queue.lock();
+        let next = queue.work.pop_first();
+        queue.workers -= usize::from(next.is_none());
+        next.map(|(_, work)| work)
     }
 }
 
-fn take() -> Option<Box<dyn FnOnce() + Send>> {
-    let queue = &mut *QUEUE.lock();
-    let next = queue.work.pop_first();
-    queue.workers -= usize::from(next.is_none());
-    next.map(|(_, work)| work)
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use parking_lot::RwLock;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_of_any_smaller_size_runs_while_long_work_holds_every_thread() {
+        let gate = Arc::new(RwLock::new(()));
+        let (shut, long) = (gate.write(), Size::Bytes(LONG * INLINE_BYTES + 1));
+        let hold = |_| {
+            let gate = gate.clone();
+            let mut held = in_lane(long, move || drop(gate.read())).boxed();
+            assert!((&mut held).now_or_never().is_none());
+            held
+        };
+        let held: Vec<_> = (0..2 * PATIENT.threads.current_num_threads()).map(hold).collect();
+        let sum = || rayon::join(|| 1, || 2);
+        let small = std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            [1, LONG * INLINE_BYTES].map(|bytes| runtime.block_on(in_lane(Size::Bytes(bytes), sum)))
+        });
+        assert_eq!(small.join().unwrap(), [(1, 2); 2]);
+        drop(shut);
+        futures_util::future::join_all(held).await;
+    }
 }

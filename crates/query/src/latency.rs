@@ -6,13 +6,19 @@ use foldhash::{HashMap, HashSet};
 use inquest_roster::NodeId;
 use tokio::time::Instant;
 
-/// How long a slow node is asked last. It doubles each time that the node is slow again.
+/// How long a node is asked last after a useless reply, and after junk. It doubles each time.
 const FIRST_BACKOFF: Duration = Duration::from_millis(500);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(32);
-/// The least head start of a source in good standing, and the one before any reply has been timed.
-const HEAD_START: Duration = Duration::from_millis(15);
-const FIRST_HEAD_START: Duration = Duration::from_millis(100);
-const HEAD_START_PER_TASK: Duration = Duration::from_micros(100);
+const JUNK_BACKOFF: Duration = Duration::from_secs(32);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(256);
+/// A reply is due after this and twice the typical time, or else before any has been timed.
+const LEAST_DUE: Duration = Duration::from_millis(15);
+const FIRST_DUE: Duration = Duration::from_millis(100);
+const DUE_PER_TASK: Duration = Duration::from_micros(100);
+/// A correct node is often a little late, so one with a good record gets this much longer.
+pub(crate) const GRACE: Duration = Duration::from_millis(60);
+/// A late reply adds a mark, a very late one this many, and a prompt one takes one away. With this
+/// many, which a stranger starts with, a node gets no grace; with twice as many, no head start.
+const MARKS: u8 = 3;
 /// More late nodes than this many, and than this share of those that were called lately, are more
 /// than liars account for.
 const FEW_LATE: usize = 8;
@@ -22,9 +28,10 @@ const RECENT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Latency {
     backoffs: HashMap<NodeId, Backoff>,
+    marks: HashMap<NodeId, u8>,
     /// Tracks the median reply, which 5% of slow nodes cannot move.
     typical: Option<Duration>,
-    /// The nodes that are up and have had their head start, with the number of such calls.
+    /// The nodes that are up and are late, with the number of such calls.
     late: HashMap<NodeId, usize>,
     /// The nodes called since an instant, and how many were called in the span before that.
     called: Option<(Instant, HashSet<NodeId>, usize)>,
@@ -38,17 +45,35 @@ struct Backoff {
     length: Duration,
 }
 
+pub(crate) fn very_late(due: Duration) -> Duration {
+    2 * (due + GRACE)
+}
+
 impl Latency {
-    pub fn is_slow(&self, node: NodeId) -> bool {
+    pub fn is_backed_off(&self, node: NodeId) -> bool {
         self.backoffs.get(&node).is_some_and(|backoff| backoff.until > Instant::now())
     }
 
-    /// Whether it has been beaten several times in a row, with no win since.
-    pub fn keeps_losing(&self, node: NodeId) -> bool {
-        self.backoffs.get(&node).is_some_and(|backoff| backoff.length >= 4 * FIRST_BACKOFF)
+    /// How long a node is waited for alone, if its reply is `due` after so long.
+    pub fn head_start(&self, node: NodeId, due: Duration) -> Duration {
+        match self.marks.get(&node).unwrap_or(&MARKS) / MARKS {
+            0 => due + GRACE,
+            1 => due,
+            _ => Duration::ZERO,
+        }
     }
 
-    /// Counts a call, and gives its head start.
+    /// Being only a little late never costs a node its whole head start.
+    pub fn note_reply(&mut self, node: NodeId, took: Duration, due: Duration) {
+        let marks = self.marks.entry(node).or_insert(MARKS);
+        *marks = match took {
+            _ if took <= due => marks.saturating_sub(1),
+            _ if took < very_late(due) => *marks + u8::from(*marks + 1 < 2 * MARKS),
+            _ => (*marks + MARKS).min(3 * MARKS),
+        };
+    }
+
+    /// Counts a call, and says after how long its reply is due.
     pub fn call(&mut self, source: NodeId, tasks: usize) -> Duration {
         let (since, now, before) = self.called.get_or_insert((Instant::now(), <_>::default(), 0));
         if since.elapsed() >= RECENT {
@@ -56,9 +81,12 @@ impl Latency {
             (*since, *now) = (Instant::now(), HashSet::default());
         }
         now.insert(source);
-        let least = if self.backoffs.contains_key(&source) { Duration::ZERO } else { HEAD_START };
-        let usual = self.typical.map_or(FIRST_HEAD_START, |typical| least + 2 * typical);
-        usual + HEAD_START_PER_TASK * u32::try_from(tasks).unwrap_or(u32::MAX)
+        self.due(tasks)
+    }
+
+    pub fn due(&self, tasks: usize) -> Duration {
+        let usual = self.typical.map_or(FIRST_DUE, |typical| LEAST_DUE + 2 * typical);
+        usual + DUE_PER_TASK * u32::try_from(tasks).unwrap_or(u32::MAX)
     }
 
     /// Whether the fleet or the asker is overloaded, so that asking twice would only add to that.
@@ -77,18 +105,19 @@ impl Latency {
         }
     }
 
-    pub fn note_win(&mut self, winner: NodeId, took: Duration) {
-        let typical = self.typical.unwrap_or(took.min(FIRST_HEAD_START));
+    pub fn note_win(&mut self, winner: NodeId, took: Duration, due: Duration) {
+        let typical = self.typical.unwrap_or(took.min(FIRST_DUE));
         self.typical = Some(typical.mul_f64(if took > typical { 1.05 } else { 0.95 }));
         self.backoffs.remove(&winner);
+        self.note_reply(winner, took, due);
     }
 
-    pub fn back_off(&mut self, node: NodeId) {
-        let now = Instant::now();
+    pub fn back_off(&mut self, node: NodeId, sent_junk: bool) {
+        let (now, least) = (Instant::now(), if sent_junk { JUNK_BACKOFF } else { FIRST_BACKOFF });
         let length = match self.backoffs.get(&node) {
-            Some(old) if old.until > now => return,
-            Some(old) => LONGEST_BACKOFF.min(2 * old.length),
-            None => FIRST_BACKOFF,
+            Some(old) if old.until > now && old.length >= least => return,
+            Some(old) => (2 * old.length).clamp(least, LONGEST_BACKOFF),
+            None => least,
         };
         self.backoffs.insert(node, Backoff { until: now + length, length });
     }
@@ -104,16 +133,41 @@ mod tests {
     async fn a_backoff_doubles_until_the_node_wins() {
         let (mut latency, node) = (Latency::default(), NodeId(1));
         for length in [FIRST_BACKOFF, 2 * FIRST_BACKOFF, 4 * FIRST_BACKOFF] {
-            latency.back_off(node);
+            latency.back_off(node, false);
             advance(length.mul_f64(0.9)).await;
-            assert!(latency.is_slow(node));
+            assert!(latency.is_backed_off(node));
             advance(length.mul_f64(0.2)).await;
-            assert!(!latency.is_slow(node));
+            assert!(!latency.is_backed_off(node));
         }
-        latency.note_win(node, HEAD_START);
-        latency.back_off(node);
+        latency.note_win(node, LEAST_DUE, LEAST_DUE);
+        latency.back_off(node, false);
         advance(FIRST_BACKOFF).await;
-        assert!(!latency.is_slow(node));
+        assert!(!latency.is_backed_off(node));
+        latency.back_off(node, true);
+        advance(JUNK_BACKOFF.mul_f64(0.9)).await;
+        assert!(latency.is_backed_off(node));
+    }
+
+    #[test]
+    fn a_head_start_follows_the_record_of_its_node() {
+        let (mut latency, node, due) = (Latency::default(), NodeId(1), LEAST_DUE);
+        let mut after = |events: &str| {
+            for event in events.chars() {
+                let took = match event {
+                    'p' => due,
+                    'l' => 2 * due,
+                    _ => very_late(due),
+                };
+                latency.note_reply(node, took, due);
+            }
+            latency.head_start(node, due)
+        };
+        assert_eq!(after(""), due, "a stranger");
+        assert_eq!(after("ppplppllp"), due + GRACE, "now and then late");
+        assert_eq!(after("llllllll"), due, "always just within its grace");
+        assert_eq!(after("vv"), Duration::ZERO, "very late");
+        assert_eq!(after("ppvplp"), Duration::ZERO, "it drips");
+        assert_eq!(after("pppppp"), due + GRACE, "it has recovered");
     }
 
     #[tokio::test(start_paused = true)]

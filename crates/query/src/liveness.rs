@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
 /// How long a ping may go unanswered before all nodes are pinged, and before its node is away.
-const DOUBT: Duration = Duration::from_millis(100);
+pub(crate) const DOUBT: Duration = Duration::from_millis(100);
 const AWAY: Duration = Duration::from_secs(1);
 /// How soon most of the fleet must answer, for one node's silence to mean anything.
 const PROMPT: Duration = Duration::from_millis(250);
@@ -28,28 +28,27 @@ pub(crate) struct Liveness(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    away: HashSet<NodeId>,
     swept: Option<Instant>,
     /// When a sweep last found most of the fleet prompt.
     was_prompt: Option<Instant>,
 }
 
+/// Whether a call to it would probably get no reply. This is only for choosing whom to ask first.
+pub(crate) fn is_down(client: &Client, node: NodeId) -> bool {
+    client.lately_failed(node) || client.silence(node) > DOUBT
+}
+
 impl Liveness {
     pub fn is_away(&self, client: &Client, node: NodeId) -> bool {
         let (silence, state) = (client.silence(node), &mut *self.0.lock());
-        if silence < AWAY {
-            state.away.remove(&node);
-        } else if state.was_prompt.is_some_and(|at| at.elapsed() < 2 * SWEEP_EVERY) {
-            state.away.insert(node);
-        }
-        if silence > DOUBT
-            && !state.away.contains(&node)
-            && state.swept.is_none_or(|at| at.elapsed() > SWEEP_EVERY)
-        {
+        // A sweep since the ping tells as much as one just before it.
+        let tells = |at: Instant| at.elapsed() < silence.max(2 * SWEEP_EVERY);
+        let is_away = silence >= AWAY && state.was_prompt.is_some_and(tells);
+        if silence > DOUBT && !is_away && state.swept.is_none_or(|at| at.elapsed() > SWEEP_EVERY) {
             state.swept = Some(Instant::now());
             tokio::spawn(self.clone().sweep(client.clone()));
         }
-        state.away.contains(&node)
+        is_away
     }
 
     async fn sweep(self, client: Client) {

@@ -6,14 +6,15 @@
 
 use std::sync::Arc;
 
-use inquest_find::Walk;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const MIB: u64 = 1 << 20;
 /// The most that a question holds without a slot.
 const SMALL_BYTES: u64 = 16 * MIB;
 /// The most that a question of each further class holds, and how many of them run at once.
-const CLASSES: [(u64, usize); 3] = [(64 * MIB, 32), (512 * MIB, 4), (u64::MAX, 1)];
+const CLASSES: [(u64, usize); 4] = [(32 * MIB, 64), (128 * MIB, 16), (512 * MIB, 4), (u64::MAX, 1)];
+/// From this class on, a question gives way to all others.
+pub(crate) const LARGE: usize = 2;
 /// What a byte that was moved, and a finding, take in memory.
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
@@ -31,8 +32,13 @@ impl Default for Budget {
 }
 
 impl Budget {
-    pub fn try_take(&self, class: usize) -> Option<Slot> {
-        Some(Slot(Some((class, self.0[class].clone().try_acquire_owned().ok()?))))
+    /// A slot of this class, or else the class to wait for. A question that is known to be large holds
+    /// its slot for long, so below the large classes it gets only half of the first.
+    pub fn try_take(&self, class: usize, is_large: bool) -> Result<Slot, usize> {
+        let is_spare = class == 0 && 2 * self.0[0].available_permits() > CLASSES[0].1;
+        let class = if is_large && !is_spare { class.max(LARGE) } else { class };
+        let permit = self.0[class].clone().try_acquire_owned().map_err(|_| class)?;
+        Ok(Slot(Some((class, permit))))
     }
 
     /// First come, first served.
@@ -47,10 +53,48 @@ impl Slot {
         self.0.is_some()
     }
 
-    /// The class that `walk` needs, if it has outgrown this slot.
-    pub fn outgrown_by(&self, walk: &Walk) -> Option<usize> {
-        let held = walk.bytes() * PER_BYTE + walk.progress() as u64 * PER_FINDING;
+    /// The class that a walk needs, if it has outgrown this slot.
+    pub fn outgrown_by(&self, bytes: u64, findings: usize) -> Option<usize> {
+        let held = bytes * PER_BYTE + findings as u64 * PER_FINDING;
         let most = self.0.as_ref().map_or(SMALL_BYTES, |(class, _)| CLASSES[*class].0);
         CLASSES.iter().position(|&(limit, _)| held <= limit).filter(|_| held > most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_growing_question_moves_up_one_slot_at_a_time() {
+        let (budget, mut slot) = (Budget::default(), Slot::default());
+        assert_eq!(slot.outgrown_by(MIB, 1_000), None);
+        for (bytes, class) in [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3)] {
+            assert_eq!(slot.outgrown_by(bytes, 0), Some(class));
+            slot = budget.try_take(class, false).ok().unwrap();
+            assert_eq!(slot.outgrown_by(bytes, 0), None);
+        }
+        let free = budget.0.each_ref().map(|slots| slots.available_permits());
+        assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, 0]);
+    }
+
+    #[test]
+    fn large_questions_stay_within_the_budget_and_leave_room_for_middling_ones() {
+        let budget = Budget::default();
+        let fill = |is_large| -> Vec<_> {
+            (0..1_000).filter_map(|turn| budget.try_take(turn % LARGE, is_large).ok()).collect()
+        };
+        let (mut large, middling) = (fill(true), fill(false));
+        let most = |slot: &Slot| CLASSES[slot.0.as_ref().unwrap().0].0;
+        assert_eq!(large.iter().chain(&middling).map(most).sum::<u64>(), 6 << 30);
+        assert_eq!(middling.len(), 32 + 16);
+
+        let mut waiting = Box::pin(budget.take(budget.try_take(0, true).err().unwrap()));
+        assert!((&mut waiting).now_or_never().is_none());
+        large.swap_remove(1);
+        assert!(budget.try_take(1, true).is_err(), "the one that waited goes first");
+        assert!(waiting.now_or_never().is_some());
     }
 }

@@ -1,4 +1,4 @@
-//! The seal that an asker keeps using for questions about the past.
+//! The seals that an asker keeps using for questions about the past.
 //!
 //! Any seal that covers a window gives the same explanation. But each new one has new heads, and
 //! statements and the top pages of a log are tied to a head. Under one seal, questions share those.
@@ -12,25 +12,25 @@ const MAX_AGE_MS: u64 = 60_000;
 /// A window that ended less than this before the horizon gets the newest seal, and pins none.
 const MIN_MARGIN_MS: u64 = 5_000;
 
-/// With the version of the roster that the asker had then.
+/// Oldest first, each with the version of the roster that the asker had then. A question about the
+/// last few seconds needs a young one, and must not take theirs from questions about earlier times.
 #[derive(Default)]
-pub(crate) struct Pinned(Mutex<Option<(Certified, u32)>>);
+pub(crate) struct Pinned(Mutex<Vec<(Certified, u32)>>);
 
 impl Pinned {
     /// The seal for a window that ends at `to`. An answer also tells of changes after its window,
     /// so the seal covers at least half of the time since.
     pub fn choose(&self, newest: &Certified, cluster: &Cluster, to: Time) -> Certified {
         let (pinned, version) = (&mut *self.0.lock(), cluster.roster().version);
-        let serves = |(seal, then): &&(Certified, u32)| {
-            let (age_ms, margin_ms) =
-                (newest.time().ms_since(seal.time()), seal.horizon().ms_since(to));
-            *then == version && margin_ms >= MIN_MARGIN_MS && age_ms <= margin_ms.min(MAX_AGE_MS)
-        };
-        if let Some((seal, _)) = pinned.as_ref().filter(serves) {
+        let age_ms = |seal: &Certified| newest.time().ms_since(seal.time());
+        pinned.retain(|(seal, then)| *then == version && age_ms(seal) <= MAX_AGE_MS);
+        let serves =
+            |seal: &Certified| seal.horizon().ms_since(to) >= MIN_MARGIN_MS.max(age_ms(seal));
+        if let Some((seal, _)) = pinned.iter().find(|(seal, _)| serves(seal)) {
             return seal.clone();
         }
-        if newest.horizon().ms_since(to) >= MIN_MARGIN_MS {
-            *pinned = Some((newest.clone(), version));
+        if serves(newest) {
+            pinned.push((newest.clone(), version));
         }
         newest.clone()
     }
@@ -53,7 +53,7 @@ impl Pinned {
             then != now && (moved || used.is_overdue(node))
         });
         if has_news {
-            self.0.lock().take_if(|(seal, _)| seal.height() == used.height());
+            self.0.lock().retain(|(seal, _)| seal.time() > used.time());
         }
         has_news
     }

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use inquest_check::{Follow, Frame, Scope, Task};
 use inquest_find::{Job, Progress};
+use inquest_log::Head;
 use inquest_net::{CallError, Client, Exchange, Refusal, Request, Response};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Signed};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -33,6 +35,21 @@ pub(crate) async fn read(
         reply => reply.map(Served::Pages),
     };
     (source, served)
+}
+
+/// A request that is no part of a question.
+pub(crate) fn bare_request(head: &Signed<Head>, tasks: Vec<Task>) -> inquest_find::Request {
+    let scope = Scope { from: head.body.closed, to: head.body.closed, lookback_ms: 0 };
+    inquest_find::Request {
+        head: head.clone(),
+        frame: Frame { scope, follow: Follow::Causes },
+        tasks,
+        families: Vec::new(),
+        hops: Vec::new(),
+        have: Vec::new(),
+        takes_attestations: false,
+        can_wait: false,
+    }
 }
 
 async fn exchange(client: &Client, node: NodeId, request: Request) -> Result<Exchange, CallError> {

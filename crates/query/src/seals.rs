@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use inquest_check::seal::Uncertified;
 use inquest_check::{Certified, Cluster, Seal};
 use inquest_net::{Client, Dir, Request, Response};
 use inquest_roster::{NodeId, Time};
@@ -18,6 +17,8 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
 use crate::hedge::{Race, Turn};
+use crate::lane::{Size, in_lane};
+use crate::liveness::is_down;
 
 /// A seal that is older than this, and two seal intervals, may be a liar's pick.
 const FRESH_MS: u64 = 1_000;
@@ -27,13 +28,20 @@ const FUTURE_MS: u64 = 3_000;
 pub(crate) const MAX_LOG_LEAD_MS: u64 = 4_000;
 /// How long a seal that covers a question is used without asking for a newer one.
 const REUSE: Duration = Duration::from_secs(1);
+/// How long it is used while a refresh is taking long, which it does when sealing stalls.
+const REUSE_MEANWHILE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(40);
 const HEAD_START: Duration = Duration::from_millis(60);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How long the rest are waited for, once most of the notaries that are asked have replied.
+const GRACE: Duration = Duration::from_millis(100);
 /// The most nodes that one refresh asks. Liars are under a third of the notaries.
 const MAX_ASKED: usize = 16;
 /// A head that closed within this long counts as recent.
 const RECENT_MS: u64 = 10_000;
+/// While no newer seal comes, one of any height is asked for this often. Notaries that are restored
+/// from a backup seal lower heights again.
+const ANY_HEIGHT_EVERY: Duration = Duration::from_secs(5);
 /// How many nodes are asked for a newer roster, how long they get, and how often that happens.
 const MAX_CANVASSED: usize = 64;
 const CANVASS_WAIT: Duration = Duration::from_millis(500);
@@ -51,8 +59,11 @@ struct Known {
     cluster: Arc<Cluster>,
     seal: Option<Certified>,
     refreshed: Option<Instant>,
+    refreshing_since: Option<Instant>,
     is_refresh_taken: bool,
     canvassed: Option<Instant>,
+    /// When a refresh last gave a newer seal, or asked for one of any height.
+    height_tried: Instant,
     /// The notary that last gave a newer seal.
     helpful: Option<NodeId>,
 }
@@ -64,8 +75,10 @@ impl Seals {
             cluster: Arc::new(cluster),
             seal,
             refreshed,
+            refreshing_since: None,
             is_refresh_taken,
             canvassed,
+            height_tried: Instant::now(),
             helpful,
         };
         Self { known: Mutex::new(known), refreshing: tokio::sync::Mutex::default(), dir }
@@ -80,7 +93,7 @@ impl Seals {
     pub async fn covering(&self, client: &Client, time: Time, wait: Duration) -> Option<Certified> {
         let deadline = Instant::now() + wait;
         let covers = |seal: &Certified| seal.horizon() >= time;
-        if let Some(seal) = self.within(REUSE).filter(covers) {
+        if let Some(seal) = self.at_hand().filter(covers) {
             return Some(seal);
         }
         let is_future = |seal: &Certified| {
@@ -108,12 +121,14 @@ impl Seals {
     pub async fn latest(&self, client: &Client) -> Option<Certified> {
         let _turn = self.refreshing.lock().await;
         if self.known.lock().refreshed.is_none_or(|at| at.elapsed() > POLL) {
+            self.known.lock().refreshing_since = Some(Instant::now());
             self.refresh(client).await;
             while self.doubts_roster() && self.canvass(client).await {
                 self.refresh(client).await;
             }
             let mut known = self.known.lock();
             (known.refreshed, known.is_refresh_taken) = (Some(Instant::now()), false);
+            known.refreshing_since = None;
         }
         self.known.lock().seal.clone()
     }
@@ -126,8 +141,10 @@ impl Seals {
         self.learn(client);
     }
 
-    fn within(&self, age: Duration) -> Option<Certified> {
+    fn at_hand(&self) -> Option<Certified> {
         let known = self.known.lock();
+        let is_slow = known.refreshing_since.is_some_and(|since| since.elapsed() > HEAD_START);
+        let age = if is_slow { REUSE_MEANWHILE } else { REUSE };
         known.seal.clone().filter(|_| known.refreshed.is_some_and(|at| at.elapsed() <= age))
     }
 
@@ -135,7 +152,7 @@ impl Seals {
         let (mut sources, after) = self.sources(client);
         let request = Request::Seal { after };
         let call = async |node| (node, client.call(node, &request).await);
-        let mut race = Race::new();
+        let (mut race, mut most) = (Race::new(), sources.len() * 2 / 3 + 1);
         loop {
             match race.turn(!sources.is_empty()).await {
                 Turn::Start => sources.pop().into_iter().for_each(|node| {
@@ -148,6 +165,10 @@ impl Seals {
                     if self.is_fresh() {
                         return;
                     }
+                    most = most.saturating_sub(1);
+                    if most == 0 {
+                        race.end_within(GRACE);
+                    }
                 }
                 Turn::Reply(_) => {}
                 Turn::Over => return,
@@ -157,32 +178,42 @@ impl Seals {
 
     /// Whom to ask, the best last, and the height that is known already.
     fn sources(&self, client: &Client) -> (Vec<NodeId>, Option<u64>) {
-        let known = self.known.lock();
+        let mut known = self.known.lock();
         let mut notaries = known.cluster.rosters().duties().notaries().to_vec();
         notaries.shuffle(&mut rand::rng());
-        notaries.sort_by_key(|&node| (client.lately_failed(node), Some(node) != known.helpful));
+        notaries.sort_by_cached_key(|&node| (is_down(client, node), Some(node) != known.helpful));
         notaries.truncate(MAX_ASKED);
         notaries.reverse();
+        if known.height_tried.elapsed() > ANY_HEIGHT_EVERY {
+            known.height_tried = Instant::now();
+            return (notaries, None);
+        }
         (notaries, known.seal.as_ref().map(Certified::height))
     }
 
     async fn adopt(&self, client: &Client, from: NodeId, seal: Seal) {
-        let mut certified = seal.clone().certify(self.cluster().rosters());
-        if let Err(Uncertified::UnknownVersion(_)) = certified
+        let known = self.cluster().roster().version;
+        if seal.header.roster_version.max(seal.header.next_roster_version) > known
             && let Ok(Ok(_)) = tokio::time::timeout(PATIENCE, client.refresh_rosters(from)).await
-            && self.learn(client)
         {
-            certified = seal.certify(self.cluster().rosters());
+            self.learn(client);
+        }
+        // After notaries are restored from a backup, a later seal can have a lower height.
+        if Some(seal.header.time) <= self.known.lock().seal.as_ref().map(Certified::time) {
+            return;
         }
         let cluster = self.cluster();
-        let height = self.known.lock().seal.as_ref().map(Certified::height);
-        if let Ok(seal) = certified
-            && Some(seal.height()) > height
-            && seal.seal().has_correct_signer(cluster.rosters())
-            && seal.check_heads(seal.rows().map(|row| row.head.signer), cluster.rosters()).is_ok()
-        {
+        let size = Size::Findings(cluster.roster().nodes.len());
+        let check = move || {
+            let (rosters, seal) = (cluster.rosters(), seal.certify(cluster.rosters()).ok()?);
+            let is_sound = seal.seal().has_correct_signer(rosters)
+                && seal.check_heads(seal.rows().map(|row| row.head.signer), rosters).is_ok();
+            is_sound.then_some(seal)
+        };
+        if let Some(seal) = in_lane(size, check).await {
             let mut known = self.known.lock();
             (known.seal, known.helpful) = (Some(seal), Some(from));
+            known.height_tried = Instant::now();
         }
     }
 

@@ -5,19 +5,44 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use inquest_check::{Certified, Follow, Frame, LogQuery, Row, Scope, Task};
+use inquest_check::{Certified, LogQuery, Row, Task};
 use inquest_log::Page;
 use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::NodeId;
-use tokio::time::{Instant, timeout_at};
+use itertools::Itertools;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Asker;
+use crate::read::bare_request;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long the rest are waited for, once most nodes have replied.
 const GRACE: Duration = Duration::from_secs(1);
+/// How many nodes a survey probes at a time, how often, and the least time for the whole fleet.
+const PROBED_TOGETHER: usize = 32;
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+const SURVEY_EVERY: Duration = Duration::from_secs(5);
 
 impl Asker {
+    /// Keeps a connection open to every node, and learns which are silent before a question needs
+    /// them. Never returns.
+    pub async fn survey(self) {
+        loop {
+            let next = Instant::now() + SURVEY_EVERY;
+            let nodes: Vec<_> = self.cluster().roster().active().collect();
+            nodes.iter().for_each(|&node| self.client().warm(node));
+            let head = self.seal().await.ok().and_then(|it| Some(it.rows().next()?.head.clone()));
+            let groups = nodes.len().div_ceil(PROBED_TOGETHER);
+            for (head, group) in head.iter().cartesian_product(0..groups) {
+                // Neighbours in the roster fail together, so a group is spread over it.
+                let group = nodes.iter().copied().skip(group).step_by(groups);
+                self.sources().probe(group.collect(), head);
+                sleep(PROBE_EVERY).await;
+            }
+            sleep_until(next).await;
+        }
+    }
+
     /// The active nodes that do not give the top page of their sealed log when they are asked to.
     pub(crate) async fn unserved(&self, seal: &Certified) -> BTreeSet<NodeId> {
         let cluster = self.cluster();
@@ -35,18 +60,8 @@ impl Asker {
     }
 
     async fn serves(&self, Row { head, .. }: &Row) -> Option<NodeId> {
-        let closed = head.body.closed;
-        let scope = Scope { from: closed, to: closed, lookback_ms: 0 };
-        let request = Request::Read(Box::new(inquest_find::Request {
-            head: head.clone(),
-            frame: Frame { scope, follow: Follow::Causes },
-            tasks: vec![Task::Query(LogQuery::Version(closed))],
-            families: Vec::new(),
-            hops: Vec::new(),
-            have: Vec::new(),
-            takes_attestations: false,
-            can_wait: false,
-        }));
+        let top = Task::Query(LogQuery::Version(head.body.closed));
+        let request = Request::Read(Box::new(bare_request(head, vec![top])));
         let reply = match self.client().call(head.signer, &request).await {
             Ok(Response::Read(reply)) => reply,
             // A node of another release is up, and serves whole blocks.

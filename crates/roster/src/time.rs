@@ -27,6 +27,11 @@ impl Time {
         self.0.saturating_sub(earlier.0)
     }
 
+    /// The inverse of its `Display`.
+    pub fn parse(text: &str) -> Option<Self> {
+        text.parse::<jiff::Timestamp>().ok().map(Self::from)
+    }
+
     pub fn timestamp(self) -> jiff::Timestamp {
         let ms = i64::try_from(self.0).unwrap_or(i64::MAX);
         jiff::Timestamp::from_millisecond(ms).unwrap_or(jiff::Timestamp::MAX)

@@ -91,7 +91,7 @@ impl Program {
             return candidates;
         };
         let mut scratch = Scratch::default();
-        for rule in self.writers_of(pattern.space) {
+        for rule in self.writers_of(pattern.space()) {
             let mut solver = Solver::new(rule, me, source, &mut scratch);
             let key = pattern.given().take(table.key_columns);
             let Some(bound) = rule.head.assume(key, rule.body.known, &mut solver.scratch.env)
@@ -186,7 +186,7 @@ impl<'a, F: Facts> Reader<'a, F> {
         let wide = self.wide.borrow();
         let (wide_pattern, listing) = wide.as_ref()?;
         let key = pattern.exact_key().filter(|key| wide_pattern.matches_key(key))?;
-        let found = listing.binary_search_by(|(_, row)| row.key().cmp(&key));
+        let found = listing.binary_search_by(|(_, row)| row.key().cmp(key));
         Some(Listed { listing: listing.clone(), unread: found.map_or(0..0, |at| at..at + 1) })
     }
 }

@@ -91,7 +91,7 @@ impl Program {
             if !searched.insert(counted.clone()) {
                 continue;
             }
-            if self.table_at(counted.space).kind == Kind::Derived {
+            if self.table_at(counted.space()).kind == Kind::Derived {
                 search(&counted, &mut obstacles, &mut short);
             } else if reader.list(counted.clone()).is_empty() {
                 obstacles.push(Obstacle::Missing(counted));
@@ -115,7 +115,7 @@ impl Program {
         let Some(table) = self.table_of(pattern) else { return Vec::new() };
         let mut scratch = Scratch::default();
         let (mut blamed, mut candidates, mut is_allowed) = (Vec::new(), Vec::new(), false);
-        for rule in self.writers_of(pattern.space) {
+        for rule in self.writers_of(pattern.space()) {
             let mut solver = Solver::new(rule, me, reader, &mut scratch);
             let env = &mut solver.scratch.env;
             let Some(bound) = rule.head.assume(pattern.given(), rule.body.known, env) else {

@@ -118,7 +118,7 @@ impl Program {
             *bytes = value.as_ref().map(|value| encode(column.ty, value)).transpose()?;
         }
         table.to_stored(&mut columns);
-        Ok(Pattern::new(table, table.space(), columns.iter().map(Option::as_deref)))
+        Ok(Pattern::new(table.shape, table.space(), columns.iter().map(Option::as_deref)))
     }
 
     /// The columns that a pattern gives, in declared order. Empty if it is not of this program.
@@ -140,7 +140,11 @@ impl Program {
         self.validate(tuple, !tuple.value().is_empty()).ok()?;
         let table = self.table(tuple.table())?;
         let mut rest = tuple.columns();
-        Some(Pattern::new(table, tuple.space(), table.types.iter().map(|ty| ty.take(&mut rest))))
+        Some(Pattern::new(
+            table.shape,
+            tuple.space(),
+            table.types.iter().map(|ty| ty.take(&mut rest)),
+        ))
     }
 
     pub(crate) fn table_of(&self, pattern: &Pattern) -> Option<&Table> {

@@ -21,7 +21,7 @@ impl Program {
                 sources.insert(keys);
                 continue;
             }
-            for rule in self.writers_of(keys.space) {
+            for rule in self.writers_of(keys.space()) {
                 env.start(me, &rule.body.constants);
                 let Some(bound) = rule.head.assume(keys.given(), rule.body.known, env) else {
                     continue;

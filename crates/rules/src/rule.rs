@@ -195,7 +195,7 @@ impl Atom {
         let columns = self.terms.iter().enumerate().map(|(column, &(_, slot))| {
             slot.filter(|_| given >> column & 1 == 1).map(|slot| env.get(slot))
         });
-        Pattern::new(table, self.space, columns)
+        Pattern::new(table.shape, self.space, columns)
     }
 
     /// The space, and then the values of the columns in `mask`.

@@ -30,7 +30,7 @@ impl Program {
         let (reader, mut scratch) = (Reader::new(self, facts), Scratch::default());
         let (mut changes, mut gathered, mut others) = (usize::MAX, Vec::new(), Vec::new());
         let key_columns = self.table_of(key).map_or(0, |table| table.key_columns);
-        for rule in self.writers_of(key.space) {
+        for rule in self.writers_of(key.space()) {
             for (role, atom) in rule.body.reads() {
                 let tables = if role == Role::Gathered { &mut gathered } else { &mut others };
                 tables.push(TableId(atom.space / 2));

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use inquest_roster::short;
 
+use crate::pattern::Shape;
 use crate::{Derivation, TableId, Type};
 
 pub(crate) const MAX_COLUMNS: usize = 16;
@@ -33,6 +34,7 @@ pub struct Table {
     /// The columns' types in stored order, where a message's peer ends the key.
     pub(crate) types: Vec<Type>,
     pub(crate) key_columns: usize,
+    pub(crate) shape: Shape,
     pub(crate) preferences: Vec<Preference>,
     pub(crate) says: Option<Template>,
     pub(crate) sent: Option<Template>,

@@ -5,7 +5,7 @@
 //!
 //! Time that has been sealed cannot be taken back. So a notary's clock is not the machine's wall
 //! clock, but slews toward it: a step on every machine at once moves the cluster's time by a tenth
-//! of the time for which it lasts. The wall clock is taken as it is only when the notary starts.
+//! of the time for which it lasts. The wall clock is taken as it is only after a reboot.
 
 use std::collections::BTreeMap;
 
@@ -48,8 +48,8 @@ const MAX_SEAL_LEAD_MS: u64 = 10_000;
 const MIN_OUTAGE_LIMIT_MS: u64 = 14 * 86_400_000;
 
 impl Clocks {
-    /// Nothing tells an outage from a clock that is ahead, so the wall clock is believed unless
-    /// that would put all history past retention.
+    /// After a reboot nothing tells an outage from a clock that is ahead, so the wall clock is believed
+    /// unless that would put all history past retention.
     pub fn start(now: Now, last_seal: Option<Time>, retention_ms: u64) -> Self {
         let limit_ms = retention_ms.max(MIN_OUTAGE_LIMIT_MS);
         let clock = match last_seal {
@@ -57,6 +57,12 @@ impl Clocks {
             _ => now.wall,
         };
         Self { own: Reading { clock, at: now.steady }, slewed: now.steady, others: BTreeMap::new() }
+    }
+
+    /// Takes what an earlier run's clock would read by now. No clock that has been stepped ahead since
+    /// is then taken for an outage.
+    pub fn continue_from(&mut self, continued: Time, last_seal: Time, now: Now) {
+        self.set(self.own(now).min(continued.max(last_seal)), now);
     }
 
     pub fn own(&self, now: Now) -> Time {

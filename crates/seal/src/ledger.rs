@@ -16,7 +16,6 @@ use crate::{Holding, Report};
 pub(crate) const MAX_HOLDERS: usize = 9;
 const MAX_LATE_SPANS: usize = 8;
 const LOT_PROOF_BYTES: usize = 80;
-const LATE_MS: u64 = 10_000;
 
 /// A seal, with what it takes to check the next one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +142,7 @@ impl Tip {
         let (mut table, mut peaks) =
             sound.then(|| (self.table().clone(), self.ledger.peaks.clone()))?;
         // Time that the horizon has not passed is nobody's delay: no quorum was there to seal it.
-        let late_until = time.minus_ms(LATE_MS).min(self.header().horizon);
+        let late_until = time.minus_ms(Row::LATE_MS).min(self.header().horizon);
         for (head, abridged) in heads {
             let extension = abridged.clone().restored(self.peaks_of(head.signer))?;
             peaks.insert(head.signer, Arc::new(self.peaks_after(head, &extension)?));
@@ -165,7 +164,7 @@ impl Tip {
     pub fn horizon(&self, table: &Table, time: Time, roster: &Roster) -> Time {
         let last = self.header();
         // The first seal after an outage passes nobody by: most heads are still on their way.
-        let resumes = last.height > 0 && time.ms_since(last.time) > LATE_MS;
+        let resumes = last.height > 0 && time.ms_since(last.time) > Row::LATE_MS;
         let overdue =
             if resumes { last.horizon } else { time.minus_ms(Intervals::of(roster).grace_ms()) };
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));

@@ -25,8 +25,9 @@ pub struct Reporter {
     heard: BTreeSet<NodeId>,
     /// The notaries that are asked for excerpts.
     informants: Vec<NodeId>,
-    /// The height of the latest certified excerpt, and this node's row there.
+    /// The height and time of the latest certified excerpt, and this node's row there.
     height: u64,
+    time: Time,
     row: Option<Row>,
     /// When to give up on the notaries that were asked for the next excerpt.
     ask_by: Time,
@@ -74,6 +75,7 @@ impl Reporter {
             heard: BTreeSet::new(),
             informants: Vec::new(),
             height: 0,
+            time: Time(0),
             row: None,
             ask_by: Time(0),
             anxious: true,
@@ -141,6 +143,10 @@ impl Reporter {
         if self.ask_by <= now {
             // Most likely nothing is being sealed, which is no reason to change carriers.
             self.informants = self.draw(INFORMANTS);
+            // But notaries that are restored from a backup seal lower heights again.
+            let ask = Message::AskRow { node: self.signer.node, after: 0 };
+            let notary = self.informants.first().filter(|_| self.height > 0);
+            out.extend(notary.map(|&notary| ReporterOutput::Send(notary, ask)));
             self.ask(now, out);
             self.ask_by = now.plus_ms(self.intervals().repeat_ms());
         }
@@ -213,14 +219,15 @@ impl Reporter {
         excerpt: &Excerpt,
         out: &mut Vec<ReporterOutput>,
     ) {
-        if excerpt.node != self.signer.node || excerpt.header.height <= self.height {
+        let Header { height, time, .. } = excerpt.header;
+        if excerpt.node != self.signer.node || (time, height) <= (self.time, self.height) {
             return;
         }
         let vouched = excerpt.certificate.has_correct_signer(&excerpt.header, &self.rosters);
         if !vouched || excerpt.verify(&self.rosters).is_err() {
             return;
         }
-        (self.height, self.row) = (excerpt.header.height, excerpt.row.clone());
+        (self.height, self.time, self.row) = (height, time, excerpt.row.clone());
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
             row: self.row.clone(),
@@ -253,7 +260,7 @@ impl Reporter {
 
     fn seal(&mut self, seal: Arc<Seal>, out: &mut Vec<ReporterOutput>) {
         if self.fetch_at.is_some()
-            && seal.header.height >= self.height
+            && seal.header.time >= self.time
             && seal.has_correct_signer(&self.rosters)
             && let Ok(certified) = Arc::unwrap_or_clone(seal).certify(&self.rosters)
         {

@@ -48,7 +48,11 @@ impl Segment {
     }
 
     pub fn label(&self, number: u64) -> Option<Label> {
-        decode_label(&self.part(self.frame(number)?, 0)?, number)
+        self.label_at(self.frame(number)?, number)
+    }
+
+    pub fn label_at(&self, frame: u64, number: u64) -> Option<Label> {
+        decode_label(&self.part(frame, 0)?, number)
     }
 
     /// Unchecked: the caller has the page's hash.
@@ -179,6 +183,7 @@ fn encode_frame(block: &SignedBlock, out: &mut Vec<u8>) -> io::Result<()> {
         out.extend((end as u32).to_le_bytes());
     }
     parts().for_each(|part| out.extend_from_slice(part));
+    assert_eq!((out.len() - frame, end), (size, size), "a frame ends where its table says");
     let checksum = crc32fast::hash(&out[frame + 4..]);
     out[frame..frame + 4].copy_from_slice(&checksum.to_le_bytes());
     Ok(())

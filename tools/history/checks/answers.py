@@ -89,6 +89,10 @@ def exit_codes_match(history: History) -> Findings:
         if "complete" in call.reply and not call.through_gateway:
             kinds = {fault["kind"] for fault in call.reply["faults"]}
             expected = {4 if "lied" in kinds else 0 if call.clean else 3}
+            doubted = {vertex.id for vertex in call.vertices if vertex.status != "verified"}
+            # What lies outside the digest does not change the exit code.
+            if call.complete and not kinds and doubted and doubted <= call.late_trails:
+                expected = {0, 3}
         yield None if call.code in expected else f"[{call}] exited with {call.code}: {call.error}"
 
 

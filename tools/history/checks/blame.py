@@ -44,7 +44,7 @@ def distrust_has_a_name(history: History) -> Findings:
     """A faulty vertex is at a named liar, and a complete answer distrusts only with a fault.
 
     Nothing signed with a replaced key is held against a node. So if one also lost its disk, it is
-    enough that a vertex gives this as its reason.
+    enough that a vertex gives this as its reason. A message that was sealed late is only a lead.
     """
     timeline = Timeline(history)
     for answer in history.answers():
@@ -52,10 +52,11 @@ def distrust_has_a_name(history: History) -> Findings:
         liars = {fault["node"] for fault in answer.reply["faults"] if fault["kind"] == "lied"}
         said = (REPLACED_KEY.match(vertex.reason) for vertex in answer.vertices if vertex.reason)
         rebuilt = {match[1] for match in said if match} & timeline.rebuilt(answer.end)
+        late = answer.late_trails
         for vertex in answer.vertices:
             if vertex.status == "faulty":
                 yield None if vertex.node in liars else f"[{answer}] names nobody for {vertex}"
-            elif vertex.status == "unverified" and answer.complete:
+            elif vertex.status == "unverified" and answer.complete and vertex.id not in late:
                 yield None if named or rebuilt else f"[{answer}] names nobody for {vertex}"
 
 

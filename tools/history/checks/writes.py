@@ -2,10 +2,11 @@
 
 import re
 from collections import defaultdict
+from dataclasses import replace
 from math import inf
 
 from ..clients import LEDGER
-from ..record import READ_BACK, SETTLE, WRITES, Call, History, seconds
+from ..record import READ_BACK, SETTLE, WRITES, Call, Fault, History, seconds
 from ..timeline import Timeline
 from . import Findings
 
@@ -16,11 +17,18 @@ CLOCK_BOUND_S = 4
 #: A question looks back at least this share of the retention.
 LOOKBACK = 7 / 30
 
+#: In place of the exit code of a write that must hold, but is logged at another time.
+RESTORED = -1
+
 Writes = dict[str, dict[tuple[str, str], Call]]
 
 
 def confirmed_writes_stay(history: History) -> Findings:
-    """Every complete ledger lists each confirmed write in its window, at the confirmed time."""
+    """Every complete ledger lists each confirmed write in its window, at the confirmed time.
+
+    That goes for a write that a late witness gave back too, once that witness has returned. It was
+    logged at another time, so a ledger about its first time must have a gap.
+    """
     writes = _writes(history)
     for answer in _complete_at_correct_nodes(history, "history"):
         changes = answer.reply["changes"]
@@ -29,14 +37,20 @@ def confirmed_writes_stay(history: History) -> Findings:
         found = listed(answer)
         cut = answer.reply["change_count"] > len(changes)
         since = seconds(changes[0]["time"]) + 0.001 if cut else seconds(answer.args["from"])
-        for (verb, given), write in writes[answer.args["node"]].items():
+        away = _last_copies(history, answer.args["node"])
+        is_back = not any(f.start <= answer.end and answer.start <= f.end for f in away)
+        for (verb, given), logged in writes[answer.args["node"]].items():
+            write = replace(logged, code=0) if logged.code == RESTORED and is_back else logged
             if given.startswith("deny") and since <= _time(write) <= seconds(answer.args["to"]):
                 held = (verb, given, _time(write)) in found
                 yield None if held else f"[{write}] was confirmed, but [{answer}] lacks it"
 
 
 def every_write_is_read_back(history: History) -> Findings:
-    """After the last fault each confirmed write is listed, so a gap cannot hide a lost one."""
+    """After the last fault each confirmed write is listed, so a gap cannot hide a lost one.
+
+    Of the writes that a late witness had to give back, the last of each tuple must hold.
+    """
     writes, losses = _writes(history), Timeline(history).losses
     for settle in history.of(SETTLE):
         found: dict[str, set[tuple[str, str, float]]] = defaultdict(set)
@@ -52,9 +66,15 @@ def every_write_is_read_back(history: History) -> Findings:
             owed = given.startswith("deny") and history.is_correct(node)
             owed = owed and (write.verb, given) in writes[node]
             owed = owed and write.end > losses.get(node, -inf)
-            if owed and since[node] <= _time(write) <= seconds(settle.args["to"]):
+            if not owed or not since[node] <= _time(write) <= seconds(settle.args["to"]):
+                continue
+            if writes[node][write.verb, given].code != RESTORED:
                 held = (write.verb, given, _time(write)) in found[node]
                 yield None if held else f"[{write}] was confirmed, but never read back"
+            elif write.verb == "drop" or ("drop", given) not in writes[node]:
+                logged = [(time, verb) for verb, one, time in found[node] if one == given]
+                held = max(logged, default=(0, "drop"))[1] == write.verb
+                yield None if held else f"[{write}] was confirmed, but does not hold in the end"
 
 
 def causes_are_the_writes(history: History) -> Findings:
@@ -178,8 +198,23 @@ def _writes(history: History) -> Writes:
         for given in call.args["tuples"]:
             put = mine.get(("put", given))
             if not (loss and put and put.end < loss < call.end):
-                mine[call.verb, given] = call
+                mine[call.verb, given] = _as_logged(history, call, put)
     return writes
+
+
+def _as_logged(history: History, write: Call, put: Call | None) -> Call:
+    """A write that only a late witness had is logged again, unless it is taken back first."""
+    is_restored = any(
+        (f.start <= write.end and write.start <= (f.undone or f.end))
+        or (put and put.code == RESTORED and f.start <= write.start <= f.end)
+        for f in _last_copies(history, write.args["node"])
+    )
+    return replace(write, code=RESTORED) if write.code == 0 and is_restored else write
+
+
+def _last_copies(history: History, node: str) -> list[Fault]:
+    """The spans in which only a late witness had some of a node's writes."""
+    return [f for f in history.faults if f.kind == "last-copy" and node in f.targets]
 
 
 def _time(write: Call) -> float:

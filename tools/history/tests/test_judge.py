@@ -10,7 +10,7 @@ from typing import Any
 from unittest import mock
 
 from ..judge import CHECKS, judge
-from ..record import Call, Fault, History, Recorder, rfc3339
+from ..record import Call, Fault, History, Recorder, rfc3339, seconds
 from .sample import AT_ORIGIN, GAP, GIVEN, LEARNED, LIED, LOST, NODES, sample
 
 
@@ -80,6 +80,24 @@ class JudgeTest(unittest.TestCase):
         self.calls["last"].reply |= {"changes": [], "change_count": 0, "complete": False}
         self.calls["last"].reply["missing"] = [gap]
         self.caught_by("every_write_is_read_back")
+
+    def test_a_write_that_a_late_witness_had_is_logged_later_but_not_lost(self) -> None:
+        self.history.faults.append(Fault("last-copy", 9, 19, ["r-0"], undone=12))
+        self.calls["last"].reply["changes"] = [
+            {**change, "time": rfc3339(18)} for change in self.calls["last"].reply["changes"]
+        ]
+        self.assertNotIn("every_write_is_read_back", self.broken())
+        self.calls["last"].reply |= {"changes": [], "change_count": 0}
+        self.caught_by("every_write_is_read_back")
+
+    def test_a_restored_write_leaves_a_gap_once_its_witness_is_back(self) -> None:
+        self.calls["ledger"].reply |= {"changes": [], "change_count": 0}
+        self.history.faults.append(Fault("last-copy", 9, 35, ["r-0"], undone=12))
+        self.assertNotIn("confirmed_writes_stay", self.broken())
+        self.history.faults[-1].end = 19
+        self.caught_by("confirmed_writes_stay")
+        self.calls["ledger"].reply["complete"] = False
+        self.assertNotIn("confirmed_writes_stay", self.broken())
 
     def test_a_cause_that_is_not_the_write(self) -> None:
         self.edit("input", 0, time=rfc3339(9))
@@ -157,6 +175,14 @@ class JudgeTest(unittest.TestCase):
         self.assertIn("distrust_has_a_name", self.broken())
         self.history.faults[-1].kind = "quarantine"
         self.assertNotIn("distrust_has_a_name", self.broken())
+
+    def test_a_send_is_only_a_lead_if_it_was_late_or_is_recent(self) -> None:
+        why = self.calls["why"]
+        self.edit("why", 3, status="unverified", reason="was sealed late", behind="r-1@1")
+        sent = seconds(why.vertices[3].time)
+        for age_s, late, is_caught in [(9, [], False), (11, [], True), (11, ["r-0"], False)]:
+            why.reply |= {"question": {"to": rfc3339(sent + age_s)}, "late": late}
+            self.assertEqual("distrust_has_a_name" in self.broken(), is_caught)
 
     def test_a_liar_that_is_never_named(self) -> None:
         self.calls["outage"].reply["faults"] = self.calls["healed"].reply["faults"] = []

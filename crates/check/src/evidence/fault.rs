@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 
+/// How the summary of a contradiction between two incarnations ends.
+const RESTARTED: &str = "; it restarted in between, and may have lost its disk";
+
 /// A proven fault. Only [`Evidence::verify`](super::Evidence::verify) makes one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
@@ -32,6 +35,13 @@ pub enum FaultKind {
     Lied,
     /// It abandoned something that it had signed, or admits to damage. A lost disk looks like this.
     LostData,
+}
+
+impl Fault {
+    /// Whether `reason` ends with the summary of a fault that a lost disk explains.
+    pub(crate) fn is_cited_as_loss(reason: &str) -> bool {
+        reason.ends_with(RESTARTED)
+    }
 }
 
 /// The outcome of a claim's test. Words are only put together once it is known to hold.
@@ -64,7 +74,7 @@ impl Finding {
     pub fn between(mut self, one: Incarnation, other: Incarnation) -> Self {
         if one != other {
             self.kind = FaultKind::LostData;
-            self.deed += "; it restarted in between, and may have lost its disk";
+            self.deed += RESTARTED;
             self.disproves = 0..0;
         }
         self

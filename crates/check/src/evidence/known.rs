@@ -2,7 +2,7 @@
 
 use crate::{Cluster, Evidence, Fault, FaultKind};
 
-/// A proven lie, under a key that its node still had when this was checked.
+/// A proven lie or an admitted [`LostSpan`](crate::LostSpan), under a key that its node still had when this was checked.
 #[derive(Debug)]
 pub struct KnownLie {
     evidence: Evidence,
@@ -11,7 +11,8 @@ pub struct KnownLie {
 
 impl KnownLie {
     pub fn check(evidence: Evidence, cluster: &Cluster) -> Option<Self> {
-        let fault = evidence.verify(cluster).ok().filter(|fault| fault.kind == FaultKind::Lied)?;
+        let matters = |it: &Fault| it.kind == FaultKind::Lied || evidence.lost_span().is_some();
+        let fault = evidence.verify(cluster).ok().filter(matters)?;
         let is_own = !evidence.is_under_former_key(cluster) && !evidence.is_inherited(cluster);
         is_own.then_some(Self { evidence, fault })
     }

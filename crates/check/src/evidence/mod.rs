@@ -20,7 +20,8 @@ mod words;
 pub use claim::Claim;
 pub use fault::{Fault, FaultKind};
 pub use known::KnownLie;
-pub use statements::{Damaged, Served};
+pub use statements::{Damaged, LostSpan, Served};
+pub(crate) use steps::is_upgrade;
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -65,6 +66,8 @@ pub enum Evidence {
     },
     /// The owner says that it cannot read a page of its log.
     Damage(Signed<Damaged>),
+    /// The owner says that a span of its log lacks writes.
+    LostSpan(Signed<LostSpan>),
 }
 
 /// Why evidence proves nothing.
@@ -149,7 +152,13 @@ impl Evidence {
             Self::TwoCommitments(commitments) => commitments[0].signer,
             Self::TwoVotes(votes) => votes[0].signer,
             Self::Damage(damaged) => damaged.signer,
+            Self::LostSpan(span) => span.signer,
         }
+    }
+
+    /// What it says is missing, whether or not it is genuine.
+    pub fn lost_span(&self) -> Option<LostSpan> {
+        if let Self::LostSpan(span) = self { Some(span.body) } else { None }
     }
 
     /// The roster version that lists the key under which the accused signed, or the older key
@@ -165,6 +174,7 @@ impl Evidence {
             Self::TwoCommitments(commitments) => older(commitments),
             Self::TwoVotes(votes) => older(votes),
             Self::Damage(damaged) => damaged.roster_version,
+            Self::LostSpan(span) => span.roster_version,
         }
     }
 
@@ -201,6 +211,10 @@ impl Evidence {
                 ("false-reply", reply::false_reply(cluster, head, served, listed, path)?)
             }
             Self::Damage(damaged) => ("damage", reply::damage(cluster, damaged)?),
+            Self::LostSpan(span) => {
+                span.verify(cluster.rosters())?;
+                ("lost-span", span.body.finding())
+            }
         };
         let mut fault = finding.against(cluster, self.accused(), offence);
         if self.is_under_former_key(cluster) {

@@ -1,8 +1,10 @@
-//! What a node signs when it serves its log.
+//! What a node signs about its log, beside its heads.
 
 use inquest_log::{PageId, PageRef};
-use inquest_roster::{Hash, NodeId, Statement};
+use inquest_roster::{Hash, NodeId, Statement, Time};
 use serde::{Deserialize, Serialize};
+
+use super::fault::Finding;
 
 /// "These are pages of the log with this root."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,4 +33,23 @@ pub struct Damaged {
 
 impl Statement for Damaged {
     const KIND: &'static str = "damaged";
+}
+
+/// "From `from` to `until`, my log lacks writes that I had taken."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LostSpan {
+    /// The log is whole up to and with this time.
+    pub from: Time,
+    pub until: Time,
+}
+
+impl LostSpan {
+    pub(super) fn finding(&self) -> Finding {
+        let statement = format!("its log lacks writes from {} to {}", self.from, self.until);
+        Finding::loss("went on without writes, and has restored those that still held", [statement])
+    }
+}
+
+impl Statement for LostSpan {
+    const KIND: &'static str = "lost span";
 }

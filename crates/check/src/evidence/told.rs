@@ -3,7 +3,7 @@
 //! Each compares a second signed statement with the log. That is a lie only if the block in
 //! question has the statement's incarnation; otherwise the node may have lost its disk.
 
-use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Unread};
+use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Read, Unread};
 use inquest_roster::{Position, Signed, Statement};
 
 use super::fault::{Finding, Found};
@@ -67,7 +67,9 @@ pub(super) fn false_ack(view: &View, commitment: &Signed<Commitment>) -> Found {
     let last = session(view, to, position)?;
     let logged =
         last.as_ref().map(|last| Cursor { session: last.span.session, until: last.span.until });
-    if logged == Some(cursor) || !own(view, commitment) {
+    // A batch is logged whole, before anything is signed.
+    let is_whole = || Read::Ok(view.link(to, position)?.is_none_or(|link| link.cursor == cursor));
+    if logged == Some(cursor) && is_whole()? || !own(view, commitment) {
         return Ok(None);
     }
     let words = Words(view.cluster);
@@ -78,6 +80,12 @@ pub(super) fn false_ack(view: &View, commitment: &Signed<Commitment>) -> Found {
             words.commitment(commitment)
         ),
         match last {
+            Some(last) if logged == Some(cursor) => {
+                format!(
+                    "in its log, it is then only part way through: {}",
+                    words.record(&last.record)
+                )
+            }
             Some(last) => {
                 format!("in its log, the last batch by then is: {}", words.record(&last.record))
             }

@@ -9,14 +9,16 @@ mod sweep;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use inquest_log::{Read, Record, Unread};
+use inquest_log::{Reach, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Roster, Time};
 use inquest_rules::{Kind, Pattern, Tuple};
 
 pub use self::outset::WhyNotQuery;
 pub(crate) use self::outset::{Outset, WhyNotFinding, can_flood};
 use self::sweep::Sweep;
-use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, recent_versions};
+use super::changes::{
+    SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, recent_versions, under_prefix,
+};
 use super::effects::all_versions;
 use super::{LogQuery, TrailQuery};
 use crate::{Scope, View};
@@ -33,6 +35,8 @@ pub(crate) struct Absence {
     pub rival: Option<Position>,
     /// For a belief, each peer that could have sent it, with the send as that peer has it.
     pub senders: Vec<(NodeId, Pattern)>,
+    /// For a send: it was withdrawn, and the receiver had not acknowledged that by the window.
+    pub is_unacknowledged: bool,
     pub hindrances: Vec<Hindrance>,
     /// How many more tuples are missing in the same way as one of `hindrances`.
     pub alike: usize,
@@ -91,6 +95,8 @@ impl Absence {
             }
         };
         absence.senders = senders(view, scope, pattern)?;
+        absence.is_unacknowledged =
+            absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
         Ok(absence)
     }
 
@@ -173,6 +179,20 @@ fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pa
     };
     let others = peers.into_iter().filter(|&peer| peer != view.node());
     Ok(others.map(|peer| (peer, belief.with_peer(peer).mirrored(view.node()))).collect())
+}
+
+/// No message is on its way for longer than the longest transit, which may pass the lookback.
+fn is_unacknowledged(view: &View, scope: &Scope, send: &Pattern) -> Read<bool> {
+    let Some(peer) = send.peer().filter(|_| send.is_outgoing()) else { return Ok(false) };
+    let since = scope.from.minus_ms(view.cluster.longest_transit_ms());
+    let is_lost = view.log.loss_before(scope.to)?.is_some_and(|lost_until| since <= lost_until);
+    let start = if is_lost { 0 } else { view.block_by_time(since)?.start };
+    let (end, reach) = (view.block_by_time(scope.to)?.end, Reach { only_last: true, ..Reach::ALL });
+    let Some(last) = under_prefix(view, send, start..end, 1, reach)?.versions.pop() else {
+        return Ok(false);
+    };
+    let progress = view.progress(peer, view.position_after(scope.from)?)?;
+    Ok(progress.is_none_or(|progress| !progress.covers(last.position)))
 }
 
 fn is_given(view: &View, pattern: &Pattern) -> bool {

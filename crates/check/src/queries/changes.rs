@@ -123,7 +123,8 @@ impl Changes {
 }
 
 impl Changed {
-    fn is_real(&self) -> bool {
+    /// False if its record only renews the causes of a value.
+    pub(super) fn is_real(&self) -> bool {
         self.kind != ChangeKind::Flip || self.before.as_ref() != Some(&self.tuple)
     }
 }
@@ -290,7 +291,7 @@ pub(super) fn under_prefix(
         return address::changes(view, pattern, positions, limit, reach);
     }
     let reach = Reach { whole_key: pattern.exact_key().is_some(), ..reach };
-    view.log.changes_within(&pattern.prefix(), positions, limit, reach)
+    view.log.changes_within(pattern.prefix(), positions, limit, reach)
 }
 
 /// Whether a version that [`under_prefix`] gave is one of the pattern's.
@@ -308,7 +309,7 @@ pub(super) fn superseded(view: &View, position: Position, event: &Event) -> Read
     Ok(record.and_then(|record| Some(record.entry.event()?.tuple.clone())))
 }
 
-fn changed(view: &View, record: &Record) -> Read<Option<Changed>> {
+pub(super) fn changed(view: &View, record: &Record) -> Read<Option<Changed>> {
     let Some(event) = record.entry.event() else { return Ok(None) };
     let Record { position, time, .. } = *record;
     let before = if position < view.floor { None } else { superseded(view, position, event)? };

@@ -1,18 +1,23 @@
 //! A receiver's side of a disagreement: the sender's signature, or the lack of one.
 
-use inquest_log::{Batch, Cursor, Key, LinkKey, Read};
+use std::sync::Arc;
+
+use inquest_log::{Batch, Commitment, Cursor, Key, LinkKey, Read};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::Tuple;
+use inquest_rules::{Cause, Tuple};
 
 use super::first_that_holds;
 use crate::view::{gallop, message_in};
 use crate::{Claim, Link, View};
 
+/// A batch that is logged this long after its date may have come after its link ran out.
+const LATE_BATCH_MS: u64 = 1_000;
+
 #[derive(Debug)]
 pub(crate) enum Receipt {
     /// The sender signed `batch`, which says what it sent at `sent_at`.
     Signed {
-        batch: Batch,
+        batch: Arc<Batch>,
         sent_at: Position,
         /// When the receiver logged it.
         time: Time,
@@ -27,6 +32,10 @@ pub(crate) enum Receipt {
 pub(crate) struct Session {
     /// None if no session was open, or its last commitment was older than the hold time.
     pub link: Option<Link>,
+    /// Such an older one. A session stays open for as long as it has brought no belief.
+    pub idle: Option<Link>,
+    /// Where the link had run out, if the node is now catching up with batches that came too late.
+    pub lapse: Option<Position>,
     /// The end of the step that the moment is in.
     pub step_end: Position,
     pub offence: Option<Claim>,
@@ -41,11 +50,12 @@ impl Session {
 
     pub(super) fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
         let Some(last) = before.checked_sub(1) else {
-            return Ok(Self { link: None, step_end: 0, offence: None });
+            return Ok(Self { link: None, idle: None, lapse: None, step_end: 0, offence: None });
         };
         let hold_ms = view.rules_at(last)?.1.hold_ms;
         let is_fresh = |link: &Link| time.ms_since(link.commitment.body.time) <= hold_ms;
-        let link = view.link(peer, before)?.filter(is_fresh);
+        let mut idle = view.link(peer, before)?;
+        let link = idle.take_if(|link| is_fresh(link));
         let offence = match link.as_ref().filter(|link| link.commitment.body.time > time) {
             Some(early) => {
                 let next = before.min(view.head.body.end - 1);
@@ -53,7 +63,17 @@ impl Session {
             }
             None => None,
         };
-        Ok(Self { link, step_end: view.step_end(last)?, offence })
+        let is_catching_up = |link: &Link| {
+            let Commitment { time: signed, sent, .. } = link.commitment.body;
+            time.ms_since(signed) > LATE_BATCH_MS
+                && sent.is_some_and(|it| link.cursor.until < it.until)
+        };
+        let mut lapse = None;
+        if link.as_ref().is_some_and(is_catching_up) {
+            let instant = view.position_after(time.minus_ms(1))?.min(before);
+            lapse = view.link(peer, instant)?.filter(|link| !is_fresh(link)).map(|_| instant);
+        }
+        Ok(Self { link, idle, lapse, step_end: view.step_end(last)?, offence })
     }
 }
 
@@ -69,7 +89,7 @@ impl Receipt {
         };
         match view.batch(link.position)? {
             Some((batch, receives))
-                if receives.contains(&position)
+                if receives.binary_search(&position).is_ok()
                     && batch.commitment.body.time <= record.time
                     && batch.commitment.signer == message.tuple.peer() =>
             {
@@ -107,6 +127,12 @@ impl Receipt {
             },
         ];
         suspicions.extend(last.iter().map(|last| Claim::DoesNotFollow { position: last.position }));
+        // The reset that took it away may be hidden, so that the session seems to go on.
+        if let Some(&Cause::Reset { reset }) =
+            last.as_ref().and_then(|last| last.entry.event()).map(|event| &event.cause)
+        {
+            suspicions.push(Claim::Unindexed { position: reset, before: reset.saturating_add(1) });
+        }
         if let Some(claim) = first_that_holds(view, suspicions)? {
             return Ok(Self::Offence(claim));
         }

@@ -10,6 +10,8 @@ use crate::rule::{first_ack, message_under};
 
 /// How many index entries are searched for a later send when the pattern is not one key.
 const MAX_LATER: usize = 256;
+/// How far back sends count against a receiver that says that it had no session.
+const RECENT_MS: u64 = 6_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Sent {
@@ -38,6 +40,7 @@ impl Sent {
     ) -> Read<Self> {
         let (mut sent, closed) = (Self::default(), view.head.body.closed);
         let now = view.position_after(time.min(closed))?;
+        let mut unacked = held.map(|(cursor, _)| cursor);
         if let Some((mut cursor, signed)) = held {
             let reached = now.min(view.position_after(signed.min(closed))?);
             sent.is_unsealed = cursor.until > reached && closed < signed.min(time);
@@ -51,13 +54,23 @@ impl Sent {
             let (later, cut) = versions(view, pattern, cursor.until..now, limit)?;
             sent.behind = cut || !later.is_empty();
         } else {
-            sent.behind = !view.live(pattern, now)?.is_empty();
+            // What it has taken back since may have been acknowledged meanwhile.
+            let recent =
+                view.search_start(time.minus_ms(RECENT_MS).min(closed), time.min(closed))?;
+            sent.behind = !view.live(pattern, now)?.is_empty()
+                || !versions(view, pattern, recent..now, MAX_LATER)?.0.is_empty();
+            let open =
+                pattern.peer().map(|peer| view.log.version(&LinkKey::Outgoing.of(peer), now));
+            let open = open.transpose()?.flatten().filter(|open| open.position >= recent);
+            unacked = open.map(|it| Cursor { session: it.position, until: it.position });
         }
-        if let Some(peer) = pattern.peer().filter(|_| sent.behind) {
+        // An acknowledgement may even be dated before the send.
+        let is_ahead = !sent.is_unsealed && held.is_some_and(|(it, _)| it.until > sent.until);
+        if let Some(peer) = pattern.peer().filter(|_| sent.behind || is_ahead) {
             let hold_ms = view.cluster.longest_hold_ms(view.head.roster_version);
             sent.roster_version = version_by(view, time.minus_ms(hold_ms), time)?;
             sent.acks = latest_acks(view, peer, now).collect::<Read<_>>()?;
-            if let Some((cursor, _)) = held {
+            if let Some(cursor) = unacked {
                 sent.acks.extend(first_ack(view, peer, cursor, acked_by)?);
             }
         }

@@ -22,8 +22,9 @@ mod told;
 pub(crate) use beliefs::{Beliefs, Doubts, Moment, Strangers};
 pub(crate) use cursors::Cursors;
 pub(crate) use replay::Replay;
+pub(crate) use timeline::Listings;
 pub use told::{Later, Sends, Told, Window};
-pub(crate) use told::{Progress, acked_by, first_ack, is_quiet, message_under};
+pub(crate) use told::{Progress, first_ack, is_quiet, message_under};
 
 /// How far back it is checked that a key had not changed, where no window says how far.
 pub(crate) const UNCHANGED_MS: u64 = 600_000;

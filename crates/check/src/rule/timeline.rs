@@ -1,12 +1,15 @@
 //! What a node's index says of some keys over a span of positions.
 
+mod listing;
+
 use std::ops::Range;
 
-use inquest_log::{Key, Read, Record, Version};
+use inquest_log::{Key, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event, Pattern};
 
-use crate::queries::all_versions;
+pub(crate) use self::listing::Listings;
+use self::listing::{Entry, Listing};
 use crate::{Claim, View};
 
 pub(super) struct Timeline {
@@ -27,27 +30,24 @@ pub(super) struct Timeline {
 
 impl Timeline {
     pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
-        let (mut records, mut flaw) = (Vec::new(), None);
-        let mut keep = |records: &mut Vec<Record>, version: Version, record: Record, before| {
+        let listing = Listing::covering(view, &keys, span)?;
+        let standing = listing.standing(view, &keys, span.start)?;
+        let (changes, soon) = listing.changes.split_at(listing.changes_before(span.end));
+        let changes = &changes[listing.changes_before(span.start).min(changes.len())..];
+        let (mut records, mut flaw) = (Vec::with_capacity(standing.len() + changes.len()), None);
+        let mut keep = |records: &mut Vec<Record>, entry: &Entry, before| {
+            let (version, record) = (&entry.version, listing.record(view, entry)?);
             let fits = |it: &Event| it.present == version.live && *it.tuple.key() == *version.key;
             match record.entry.event().is_some_and(fits) {
-                true => records.push(record),
-                false => flaw = Some(Claim::Misindexed { key: version.key, before }),
+                true => records.push(record.clone()),
+                false => flaw = Some(Claim::Misindexed { key: version.key.clone(), before }),
             }
+            Ok(())
         };
-        for version in view.indexed(&keys, span.start)? {
-            let record = view.log.standing(version.position, span.start)?;
-            keep(&mut records, version, record, span.start);
-        }
+        standing.into_iter().try_for_each(|entry| keep(&mut records, entry, span.start))?;
         let initial = records.len();
-        let block_end = view.log.block_at(span.end.saturating_sub(1))?.positions.end;
-        let mut versions = all_versions(view, &keys, span.start..block_end)?;
-        let soon = versions.split_off(versions.partition_point(|it| it.position < span.end));
-        let soon = soon.into_iter().map(|version| version.key).collect();
-        for version in versions {
-            let (record, before) = (view.log.record(version.position)?, version.position + 1);
-            keep(&mut records, version, record, before);
-        }
+        changes.iter().try_for_each(|it| keep(&mut records, it, it.version.position + 1))?;
+        let soon = soon.iter().map(|entry| Key::from_slice(&entry.version.key)).collect();
         let live = (0..initial).collect();
         Ok(Self { keys, records, initial, next: initial, live, soon, flaw })
     }
@@ -91,10 +91,10 @@ impl Timeline {
 
     /// What stands now under `keys`, which lie within this timeline's.
     pub fn live<'a>(&'a self, keys: &'a Pattern) -> impl Iterator<Item = &'a Record> {
-        let prefix = if self.live.len() > 1 { keys.prefix() } else { Vec::new() };
-        let first = self.place_of(&prefix).unwrap_or_else(|at| at);
+        let prefix = keys.prefix();
+        let first = self.place_of(prefix).unwrap_or_else(|at| at);
         let records = self.live[first..].iter().map(|&at| &self.records[at]);
-        let near = records.take_while(move |it| event(it).tuple.key().starts_with(&prefix));
+        let near = records.take_while(move |it| event(it).tuple.key().starts_with(prefix));
         near.filter(|it| keys.matches_key(event(it).tuple.key()))
     }
 

@@ -34,8 +34,16 @@ pub struct Tree {
 const DEPTH: usize = u16::BITS as usize;
 
 impl Row {
+    /// Time that is sealed more than this after it has passed is marked as late.
+    pub const LATE_MS: u64 = 10_000;
+
     pub fn new(head: Signed<Head>, holders: Vec<NodeId>) -> Self {
         Self { head, holders, holders_since: 0, late: Vec::new() }
+    }
+
+    /// Whether the node's records of `time` were in every seal that had reached `horizon`.
+    pub fn was_prompt(&self, time: Time, horizon: Time) -> bool {
+        horizon.ms_since(time) >= Self::LATE_MS && !self.was_late(time, time)
     }
 
     /// Whether any of the time from `from` to `to` was sealed late.

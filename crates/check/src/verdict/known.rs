@@ -7,11 +7,12 @@ use inquest_roster::NodeId;
 use itertools::Itertools;
 
 use super::graph::{Graph, Id};
-use crate::{Fault, FaultKind, KnownLie};
+use crate::{Fault, FaultKind, KnownLie, LostSpan};
 
 impl<'w> Graph<'w> {
     /// A lie that disproves a record of the answer is a fault of the answer.
     pub fn admit_known(&mut self) {
+        self.admit_lost_spans();
         for lie in self.known {
             let Fault { node, disproves, .. } = lie.fault();
             let Some(position) = disproves.clone().next() else { continue };
@@ -21,6 +22,23 @@ impl<'w> Graph<'w> {
             let under = self.index_of(&Id::Record(*node, position));
             if under.is_some() || is_listed {
                 self.admit_fault(lie.fault().clone(), lie.evidence(), under);
+            }
+        }
+    }
+
+    /// A span in which a node lacked writes is a gap in each answer about that node and time.
+    fn admit_lost_spans(&mut self) {
+        let (scope, asked) = (self.question.scope, self.question.subject.about().0);
+        let mut owners = None;
+        for loss in self.known {
+            let Some(LostSpan { from, until }) = loss.evidence().lost_span() else { continue };
+            let node = loss.fault().node;
+            if (from < scope.to && scope.from <= until)
+                && (asked == Some(node)
+                    || owners.get_or_insert_with(|| self.owners()).contains(&node))
+            {
+                self.admit_fault(loss.fault().clone(), loss.evidence(), None);
+                self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
             }
         }
     }
@@ -37,7 +55,8 @@ impl<'w> Graph<'w> {
         let is_named =
             |node| self.faults.iter().any(|(it, ..)| (it.node, it.kind) == (node, FaultKind::Lied));
         let is_news = |node| owners.contains(&node) && !is_named(node);
-        let lies = self.known.iter().filter(|lie| is_news(lie.fault().node));
+        let lies = self.known.iter().filter(|lie| lie.fault().kind == FaultKind::Lied);
+        let lies = lies.filter(|lie| is_news(lie.fault().node));
         lies.unique_by(|lie| lie.fault().node).collect()
     }
 }

@@ -1,9 +1,11 @@
 //! The edges of a vertex that is a record: back to its causes, or on to its effects.
 
 use inquest_log::{Message, Unread};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Position, Time};
+use smallvec::SmallVec;
 
 use super::graph::{Body, Graph, Id, Trust};
+use super::retry::Retry;
 use crate::queries::{Finding, Source, Step};
 use crate::view::{message_in, message_out};
 use crate::{Claim, LogQuery, Received, Task};
@@ -11,6 +13,13 @@ use crate::{Claim, LogQuery, Received, Task};
 /// A receive that is logged later than this after its send must show its signed batch, or a liar
 /// could pass off an old message as a new one.
 const PROMPT_MS: u64 = 1_000;
+
+/// The records that one leads to, in one log.
+pub(super) struct Causes {
+    log: NodeId,
+    positions: SmallVec<[Position; 3]>,
+    starts_with_trigger: bool,
+}
 
 /// The record that a receive names as its send.
 #[derive(Clone, Copy)]
@@ -32,6 +41,10 @@ impl<'w> Graph<'w> {
             }
             return self.follow_effects(at, node, step);
         }
+        let surveyed = self.vertices[at].surveyed.filter(|_| !self.why_not.follows_every_cause);
+        if let Some(causes) = surveyed.and_then(|surveyed| surveyed.causes.as_ref()) {
+            return self.follow_causes(at, causes);
+        }
         if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
             let send = self.send_of(at, node, step, message);
             (self.vertices[at].next, self.vertices[at].trigger) =
@@ -41,12 +54,46 @@ impl<'w> Graph<'w> {
         if step.is_baseless() && self.root != Some(at) {
             return;
         }
-        let causes =
+        self.follow_causes(at, &self.local_causes(node, step));
+    }
+
+    /// Where a record leads, if there is nothing to settle on the way.
+    pub fn plain_causes(&mut self, node: NodeId, step: &Step) -> Option<Causes> {
+        let Some(message) = message_in(&step.record).filter(|_| !step.standing) else {
+            return (!step.is_baseless()).then(|| self.local_causes(node, step));
+        };
+        let (log, sent_at) = (message.tuple.peer(), message.sent_at);
+        let send = self.step_of((log, sent_at))?;
+        let is_prompt = delay_ms(send, step).is_some_and(|delay| delay <= PROMPT_MS);
+        if is_prompt && (Received { receiver: node, message }).was_sent_by(&send.record) {
+            let positions = SmallVec::from_slice(&[sent_at]);
+            return Some(Causes { log, positions, starts_with_trigger: true });
+        }
+        // Asked for now, so that the graph need not be built only to learn of it.
+        self.find(node, &Task::Query(LogQuery::Batch { position: step.record.position }));
+        None
+    }
+
+    /// A record, if it has been read.
+    pub fn step_of(&self, (node, position): (NodeId, Position)) -> Option<&'w Step> {
+        match self.peek(node, &Task::Query(LogQuery::step(position)))? {
+            Finding::Step(step) => Some(step),
+            _ => None,
+        }
+    }
+
+    fn local_causes(&self, log: NodeId, step: &Step) -> Causes {
+        let positions =
             if self.why_not.follows_every_cause { step.causes() } else { step.local_causes() };
-        for (index, position) in causes.into_iter().enumerate() {
-            let cause = self.record(node, position, Some(at));
+        let starts_with_trigger = positions.first().copied() == step.trigger();
+        Causes { log, positions: positions.into_iter().collect(), starts_with_trigger }
+    }
+
+    fn follow_causes(&mut self, at: usize, causes: &Causes) {
+        for (index, &position) in causes.positions.iter().enumerate() {
+            let cause = self.record(causes.log, position, Some(at));
             self.vertices[at].next.extend(cause);
-            if index == 0 && step.trigger() == Some(position) {
+            if index == 0 && causes.starts_with_trigger {
                 self.vertices[at].trigger = cause;
             }
         }
@@ -96,15 +143,26 @@ impl<'w> Graph<'w> {
         receive: &Step,
         message: Message,
     ) -> Option<usize> {
+        let retry = || Retry::Receive(node, receive.record.position);
+        self.or_retry(retry, |graph| graph.match_send(at, node, receive, message))
+    }
+
+    fn match_send(
+        &mut self,
+        at: usize,
+        node: NodeId,
+        receive: &Step,
+        message: Message,
+    ) -> Option<usize> {
         let (peer, sent_at, under) = (message.tuple.peer(), message.sent_at, Some(at));
         let received = Received { receiver: node, message };
         let logged = self.named_send(&received)?;
         let (matching, logged_at) = match logged {
-            Ok(Named::Send(send)) => (Some(send), Some(send.record.time)),
+            Ok(Named::Send(send)) => (Some(send), Some(send.earliest)),
             Ok(Named::Other(time)) => (None, Some(time)),
             Err(_) => (None, None),
         };
-        let delay = matching.and_then(|send| receive.record.time.0.checked_sub(send.record.time.0));
+        let delay = matching.and_then(|send| delay_ms(send, receive));
         if delay.is_some_and(|delay| delay <= PROMPT_MS) {
             return self.record(peer, sent_at, under);
         }
@@ -186,4 +244,8 @@ impl<'w> Graph<'w> {
             self.vertices[next].trigger = under;
         }
     }
+}
+
+fn delay_ms(send: &Step, receive: &Step) -> Option<u64> {
+    receive.record.time.0.checked_sub(send.earliest.0)
 }

@@ -1,37 +1,63 @@
 //! Saves building a large graph again for each round of a dispute.
 //!
-//! This only asks for findings early. No verdict is ever made from its graph.
+//! The checks that lacked a finding are run again on a blank graph, until they lack none. This only
+//! asks for findings early. No verdict is ever made from that graph.
 
 use inquest_roster::{NodeId, Position};
-use itertools::Itertools;
 
-use super::graph::{Graph, Id};
+use super::graph::Graph;
 use crate::Task;
+use crate::rule::{Beliefs, Moment};
 
-/// A graph is built again whole unless it has this many vertices, and few of them lack a finding.
-const LARGE_VERTICES: usize = 4096;
-const VERTICES_PER_RETRY: usize = 4;
+/// What lacked a finding last time.
+#[derive(Default)]
+pub(crate) struct Retries {
+    pub(super) surveyed: Vec<(NodeId, Position)>,
+    pub(super) in_graph: Vec<Retry>,
+}
 
-impl Graph<'_> {
-    /// The records that lacked a finding, if it pays to try those alone.
-    pub fn worth_retrying(&self) -> Vec<(NodeId, Position)> {
-        let size = self.vertices.len();
-        if size < LARGE_VERTICES.max(VERTICES_PER_RETRY * self.unfinished.len()) {
-            return Vec::new();
+pub(super) enum Retry {
+    Record(NodeId, Position),
+    /// The match of a receive with its send.
+    Receive(NodeId, Position),
+    /// An account, against its sender's pages.
+    Sends(Beliefs),
+    /// An account that lacks a send, although the one given had arrived by that moment.
+    Overtaken(Beliefs, Moment, (Position, Position)),
+}
+
+impl<'w> Graph<'w> {
+    /// Runs a check, and notes it if the graph is large and the check lacks a finding.
+    pub fn or_retry<T>(
+        &mut self,
+        retry: impl FnOnce() -> Retry,
+        check: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let wanted = self.wanted.len();
+        let result = check(self);
+        if self.wanted.len() > wanted && self.is_surveyed() {
+            self.retries.push(retry());
         }
-        let record = |&at: &usize| match self.vertices[at].id {
-            Id::Record(node, position) => Some((node, position)),
-            _ => None,
-        };
-        self.unfinished.iter().unique().filter_map(record).collect()
+        result
     }
 
-    /// On an empty graph: what those records still lack.
-    pub fn lacked_by(mut self, records: &[(NodeId, Position)]) -> Vec<(NodeId, Task)> {
-        records.iter().for_each(|&(node, position)| _ = self.record(node, position, None));
-        self.check_records(0);
-        for at in 0..self.vertices.len() {
-            self.expand_record(at, self.vertices[at].id.node());
+    /// On a blank graph: what those checks still lack.
+    pub fn lacked_by(mut self, retries: &[Retry]) -> Vec<(NodeId, Task)> {
+        for retry in retries {
+            match *retry {
+                Retry::Record(node, position) => {
+                    let first = self.vertices.len();
+                    self.record(node, position, None);
+                    self.check_records(first);
+                }
+                Retry::Receive(node, position) => {
+                    self.record(node, position, None).and_then(|at| self.settle_receive(at));
+                }
+                Retry::Sends(ref beliefs) => self.hold_to_pages(beliefs, None),
+                Retry::Overtaken(ref beliefs, moment, arrived) => {
+                    self.confront(beliefs, moment, Some(arrived), None);
+                }
+            }
         }
         self.wanted
     }

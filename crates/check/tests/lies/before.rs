@@ -75,25 +75,35 @@ fn a_large_job_cannot_be_done_unseen_for_a_moment() {
     assert_eq!(history_of_the_job(&stage).named(), ["r-0 inconsistent"]);
 }
 
-/// `r-0` withdraws one prefix and then offers another. `r-1` says that it has had only the offer.
+/// `r-0` withdraws one prefix and then offers another. `r-1` says that it has had only the offer, and
+/// may put its link back to before the withdrawal by logging an old heartbeat.
 #[test]
 fn two_steps_cannot_disagree_on_how_far_a_link_had_got() {
-    let mut stage = Stage::converged(&[(0, 1, 1)]);
-    stage.amend(|roster| {
-        roster.program += "derived routes(n: int). rule both: routes(2) :-
-            advert(Peer, prefix(\"10.0.0.0/8\"), _, _), advert(Peer, prefix(\"11.0.0.0/8\"), _, _), link(Peer, _).";
-    });
-    stage.upgrade(1);
-    stage.wait(1);
-    let heartbeat = stage.batch(0, 1);
-    stage.retract(0, &format!("originate({PREFIX})"));
-    stage.flush(0);
-    stage.put(0, "originate(11.0.0.0/8)");
-    let both = stage.tell(0, 1);
-    stage.accept(1, &heartbeat);
-    stage.receive(1, &both.messages[1]);
-    stage.flush(1);
-    stage.close(1_000);
-    let answer = stage.why_event(1, stage.held(1, "routes(_)"));
-    assert_ne!(answer.root_status(), Status::Verified);
+    for rewinds in [false, true] {
+        let mut stage = Stage::converged(&[(0, 1, 1)]);
+        stage.amend(|roster| {
+            roster.program += "derived routes(n: int). rule both: routes(Cost) :-
+                advert(Peer, prefix(\"10.0.0.0/8\"), _, _), advert(Peer, prefix(\"11.0.0.0/8\"), _, _), link(Peer, Cost).";
+        });
+        stage.upgrade(1);
+        stage.wait(1);
+        let heartbeat = stage.batch(0, 1);
+        stage.retract(0, &format!("originate({PREFIX})"));
+        stage.flush(0);
+        stage.put(0, "originate(11.0.0.0/8)");
+        let both = stage.tell(0, 1);
+        stage.accept(1, &heartbeat);
+        if rewinds {
+            stage.admit(1, &both);
+        }
+        stage.receive(1, &both.messages[1]);
+        if rewinds {
+            stage.admit(1, &heartbeat);
+            stage.put(1, "link(r-0, 2)");
+        }
+        stage.flush(1);
+        stage.close(1_000);
+        let answer = stage.why_event(1, stage.held(1, "routes(_)"));
+        assert_ne!(answer.root_status(), Status::Verified, "{rewinds}");
+    }
 }

@@ -3,6 +3,7 @@
 use inquest_check::answer::{Kind, Status, Vertex, WaitKind};
 use inquest_check::{Answer, Question, Scope, Subject};
 use inquest_log::Entry;
+use inquest_rules::{Cause, Event};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -230,11 +231,43 @@ fn a_withdrawal_that_could_not_be_delivered_is_found_behind_the_reset() {
     let withdrawal = stage.tell(1, 2);
     stage.accept(2, &withdrawal);
     stage.close(1_000);
-    let answer = burst(&stage, 2, ROUTE);
-    assert_eq!(
-        causes(&answer),
-        [("r-1", Kind::Reset, "reset(r-0)"), ("r-0", Kind::Retract, ORIGIN)]
-    );
+    let (reset, withdrawal) = (("r-1", Kind::Reset, "reset(r-0)"), ("r-0", Kind::Retract, ORIGIN));
+
+    // An earlier seal may have lacked the withdrawal, and no later one would say so.
+    let soon = burst(&stage, 2, ROUTE);
+    assert_eq!((causes(&soon), leads(&soon)), (vec![reset], vec![withdrawal]));
+    assert!(soon.is_clean(), "{soon:#?}");
+
+    stage.nodes[0].outgoing[1] = None;
+    stage.wait(10);
+    assert_eq!(causes(&burst(&stage, 2, ROUTE)), [reset, withdrawal]);
+}
+
+#[test]
+fn withdrawals_are_found_behind_resets_in_a_row_whose_links_came_back() {
+    // In a smaller fleet, a why-not lists the absence at every node.
+    let mut stage = Stage::of(40, inquest_rules::STANDARD, &LINE);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    stage.retract(0, ORIGIN);
+    for node in [0, 1] {
+        stage.flush(node);
+        stage.nodes[node].outgoing[node + 1] = None;
+        stage.close(1_000);
+        stage.reset(node + 1, node);
+    }
+    stage.settle();
+    stage.close(1_000);
+    [0, 1].into_iter().for_each(|node| stage.reopen(node, node + 1));
+    stage.wait(12);
+
+    let resets = [("r-2", Kind::Reset, "reset(r-1)"), ("r-1", Kind::Reset, "reset(r-0)")];
+    let all = [resets[0], resets[1], ("r-0", Kind::Retract, ORIGIN)];
+    for answer in [burst(&stage, 3, ROUTE), stage.why_not(3, ROUTE)] {
+        assert_eq!(causes(&answer), all);
+        let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent);
+        assert!(answer.is_clean() && absences.count() <= 1, "{answer:#?}");
+    }
 }
 
 #[test]
@@ -250,6 +283,21 @@ fn a_value_that_rests_on_something_withdrawn_says_where_the_news_is() {
     let [news] = &answer.in_flight[..] else { panic!("{answer:#?}") };
     assert_eq!((&*news.from, &*news.to), ("r-1", "r-2"));
     assert!(answer.vertex(1, Kind::InFlight).withdrawal);
+}
+
+#[test]
+fn news_that_a_second_liar_hides_is_not_shown_as_on_its_way() {
+    let mut stage = quiet(&LINE);
+    // r-2 ignores a change to its link, so the check of what it holds ends there.
+    let tuple = stage.tuple("link(r-1, 5)");
+    stage.forge(2, Event { tuple, present: true, cause: Cause::Input });
+    stage.retract(0, ORIGIN);
+    let withdrawal = stage.tell(0, 1);
+    stage.accept_unindexed(1, &withdrawal);
+    stage.close(200);
+    let answer = burst(&stage, 2, ROUTE);
+    assert!(answer.named().contains(&"r-1 unindexed".into()), "{answer:#?}");
+    assert_eq!(answer.vertex(0, Kind::InFlight).status, Status::Unverified);
 }
 
 #[test]
@@ -417,4 +465,22 @@ fn what_a_false_step_cites_gives_no_lead() {
     let answer = stage.ask(Subject::Burst { node: id(1), pattern: stage.pattern(ROUTE) });
     assert!(answer.names_a_liar());
     assert!(!answer.leads.iter().flatten().any(|lead| lead.starts_with("r-2@")), "{answer:#?}");
+}
+
+#[test]
+fn the_loss_of_the_longest_match_is_explained_although_a_shorter_one_flaps_later() {
+    let (mut stage, longer) = (quiet(&LINE), "originate(10.4.0.0/16)");
+    stage.put(4, longer);
+    stage.wait(6);
+    let from = stage.now;
+    stage.retract(4, longer);
+    stage.wait(6);
+    stage.put(2, "link(r-1, 5)");
+    stage.wait(1);
+    let pattern = stage.pattern("route(10.4.1.1)");
+    let mut question = stage.question(Subject::Burst { node: id(2), pattern });
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    let [_, lost] = &answer.bursts.as_ref().unwrap()[..] else { panic!("{answer:#?}") };
+    assert_eq!(lost.causes, [&*answer.vertex(4, Kind::Retract).id]);
 }

@@ -2,8 +2,10 @@
 
 use inquest_check::answer::{Gap, Kind, Status};
 use inquest_check::{Answer, FaultKind, Subject};
+use inquest_log::{Batch, Entry};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+use crate::withheld::without_each_page;
 
 /// Asks while the new log of `r-0` is shorter than the lost one, and again once it has grown past
 /// it by the same steps.
@@ -49,4 +51,68 @@ fn a_belief_in_a_lost_send_is_not_waited_for() {
         node: id(1),
         pattern: stage.pattern(ROUTE),
     }));
+}
+
+/// Asks `r-1` for its route, after it has `taken` a withdrawal that `r-0` then lost.
+fn after_a_lost_withdrawal(taken: fn(&mut Stage, usize, &Batch)) -> Answer {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let origin = format!("originate({PREFIX})");
+    stage.retract(0, &origin);
+    let withdrawal = stage.tell(0, 1);
+    taken(&mut stage, 1, &withdrawal);
+    stage.put(0, "evict(j, t)");
+    stage.deliver(0, 1);
+    // r-0 comes back with another log that is as long, has the offer, and lacks the withdrawal.
+    let (lost, now) = (stage.nodes[0].signer.incarnation, stage.now);
+    let records = std::mem::take(&mut stage.nodes[0].records);
+    stage.wipe(0);
+    let restarted = std::mem::replace(&mut stage.nodes[0].signer.incarnation, lost);
+    for record in records.iter().filter(|record| record.time < now) {
+        stage.now = record.time;
+        stage.log(0, record.entry.clone());
+    }
+    stage.close_block(0, now.minus_ms(1));
+    (stage.now, stage.nodes[0].signer.incarnation) = (now, restarted);
+    while stage.nodes[0].records.len() < records.len() {
+        stage.log(0, Entry::Flush);
+    }
+    stage.close(1_000);
+    stage.ask(Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) })
+}
+
+#[test]
+fn a_withdrawal_cannot_be_left_out_of_any_batch_that_its_sender_has_lost() {
+    assert_eq!(after_a_lost_withdrawal(Stage::admit).named(), ["r-1 bad-batch"]);
+}
+
+#[test]
+fn a_withdrawal_that_its_sender_has_lost_cannot_be_kept_out_of_the_index() {
+    assert_eq!(after_a_lost_withdrawal(Stage::accept_unindexed).named(), ["r-1 unindexed"]);
+}
+
+#[test]
+fn no_effects_are_verified_of_a_change_that_an_unsealed_one_may_supersede() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    stage.nodes[1].is_dead = true;
+    stage.close(1_000);
+    let answer = stage.ask(Subject::Effects { node: id(1), pattern: Some(stage.pattern(ROUTE)) });
+    assert!(!answer.complete && answer.vertices.len() > 2, "{answer:#?}");
+    assert!(answer.vertices.iter().all(|vertex| vertex.status == Status::Unverified));
+}
+
+#[test]
+fn a_loss_whose_proof_cannot_be_fetched_is_not_called_permanent() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.wipe(0);
+    stage.close(1_000);
+    let question = stage.question(Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) });
+    for number in 0..4 {
+        stage.put(0, &format!("originate(10.{number}.0.0/24)"));
+        stage.wait(2);
+    }
+    let answers = without_each_page(&stage, 0, question);
+    let claims_loss = |gap: &Gap| gap.reason.starts_with("it has lost sends");
+    let unproven = answers.iter().filter(|answer| answer.named() != ["r-0 unreached"]);
+    let gaps: Vec<_> = unproven.flat_map(|it| &it.missing).filter(|gap| claims_loss(gap)).collect();
+    assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.retry), "{gaps:?}");
 }

@@ -5,7 +5,7 @@ mod jobs;
 mod planted;
 mod programs;
 
-use inquest_check::answer::Outcome;
+use inquest_check::answer::{Kind, Outcome};
 use inquest_check::{Answer, Scope, Subject};
 use inquest_rules::STANDARD;
 
@@ -139,13 +139,18 @@ fn the_other_origin_is_what_holds_a_route_up() {
     assert_reason(&answer, Outcome::NeverRetracted, &format!("r-4 Input {ORIGIN}"));
 }
 
-#[test]
-fn a_large_fleet_is_not_searched_for_a_withdrawal_that_still_stands() {
+fn after_a_chase() -> Stage {
     let mut stage = Stage::of(60, STANDARD, &mesh(60));
     stage.put(0, ORIGIN);
     stage.wait(2);
     stage.retract(0, ORIGIN);
     stage.wait(2);
+    stage
+}
+
+#[test]
+fn a_large_fleet_is_not_searched_for_a_withdrawal_that_still_stands() {
+    let mut stage = after_a_chase();
     for node in [7, 30, 44] {
         let answer = stage.why_not(node, ROUTE);
         assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
@@ -161,6 +166,17 @@ fn a_large_fleet_is_not_searched_for_a_withdrawal_that_still_stands() {
     let answer = stage.why_not(30, ROUTE);
     assert_eq!((answer.outcome, answer.root_causes.len()), (Some(Outcome::Filtered), peers.len()));
     assert!(causes(&answer).iter().all(|cause| cause.starts_with("r-0 Input deny")));
+}
+
+#[test]
+fn a_chase_does_not_cost_a_round_trip_a_hop() {
+    let stage = after_a_chase();
+    for node in [7, 30, 44] {
+        let answer = stage.why(node, ROUTE);
+        let hops = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Receive).count();
+        assert!(answer.is_clean() && hops > 100, "{hops}");
+        assert!(answer.stats.round_trips <= 14, "{}", answer.stats.round_trips);
+    }
 }
 
 /// `r-2` falls back on a dead path through `r-3`, which a flap of their link then ends.

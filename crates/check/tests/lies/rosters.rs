@@ -7,7 +7,7 @@ use inquest_check::{
     check_file, save_answer,
 };
 use inquest_find::{Reply, Walk, serve};
-use inquest_log::{Batch, Head, Message};
+use inquest_log::{Batch, Cursor, Head, Message};
 use inquest_roster::{Hash, Member, Signed, Signer, Standing};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key, operator};
@@ -104,6 +104,25 @@ fn a_replaced_key_does_not_frame_its_node() {
     let answer = stage.why_event(1, stage.held(1, "advert(r-0)"));
     assert!(answer.faults.is_empty(), "{:?}", answer.named());
     assert_eq!(answer.vertex(1, Kind::Receive).status, Status::Unverified);
+}
+
+#[test]
+fn a_replaced_key_acknowledges_nothing() {
+    let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
+    stage.close(1_000);
+    stage.put(1, &format!("originate({PREFIX})"));
+    let span = stage.tell(1, 0).commitment.body.sent.unwrap();
+    let mut ack = stage.batch(0, 1);
+    ack.commitment.body.received = Some(Cursor { session: span.session, until: span.until });
+    ack.commitment = stolen.sign(ack.commitment.body);
+    stage.close(100);
+    stage.accept(1, &ack);
+    stage.close(1_000);
+    let mut question =
+        stage.question(Subject::History { node: id(0), pattern: stage.pattern(ROUTE) });
+    question.scope.from = question.scope.to.minus_ms(1_500);
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean(), "{answer:#?}");
 }
 
 #[test]
@@ -228,4 +247,25 @@ fn a_true_upgrade_is_a_verified_cause() {
     let answer = stage.why(1, &format!("known({PREFIX})"));
     assert!(answer.is_clean(), "{answer:#?}");
     assert_eq!(answer.vertex(1, Kind::Input).tuple, "rules(1)");
+}
+
+#[test]
+fn a_new_table_is_judged_by_what_it_reads_at_the_upgrade() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let rules = "derived known(p: prefix). rule know: known(P) :- route(P, _, _, _).";
+    stage.amend(|roster| roster.program += rules);
+    let from = stage.now;
+    stage.put(0, "originate(10.9.0.0/16)");
+    stage.wait(1);
+    stage.upgrade(1);
+    stage.wait(1);
+    stage.put(0, "originate(10.8.0.0/16)");
+    stage.wait(1);
+    for prefix in ["10.9.0.0/16", "10.8.0.0/16"] {
+        let pattern = stage.pattern(&format!("known({prefix})"));
+        let mut question = stage.question(Subject::History { node: id(1), pattern });
+        question.scope.from = from;
+        let answer = stage.walk(question).1.answer;
+        assert!(answer.is_clean() && answer.changes.len() == 1, "{answer:#?}");
+    }
 }

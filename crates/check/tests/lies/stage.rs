@@ -207,6 +207,20 @@ impl Stage {
         position
     }
 
+    /// Logs a batch and its receives, but keeps those out of the index and does not act on them.
+    pub fn accept_unindexed(&mut self, node: usize, batch: &Batch) {
+        self.admit(node, batch);
+        let (time, node) = (self.clock(node), &mut self.nodes[node]);
+        for Message { tuple, present, sent_at } in batch.messages.iter().cloned() {
+            let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
+            let (position, entry) =
+                (node.packer.next_position(), Entry::Event { event, note: None });
+            let record = Record { position, time, step: position, entry };
+            node.packer.push_unindexed(&record);
+            node.records.push(record);
+        }
+    }
+
     /// Logs an event without its effects, and goes on as if it were true.
     pub fn forge(&mut self, node: usize, event: Event) -> Position {
         let position = self.nodes[node].packer.next_position();

@@ -52,8 +52,29 @@ fn a_page_that_is_left_out_changes_no_complete_answer() {
     }
 }
 
+/// The walk must get all that the other pages give, also those that it asks for after the loss.
+#[test]
+fn a_page_that_nobody_serves_costs_no_other_page() {
+    let mut stage = random_run(&mut ChaCha8Rng::seed_from_u64(1));
+    let subject = Subject::Burst { node: id(3), pattern: stage.pattern(ROUTE) };
+    let mut question = stage.question(subject);
+    question.scope.from = question.scope.to.minus_ms(1_500);
+    for log in 0..4 {
+        let (whole, best) =
+            (stage.nodes[log].pages.packed(), without_each_page(&stage, log, question.clone()));
+        for (lost, best) in best.into_iter().enumerate() {
+            let others = whole.iter().filter(|page| **page != whole[lost]);
+            stage.nodes[log].pages = others.cloned().collect();
+            let answer = stage.walk(question.clone()).1.answer;
+            assert_eq!(answer.vertices.len(), best.vertices.len(), "log {log}, page {lost}");
+            assert_eq!(answer.missing.len(), best.missing.len(), "log {log}, page {lost}");
+        }
+        stage.nodes[log].pages = whole.into_iter().collect();
+    }
+}
+
 /// The answers from all pages but one of a node's log.
-fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<Answer> {
+pub fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<Answer> {
     let walk = stage.start(question.clone());
     let seal = walk.proof().seal.as_ref().clone().certify(stage.cluster.rosters()).unwrap();
     let verifier = Verifier::new(stage.cluster.clone(), seal, question).unwrap();

@@ -78,7 +78,7 @@ fn node(dir: &Dir, name: Option<String>, config: Option<PathBuf>) -> Result<()> 
     inquest_node::run(config)
 }
 
-/// Starts a node's own log of messages, at the level in `INQUEST_LOG`.
+/// Starts the log of messages, at the level in `INQUEST_LOG`.
 pub fn log_to_stderr() -> Result<()> {
     let level = std::env::var("INQUEST_LOG").unwrap_or_else(|_| "info".into());
     let level: tracing_subscriber::filter::LevelFilter = level.parse().context("INQUEST_LOG")?;

@@ -26,9 +26,26 @@ fn a_step_of_every_clock_seals_no_future() {
 }
 
 #[test]
+fn notaries_that_restart_under_stepped_clocks_seal_no_future() {
+    let mut site = running_with_clocks([0.0; 4]);
+    site.sealed_now();
+    NODES.into_iter().for_each(|name| site.kill(name));
+    set_clocks(&site, HOUR_S);
+    start_all(&mut site);
+    set_clocks(&site, 0.0);
+    assert_get_has_a_new_write(&site, "r-0");
+    let horizon = site.status("r-0").unwrap().horizon;
+    assert!(horizon < Time::now().plus_ms(3_000), "{horizon}");
+}
+
+#[test]
 fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
     let mut site = running_with_clocks([0.0; 4]);
     NODES.into_iter().for_each(|name| site.kill(name));
+    // What a notary knows of its machine's uptime is void after a reboot.
+    for name in NODES {
+        let _ = fs::remove_file(site.path(&format!("nodes/{name}/notary/clock")));
+    }
     set_clocks(&site, 72.0 * HOUR_S);
     start_all(&mut site);
     let ahead = Time::now().plus_ms(72 * 3_600_000);

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
+use inquest_check::{Cluster, Fault};
 use inquest_net::{CallError, Change, Client, Dir, Request, Response, Status};
 use inquest_roster::{NodeId, SecretKey, Time};
 use inquest_rules::Program;
@@ -239,15 +240,22 @@ impl Site {
         });
     }
 
-    /// Gives witnesses a few seals in which to replay everything, and checks that they found nothing.
     pub fn assert_nobody_is_accused(&self) {
+        assert_eq!(self.faults(), []);
+    }
+
+    /// What any node holds against anyone, once witnesses have had a few seals to replay everything.
+    pub fn faults(&self) -> Vec<Fault> {
         for name in self.processes.keys() {
             self.put(name, "originate(192.0.2.0/24)");
         }
         self.sealed_now();
-        for name in self.processes.keys() {
-            assert_eq!(self.status(name).unwrap().faults, 0, "at {name}");
-        }
+        let cluster = Cluster::new(self.dir.rosters().unwrap()).unwrap();
+        let held_by = |name: &String| match self.call(name, &Request::Faults { skip: 0 }) {
+            Ok(Response::Faults { evidence, total }) if evidence.len() as u64 == total => evidence,
+            other => panic!("{name} answered {other:?}"),
+        };
+        self.processes.keys().flat_map(held_by).map(|it| it.verify(&cluster).unwrap()).collect()
     }
 
     /// The present time, once every running node knows it to be behind the horizon.

@@ -1,7 +1,7 @@
 //! A real `inquest serve`, and HTTP by hand, so that a test can send any header and hang up.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
@@ -100,17 +100,24 @@ impl Reply {
 
 /// The URL of a false gateway, which gives `body` to the first request whatever it asks.
 pub fn replaying(body: Vec<u8>) -> String {
+    replaying_cut(body, &[])
+}
+
+/// The same, after cutting its first replies short at these lengths.
+pub fn replaying_cut(body: Vec<u8>, cuts: &'static [usize]) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
+    let head =
+        format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
+    let reply = [head.as_bytes(), &body].concat();
     std::thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        stream.read_exact(&mut [0]).unwrap();
-        let head = format!(
-            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
-            body.len()
-        );
-        stream.write_all(&[head.as_bytes(), &body].concat()).unwrap();
-        let _ = stream.read_to_end(&mut Vec::new());
+        for &length in cuts.iter().chain([&reply.len()]) {
+            let (mut stream, _) = listener.accept().unwrap();
+            stream.read_exact(&mut [0]).unwrap();
+            stream.write_all(&reply[..length]).unwrap();
+            let _ = stream.shutdown(Shutdown::Write);
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
     });
     url
 }

@@ -8,7 +8,7 @@ mod http;
 mod typing;
 
 use common::{Cluster, inquest};
-use http::{Gateway, replaying};
+use http::{Gateway, replaying, replaying_cut};
 use inquest_net::{Dir, read_key};
 use inquest_query::{Query, Verb};
 use inquest_roster::SecretKey;
@@ -152,6 +152,11 @@ fn a_false_gateway_cannot_change_an_answer() {
     };
     let digest = ask("r-3", &at, proof.clone()).ok().answer().digest;
 
+    // A reply that is cut short is asked for once more.
+    for (cuts, code) in [(&[0][..], 0), (&[200], 0), (&[200, 200], 1)] {
+        let url = replaying_cut(proof.clone(), cuts);
+        cluster.ask(&["why", "r-3", ROUTE, "--at", &at, "--gateway", &url]).exits(code);
+    }
     for (node, at) in [("r-2", &*at), ("r-3", "-1s")] {
         let ran = ask(node, at, proof.clone()).exits(1);
         assert!(ran.stderr.contains("another question"), "{ran}");

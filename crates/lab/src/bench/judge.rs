@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use inquest_check::answer::{Answer, Kind, Outcome, Status, Vertex};
+use inquest_check::answer::{Answer, Burst, Kind, Outcome, Status, Vertex};
 use inquest_check::{FaultKind, Question, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
@@ -280,7 +280,11 @@ impl Expected {
     /// Says what the answer lacks, if anything.
     pub fn check(&self, answer: &Answer) -> Result<(), String> {
         let verified = || answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified);
-        let mut root_causes = verified().filter(|vertex| answer.root_causes.contains(&vertex.id));
+        // Once a prefix has gone, its addresses follow a shorter one, which may change afterwards.
+        let bursts = answer.bursts.iter().flatten();
+        let losses = bursts.filter(|burst| self.is_loss_of_topic(burst));
+        let causes: Vec<_> = losses.flat_map(|it| &it.causes).chain(&answer.root_causes).collect();
+        let mut root_causes = verified().filter(|vertex| causes.contains(&&vertex.id));
         if let Some(first) = self.any_root_cause.first()
             && !root_causes.any(|vertex| self.is_cause(vertex))
         {
@@ -304,6 +308,13 @@ impl Expected {
             return Err(format!("the outcome is {:?}, not {:?}", answer.outcome, self.outcome));
         }
         Ok(())
+    }
+
+    /// Whether a burst took an address from the planted prefix to another.
+    fn is_loss_of_topic(&self, burst: &Burst) -> bool {
+        let is_topic = |tuple: &String| self.topic.as_ref().is_some_and(|it| tuple.contains(it));
+        burst.before.as_ref().is_some_and(is_topic)
+            && burst.after.as_ref().is_some_and(|after| !is_topic(after))
     }
 
     /// By the answer's JSON, which is the same in every release.

@@ -124,3 +124,21 @@ fn broken_promises_are_counted() {
     assert_eq!(judged(|answer| answer.faults.push(accused("r-3"))).1, [0, 1, 0, 0]);
     assert_eq!(judged(|answer| answer.faults.push(accused("r-2"))), (Verdict::Verified, [0; 4]));
 }
+
+#[test]
+fn an_earlier_burst_counts_only_if_it_took_the_address_to_another_prefix() {
+    let with_burst = |after: Option<&str>| {
+        let burst = serde_json::json!({
+            "from": "", "to": "", "before": "route(240.0.0.1/32, r-0)", "after": after, "changes": 1,
+            "first": "", "last": "", "cut": false, "causes": ["e"],
+        });
+        let spoil = |answer: &mut Answer| {
+            answer.root_causes.clear();
+            answer.bursts = Some(vec![serde_json::from_value(burst).unwrap()]);
+        };
+        judged(spoil).0
+    };
+    assert_eq!(with_burst(Some("route(240.0.0.0/6, r-3)")), Verdict::Verified);
+    assert!(matches!(with_burst(Some("route(240.0.0.1/32, r-3)")), Verdict::Wrong(_)));
+    assert!(matches!(with_burst(None), Verdict::Wrong(_)));
+}

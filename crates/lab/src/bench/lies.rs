@@ -6,9 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use inquest_check::answer::Status;
 use inquest_check::{Answer, FaultKind, Question, Subject};
-use inquest_proto::copies::LIVE_REPLAYS;
 use inquest_query::Asker;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{COPIES, NodeId, Time};
 use rand::seq::IndexedRandom;
 
 use super::Bench;
@@ -131,7 +130,7 @@ impl Bench {
     /// Whether a correct witness had the time to prove the lie, and `status` did not show it.
     fn is_overdue(&self, liar: &Suspect, watched_until: Time) -> bool {
         let correct = self.truth.correct();
-        let mut witnesses = self.lab.rosters.duties().witness_line(liar.node).take(LIVE_REPLAYS);
+        let mut witnesses = self.lab.rosters.duties().witness_line(liar.node).take(COPIES);
         let is_late = |first: &Told| {
             liar.listed.unwrap_or(watched_until).ms_since(first.time) > EXPOSURE_LIMIT_MS
         };

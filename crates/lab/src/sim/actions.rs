@@ -49,6 +49,9 @@ impl World {
             Action::RemoveReserve(node) => self.host(node).reserve_bytes = 0,
             Action::StartTwin(node) => self.start_twin(node),
             Action::StopTwin(node) => self.stop_twin(node),
+            Action::LastCopy { owner, keeper } => {
+                self.history.last_copy = Some((owner, keeper, now))
+            }
             Action::StepEveryClock(skew_ms) => {
                 self.hosts.iter_mut().for_each(|host| host.shared_skew_ms = skew_ms)
             }
@@ -93,8 +96,12 @@ impl World {
         if stop == Stop::Terminate {
             self.terminate(node);
         }
+        let now = self.now;
         let host = self.host(node);
         host.process = None;
+        if stop.reboots() {
+            host.booted = now;
+        }
         match stop {
             Stop::Kill | Stop::Terminate => {}
             Stop::PowerLoss => host.disk.lose_power(),

@@ -1,11 +1,12 @@
 //! Questions, asked through the production walk.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, KnownLie, Question, Scope, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
-use inquest_roster::{NodeId, Signer, Time, decode};
+use inquest_roster::{NodeId, Position, Signer, Time, decode};
 use inquest_rules::{Kind, Tuple};
 use itertools::Itertools;
 use rand::Rng;
@@ -24,6 +25,8 @@ pub(super) struct Asked {
     pub number: usize,
     pub question: Question,
     pub verdict: Verdict,
+    /// Where each node's log ended under the seal that was used.
+    pub sealed: BTreeMap<NodeId, Position>,
     /// Whether every fault was over, and every node could be reached.
     pub calm: bool,
     /// The liars against which the asker held evidence beforehand.
@@ -145,7 +148,9 @@ pub(super) fn ask_knowing(
     question: &Question,
 ) -> Option<Asked> {
     let published = world.history.published.iter().filter(|(_, node, _)| !world.is_liar(*node));
-    let first_of_each = published.map(|(.., evidence)| evidence).unique_by(|it| it.accused());
+    let first_of_each = published
+        .map(|(.., evidence)| evidence)
+        .unique_by(|it| (it.accused(), it.lost_span().map(|span| span.from)));
     let lies =
         first_of_each.filter_map(|it| KnownLie::check(it.clone(), &world.cluster).map(Arc::new));
     let lies = Some(lies.collect_vec()).filter(|lies| !lies.is_empty())?;
@@ -164,8 +169,13 @@ pub(super) fn ask_through(
     reply: impl Fn(NodeId, &Request) -> Option<Reply>,
 ) -> Option<Asked> {
     let mut walk = Walk::new(cluster.clone(), seal.clone(), question.clone()).ok()?;
+    // The offline check below never does, so the two paths are compared.
+    if number.is_multiple_of(3) {
+        walk = walk.as_if_large();
+    }
     lies.iter().for_each(|lie| _ = walk.know(lie.clone()));
-    let (verdict, known) = (walk.run(reply), lies.iter().map(|lie| lie.fault().node).collect());
+    let liars = lies.iter().filter(|lie| lie.evidence().lost_span().is_none());
+    let (verdict, known) = (walk.run(reply), liars.map(|lie| lie.fault().node).collect());
     let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
     let checks_offline = is_worth_checking.then(|| {
         walk.proof().check(cluster).is_ok_and(|mut offline| {
@@ -173,7 +183,8 @@ pub(super) fn ask_through(
             offline.answer == verdict.answer
         })
     });
-    Some(Asked { number, question: question.clone(), verdict, calm, known, checks_offline })
+    let sealed = seal.rows().map(|row| (row.head.signer, row.head.body.end)).collect();
+    Some(Asked { number, question: question.clone(), verdict, sealed, calm, known, checks_offline })
 }
 
 pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {

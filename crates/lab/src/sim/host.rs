@@ -4,12 +4,17 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_proto::{Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status, Tuning};
-use inquest_roster::{NodeId, SecretKey, Time};
+use inquest_proto::{
+    Boot, Conduct, Config, Honest, Machine, NEVER, Node, Now, Role, Status, Tuning,
+};
+use inquest_roster::{Hash, NodeId, SecretKey, Time};
 use inquest_store::MemoryDisk;
 
 use super::application::Application;
 use crate::lies::{Kind, Liar};
+
+/// Before any run begins, by more than any clock is wrong.
+const FIRST_BOOT: Time = Time(1 << 40);
 
 pub(super) struct Host {
     pub me: NodeId,
@@ -24,6 +29,8 @@ pub(super) struct Host {
     pub skew_ms: i64,
     /// A further error, which every machine has.
     pub shared_skew_ms: i64,
+    /// When the machine last lost power, in true time.
+    pub booted: Time,
     pub paused_until: Time,
     pub process: Option<Process>,
     /// The node's first process and its disk, while a twin runs in their place.
@@ -64,6 +71,7 @@ impl Host {
             skew_ms: 0,
             shared_skew_ms: 0,
             frozen: None,
+            booted: FIRST_BOOT,
             paused_until: Time(0),
             process: None,
             application: Application::new(cluster.latest_program()),
@@ -100,8 +108,10 @@ impl Host {
             reserve_bytes: self.reserve_bytes,
             ..Tuning::default()
         };
+        let began = shifted(self.booted, self.skew_ms + self.shared_skew_ms);
+        let boot = Boot { id: Hash::of_value("boot", &self.booted), began };
         let node = Node::start(
-            Config { me, key, cluster, seed, conduct, tuning },
+            Config { me, key, cluster, seed, conduct, tuning, boot },
             &folder,
             self.clocks(truth),
         )?;

@@ -1,6 +1,6 @@
 //! One run: start, turmoil, healing, questions, judgement.
 
-use inquest_check::{Certified, Question, Subject};
+use inquest_check::{Certified, Question, Row, Subject};
 use inquest_roster::{Hash, NodeId, Time};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -258,6 +258,13 @@ impl Run {
         let truth = Truth::new(&world.cluster, self.logs, &world.history.wire, liars);
         if tracing::enabled!(tracing::Level::DEBUG) {
             truth.trace();
+            for Row { head, holders, .. } in seal.rows() {
+                tracing::debug!(
+                    "r-{} is sealed to {}, at {holders:?}",
+                    head.signer.0,
+                    head.body.closed
+                );
+            }
         }
         let case = Case::new(&self.world, &seal, &truth, &self.asked, healed);
         report.violations = case.violations();

@@ -1,4 +1,4 @@
-use super::{run, search, simulate};
+use super::{Case, run, search, simulate};
 use crate::lies::{Kind, Placement};
 
 #[test]
@@ -75,6 +75,11 @@ fn every_promise_holds_where_one_once_broke() {
         (4_405, SuppressSend, "a send that was owed for seconds passed as waiting for a tick"),
         (4_041, Equivocate, "an attestation decided whether effects named an equivocator"),
         (4_032, EraseLog, "a link stayed stuck after its receiver lost what it had acknowledged"),
+        (54_001_449, Random, "a send replaced a value that did not stand"),
+        (54_002_609, Random, "a message in flight was not what the rules give, and named nobody"),
+        (55_100_243, Random, "a verified input was marked as a lead in one asking only"),
+        (54_001_554, Random, "an acknowledgement was dated before the send"),
+        (54_002_593, Random, "the judge let a link run out whose sender resumed it"),
     ];
     for (seed, kind, case) in cases {
         assert_eq!(run(seed, Some(kind)).violations, [], "{case}");
@@ -98,9 +103,45 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (20_005_030, "a withdrawal that was on its way at the start of a list was hidden"),
         (30_000_396, "an equivocator's send was verified once three others had been disproved"),
         (32_000_017, "an equivocator's send was faulty only if it was among the first proven"),
+        (40_006_822, "a doubt about a list was dropped because its sender had lost data"),
+        (40_011_686, "an attestation decided whether a send with no receive was faulty"),
+        (40_009_909, "an acknowledgement from the middle of a batch named nobody"),
+        (40_002_306, "an acknowledgement from a lost tail was waited for"),
+        (40_005_775, "the judge let a link run out whose batches could have come in time"),
+        (40_011_768, "the judge let no status drop when a dead sender's log was sealed"),
+        (50_006_762, "a trail behind a reset went on from a vertex under the digest"),
+        (20_009_934, "a false date ended a window in the middle of a step"),
+        (53_003_207, "a send had been owed since before the lookback"),
+        (53_010_547, "a list had a backdated change"),
+        (53_000_533, "a hidden change after an upgrade named nobody"),
+        (55_001_030, "a forged acknowledgement from the future was waited for"),
+        (55_010_933, "a listed send replaced a false one from before the window"),
+        (56_001_624, "a backdated send was sealed after its receive had been explained"),
+        (56_017_148, "a partial answer verified a withdrawal behind a trail that proved false"),
+        (53_007_126, "a withdrawal was presumed to have come before a span, and came within it"),
+        (53_010_074, "a lead of a complete answer blamed a gap"),
+        (53_011_205, "a late step passed"),
+        (20_001_408, "a witness skipped the blocks that it could not replay until a repair"),
     ];
     for (seed, case) in cases {
         assert_eq!(run(seed, None).violations, [], "{case}");
+    }
+}
+
+#[test]
+fn pairs_of_edits_that_once_broke_a_promise() {
+    let cases = [
+        ("rival:53,54", "a reset was kept out of the index"),
+        ("rival:113,118", "a send blamed rules that had not changed"),
+        ("reset:43,48", "a span began after a belief had been made away with"),
+        ("hunt:82,85", "a list that the answer convicts had the effect of an ignored reset"),
+        ("reset:49,52", "a faulty vertex was the effect of an ignored reset"),
+        ("cut:1,77", "an attestation hid a send that was never signed"),
+        ("cut:2,18", "a sender's false index left its receiver in doubt"),
+    ];
+    for (case, what) in cases {
+        let findings = case.parse::<Case>().unwrap().run();
+        assert!(findings.broken == 0 && findings.named == 1, "{what}: {findings}");
     }
 }
 

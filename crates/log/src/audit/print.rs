@@ -1,18 +1,23 @@
 //! What stands in for a record in a witness's memory.
 //!
-//! These hashes are SipHash-1-3 under a secret random key, so a liar cannot aim for a collision,
-//! and each try that misses convicts it. No result depends on the key otherwise.
+//! These hashes are Polymur, a universal hash, under a secret random key. None ever leaves the
+//! process, so a liar cannot aim for a collision, and each try that misses convicts it. No result
+//! depends on the key otherwise.
 
-use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use inquest_roster::encode;
-use inquest_rules::{Cause, Event};
+use polymur_hash::PolymurHash;
 
+use crate::Record;
+use crate::codec::put_body;
 use crate::filing::filed;
-use crate::{Entry, Record};
+use crate::wire::Put;
 
-static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+static SECRET: LazyLock<PolymurHash> = LazyLock::new(|| {
+    let random = RandomState::new();
+    PolymurHash::from_u64x2_seed(random.hash_one(0), random.hash_one(1))
+});
 
 #[derive(Clone, Copy)]
 pub(super) struct Print {
@@ -23,14 +28,12 @@ pub(super) struct Print {
 }
 
 impl Print {
+    /// Leaves `scratch` as it was.
     #[inline]
-    pub fn of(record: &Record) -> Self {
-        let print = |key: &[u8], live: bool| {
-            let listing = listing(&filed(key), live);
-            Self {
-                listing: listing as u32,
-                content: if live { content(listing, record) } else { [0; 4] },
-            }
+    pub fn of(record: &Record, scratch: &mut Vec<u8>) -> Self {
+        let mut print = |key: &[u8], live: bool| Self {
+            listing: listing(&filed(key), live),
+            content: if live { content(key, record, scratch) } else { [0; 4] },
         };
         match record.entry.event() {
             Some(event) => print(event.tuple.key(), event.present),
@@ -42,7 +45,7 @@ impl Print {
     /// Takes a run's entry for the record. Whether it is the right one.
     #[inline]
     pub fn tick_off(&mut self, key: &[u8], live: bool) -> bool {
-        let is_right = self.listing == listing(key, live) as u32;
+        let is_right = self.listing == listing(key, live);
         if is_right {
             self.listing = 0;
         }
@@ -55,39 +58,22 @@ impl Print {
 }
 
 pub(super) fn put_content(record: &Record, out: &mut Vec<u8>) {
-    out.extend(Print::of(record).content);
+    let content = Print::of(record, out).content;
+    out.extend(content);
 }
 
-/// Its lower half is never zero.
+/// Never zero.
 #[inline]
-fn listing(key: &[u8], live: bool) -> u64 {
-    let mut hasher = SECRET.build_hasher();
-    hasher.write(key);
-    hasher.write_u8(u8::from(live));
-    let hash = hasher.finish();
-    hash | u64::from(hash as u32 == 0)
+fn listing(key: &[u8], live: bool) -> u32 {
+    (SECRET.hash_with_tweak(key, live.into()) as u32).max(1)
 }
 
 #[inline]
-fn content(listing: u64, Record { position: _, time, step, entry }: &Record) -> [u8; 4] {
-    let hasher = &mut SECRET.build_hasher();
-    Hash::hash_slice(&[listing, time.0, *step], hasher);
-    match entry {
-        Entry::Event { event: Event { tuple, present: _, cause }, note: None } => {
-            tuple.value().hash(hasher);
-            match cause {
-                Cause::Input => 0u8.hash(hasher),
-                Cause::Choice { rule, support } => (1u8, rule, &support[..]).hash(hasher),
-                Cause::Receive { sent_at } => (2u8, sent_at).hash(hasher),
-                Cause::Reset { reset } => (3u8, reset).hash(hasher),
-                Cause::Rule { rule, trigger, support, replaces } => {
-                    (4u8, rule, trigger, replaces, &support[..]).hash(hasher);
-                }
-            }
-        }
-        rare => (encode(rare), 5u8).hash(hasher),
-    }
-    // The hash of a key ends in another byte.
-    hasher.write_u8(2);
-    (hasher.finish() as u32).to_le_bytes()
+fn content(key: &[u8], record: &Record, scratch: &mut Vec<u8>) -> [u8; 4] {
+    let start = scratch.len();
+    scratch.sized(key);
+    put_body(record, scratch);
+    let hash = SECRET.hash(&scratch[start..]);
+    scratch.truncate(start);
+    (hash as u32).to_le_bytes()
 }

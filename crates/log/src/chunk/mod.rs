@@ -5,6 +5,7 @@
 //! [`Shape`] that says which of its fields are predicted, and how. Only the rest is spelled out.
 //! A chunk has few distinct shapes, so a shape costs one byte before compression.
 
+mod decoded;
 mod read;
 mod write;
 
@@ -16,6 +17,7 @@ use crate::Record;
 use crate::page::Kind;
 use crate::wire::Input;
 
+pub(crate) use decoded::Chunk;
 pub(crate) use read::decode;
 pub(crate) use write::ChunkWriter;
 
@@ -37,8 +39,7 @@ const SHORT_SUPPORT: usize = SLOTS - SUPPORT;
 pub(crate) fn rewritten(content: &[u8], edit: impl FnOnce(&mut Vec<Record>)) -> Option<Vec<u8>> {
     let (&first, rest) = content.split_first()?;
     let kind = [Kind::Records, Kind::Copies].into_iter().find(|&kind| first == kind as u8)?;
-    let mut records = Vec::new();
-    decode(kind, Input(rest), |record| records.push(record))?;
+    let records: Vec<_> = decode(kind, Input(rest))?.0.into_records().collect();
     let mut edited = records.clone();
     edit(&mut edited);
     let mut writer = ChunkWriter::new(kind);
@@ -92,6 +93,14 @@ impl Shape {
 
     fn has(self, flag: u64) -> bool {
         self.0 & flag != 0
+    }
+
+    fn kind(self) -> u8 {
+        self.0 as u8 & crate::codec::tag::KIND
+    }
+
+    fn supports(self) -> usize {
+        (self.0 >> Self::COUNT_SHIFT) as usize & 3
     }
 
     fn space(self) -> u8 {

@@ -1,38 +1,41 @@
 //! Turns a chunk's columns back into records. Any bytes may come here.
 
-use inquest_roster::short::Short;
-use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
+use std::ops::Range;
 
+use inquest_roster::{Position, Time};
+use inquest_rules::Cause;
+
+use super::decoded::{Chunk, Fields, Kept, Row};
 use super::{
     Columns, Context, FULL_TUPLE_BYTES, MAX_RECORDS, REPLACES, SHORT_SUPPORT, SUPPORT, Seen, Shape,
     TRIGGER, mode,
 };
+use crate::Entry;
 use crate::codec::{decode_other, tag};
 use crate::page::Kind;
 use crate::tree::{Extent, Separator};
 use crate::wire::{Input, unzigzag};
-use crate::{Entry, Record};
 
-pub(crate) fn decode(kind: Kind, mut input: Input, mut sink: impl FnMut(Record)) -> Option<Extent> {
+pub(crate) fn decode(kind: Kind, mut input: Input) -> Option<(Chunk, Extent)> {
     let (position, time) = (input.varint()?, Time(input.varint()?));
     let step = input.delta(position)?;
     let [shapes, models, lengths, pointers, new_shapes, stems, values, others] = input.columns()?;
     let columns = Columns { shapes, models, lengths, pointers, new_shapes, stems, values, others };
     let count = Some(shapes.0.len()).filter(|&count| count <= MAX_RECORDS)?;
     let context = Context::new(position, time, step);
-    let mut reader = Reader { kind, columns, context, shape: Shape(0), key: Short::new() };
-    let mut first = None;
+    let mut reader = Reader { kind, columns, context, shape: Shape(0) };
+    let mut rows = Vec::with_capacity(count);
     for &shape in shapes.0 {
-        let record = reader.record(shape.into())?;
-        first.get_or_insert_with(|| Separator::of_record(&record, step));
-        sink(record);
+        rows.push(reader.row(shape.into())?);
     }
+    let &Row { position, time, .. } = rows.first()?;
+    let first = Separator { position, time, step, ..Separator::default() };
     let Columns { models, lengths, pointers, new_shapes, stems, values, others, .. } =
         reader.columns;
     let spent = [models, lengths, pointers, new_shapes, stems, values, others];
-    let (first, Context { position, step, .. }) = (first?, reader.context);
-    spent.iter().all(Input::is_empty).then(|| Extent::of_chunk(first, position - 1, step, count))
+    let Context { position, step, bytes, .. } = reader.context;
+    let extent = Extent::of_chunk(first, position - 1, step, count);
+    spent.iter().all(Input::is_empty).then_some((Chunk { rows, bytes }, extent))
 }
 
 struct Reader<'a> {
@@ -40,12 +43,11 @@ struct Reader<'a> {
     columns: Columns<Input<'a>>,
     context: Context,
     shape: Shape,
-    key: Short,
 }
 
 impl Reader<'_> {
     #[inline]
-    fn record(&mut self, shape: usize) -> Option<Record> {
+    fn row(&mut self, shape: usize) -> Option<Row> {
         let (context, columns) = (&mut self.context, &mut self.columns);
         if shape == context.shapes.len() {
             context.shapes.push(Shape(columns.new_shapes.varint()?));
@@ -65,59 +67,75 @@ impl Reader<'_> {
             false => None,
         };
         self.shape = shape;
-        let entry = match shape.0 as u8 & tag::KIND {
-            tag::NO_EVENT => decode_other(columns.others.sized()?)?,
+        let entry = match shape.kind() {
+            tag::NO_EVENT => Kept::Whole(Box::new(decode_other(columns.others.sized()?)?)),
             _ => self.event(position)?,
         };
         let usual_step = if entry.opens_step() { position } else { self.context.step };
         self.context.step = own_step.unwrap_or(usual_step);
-        Some(Record { position, time: self.context.time, step: self.context.step, entry })
+        Some(Row { position, time: self.context.time, step: self.context.step, entry })
     }
 
     #[inline]
-    fn event(&mut self, position: Position) -> Option<Entry> {
-        let (shape, tag) = (self.shape, self.shape.0 as u8);
+    fn event(&mut self, position: Position) -> Option<Kept> {
+        let (shape, kind) = (self.shape, self.shape.kind());
         let mut seen = Seen { position, space: shape.space(), ..Seen::default() };
         let model = self.key(&mut seen)?;
         self.value(&model, &mut seen)?;
-        let rule = RuleId((shape.0 >> Shape::RULE_SHIFT) as u16);
-        let cause = match tag & tag::KIND {
-            tag::INPUT => Cause::Input,
-            tag::CHOICE => Cause::Choice { rule, support: self.support(&model, &mut seen)? },
-            tag::RECEIVE => {
-                let mut sent_at = self.context.sent_at.wrapping_add(1);
-                if shape.has(Shape::NEW_SENT_AT) {
-                    sent_at = self.columns.pointers.delta(sent_at)?;
-                }
-                self.context.sent_at = sent_at;
-                Cause::Receive { sent_at }
-            }
-            tag::RESET => Cause::Reset { reset: self.pointer(TRIGGER, &model, &mut seen)? },
-            tag::RULE => {
-                let trigger = self.pointer(TRIGGER, &model, &mut seen)?;
-                let replaces = match tag & tag::REPLACES {
-                    0 => None,
-                    _ => Some(self.pointer(REPLACES, &model, &mut seen)?),
-                };
-                Cause::Rule { rule, trigger, replaces, support: self.support(&model, &mut seen)? }
-            }
+        match kind {
+            tag::INPUT | tag::CHOICE | tag::RECEIVE => {}
+            tag::RESET | tag::RULE => self.pointer(TRIGGER, &model, &mut seen)?,
             _ => return None,
-        };
-        let note = match tag & tag::NOTE {
-            0 => None,
-            _ => Some(inquest_roster::decode(self.columns.others.sized()?).ok()?),
-        };
-        let tuple = Tuple::new(&self.key, &self.context.bytes[seen.value.clone()]);
+        }
+        if kind == tag::RULE && shape.has(tag::REPLACES.into()) {
+            self.pointer(REPLACES, &model, &mut seen)?;
+        }
+        let has_support = matches!(kind, tag::CHOICE | tag::RULE);
+        for slot in SUPPORT..SUPPORT + if has_support { shape.supports() } else { 0 } {
+            self.pointer(slot, &model, &mut seen)?;
+        }
+        let mut pointers = seen.pointers;
+        if kind == tag::RECEIVE {
+            self.context.sent_at = self.context.sent_at.wrapping_add(1);
+            if shape.has(Shape::NEW_SENT_AT) {
+                self.context.sent_at = self.columns.pointers.delta(self.context.sent_at)?;
+            }
+            pointers[0] = self.context.sent_at;
+        }
+        let narrow = |range: &Range<usize>| range.start as u32..range.end as u32;
+        let (peer, stem, value) = (self.context.peer, narrow(&seen.stem), narrow(&seen.value));
+        let fields = Fields { shape, peer, stem, value, pointers };
         self.context.remember(seen);
-        Some(Entry::Event { event: Event { tuple, present: tag & tag::PRESENT != 0, cause }, note })
+        let is_long =
+            has_support && shape.has(Shape::LONG_SUPPORT) && shape.supports() == SHORT_SUPPORT;
+        match is_long || shape.has(tag::NOTE.into()) {
+            true => self.whole(&fields, is_long).map(|entry| Kept::Whole(Box::new(entry))),
+            false => Some(Kept::Fields(fields)),
+        }
     }
 
-    /// Leaves the key in `self.key`, and gives the model.
+    /// Reads the rest of an event's support if that `is_long`, and its note.
+    fn whole(&mut self, fields: &Fields, is_long: bool) -> Option<Entry> {
+        let mut event = fields.event(&self.context.bytes);
+        if let Cause::Rule { support, .. } | Cause::Choice { support, .. } = &mut event.cause
+            && is_long
+        {
+            for _ in 0..self.columns.lengths.varint()? {
+                support.push(self.columns.pointers.delta(support[support.len() - 2])?);
+            }
+        }
+        let note = match fields.shape.has(tag::NOTE.into()) {
+            true => Some(inquest_roster::decode(self.columns.others.sized()?).ok()?),
+            false => None,
+        };
+        Some(Entry::Event { event, note })
+    }
+
+    /// Gives the model.
     #[inline]
     fn key(&mut self, seen: &mut Seen) -> Option<Seen> {
-        let Self { shape, context, columns, key, .. } = self;
+        let Self { shape, context, columns, .. } = self;
         if shape.has(Shape::EMPTY_KEY) {
-            *key = Short::new();
             return context.seen.last().cloned();
         }
         if shape.has(Shape::NEW_PEER) {
@@ -137,11 +155,8 @@ impl Reader<'_> {
             context.bytes.extend_from_within(model.stem.start..model.stem.start + shared);
             seen.stem = start..context.keep(rest).end;
         }
-        *key = Short::joined(&[seen.space], &context.bytes[seen.stem.clone()]);
-        if shape.has(Shape::HAS_PEER) {
-            key.append(&context.peer);
-        }
-        (key.len() <= u16::MAX.into()).then_some(model)
+        let key_bytes = 1 + seen.stem.len() + if shape.has(Shape::HAS_PEER) { 2 } else { 0 };
+        (key_bytes <= u16::MAX.into()).then_some(model)
     }
 
     #[inline]
@@ -160,22 +175,7 @@ impl Reader<'_> {
     }
 
     #[inline]
-    fn support(&mut self, model: &Seen, seen: &mut Seen) -> Option<Support> {
-        let count = (self.shape.0 >> Shape::COUNT_SHIFT) as usize & 3;
-        let mut support = Support::new();
-        for slot in SUPPORT..SUPPORT + count {
-            support.push(self.pointer(slot, model, seen)?);
-        }
-        if self.shape.has(Shape::LONG_SUPPORT) && count == SHORT_SUPPORT {
-            for _ in 0..self.columns.lengths.varint()? {
-                support.push(self.columns.pointers.delta(support[support.len() - 2])?);
-            }
-        }
-        Some(support)
-    }
-
-    #[inline]
-    fn pointer(&mut self, slot: usize, model: &Seen, seen: &mut Seen) -> Option<Position> {
+    fn pointer(&mut self, slot: usize, model: &Seen, seen: &mut Seen) -> Option<()> {
         let pointer = match self.shape.0 >> Shape::mode_shift(slot) & 7 {
             mode::CACHED => *self.context.cache.get(usize::from(self.columns.models.byte()?))?,
             mode @ (mode::FROM_POSITION | mode::FROM_MODEL) => {
@@ -190,6 +190,6 @@ impl Reader<'_> {
             guess => self.context.guesses(model, seen, slot)[guess as usize],
         };
         seen.pointers[slot] = pointer;
-        Some(pointer)
+        Some(())
     }
 }

@@ -1,4 +1,4 @@
-//! What a node takes from its machine: an address to listen on, and a share of the memory.
+//! What a node takes from its machine: an address to listen on, a share of the memory, and idle time.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
@@ -68,6 +68,18 @@ pub(super) fn memory_bytes() -> Option<usize> {
     None
 }
 
+/// Gives this thread the time that no other wants. Niceness would not do: a core that runs only nice
+/// threads passes for busy, so others queue up elsewhere.
+pub(super) fn run_only_when_idle() {
+    #[cfg(target_os = "linux")]
+    {
+        use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
+        let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+        let thread = thread_priority::thread_native_id();
+        let _ = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, idle);
+    }
+}
+
 /// Where to try to listen, so that other machines reach the address that is `listed` for this one.
 fn reachable(listed: &str, resolved: &[SocketAddr]) -> Vec<SocketAddr> {
     let is_meant = listed.parse::<SocketAddr>().is_ok()
@@ -119,6 +131,18 @@ mod tests {
         for (listed, resolved, expected) in cases {
             assert_eq!(reachable(listed, &all(resolved)), all(expected), "{listed} as {resolved}");
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_thread_can_give_way_to_all_others() {
+        let stat = std::thread::spawn(|| {
+            run_only_when_idle();
+            std::fs::read_to_string("/proc/thread-self/stat").unwrap()
+        });
+        let policy =
+            stat.join().unwrap().rsplit(") ").next().unwrap().split(' ').nth(38).map(String::from);
+        assert_eq!(policy.as_deref(), Some("5"), "SCHED_IDLE");
     }
 
     #[test]

@@ -57,6 +57,12 @@ impl Auditor {
         self.is_outgrown
     }
 
+    /// Whether it has proven a lie, and has no state to go on from.
+    pub fn has_lost_track_of_liar(&self) -> bool {
+        let loss = Claim::Lost { position: 0 }.offence();
+        self.replay.is_none() && self.proven.iter().any(|&offence| offence != loss)
+    }
+
     /// Roughly the bytes of memory that it holds.
     pub fn weight(&self) -> usize {
         self.replay.as_ref().map_or(0, |(replay, _)| replay.weight())

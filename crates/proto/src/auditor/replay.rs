@@ -111,6 +111,7 @@ impl Steps {
     }
 
     fn restore(&mut self, records: &[Record]) -> Read<()> {
+        self.engine.expect(records.iter().filter_map(|it| Some(&it.entry.event()?.tuple)));
         for record in records {
             match record.entry.event() {
                 Some(event) => self.engine.restore(record.position, event),

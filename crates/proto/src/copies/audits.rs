@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, Evidence, Seal, View};
 use inquest_log::{Head, Log, PageSet, Pages};
-use inquest_roster::{NodeId, Signed, Time};
+use inquest_roster::{COPIES, NodeId, Signed, Time};
 use inquest_store::{Folder, LogStore, Shelf, SignedBlock};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,9 @@ pub use live::Grown;
 use live::LiveReplay;
 use span::{FETCH_BYTES_PER_MS, Span, SpanReplay};
 
-/// How many of a log's witnesses replay it as it grows.
-pub const LIVE_REPLAYS: usize = 2;
+/// How many of a log's keepers replay it as it grows. A liar can replay and say nothing, so a
+/// correct witness cannot leave that to the others.
+pub const LIVE_REPLAYS: usize = COPIES;
 /// Spans that wait while the node is busy. Past this, the oldest is missed.
 const MAX_WAITING_SPANS: usize = 8;
 const SCRATCH_FOLDER: &str = "replay";
@@ -267,25 +268,24 @@ impl AuditMessage {
     }
 }
 
-/// Replays the block that ends in `head`, from `unpacked` if those are its pages.
+/// Replays the block that ends in `head`, from `unpacked` if those are its pages. None if it could
+/// not be read.
 fn replay_block(
     auditor: &mut Auditor,
     cluster: &Cluster,
     store: &LogStore,
     head: &Signed<Head>,
     unpacked: Option<Arc<PageSet>>,
-) -> Vec<Evidence> {
+) -> Option<Vec<Evidence>> {
     let number = head.body.blocks.saturating_sub(1);
     let has_block =
         |pages: &Arc<PageSet>| head.body.root_page().is_some_and(|root| pages.page(&root).is_ok());
     let stored = || Some(Arc::new(store.block(number)?.pages.into_iter().collect()));
-    let Some(pages) = unpacked.filter(has_block).or_else(stored) else { return Vec::new() };
+    let pages = unpacked.filter(has_block).or_else(stored)?;
     let block = Log::new(&head.body, &*pages).open(number);
-    let found = block.and_then(|block| auditor.block(cluster, head, store, &block));
-    found.unwrap_or_else(|error| {
-        tracing::debug!(owner = head.signer.0, number, "cannot audit: {error}");
-        Vec::new()
-    })
+    let found = block.and_then(|block| auditor.block(cluster, head, &store.in_passing(), &block));
+    let owner = head.signer.0;
+    found.inspect_err(|error| tracing::debug!(owner, number, "cannot audit: {error}")).ok()
 }
 
 /// Evidence that the block which ends in `head` is malformed, if `pages` show that.

@@ -24,7 +24,7 @@ impl Fetch {
     }
 
     /// The blocks of a reply, up to the first that is not what was asked for or fails `check`.
-    pub(super) fn verified<T>(
+    pub(crate) fn verified<T>(
         self,
         rosters: &Rosters,
         blocks: Vec<SignedBlock>,

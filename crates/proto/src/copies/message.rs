@@ -1,7 +1,7 @@
 //! What owners and witnesses say to each other.
 
-use inquest_log::{Head, Packed, PageId};
-use inquest_roster::{NodeId, Signed};
+use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId};
+use inquest_roster::{Incarnation, NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,14 @@ use super::AuditMessage;
 /// The largest block that can be copied. With the small ones before it in a reply, it has to fit
 /// the transport's 256 MiB.
 pub const MAX_COPIED_BYTES: usize = 250 << 20;
+
+/// Whether no witness can take the block.
+pub(crate) fn is_oversize(block: &SignedBlock) -> bool {
+    block.packed_bytes() > MAX_COPIED_BYTES || block.content_bytes() > MAX_CONTENT_BYTES
+}
+
+/// The most incarnations that [`CopyMessage::Unbroken`] lists.
+pub(super) const MAX_FOLLOWED: usize = 4;
 
 /// Messages to send, and to whom.
 pub type Outbox = Vec<(NodeId, CopyMessage)>;
@@ -50,6 +58,11 @@ pub enum CopyMessage {
     Vouched(Span),
     /// For the node's [`Audits`](super::Audits).
     Audit(AuditMessage),
+    /// "I have run without a restart since I caught up with these incarnations, so my disk has not
+    /// been rolled back." Goes before `Claimed`.
+    Unbroken(Vec<Incarnation>),
+    /// "I keep a block that ends in this head, and your log may lack it." Not answered.
+    Stray(Signed<Head>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,17 +106,17 @@ pub struct Fetch {
     pub head: Head,
     /// No block before this one is wanted.
     pub down_to: u64,
-    /// Whether the answer is for the owner's [`Recovery`](super::Recovery).
+    /// Whether the answer is for the owner's side of its node, not for the witness.
     pub recovering: bool,
 }
 
 impl CopyMessage {
-    /// Whether it is for the node's `Recovery` or `Replicator`. All others but `Audit` are
+    /// Whether it is for the node's `Recovery`, `Replicator` or `Salvage`. All others but `Audit` are
     /// for its `Witness`.
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
-            Self::Claimed(..) => true,
+            Self::Claimed(..) | Self::Unbroken(_) | Self::Stray(_) => true,
             Self::Fetched(fetch, _) => fetch.recovering,
             _ => false,
         }

@@ -5,6 +5,7 @@ mod challenge;
 mod overload;
 mod promise;
 mod reserve;
+mod reunion;
 mod size;
 mod spares;
 
@@ -114,6 +115,7 @@ impl Replicator {
         out: &mut Outbox,
     ) -> io::Result<()> {
         let block = SignedBlock { label: Label { head, previous: self.head }, pages };
+        assert_eq!(block.number(), self.head.blocks, "a log grows by one block at a time");
         self.store.append(&block)?;
         self.head = *block.head();
         self.weigh(&block);

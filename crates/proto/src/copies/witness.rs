@@ -7,6 +7,7 @@ mod intake;
 mod orphan;
 mod repair;
 mod replica;
+mod strays;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -93,7 +94,12 @@ impl Witness {
         }
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
-            CopyMessage::Claim(blocks) => self.claim(now, from, blocks),
+            CopyMessage::Claim(blocks) => {
+                let followed = self.replicas.get(&from).map(Replica::followed);
+                let unbroken = followed.filter(|it| !it.is_empty()).map(CopyMessage::Unbroken);
+                out.extend(unbroken.map(|message| WitnessOutput::Send(from, message)));
+                self.claim(now, from, blocks)
+            }
             CopyMessage::Challenge(page) => {
                 let sample = own
                     .filter(|_| self.reader(from, now).has_credit(now))
@@ -148,7 +154,7 @@ impl Witness {
     }
 
     pub fn seal(&mut self, now: Time, seal: Certified, out: &mut Vec<WitnessOutput>) {
-        if self.seal.as_ref().is_none_or(|(known, _)| known.height() <= seal.height()) {
+        if self.seal.as_ref().is_none_or(|(known, _)| known.time() <= seal.time()) {
             self.seal = Some((seal, now));
             self.with_replicas(now, out, Replica::take_seal);
         }

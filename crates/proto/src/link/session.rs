@@ -153,6 +153,13 @@ impl Session {
         self.ages.front().map_or(0, |&(_, queued)| now.ms_since(queued))
     }
 
+    /// How long the oldest message has waited that the spans so far leave out. A peer that lacks an
+    /// earlier one takes no later span, so only these let its beliefs grow stale.
+    pub fn unsent_ms(&self, now: Time) -> u64 {
+        let first = self.ages.partition_point(|&(last, _)| last < self.next);
+        self.ages.get(first).map_or(0, |&(_, queued)| now.ms_since(queued))
+    }
+
     fn count_before(&self, position: Position) -> usize {
         self.queue.partition_point(|message| message.sent_at < position)
     }

@@ -1,27 +1,36 @@
 //! One incarnation: its recorder, and where the records go.
 
 use std::io;
+use std::mem::replace;
 
 use inquest_check::{Claim, Cluster, Evidence, Row};
-use inquest_log::{Block, Encoded, Extension, Log, decode_records};
-use inquest_roster::{Signer, Time};
+use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
+use inquest_roster::{NodeId, Signed, Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
-use crate::copies::{Copied, Outbox, Replicator, Resume};
+use crate::copies::{Conclusion, Copied, CopyMessage, Outbox, Replicator, Resume};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
+use crate::salvage::{Memory, Salvage, carry_past_oversize, remnants};
 use crate::{Author, NEVER, Output, Phase, Status};
 
 /// One is in use. The other takes over when records outlast the block that was being packed.
 const JOURNAL_FILES: [&str; 2] = ["journal", "journal-2"];
+/// While sealing has stopped there may be many more, and then there is no hurry.
+const MAX_BLOCKS_AHEAD_OF_ROSTER: usize = 64;
 
 pub(super) struct Life {
     pub recorder: Recorder,
     pub keeper: Keeper,
+    pub salvage: Salvage,
     store: LogStore,
     /// How many blocks must be sealed before the node may record. Zero once they are.
     unannounced: u64,
     /// The blocks of the last head that was reported, and of the sealed head at that time.
     reported: (u64, u64),
+    /// How many blocks have had their writes confirmed.
+    confirmed: u64,
+    /// Until it is reached.
+    conclusion: Option<Conclusion>,
 }
 
 /// The journal, the store and the witnesses.
@@ -55,6 +64,7 @@ impl Life {
         let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
+        let salvage = Salvage::new(rosters.clone(), store.clone(), Memory::open(data)?);
         let mut replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
@@ -64,13 +74,25 @@ impl Life {
         assert!(!resume.lost || operator.is_some(), "only an operator can accept a loss");
         let past = match operator.filter(|_| resume.lost) {
             None => Past::Kept { log: &log, journal: records },
-            Some(_) if resume.has_lost_everything() => Past::Lost(resume.head),
+            Some(operator) if resume.has_lost_everything() => {
+                Past::Lost { head: resume.head, remnants: remnants(&store), operator }
+            }
             Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };
         let mut recorder = Recorder::restore(identity, past, now).map_err(io::Error::other)?;
+        carry_past_oversize(&store, &resume.head, &mut recorder);
         recorder.close(now, &mut keeper)?;
         let unannounced = recorder.head().blocks;
-        Ok(Self { recorder, keeper, store: store.clone(), unannounced, reported: (0, 0) })
+        Ok(Self {
+            recorder,
+            keeper,
+            salvage,
+            store: store.clone(),
+            unannounced,
+            reported: (0, 0),
+            confirmed: 0,
+            conclusion: None,
+        })
     }
 
     pub fn phase(&self) -> Phase {
@@ -79,11 +101,43 @@ impl Life {
 
     pub fn next_deadline(&self) -> Time {
         let tick = if self.unannounced == 0 { self.recorder.next_deadline() } else { NEVER };
-        tick.min(self.keeper.replicator.next_deadline().unwrap_or(NEVER))
+        let others = [self.keeper.replicator.next_deadline(), self.salvage.next_deadline()];
+        others.into_iter().flatten().fold(tick, Time::min)
+    }
+
+    pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage) {
+        let Keeper { replicator, signer, outbox, .. } = &mut self.keeper;
+        match message {
+            CopyMessage::Unbroken(followed) => {
+                let mut conclusion = self.conclusion.take();
+                conclusion.iter_mut().for_each(|it| it.hear(from, &followed));
+                self.conclude(conclusion);
+            }
+            CopyMessage::Stray(_) if self.unannounced > 0 => {}
+            CopyMessage::Stray(_) | CopyMessage::Fetched(..) => {
+                self.salvage.receive(now, from, message, signer)
+            }
+            _ => replicator.receive(now, from, message, outbox),
+        }
+    }
+
+    pub fn conclude(&mut self, conclusion: Option<Conclusion>) {
+        match conclusion.as_ref().and_then(Conclusion::reached) {
+            Some((incarnation, blocks)) => self.salvage.memory.close(incarnation, blocks),
+            None => self.conclusion = conclusion,
+        }
+    }
+
+    /// Notes, if the disk allows, that this incarnation confirms nothing more.
+    pub fn end(&mut self) {
+        let confirmed = self.keeper.replicator.saved().map_or(0, |head| head.blocks);
+        self.salvage.memory.close(self.keeper.signer.incarnation, confirmed);
+        let _ = self.salvage.memory.sync();
     }
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
         self.keeper.now = now.steady;
+        self.salvage.tick(now, &mut self.recorder, &mut self.keeper.outbox);
         if self.unannounced == 0 && self.recorder.next_deadline() <= now.steady {
             self.recorder.tick(now, &mut self.keeper, out)?;
         }
@@ -102,21 +156,29 @@ impl Life {
     }
 
     /// Confirms the writes that are now saved. Gives the head to offer for sealing, with
-    /// its proof against the `sealed` blocks, if either has moved.
+    /// its proof against the `sealed` blocks, if either has moved. The next seal takes heads up to
+    /// the roster version `admitted`.
     pub fn confirm(
         &mut self,
-        sealed: u64,
+        (sealed, admitted): (u64, u32),
         out: &mut Vec<Output>,
     ) -> io::Result<Option<(Copied, Extension)>> {
         if let Some(number) = self.keeper.replicator.broken_at() {
             return Err(io::Error::other(format!("it damaged block {number}, which has no copy")));
         }
-        if let Some(saved) = self.keeper.replicator.saved() {
-            self.recorder.confirm(saved, out);
+        if let Some(saved) = self.keeper.replicator.saved().copied()
+            && replace(&mut self.confirmed, saved.blocks) != saved.blocks
+        {
+            self.salvage.memory.sync()?;
+            self.recorder.confirm(&saved, out);
+            let admit = |span| Box::new(Evidence::LostSpan(self.keeper.signer.sign(span)));
+            out.extend(self.salvage.admissions(&saved).map(admit).map(Output::Evidence));
         }
         let Some(copied) = self.keeper.replicator.copied() else { return Ok(None) };
-        let head = &copied.head.body;
-        if std::mem::replace(&mut self.reported, (head.blocks, sealed)) == self.reported {
+        let earlier = self.last_head_under(admitted, sealed, &copied.head);
+        let signed = earlier.as_ref().unwrap_or(&copied.head);
+        let head = &signed.body;
+        if replace(&mut self.reported, (head.blocks, sealed)) == self.reported {
             return Ok(None);
         }
         if head.blocks <= sealed {
@@ -124,7 +186,22 @@ impl Life {
         }
         let pages = self.store.in_passing();
         let extension = Log::new(head, &pages).extension(sealed).map_err(io::Error::other)?;
-        Ok(Some((copied.clone(), extension)))
+        Ok(Some((Copied { head: signed.clone(), holders: copied.holders.clone() }, extension)))
+    }
+
+    /// The head to offer while `latest` is under a roster that the notaries have yet to seal.
+    /// Otherwise a run of roster changes would keep every head out of the seal until it ends.
+    fn last_head_under(
+        &self,
+        version: u32,
+        sealed: u64,
+        latest: &Signed<Head>,
+    ) -> Option<Signed<Head>> {
+        let numbers = (sealed..latest.body.blocks).rev().take(MAX_BLOCKS_AHEAD_OF_ROSTER);
+        let mut heads = numbers.map_while(|number| Some(self.store.label(number)?.head));
+        let earlier = (latest.roster_version > version)
+            .then(|| heads.find(|it| it.roster_version <= version));
+        earlier?.filter(|head| head.incarnation == latest.incarnation)
     }
 
     /// Proof of the last loss that the log admits, unless its block has expired.

@@ -8,6 +8,7 @@
 //!
 //! They share the shelf of logs and nothing else, so recording never waits for the other two.
 
+mod boot;
 mod life;
 mod notary;
 mod owner;
@@ -24,6 +25,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::copies::{Audits, Witness};
 use crate::{Conduct, Input, Machine, Now, Output, Role, Tuning};
+pub use boot::Boot;
 use notary::NotaryMachine;
 use owner::Owner;
 
@@ -38,6 +40,7 @@ pub struct Config {
     pub seed: [u8; 32],
     pub conduct: Arc<dyn Conduct>,
     pub tuning: Tuning,
+    pub boot: Boot,
 }
 
 /// A node's machines, one for each [`Role`].
@@ -53,7 +56,7 @@ pub struct Node {
 impl Node {
     /// Each machine's first deadline is due at once.
     pub fn start(config: Config, data: &Folder, now: Now) -> io::Result<Self> {
-        let Config { me, key, cluster, seed, conduct, tuning } = config;
+        let Config { me, key, cluster, seed, conduct, tuning, boot } = config;
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut credentials = || {
             let rng = ChaCha8Rng::from_seed(rng.random());
@@ -65,7 +68,8 @@ impl Node {
         let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
         let audits =
             Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
-        let notary = NotaryMachine::new(credentials(), data.subfolder("notary")?, tuning.aside);
+        let notary =
+            NotaryMachine::new(credentials(), data.subfolder("notary")?, tuning.aside, boot);
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),
             witness: Conducted::boxed(Role::Witness, witness, &conduct),

@@ -8,6 +8,7 @@ use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved};
 use inquest_store::{Folder, Journal};
 
+use super::boot::{Anchor, Boot};
 use super::{Credentials, RETRY_MS};
 use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
 use crate::{Aside, Input, Machine, Message, Now, Output};
@@ -15,16 +16,21 @@ use crate::{Aside, Input, Machine, Message, Now, Output};
 const BASE_FILE: &str = "base";
 const JOURNAL_FILE: &str = "votes";
 const MAX_POLL_MS: u64 = 50;
+/// A wall clock that is further ahead than this at a start is worth a warning.
+const NOTABLE_STEP_MS: u64 = 60_000;
 
 pub(super) struct NotaryMachine {
     credentials: Credentials,
     folder: Folder,
     aside: Aside,
+    boot: Boot,
+    /// The notary's clock, as of its last failure.
+    anchor: Option<Anchor>,
     /// `None` before the first timer, and after a failed write.
     running: Option<Running>,
     start_at: Time,
-    /// The height of the last seal that was put out.
-    announced: u64,
+    /// The time of the last seal that was put out.
+    announced: Time,
     /// Whether a save has failed since the last seal.
     failing: bool,
 }
@@ -39,6 +45,7 @@ struct Running {
 struct Files {
     folder: Folder,
     journal: Journal,
+    anchor: Option<Anchor>,
 }
 
 struct Writing {
@@ -48,14 +55,16 @@ struct Writing {
 }
 
 impl NotaryMachine {
-    pub fn new(credentials: Credentials, folder: Folder, aside: Aside) -> Self {
+    pub fn new(credentials: Credentials, folder: Folder, aside: Aside, boot: Boot) -> Self {
         Self {
             credentials,
             folder,
             aside,
+            boot,
+            anchor: None,
             running: None,
             start_at: Time(0),
-            announced: 0,
+            announced: Time(0),
             failing: false,
         }
     }
@@ -80,7 +89,7 @@ impl NotaryMachine {
             Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
             Input::Timer => {
                 running.notary.tick(now, &mut said);
-                while running.advance_write(now, self.aside, &mut said)? {}
+                while running.advance_write(now, self.aside, self.boot, &mut said)? {}
             }
             _ => {}
         }
@@ -88,8 +97,8 @@ impl NotaryMachine {
         out.extend(said.sends.into_iter().map(send));
         let accuse = |votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))));
         out.extend(said.double_votes.into_iter().map(accuse));
-        if let Some(seal) = running.notary.latest().filter(|it| it.header.height > self.announced) {
-            (self.announced, self.failing) = (seal.header.height, false);
+        if let Some(seal) = running.notary.latest().filter(|it| it.header.time > self.announced) {
+            (self.announced, self.failing) = (seal.header.time, false);
             if seal.header.height.is_multiple_of(DRAW_EVERY) {
                 let message = Message::Copy(CopyMessage::Audit(AuditMessage::Draw(seal.clone())));
                 out.push(Output::Send { to: self.credentials.me, message });
@@ -107,9 +116,21 @@ impl NotaryMachine {
         let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;
         journal.sync()?;
         let rosters = self.credentials.cluster.rosters().clone();
-        let notary =
+        let mut notary =
             Notary::new(self.credentials.fresh_signer(), rosters, Saved { base, appended }, now);
-        let files = Files { folder: self.folder.clone(), journal };
+        let anchor = Anchor::load(&self.folder)?;
+        if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
+            notary.continue_clock(clock);
+            if now.wall.ms_since(clock) > NOTABLE_STEP_MS && self.anchor.is_none() {
+                tracing::warn!(
+                    "the wall clock has jumped to {}; the notary goes on from {clock}. If the wall clock \
+                     is right, stop all notaries, delete {}/clock at each, and start them",
+                    now.wall,
+                    self.folder.path().display()
+                );
+            }
+        }
+        let files = Files { folder: self.folder.clone(), journal, anchor };
         Ok(Running { notary, files: Some(files), writing: None })
     }
 }
@@ -120,6 +141,7 @@ impl Running {
         &mut self,
         now: Now,
         aside: Aside,
+        boot: Boot,
         said: &mut NotaryOutput,
     ) -> io::Result<bool> {
         if let Some(writing) = &mut self.writing {
@@ -137,7 +159,8 @@ impl Running {
         let Some(saves) = self.notary.start_saving(now) else { return Ok(false) };
         let mut files = self.files.take().expect("the last write has given the files back");
         let (tell, done) = channel();
-        aside(Box::new(move || drop(tell.send(files.write(saves).map(|()| files)))));
+        let anchor = Anchor::new(boot, now.steady, self.notary.clock(now));
+        aside(Box::new(move || drop(tell.send(files.write(saves, anchor).map(|()| files)))));
         self.writing = Some(Writing { done, since: now.steady, next_poll: now.steady });
         Ok(true)
     }
@@ -151,7 +174,11 @@ impl Drop for Writing {
 }
 
 impl Files {
-    fn write(&mut self, saves: Vec<Save>) -> io::Result<()> {
+    fn write(&mut self, saves: Vec<Save>, anchor: Anchor) -> io::Result<()> {
+        if self.anchor.is_none_or(|saved| !saved.is_near(&anchor)) {
+            anchor.save(&self.folder)?;
+            self.anchor = Some(anchor);
+        }
         for save in saves {
             match save {
                 Save::Base(base) => {
@@ -171,7 +198,10 @@ impl Machine for NotaryMachine {
             if !std::mem::replace(&mut self.failing, true) {
                 tracing::error!(%error, "the notary cannot save its votes, and stops voting until it can");
             }
-            (self.running, self.start_at) = (None, now.steady.plus_ms(RETRY_MS));
+            if let Some(Running { notary, .. }) = self.running.take() {
+                self.anchor = Some(Anchor::new(self.boot, now.steady, notary.clock(now)));
+            }
+            self.start_at = now.steady.plus_ms(RETRY_MS);
         }
     }
 

@@ -27,6 +27,8 @@ use crate::{
 /// A node whose log was taken over starts again once its row has stood still for this long.
 const STAND_BY_MS: u64 = 10_000;
 const RIVAL: &str = "another process with this key to stop";
+/// What the node knew to be sealed no longer is, so it starts over as after a restart.
+const ROLLBACK: &str = "the notaries, which have gone back to an earlier seal";
 
 pub(super) struct Owner {
     credentials: Credentials,
@@ -165,6 +167,7 @@ impl Owner {
                     Stage::Writing(life) => {
                         life.keeper.signer.roster_version = cluster.roster().version;
                         life.keeper.replicator.set_rosters(cluster.rosters().clone());
+                        life.salvage.set_rosters(cluster.rosters().clone());
                         life.recorder.set_cluster(cluster.clone());
                     }
                 }
@@ -217,9 +220,7 @@ impl Owner {
             Stage::CatchingUp(recovery) => {
                 recovery.receive(now.steady, from, message, &mut self.outbox)
             }
-            Stage::Writing(life) => {
-                life.keeper.replicator.receive(now.steady, from, message, &mut self.outbox)
-            }
+            Stage::Writing(life) => life.receive(now.steady, from, message),
         }
     }
 
@@ -229,19 +230,22 @@ impl Owner {
         if let Stage::CatchingUp(recovery) = &self.stage
             && let Some(resume) = recovery.finish()
         {
+            let conclusion = recovery.conclusion();
             let (signer, cluster) =
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
             let (conduct, tuning) = (self.conduct.clone(), self.tuning);
             let identity = Identity { cluster, signer, conduct, tuning };
             let (store, operator) = (self.store.clone(), self.acceptance.take());
-            let life =
+            let mut life =
                 Life::begin(identity, &self.data, store, &resume, operator, self.moment(now))?;
+            life.conclude(conclusion);
             self.stage = Stage::Writing(Box::new(life));
             if let Some((header, row)) = self.seal.clone() {
                 self.sealed(now, header.time, row.as_ref(), out);
             }
         }
-        let sealed = self.sealed_head().blocks;
+        let admitted = self.seal.as_ref().map_or(0, |(header, _)| header.next_roster_version);
+        let sealed = (self.sealed_head().blocks, admitted);
         if let Stage::Writing(life) = &mut self.stage
             && let Some((Copied { head, holders }, extension)) = life.confirm(sealed, out)?
         {
@@ -269,11 +273,20 @@ impl Owner {
                 }
                 ReporterOutput::Sealed { header, row } => {
                     self.clock.observe_seal(now, header.time);
+                    if self.is_rollback(&header, row.as_ref()) {
+                        self.end_incarnation(now, ROLLBACK.into(), out);
+                    }
                     self.sealed(now, header.time, row.as_ref(), out);
                     self.seal = Some((*header, row));
                 }
             }
         }
+    }
+
+    /// Whether a later seal than the last cannot be of the same history.
+    fn is_rollback(&self, header: &Header, row: Option<&Row>) -> bool {
+        self.seal.as_ref().is_some_and(|(last, _)| header.height <= last.height)
+            || row.is_some_and(|row| row.head.body.blocks < self.sealed_head().blocks)
     }
 
     /// Takes the node's row in the seal of `time`.
@@ -320,6 +333,9 @@ impl Owner {
                 recorder.unconfirmed().map(|id| Output::Written { id, outcome: Outcome::Unknown }),
             );
             out.push(Output::Interrupted);
+        }
+        if let Stage::Writing(life) = &mut self.stage {
+            life.end();
         }
         (self.stage, self.trouble) =
             (Stage::Resting { until: now.steady.plus_ms(RETRY_MS) }, Some(reason));

@@ -96,6 +96,9 @@ impl Recorder {
 
     /// Moves log time up to the clock, unless the node is waiting for renewals.
     pub(super) fn keep_time(&mut self, now: Moment) {
+        if self.is_stalled() {
+            return;
+        }
         self.wake(now);
         self.advance(if self.catch_up.is_waiting { Time(0) } else { now.clock });
     }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use inquest_log::{Batch, Commitment, Entry, ResetReason};
 use inquest_roster::{NodeId, Signed, Time};
+use inquest_rules::Refused;
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{Envelope, Fit, LinkMessage, MAX_RENEWALS, check_batch, heartbeat_ms};
-use crate::{Message, Output, Step};
+use crate::{Message, Output};
 
 /// How far a peer can drag this node's log time past its clock. A batch dated later than that
 /// waits for the clock, because refusing it would let a liar cut two correct nodes apart.
@@ -25,7 +26,7 @@ impl Recorder {
         message: LinkMessage,
         out: &mut Vec<Output>,
     ) {
-        if !self.scribe.cluster.roster().is_active(from) {
+        if !self.scribe.cluster.roster().is_active(from) || self.is_stalled() {
             return;
         }
         self.wake(now);
@@ -74,6 +75,9 @@ impl Recorder {
                 believed.map(|(at, peer)| (at.plus_ms(hold_ms), peer)).collect();
             while let Some(&(expiry, peer)) = expiries.first().filter(|&&(at, _)| at <= time) {
                 expiries.pop_first();
+                if self.scribe.is_overrun {
+                    break;
+                }
                 self.scribe.date(expiry);
                 match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(expiry)) {
                     Some(renewal) => {
@@ -90,19 +94,28 @@ impl Recorder {
 
     /// Ends the session from `peer`, if there is one.
     pub(super) fn reset(&mut self, peer: NodeId, reason: ResetReason) {
+        if !self.scribe.is_overrun && self.try_reset(peer, reason).is_err() {
+            self.shed_for_reset(peer, reason);
+        }
+    }
+
+    /// The same, unless the rules would derive too much from it.
+    pub(super) fn try_reset(&mut self, peer: NodeId, reason: ResetReason) -> Result<(), Refused> {
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.receiver.cursor().is_some())
         else {
-            return;
+            return Ok(());
         };
+        let had_beliefs = self.scribe.engine.has_beliefs(peer);
+        self.scribe.reset(peer, reason)?;
         link.receiver.reset();
+        link.grown_bytes = 0;
         self.counters.resets += 1;
-        if self.scribe.engine.has_beliefs(peer) {
+        if had_beliefs {
             let peer = self.scribe.cluster.roster().name(peer);
             tracing::info!(?reason, "the link from {peer} is reset");
         }
-        self.scribe.append(Entry::Reset { peer, reason });
-        self.scribe.apply(&Step::Reset { peer });
         self.want(Time(0));
+        Ok(())
     }
 
     /// Takes the batches whose time has come, up to the date `latest`. Says whether there were any.
@@ -128,20 +141,34 @@ impl Recorder {
 
     /// Whether it was logged. If the rules would give too much, its sender is barred instead.
     pub(super) fn log_batch(&mut self, now: Moment, batch: &Batch) -> bool {
-        let is_logged = self.scribe.receive(batch).is_ok();
-        if is_logged {
-            self.counters.messages_received += batch.messages.len() as u64;
-        } else {
-            let (from, barred_ms) =
-                (batch.commitment.signer, self.hold_ms().saturating_mul(BARRED_HOLDS));
-            let peer = self.scribe.cluster.roster().name(from);
-            tracing::error!(
-                peer,
-                "the rules would derive too much from its messages; cutting the link"
-            );
-            self.links.entry(from).or_default().barred_until = now.steady.plus_ms(barred_ms);
+        if self.scribe.is_overrun {
+            return false;
         }
-        is_logged
+        let (from, before) = (batch.commitment.signer, self.scribe.engine.weight());
+        if self.scribe.receive(batch).is_err() {
+            self.bar(now, from, "the rules would derive too much from its messages");
+            return false;
+        }
+        self.counters.messages_received += batch.messages.len() as u64;
+        self.charge_growth(from, before);
+        if let Some(peer) = self.crowding_peer() {
+            self.bar(now, peer, "its messages have nearly filled the node's state");
+        }
+        true
+    }
+
+    /// Ignores `peer` for a while. That is like a cut link: its hold time runs out, and nobody is
+    /// convicted of anything.
+    fn bar(&mut self, now: Moment, peer: NodeId, why: &str) {
+        let until = now.steady.plus_ms(self.hold_ms().saturating_mul(BARRED_HOLDS));
+        let link = self.links.entry(peer).or_default();
+        if link.barred_until <= now.steady {
+            link.barred_until = until;
+            tracing::error!(
+                peer = self.scribe.cluster.roster().name(peer),
+                "{why}; cutting the link"
+            );
+        }
     }
 
     pub(super) fn fan_in(&self) -> usize {
@@ -252,7 +279,7 @@ impl Recorder {
             if !fits && fit.is_some_and(|fit| fit != Fit::Repeats) {
                 self.say_holding(from, serial, out);
             }
-            if acknowledges {
+            if acknowledges && !self.scribe.is_overrun {
                 self.scribe.append(Entry::Ack(Box::new(signed)));
             }
         }
@@ -267,22 +294,19 @@ impl Recorder {
         self.want(reasons.into_iter().flatten().min().unwrap_or(NEVER));
     }
 
-    /// Whether `from` is being ignored because it kept too much standing. That is like a cut link:
-    /// its hold time runs out, and nobody is convicted of anything.
+    /// Whether `from` is being ignored. It is from now on if it keeps too much standing.
     fn is_barred(&mut self, now: Moment, from: NodeId, batch: &Batch) -> bool {
-        let (limit, hold_ms) = (self.limits.standing_bytes, self.hold_ms());
-        let link = self.links.entry(from).or_default();
+        let (limit, link) = (self.limits.standing_bytes, self.links.entry(from).or_default());
         if now.steady >= link.barred_until && batch.messages.iter().any(|it| it.present) {
             let bytes = self.scribe.engine.weight_of_beliefs(from);
-            let peer = || self.scribe.cluster.roster().name(from);
             if bytes > limit {
-                tracing::error!(peer = peer(), bytes, limit, "too much stands; cutting the link");
-                link.barred_until = now.steady.plus_ms(hold_ms.saturating_mul(BARRED_HOLDS));
+                self.bar(now, from, &format!("too much stands: {bytes} bytes, of {limit} at most"));
             } else if bytes > limit / 2 && !std::mem::replace(&mut link.was_reported, true) {
-                tracing::warn!(peer = peer(), bytes, limit, "much stands from one peer");
+                let peer = self.scribe.cluster.roster().name(from);
+                tracing::warn!(peer, bytes, limit, "much stands from one peer");
             }
         }
-        now.steady < link.barred_until
+        now.steady < self.links[&from].barred_until
     }
 
     fn say_holding(&self, to: NodeId, serial: u64, out: &mut Vec<Output>) {

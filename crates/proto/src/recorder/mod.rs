@@ -12,6 +12,7 @@
 //! - A span lists exactly the log's sends to that peer, and an acknowledgement is true of the log.
 
 mod catch_up;
+mod full_disk;
 mod inbound;
 mod outbound;
 mod packing;
@@ -20,6 +21,7 @@ mod renewals;
 mod restore;
 mod resume;
 mod scribe;
+mod shedding;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -33,8 +35,9 @@ use inquest_log::{Block, Encoded, Entry, Head, ResetReason};
 use inquest_roster::{NodeId, Signer, Time, Timing};
 
 use crate::link::{MAX_STANDING_BYTES, Receiver, Sender};
-use crate::{Conduct, Counters, Invention, NEVER, Output, Status, Step};
+use crate::{Conduct, Counters, Invention, NEVER, Output, Phase, Status, Step};
 use catch_up::CatchUp;
+use full_disk::FullDisk;
 pub use packing::Aside;
 use rate_limit::TickLimit;
 use renewals::Timeline;
@@ -57,7 +60,8 @@ const HEAVY_WORK: usize = 1 << 19;
 /// Before such work, the node spends this long on what its peers sent meanwhile.
 const BREATH_MS: u64 = 100;
 
-/// Where a recorder keeps its log. Each call returns once the data is durable.
+/// Where a recorder keeps its log. Each call returns once the data is durable. If the disk is full,
+/// a later call gives the same block again, or a block with the same records.
 pub(crate) trait Storage {
     /// One tick's records, to be kept whole or not at all.
     fn journal(&mut self, records: &Encoded) -> io::Result<()>;
@@ -122,6 +126,7 @@ pub(crate) struct Recorder {
     writes: Writes,
     tick_limit: TickLimit,
     catch_up: CatchUp,
+    full_disk: FullDisk,
     timeline: Timeline,
     /// Whether sessions were kept through a restart, and their senders have not been told yet.
     is_resuming: bool,
@@ -143,14 +148,22 @@ pub(crate) struct Recorder {
     counters: Counters,
 }
 
-/// Constants, but that tests want them small.
+/// Tests make these small.
 #[derive(Clone, Copy)]
 struct Limits {
     heavy_work: usize,
     standing_bytes: usize,
 }
 
-const LIMITS: Limits = Limits { heavy_work: HEAVY_WORK, standing_bytes: MAX_STANDING_BYTES };
+impl Limits {
+    /// Taking a belief back costs several times its weight, and a reset does so in one step.
+    fn of(tuning: &Tuning) -> Self {
+        Self {
+            heavy_work: HEAVY_WORK,
+            standing_bytes: MAX_STANDING_BYTES.min(tuning.state_bytes / 8),
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 struct Link {
@@ -164,13 +177,15 @@ struct Link {
     renew_at: Time,
     /// Whether the operator has been told that it comes close.
     was_reported: bool,
+    /// What its batches have added to a state that was over half full.
+    grown_bytes: usize,
 }
 
 impl Recorder {
     /// When [`Recorder::tick`] is next due, on the steady clock.
     pub fn next_deadline(&self) -> Time {
         if self.catch_up.is_waiting {
-            return self.catch_up.next_poll;
+            return self.full_disk.retry_at().unwrap_or(self.catch_up.next_poll);
         }
         if let Some(until) = self.breath_until {
             return until;
@@ -189,6 +204,16 @@ impl Recorder {
 
     /// After an error nothing more may be signed in this incarnation: drop the recorder.
     pub fn tick(
+        &mut self,
+        now: Moment,
+        storage: &mut dyn Storage,
+        out: &mut Vec<Output>,
+    ) -> io::Result<()> {
+        let ready = if self.is_stalled() { self.end_stall(now, storage) } else { Ok(()) };
+        ready.and_then(|()| self.work(now, storage, out)).or_else(|error| self.stall(now, error))
+    }
+
+    fn work(
         &mut self,
         now: Moment,
         storage: &mut dyn Storage,
@@ -221,6 +246,7 @@ impl Recorder {
         self.flush(now, false);
         self.scribe.check()?;
         self.save(now, storage)?;
+        assert!(self.scribe.unsynced.is_empty(), "only what is durable may be signed");
         self.timeline.note(self.scribe.position(), self.scribe.time);
 
         self.tick_limit.spend(now.steady, self.timing().tick_ms);
@@ -235,6 +261,10 @@ impl Recorder {
     /// is sealed.
     pub fn close(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         self.keep_time(now);
+        self.end_block(now, storage)
+    }
+
+    fn end_block(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         let time = self.scribe.time;
         let wants_record = self.scribe.packer.here().is_some_and(|it| it.wants_record(time));
         self.flush(now, wants_record);
@@ -244,7 +274,8 @@ impl Recorder {
         self.store_packed(now, storage)?;
         self.scribe.packer.recall(&self.scribe.unsynced);
         self.schedule_close(now);
-        storage.block(self.scribe.close(), &Encoded::default())
+        let block = self.scribe.close();
+        self.store(block, Encoded::default(), storage)
     }
 
     /// Takes a longer roster chain. The log moves to it at the next tick.
@@ -273,6 +304,10 @@ impl Recorder {
         let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));
         status.most_standing_bytes = weights.max().unwrap_or(0);
         (status.state_bytes, status.counters) = (self.scribe.engine.weight(), self.counters);
+        if let Some(error) = self.full_disk.error() {
+            (status.phase, status.waiting_for) =
+                (Phase::Stalled, Some(format!("the disk: {error}")));
+        }
     }
 
     /// Makes every record durable, in the journal or in a block. No send is pending.
@@ -311,8 +346,7 @@ impl Recorder {
     /// Stores the block that was being packed, if it is ready. No send is pending.
     fn store_packed(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         if let Some((block, after)) = self.scribe.packer.take_block()? {
-            storage.block(block, &after)?;
-            self.scribe.unsynced.clear();
+            self.store(block, after, storage)?;
         }
         let is_closing = self.scribe.packer.is_closing();
         self.next_poll = is_closing.then(|| now.steady.plus_ms(PACKING_POLL_MS));

@@ -206,6 +206,9 @@ impl Post<'_> {
     ) {
         let (mut messages, mut serial) = (Vec::new(), 0);
         let sent = cut.map(|Cut { session, span, messages: cut }| {
+            assert!(span.end <= position, "a span covers only what is durable");
+            let mut ends = cut.first().into_iter().chain(cut.last());
+            assert!(ends.all(|it| span.contains(&it.sent_at)), "a span has only its own sends");
             (messages, serial) = (cut, link.sender.stamp(self.now));
             self.scribe.seam(|conduct, scene, _| conduct.messages(scene, to, &span, &mut messages));
             let (count, hash) = (messages.len() as u32, Message::hash_all(&messages));

@@ -49,6 +49,9 @@ impl Timeline {
 impl Recorder {
     /// Lets peers keep what stands for a while without hearing from this node.
     pub fn announce_absence(&mut self, now: Moment, out: &mut Vec<Output>) {
+        if self.is_stalled() {
+            return;
+        }
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
             self.renew_ahead(now, peer, out);
         }

@@ -6,13 +6,13 @@ use std::sync::mpsc::{Receiver, channel};
 
 use inquest_log::{Entry, Head, Log, Packer, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Engine, Kind, PREFETCHED_KEYS, Tuple};
+use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
 
 use super::packing::Aside;
 use super::resume::RecentPast;
 use super::scribe::Scribe;
-use super::writes::{note_of, standing};
-use super::{CatchUp, Identity, LIMITS, Link, Moment, Recorder, TickLimit, Writes};
+use super::writes::{given, note_of};
+use super::{CatchUp, Identity, Limits, Link, Moment, Recorder, TickLimit, Writes};
 use crate::link::Sender;
 use crate::{Author, Counters};
 
@@ -23,8 +23,8 @@ pub(crate) enum Past<'a> {
     /// The same, but confirmed writes may have followed, and an operator has accepted their loss.
     /// The log admits it, and the inputs that are known are given again in the operator's name.
     Cut { log: &'a Log<'a>, journal: Vec<Record>, operator: Author },
-    /// The sealed head, of which no copy is left.
-    Lost(Head),
+    /// The sealed head, of which no whole copy is left, and the inputs that could still be read.
+    Lost { head: Head, remnants: Vec<Tuple>, operator: Author },
 }
 
 /// What is rebuilt from the records, besides the index.
@@ -55,11 +55,12 @@ impl Recorder {
         };
         let mut state = State::empty(&identity, version)?;
         let packer = match &past {
-            Past::Lost(head) => Packer::after_loss(head),
+            Past::Lost { head, .. } => Packer::after_loss(head),
             Past::Kept { log, .. } if log.head().blocks == 0 => Packer::new(),
             Past::Kept { log, .. } | Past::Cut { log, .. } => {
                 let mut relay = Relay::new(state, identity.tuning.aside);
                 let packer = Packer::resume_with(log, |record| relay.push(record))?;
+                assert_eq!(packer.head(), *log.head(), "the packer goes on from the stored head");
                 state = relay.finish().ok_or(Unread::Malformed("the log cannot be replayed"))?;
                 packer
             }
@@ -68,11 +69,11 @@ impl Recorder {
             state.recall_all(journal);
             state.engine.restore_flush();
         }
-        let mut given = Vec::new();
+        let mut inputs = Vec::new();
         if let Past::Cut { journal, .. } = &past {
             let is_same_program = |it: &Record| !matches!(it.entry, Entry::Upgrade { .. });
             state.recall_all(if journal.iter().all(is_same_program) { journal } else { &[] });
-            given = state.given();
+            inputs = given(&mut state.engine);
             state = State::empty(&identity, version)?;
         }
         let timing = identity.cluster.roster().timing;
@@ -82,12 +83,14 @@ impl Recorder {
             }
             _ => None,
         };
+        let limits = Limits::of(&identity.tuning);
         let mut recorder = Self {
             scribe: Scribe::new(identity, state.engine, packer, version),
             links: state.links,
             writes: Writes::default(),
             tick_limit: TickLimit::default(),
             catch_up: CatchUp::at_start(now.steady, &timing),
+            full_disk: Default::default(),
             timeline: Default::default(),
             is_resuming: false,
             next_expiry: Time(0),
@@ -98,14 +101,15 @@ impl Recorder {
             close_deferred: false,
             next_poll: None,
             breath_until: None,
-            limits: LIMITS,
+            limits,
             counters: Counters::default(),
         };
         match past {
             Past::Kept { journal, .. } => recorder.repack(&journal)?,
-            Past::Cut { operator, .. } => recorder.admit_loss(now, &given, Some(operator)),
-            Past::Lost(_) => recorder.admit_loss(now, &[], None),
+            Past::Cut { operator, .. } => recorder.admit_loss(now, &inputs, operator),
+            Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, &remnants, operator),
         }
+        assert!(recorder.scribe.time >= recorder.head().closed, "log time never goes back");
         // Nothing goes on until this block is closed, so packing it aside would only add work.
         let inline_records = replace(&mut recorder.scribe.inline_records, usize::MAX);
         recorder.resume_links(now, &state.opened, recent);
@@ -113,10 +117,10 @@ impl Recorder {
         Ok(recorder)
     }
 
-    fn admit_loss(&mut self, now: Moment, given: &[Tuple], operator: Option<Author>) {
+    fn admit_loss(&mut self, now: Moment, given: &[Tuple], operator: Author) {
         self.scribe.date(now.clock);
         self.scribe.append(Entry::Lost);
-        let note = operator.map(note_of);
+        let note = Some(note_of(operator));
         // A choice is refused if it rested on a belief, as it would be taken back by the reset.
         given.iter().for_each(|tuple| drop(self.give(tuple, true, note.clone())));
     }
@@ -140,19 +144,6 @@ impl State {
             program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
         let engine = Engine::new(program.clone(), identity.signer.node);
         Ok(Self { engine, links: BTreeMap::new(), opened: BTreeMap::new() })
-    }
-
-    /// The inputs and choices that stand, in the order in which they were given.
-    fn given(&mut self) -> Vec<Tuple> {
-        let program = self.engine.program().clone();
-        let tables = program
-            .tables()
-            .iter()
-            .filter(|table| matches!(table.kind, Kind::Input | Kind::Choice));
-        let mut given: Vec<_> =
-            tables.flat_map(|table| standing(&mut self.engine, table.id)).collect();
-        given.sort_unstable_by_key(|(position, _)| *position);
-        given.into_iter().map(|(_, tuple)| tuple).collect()
     }
 
     fn recall_all(&mut self, records: &[Record]) {

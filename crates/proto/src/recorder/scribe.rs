@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_log::{Batch, Block, Encoded, Entry, Note, Packer, Record};
-use inquest_roster::{Position, Signer, Time};
+use inquest_log::{Batch, Block, Encoded, Entry, Note, Packer, Record, ResetReason};
+use inquest_roster::{NodeId, Position, Signer, Time};
 use inquest_rules::{Engine, Event, PREFETCHED_KEYS, Refused, TableId};
 
 use super::packing::Packing;
@@ -38,9 +38,9 @@ pub(super) struct Scribe {
     events: Vec<Event>,
     watched: u128,
     /// See [`Tuning::state_bytes`](super::Tuning::state_bytes).
-    state_bytes: usize,
+    pub state_bytes: usize,
     /// Whether a step that may not be refused has gone past its budget. Nothing more may be saved.
-    is_overrun: bool,
+    pub is_overrun: bool,
 }
 
 /// Borrows only the fields that a scene needs, so that the engine can be lent beside it.
@@ -140,6 +140,18 @@ impl Scribe {
         Ok(())
     }
 
+    /// Logs a reset and all its effects, or else nothing.
+    pub fn reset(&mut self, peer: NodeId, reason: ResetReason) -> Result<(), Refused> {
+        self.engine.begin(self.budget(false));
+        let (position, mut events) = (self.position() + 1, std::mem::take(&mut self.events));
+        let (scene, step) = (&Scene { position, ..*scene!(self) }, &Step::Reset { peer });
+        let _ = self.conduct.step(scene, &mut self.engine, position, step, &mut events);
+        self.end_attempt()?;
+        self.append(Entry::Reset { peer, reason });
+        self.log_events(events, None, |_| {});
+        Ok(())
+    }
+
     /// Runs a step that may not be refused.
     pub fn apply(&mut self, step: &Step) {
         self.apply_with(step, |_| {});
@@ -222,6 +234,7 @@ impl Scribe {
     }
 
     fn log(&mut self, record: &mut Record) {
+        assert!(record.time > self.closed, "a record is dated after the last block");
         self.conduct.record(scene!(self), record);
         let indexed = self.conduct.indexes(scene!(self), record);
         self.packer.push(record, indexed);

@@ -1,5 +1,7 @@
 //! The application's side: writes in; outcomes and changes out; pushing back.
 
+mod restoring;
+
 use std::collections::VecDeque;
 
 use inquest_log::{Head, Note};
@@ -8,6 +10,7 @@ use inquest_rules::{Engine, Facts, Kind, Refused, TableId, Tuple};
 
 use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
 use crate::link::Strain;
+use crate::salvage::unmarked;
 use crate::{Author, Change, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Write};
 
 /// The most writes that wait for witnesses, as they do in a partition.
@@ -30,6 +33,7 @@ pub(super) struct Writes {
     /// Whether most peers lag.
     strained: bool,
     resting: bool,
+    written: restoring::Written,
 }
 
 impl Recorder {
@@ -65,7 +69,7 @@ impl Recorder {
         let note = author.map(note_of);
         let mut refused = Vec::new();
         for (index, (tuple, present)) in tuples.iter().enumerate() {
-            if let Err(reason) = self.give(tuple, *present, note.clone()) {
+            if let Err(reason) = self.give_for_client(tuple, *present, note.clone()) {
                 refused.push((index, reason.to_string()));
             }
         }
@@ -147,8 +151,17 @@ impl Recorder {
     }
 }
 
+/// The inputs and choices that stand, in the order in which they were given.
+pub(super) fn given(engine: &mut Engine) -> Vec<Tuple> {
+    let program = engine.program().clone();
+    let tables = program.tables().iter().filter(|it| matches!(it.kind, Kind::Input | Kind::Choice));
+    let mut given: Vec<_> = tables.flat_map(|table| standing(engine, table.id)).collect();
+    given.sort_unstable_by_key(|(position, _)| *position);
+    given.into_iter().map(|(_, tuple)| tuple).collect()
+}
+
 /// The live tuples of a table.
-pub(super) fn standing(engine: &mut Engine, table: TableId) -> Vec<(Position, Tuple)> {
+fn standing(engine: &mut Engine, table: TableId) -> Vec<(Position, Tuple)> {
     let columns = engine.program().table(table).map_or(0, |table| table.columns.len());
     let Ok(everything) = engine.program().pattern(table, &vec![None; columns]) else {
         return Vec::new();
@@ -158,7 +171,7 @@ pub(super) fn standing(engine: &mut Engine, table: TableId) -> Vec<(Position, Tu
 }
 
 pub(super) fn note_of(Author { who, why }: Author) -> Box<Note> {
-    Box::new(Note { who: clip(who), why: clip(why) })
+    Box::new(Note { who: clip(who), why: unmarked(clip(why)) })
 }
 
 fn clip(mut text: String) -> String {

@@ -69,6 +69,17 @@ fn a_drawn_replay_of_correct_logs_finds_nothing_and_leaves_no_copy() {
 }
 
 #[test]
+fn any_one_correct_witness_proves_a_lie_at_once() {
+    for correct in 1..=3 {
+        let mut fleet = running(8, 0);
+        fleet.looks_away = (0..8).filter(|&node| node != correct).collect();
+        fleet.run(5_000);
+        lie(&mut fleet, 0);
+        fleet.run_until(2_000, |fleet| accused(fleet) == [0]);
+    }
+}
+
+#[test]
 fn a_later_witness_replays_while_the_first_are_away() {
     let mut fleet = running(8, 0);
     [1, 2].into_iter().for_each(|node| fleet.kill(node));

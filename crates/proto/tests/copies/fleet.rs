@@ -44,6 +44,8 @@ pub struct Fleet {
     pub heavy_copies: u64,
     /// Owners whose reports do not reach the notaries.
     pub unheard: Vec<u16>,
+    /// Owners that hear of no seal.
+    pub without_seals: Vec<u16>,
     /// Whether witnesses replay what they keep.
     pub replays_copies: bool,
     /// Nodes that keep what they find to themselves.
@@ -130,6 +132,7 @@ impl Fleet {
             load: (START..START, 0),
             heavy_copies: 0,
             unheard: Vec::new(),
+            without_seals: Vec::new(),
             replays_copies: true,
             looks_away: Vec::new(),
             withholding: Vec::new(),
@@ -349,7 +352,7 @@ impl Fleet {
             }
         }
         for node in 0..self.nodes.len() as u16 {
-            self.drive_owner(node, sealed);
+            self.drive_owner(node, sealed && !self.without_seals.contains(&node));
             self.audit(NodeId(node), |_, _, _| {});
             self.visit(NodeId(node), |process, now, _, outputs| {
                 for _ in 0..50 {

@@ -58,6 +58,20 @@ fn a_fleet_whose_disks_were_all_full_goes_on_with_the_copies_that_it_had() {
 }
 
 #[test]
+fn disks_that_fill_and_empty_one_after_another_leave_at_most_six_copies() {
+    let mut fleet = running(24, 0);
+    for is_full in [true, false] {
+        for node in 1..8 {
+            fleet.nodes[node].disk.set_full(is_full);
+            fleet.run(3_000);
+        }
+        fleet.run(if is_full { 30_000 } else { 0 });
+        assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
+    }
+    assert_recovers(&mut fleet, 15_000, 6);
+}
+
+#[test]
 fn a_live_owner_that_seals_nothing_is_not_taken_for_gone() {
     let mut fleet = running(12, 0);
     fleet.nodes[0].disk.set_full(true);
@@ -91,6 +105,24 @@ fn no_spare_is_enlisted_while_no_seal_could_name_it() {
     assert!((4..8).all(|node| fleet.store(node, 0).is_none()));
     fleet.sealing = true;
     fleet.run_until(5_000, |fleet| fleet.holders(0) == [4, 5, 6]);
+}
+
+#[test]
+fn an_owner_that_was_cut_off_goes_on_with_its_witnesses_though_others_answer_first() {
+    let mut fleet = running(12, 0);
+    let cut_from = |others: std::ops::RangeInclusive<u16>| {
+        Box::new(move |from: NodeId, to: NodeId, message| {
+            let is_cut = from.0.min(to.0) == 0 && others.contains(&from.0.max(to.0));
+            (!is_cut).then_some((from, to, message))
+        })
+    };
+    (fleet.meddler, fleet.without_seals) = (cut_from(1..=11), vec![0]);
+    fleet.run(60_000);
+    (fleet.meddler, fleet.without_seals) = (cut_from(1..=3), vec![]);
+    fleet.run(6_000);
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    assert_recovers(&mut fleet, 6_000, 6);
+    assert!((4..12).all(|node| fleet.store(node, 0).is_none()));
 }
 
 #[test]

@@ -94,7 +94,9 @@ impl<'a> Screen<'a> {
             let (from, to) = (self.clock(&burst.from, "%T%.3f"), &burst.to);
             self.line("", format!("{did} at {from}: ask again with --at {to}"));
             if let Some(cause) = burst.causes.first().and_then(|id| self.vertex(id)) {
-                self.line("", format!("  the longest absence, as {} {}", cause.node, deed(cause)));
+                let what =
+                    if burst.after.is_none() { "absence" } else { "loss of a longer prefix" };
+                self.line("", format!("  the longest {what}, as {} {}", cause.node, deed(cause)));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Checks a table's declaration.
 
+use crate::pattern::Shape;
 use crate::syntax::{Criterion, Declaration, Mistake, Word, unquote};
 use crate::table::{MAX_COLUMNS, Preference, Template};
 use crate::{Column, Kind, MAX_KEY_BYTES, MAX_TUPLE_BYTES, Table, TableId, Type};
@@ -31,13 +32,15 @@ pub(super) fn table(declaration: &Declaration, earlier: &[Table]) -> Result<Tabl
         kind,
         types: Vec::new(),
         key_columns,
+        shape: Shape::default(),
         preferences: preferences.collect::<Result<_, _>>()?,
         says: sentence(declaration.says)?,
         sent: sentence(declaration.sent)?,
         columns,
     };
     table.to_stored(&mut types);
-    Ok(Table { types, ..table })
+    let shape = Shape::new(types.iter().copied(), key_columns, kind == Kind::Message);
+    Ok(Table { types, shape: shape.expect("the columns have been checked"), ..table })
 }
 
 /// Sizes are checked for the largest values, so that no tuple of a valid table is ever too long.

@@ -96,7 +96,7 @@ impl Store {
 
     /// The rows that match a pattern of the program's, found by the narrowest index that there is.
     pub fn select(&self, pattern: &Pattern, values: &Values) -> Vec<(Position, Tuple)> {
-        let rows = self.rows(pattern.space);
+        let rows = self.rows(pattern.space());
         let given = pattern.given().enumerate().filter_map(|(column, it)| Some((column, it?)));
         // A young path has no word that could be looked up.
         let is_loose =

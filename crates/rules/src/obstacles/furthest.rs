@@ -46,7 +46,7 @@ impl Program {
         }
         for branch in branches {
             if let Obstacle::Missing(missing) = &branch.obstacle
-                && matches!(self.table_at(missing.space).kind, Kind::Input | Kind::Choice)
+                && matches!(self.table_at(missing.space()).kind, Kind::Input | Kind::Choice)
                 && self.has_subject(me, pattern, reader, branch)
             {
                 branch.obstacle = Obstacle::Unmet(missing.clone());
@@ -94,7 +94,7 @@ impl Program {
         branch: &Branch,
     ) -> bool {
         let Some(rule) = self.rule(branch.rule) else { return false };
-        let (subject, peer) = subject_and_peer(rule, self.table_at(pattern.space), branch.bound);
+        let (subject, peer) = subject_and_peer(rule, self.table_at(pattern.space()), branch.bound);
         let is_about = |slots| if subject == 0 { slots & peer == 0 } else { slots & subject != 0 };
         let mut about = self.atoms(me, pattern, branch).filter(|&(slots, _)| is_about(slots));
         about.any(|(_, wanted)| !reader.list(wanted).is_empty())

@@ -123,6 +123,8 @@ impl Notary {
         (self.tip_changes, self.current) = (changes, true);
         self.clocks.observe_seal(self.tip.header().time, self.now);
         self.ahead.clear();
+        let next = self.height.number.saturating_add(1);
+        self.wishes.retain(|_, &mut (height, _)| height <= next);
         self.offers.sealed(&self.tip);
         if !self.takes_part() {
             return;

@@ -18,6 +18,12 @@ const RELAY_FIRST_MS: u64 = 5;
 
 impl Notary {
     pub(super) fn on_proposal(&mut self, from: NodeId, proposal: Arc<Proposal>) {
+        // A late proposal for the tip's own height is common, and the next one will tell.
+        if proposal.header.height < self.tip.header().height
+            && self.is_after_rollback(&proposal.header)
+        {
+            return self.send(from, Message::Behind { after: 0 });
+        }
         let (header, round) = (&proposal.header, &self.height.round);
         let (theirs, ours) = ((header.height, proposal.round), (self.height.number, round.number));
         if theirs > ours {

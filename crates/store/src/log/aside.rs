@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 
 use inquest_log::{Head, Packed, PageId};
+use inquest_roster::Signed;
 
 use super::LogStore;
 use crate::{Folder, SignedBlock};
@@ -66,9 +67,24 @@ impl LogStore {
         frames.filter_map(move |frame| self.read(number, |it| it.block_at(frame, number)))
     }
 
-    /// Whether half of the room for blocks aside is taken.
-    pub fn has_much_aside(&self) -> bool {
-        self.0.state.lock().aside.len() > MAX_BLOCKS / 2
+    pub fn count_aside(&self) -> usize {
+        self.0.state.lock().aside.len()
+    }
+
+    /// The heads of the blocks aside that no other one extends, the longest first.
+    pub fn ends_aside(&self) -> Vec<Signed<Head>> {
+        let (aside, mut extended) = (self.0.state.lock().aside.clone(), BTreeSet::new());
+        let label = |&(number, frame)| self.read(number, |it| it.label_at(frame, number));
+        let ends = aside.iter().rev().filter_map(label).filter(|label| {
+            extended.insert(label.previous.root);
+            !extended.remove(&label.head.body.root)
+        });
+        ends.map(|label| label.head).collect()
+    }
+
+    /// How many more blocks can be set aside.
+    pub fn room_aside(&self) -> usize {
+        MAX_BLOCKS.saturating_sub(self.count_aside())
     }
 
     /// Unchecked.

@@ -15,6 +15,7 @@ use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
 const MAX_DAMAGED_BLOCKS: usize = 4096;
 /// How many gaps and files [`LogStore::reach_from`] passes, since a peer chooses where it starts.
 const MAX_RUNS_PASSED: usize = 64;
+const MAX_PAGES_IN_PASSING: usize = 256;
 
 /// A page is checked against its hash before it is given out. [`Unread::Wrong`] means that this
 /// disk has damaged it; a page that the store never had, or has replaced, is [`Unread::Missing`].
@@ -25,13 +26,19 @@ impl Pages for LogStore {
     }
 }
 
-/// Keeps what it reads to itself.
+/// Keeps what it has lately read to itself.
 struct InPassing<'a>(&'a LogStore, Mutex<BTreeMap<PageId, Arc<Page>>>);
 
 impl Pages for InPassing<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
         let Self(store, kept) = self;
-        let keep = |page: &Arc<Page>| _ = kept.lock().insert(page.id(), page.clone());
+        let keep = |page: &Arc<Page>| {
+            let mut kept = kept.lock();
+            if kept.len() >= MAX_PAGES_IN_PASSING {
+                kept.clear();
+            }
+            kept.insert(page.id(), page.clone());
+        };
         store.find(reference, |id| kept.lock().get(&id).cloned(), keep)
     }
 }
@@ -51,7 +58,7 @@ impl LogStore {
         Uncached(self)
     }
 
-    /// For a few reads that will not be repeated. Routine work would otherwise fill the cache.
+    /// For reads that will not be repeated. Routine work would otherwise fill the cache.
     pub fn in_passing(&self) -> impl Pages {
         InPassing(self, Mutex::default())
     }

@@ -157,6 +157,7 @@ impl<'a> Sweep<'a> {
             is_given,
             rival,
             senders: Vec::new(),
+            is_unacknowledged: false,
             hindrances: self.hindrances.into_iter().collect(),
             alike,
             unsearched: self.unsearched,

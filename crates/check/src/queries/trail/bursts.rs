@@ -1,12 +1,12 @@
 //! A window's changes, grouped into bursts.
 
-use inquest_log::Read;
+use inquest_log::{Read, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::{Span, record_of};
-use crate::queries::changes::{MAX_VERSIONS, longest_match, superseded, versions};
+use crate::queries::changes::{MAX_VERSIONS, changed, longest_match, versions};
 use crate::queries::{Changed, Changes};
 use crate::{ChangeKind, Scope, View};
 
@@ -47,6 +47,15 @@ pub(crate) struct Burst {
     pub changes: u64,
     /// It began before `from`, further back than a burst is followed.
     pub is_cut: bool,
+    /// Its key was left with no value, although an address may then have a shorter match.
+    is_gone: bool,
+}
+
+/// Where a burst began.
+pub(crate) struct Start {
+    pub first: Changed,
+    changes: usize,
+    is_cut: bool,
 }
 
 impl Bursts {
@@ -55,9 +64,8 @@ impl Bursts {
         for _ in 0..MAX_BURSTS {
             let changes = Changes::read(view, &window, pattern, None, AT_A_TIME)?;
             for last in changes.latest.iter().rev().filter(|c| Some(c.position) <= changes.lead) {
-                let only_renews =
-                    last.kind != ChangeKind::Disappear && last.before.as_ref() == Some(&last.tuple);
-                let counts = bursts.latest.is_empty() || (last.time >= scope.from && !only_renews);
+                let counts =
+                    bursts.latest.is_empty() || (last.time >= scope.from && last.is_real());
                 if counts && let Some(burst) = bursts.ending_with(view, scope, last)? {
                     bursts.latest.push(burst.seen_by(view, pattern)?);
                 }
@@ -103,7 +111,7 @@ impl Bursts {
             let next =
                 self.latest[..index].iter().rfind(|later| later.span.keys == burst.span.keys);
             let length = next.map_or(end, |next| next.from).ms_since(burst.to);
-            burst.after.is_none().then_some((length, index))
+            burst.is_gone.then_some((length, index))
         };
         self.latest.iter().enumerate().filter_map(length).max().map(|(_, index)| index)
     }
@@ -120,27 +128,10 @@ impl Burst {
         }
     }
 
-    /// Goes back a quiet time at a step, so that it reads few records of a busy key.
     fn read(view: &View, scope: &Scope, key: Pattern, last: &Changed) -> Read<Self> {
         let limit = scope.from.min(last.time).minus_ms(BEFORE_WINDOW_MS).max(scope.cutoff());
-        let (mut first, mut from, mut before) = (last.position, last.time, last.before.clone());
-        let (mut changes, mut is_cut) = (1, true);
-        for _ in 0..MAX_STRETCHES {
-            let quiet = from.minus_ms(QUIET_MS);
-            let start =
-                if first < view.floor { first } else { view.search_start(quiet.max(limit), from)? };
-            let (earlier, _) = versions(view, &key, start.max(view.floor)..first, MAX_VERSIONS)?;
-            let found = earlier.iter().enumerate().find_map(|(index, version)| {
-                let change = real_change(view, &key, version.position).transpose()?;
-                Some((index, change))
-            });
-            let Some((index, change)) = found else {
-                is_cut = quiet < limit && first >= view.floor;
-                break;
-            };
-            (first, (from, before)) = (earlier[index].position, change?);
-            changes += earlier.len() - index;
-        }
+        let Start { first, changes, is_cut } = Start::of_burst(view, &key, last, limit)?;
+        let Changed { position: first, time: from, before, .. } = first;
         let checked_from = if is_cut && changes > MAX_CHECKED_CHANGES { last.time } else { from };
         Ok(Self {
             first,
@@ -149,6 +140,7 @@ impl Burst {
             to: last.time,
             before,
             after: (last.kind != ChangeKind::Disappear).then(|| last.tuple.clone()),
+            is_gone: last.kind == ChangeKind::Disappear,
             changes: changes as u64,
             is_cut,
             span: Span::quiet_before(key, checked_from, last.time, scope),
@@ -175,12 +167,36 @@ impl Burst {
     }
 }
 
-/// A change's time and the value before it. None if the record only renews its causes.
-fn real_change(view: &View, key: &Pattern, at: Position) -> Read<Option<(Time, Option<Tuple>)>> {
-    let Some(record) = record_of(view, &key.prefix(), at)? else { return Ok(None) };
-    let Some(event) = record.entry.event() else { return Ok(None) };
-    let before = superseded(view, at, event)?;
-    Ok((!event.present || before.as_ref() != Some(&event.tuple)).then_some((record.time, before)))
+impl Start {
+    /// Goes back from `last` to `limit` at most. It takes a quiet time at a step, so that it reads
+    /// few records of a busy key.
+    pub fn of_burst(view: &View, keys: &Pattern, last: &Changed, limit: Time) -> Read<Self> {
+        let mut start = Self { first: last.clone(), changes: 1, is_cut: true };
+        for _ in 0..MAX_STRETCHES {
+            let Changed { position, time, .. } = start.first;
+            let quiet = time.minus_ms(QUIET_MS);
+            let from = match position < view.floor {
+                true => position,
+                false => view.search_start(quiet.max(limit), time)?,
+            };
+            let (earlier, _) = versions(view, keys, from.max(view.floor)..position, MAX_VERSIONS)?;
+            let found = earlier.iter().enumerate().find_map(|(index, version)| {
+                Some((index, real_change(view, version).transpose()?))
+            });
+            let Some((index, change)) = found else {
+                start.is_cut = quiet < limit && position >= view.floor;
+                break;
+            };
+            start.first = change?;
+            start.changes += earlier.len() - index;
+        }
+        Ok(start)
+    }
+}
+
+fn real_change(view: &View, version: &Version) -> Read<Option<Changed>> {
+    let Some(record) = record_of(view, &version.key, version.position)? else { return Ok(None) };
+    Ok(changed(view, &record)?.filter(Changed::is_real))
 }
 
 fn has_changes(view: &View, window: &Scope, key: &Pattern) -> Read<bool> {

@@ -54,6 +54,11 @@ impl<'w> Graph<'w> {
                 return Some(self.admit_fault(fault.clone(), evidence, under));
             }
         }
+        for (found, _) in &tried {
+            if let Ok(Finding::Lost(loss)) = *found {
+                self.gap(node, under, &loss.describe(), false);
+            }
+        }
         if let Some((error, task)) =
             tried.into_iter().find_map(|(found, t)| Some((found.err()?, t)))
         {

@@ -11,8 +11,16 @@ use crate::cluster::node_id;
 const SETTLE_MS: u64 = 2_000;
 /// Long enough for a write to be confirmed.
 const WRITE_MS: u64 = 1_300;
+/// How long before the nodes of [`Action::LastCopy`] stop, their backup is taken.
+pub(in crate::sim) const BACKUP_AGE_MS: u64 = WRITE_MS;
 /// One is longer than a starting node could be expected to wait, and one shorter.
 const ABSENCES_MS: [u64; 3] = [700, 8_000, 35_000];
+
+impl Stop {
+    pub(in crate::sim) fn reboots(self) -> bool {
+        matches!(self, Self::PowerLoss | Self::Wipe | Self::Restore)
+    }
+}
 
 impl Draft<'_> {
     /// None, one or two of these faults.
@@ -27,9 +35,40 @@ impl Draft<'_> {
                 _ => clock_step = Some(time),
             }
         }
+        let is_outage = |(_, action): &(u64, Action)| {
+            use Action::{Backup, FailDisk, FillDisk, Stop};
+            matches!(action, Stop(..) | Backup(_) | FailDisk(..) | FillDisk(..))
+        };
+        // Three disks go back, which is all that four copies survive. Four nodes must be no quorum.
+        let has_room = self.may_lose_data && self.plan.topology.names.len() > 6;
+        if has_room && !self.plan.timeline.iter().any(is_outage) && self.rng.random_bool(0.4) {
+            let (node, time) = (self.any_node(), self.any_time() / 2);
+            self.one_backup(node, time);
+        }
         if let Some(time) = clock_step {
             self.step_every_clock(time);
         }
+    }
+
+    /// The node and two witnesses go back to one backup, and the third is late. Meanwhile a client
+    /// takes back one of the missing writes, which changes nothing yet.
+    fn one_backup(&mut self, node: usize, time: u64) {
+        let (mut restored, stopped) = self.confirm_beyond_seal(node, time);
+        let late = restored.swap_remove(self.rng.random_range(0..COPIES));
+        restored.iter().for_each(|&witness| self.at(time + SETTLE_MS, Action::Backup(witness)));
+        let taken_back = format!("evict(taken_back, t{time})");
+        self.write(time + SETTLE_MS + 1, node, taken_back.clone(), true);
+        self.at(stopped, Action::Stop(late, Stop::PowerLoss));
+        for node in restored.into_iter().chain([node_id(node)]) {
+            self.at(stopped, Action::Stop(node, Stop::Restore));
+            self.at(stopped + 50, Action::Start(node));
+        }
+        self.at(stopped + 1, Action::Mend);
+        self.write(stopped + 2 * SETTLE_MS, node, taken_back, false);
+        let returns = stopped + *ABSENCES_MS.choose(self.rng).expect("not empty");
+        self.at(returns, Action::Start(late));
+        self.at(returns + 5 * SETTLE_MS, Action::Mend);
+        self.at(stopped, Action::LastCopy { owner: node_id(node), keeper: late });
     }
 
     /// The node and its witnesses stop. It comes back first, perhaps on a disk that lacks writes.
@@ -82,14 +121,20 @@ impl Draft<'_> {
         self.at(time + 6 * WRITE_MS, Action::Start(node_id(node)));
     }
 
-    /// As when a time server fails, and is repaired. Not while several nodes start: a fleet that
-    /// starts with wrong clocks cannot know it.
+    /// As when a time server fails, and is repaired. Not while several nodes start after a reboot: a
+    /// fleet that boots with wrong clocks cannot know it.
     fn step_every_clock(&mut self, time: u64) {
         let skew_ms = *SKEWS_MS.choose(self.rng).expect("not empty");
         let lasts_ms = self.rng.random_range(500..8_000);
-        let starts = self.plan.timeline.iter().filter(|(at, action)| {
+        let timeline = &self.plan.timeline;
+        let reboots = |node: &NodeId| {
+            let mut actions = timeline.iter().map(|(_, action)| action);
+            actions
+                .any(|it| matches!(it, Action::Stop(down, stop) if down == node && stop.reboots()))
+        };
+        let starts = timeline.iter().filter(|(at, action)| {
             (time..=time + lasts_ms).contains(at)
-                && matches!(action, Action::Start(_) | Action::StartTwin(_))
+                && matches!(action, Action::Start(node) | Action::StartTwin(node) if reboots(node))
         });
         if starts.count() <= 1 {
             self.at(time, Action::StepEveryClock(skew_ms));
@@ -106,7 +151,7 @@ impl Draft<'_> {
         self.at(time, Action::Cut { side, one_way: false });
         self.at(time + SETTLE_MS, Action::Backup(node_id(node)));
         self.risky_write(node, time + SETTLE_MS + 1);
-        (witnesses, time + SETTLE_MS + WRITE_MS)
+        (witnesses, time + SETTLE_MS + BACKUP_AGE_MS)
     }
 
     /// A write that nothing else makes or takes back.

@@ -28,7 +28,7 @@ impl<'a> Answers<'a> {
     pub fn new(truth: &'a Truth<'a>, damaged: &'a BTreeSet<NodeId>, asked: &'a [Asked]) -> Self {
         let judge = |asked: &'a Asked| {
             let answer = &asked.verdict.answer;
-            Judged { asked, answer, falsehoods: falsehoods(truth, &asked.question, answer) }
+            Judged { asked, answer, falsehoods: falsehoods(truth, asked) }
         };
         Self { truth, damaged, all: asked.iter().map(judge).collect() }
     }
@@ -83,9 +83,8 @@ impl<'a> Answers<'a> {
     }
 
     /// The first complete answer to a question.
-    pub(super) fn complete_answer(&self, number: usize) -> Option<&'a Answer> {
-        let answers = self.all.iter().filter(|judged| judged.asked.number == number);
-        answers.map(|judged| judged.answer).find(|answer| answer.complete)
+    pub(super) fn complete_answer(&self, number: usize) -> Option<&Judged<'a>> {
+        self.all.iter().find(|judged| judged.asked.number == number && judged.answer.complete)
     }
 
     pub(super) fn node(&self, name: &str) -> Option<NodeId> {

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use inquest_check::answer::{Change, Kind, Status, Vertex};
 use inquest_check::{Answer, Question};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::{Cause, Pattern, Tuple};
 use itertools::Itertools;
 
+use crate::sim::asking::Asked;
 use crate::sim::truth::{Comparison, Truth};
 
 pub(super) struct Falsehood {
@@ -40,25 +41,25 @@ struct Part<'a> {
 /// Each node is held to one run for the whole answer: the one that leaves the least to complain of.
 pub(super) fn falsehoods<'a>(
     truth: &'a Truth<'a>,
-    question: &Question,
-    answer: &Answer,
+    Asked { question, verdict, sealed, .. }: &Asked,
 ) -> Vec<Falsehood> {
-    let roster = truth.cluster.roster();
+    let (roster, answer) = (truth.cluster.roster(), &verdict.answer);
     let by_id = answer.vertices.iter().map(|vertex| (vertex.id.as_str(), vertex)).collect();
     let unheard: BTreeSet<_> =
         answer.missing.iter().filter_map(|gap| roster.find(&gap.node).ok()).collect();
     let mut shown = BTreeMap::<NodeId, BTreeSet<Position>>::new();
-    let ids = answer.vertices.iter().map(|it| &it.id).chain(listed(answer).map(|it| &it.id));
+    // Of a node that it names, the answer vouches only for the verified vertices.
+    let is_named = |node| answer.faults.iter().any(|fault| Some(&fault.node) == node);
+    let vertices = answer.vertices.iter();
+    let vertices = vertices.filter(|it| it.status == Status::Verified || !is_named(Some(&it.node)));
+    let listed = listed(answer).filter(|_| !is_named(answer.question.node.as_ref()));
+    let ids = vertices.map(|it| &it.id).chain(listed.map(|it| &it.id));
     for (node, position) in ids.filter_map(|id| record_of(truth, id)) {
         shown.entry(node).or_default().insert(position);
     }
     let asked = question.subject.about().0.map_or(roster.active().collect(), |node| vec![node]);
     let owners = answer.vertices.iter().filter_map(|vertex| roster.find(&vertex.node).ok());
-    let until = answer
-        .question
-        .to
-        .parse()
-        .map_or(question.scope.to, |to: jiff::Timestamp| Time(to.as_millisecond() as u64));
+    let until = window_end(question, answer);
     let mut found = Vec::new();
     let receivers = answer.in_flight.iter().filter_map(|news| roster.find(&news.to).ok());
     for node in owners.chain(asked).chain(receivers).collect::<BTreeSet<_>>() {
@@ -71,17 +72,35 @@ pub(super) fn falsehoods<'a>(
                 .judge()
         };
         let weight = |all: &[Falsehood]| (all.iter().filter(|it| it.is_vouched).count(), all.len());
-        let comparisons = truth.comparisons(node, shown.entry(node).or_default(), &unheard, until);
+        let comparisons =
+            truth.comparisons(node, shown.entry(node).or_default(), &unheard, sealed, until);
         let judged = comparisons.map(judge).take_while_inclusive(|all| !all.is_empty());
         found.extend(judged.min_by_key(|all| weight(all)).unwrap_or_default());
     }
     found
 }
 
+/// A question about one record takes its window from that record.
+pub(super) fn window_end(question: &Question, answer: &Answer) -> Time {
+    let end = answer.question.to.parse();
+    end.map_or(question.scope.to, |to: jiff::Timestamp| Time(to.as_millisecond() as u64))
+}
+
 /// The record that an id names, also as a message in flight. Absences name none.
 pub(super) fn record_of(truth: &Truth, id: &str) -> Option<(NodeId, Position)> {
     let (name, position) = id.split_once('@')?;
     Some((truth.cluster.roster().find(name).ok()?, position.trim_end_matches('>').parse().ok()?))
+}
+
+/// The id of the trigger that a vertex's record names. A vertex under the digest may lack that edge.
+pub(super) fn logged_trigger(truth: &Truth, vertex: &Vertex) -> Option<String> {
+    let (node, position) = record_of(truth, &vertex.id)?;
+    match truth.event(node, position)?.cause {
+        Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } => {
+            Some(format!("{}@{trigger}", vertex.node))
+        }
+        _ => None,
+    }
 }
 
 fn listed(answer: &Answer) -> impl Iterator<Item = &Change> {
@@ -124,14 +143,14 @@ impl Part<'_> {
         self.found.push(Falsehood { node, subject, what, is_vouched, is_behind_a_gap });
     }
 
-    /// The changes of value in `start + 1..=end`: the moment, and the value after. For an
+    /// The changes of value in `start + 1..=end`: the moment, and the key. For an
     /// address, those of a prefix that no longer one hid.
     fn differences<'p>(
         &'p self,
         pattern: &'p Pattern,
         start: usize,
         end: usize,
-    ) -> impl Iterator<Item = (usize, Option<&'p Tuple>)> {
+    ) -> impl Iterator<Item = (usize, &'p [u8])> {
         let run = &self.comparison.run;
         let (covering, mut found) = (pattern.covering(), Vec::new());
         for (length, pattern) in covering.iter().enumerate() {
@@ -148,7 +167,7 @@ impl Part<'_> {
                         && before.iter().chain(&after).any(|tuple| pattern.matches(tuple))
                         && !covering[..length].iter().any(is_hidden)
                     {
-                        found.push((change.moment, after));
+                        found.push((change.moment, &key[..]));
                     }
                 }
             }

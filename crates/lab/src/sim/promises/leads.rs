@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_rules::{Cause, Event, Value};
+use inquest_rules::{Event, Value};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
-use super::falsehoods::record_of;
+use super::falsehoods::{logged_trigger, record_of};
 use super::no_false_green::is_authentic;
 
 pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
@@ -24,6 +24,7 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     }
     for id in answer.leads.iter().flatten() {
         let what = match by_id.get(id) {
+            Some(_) if causes.contains(&id) => "is a lead, and is given as a cause",
             Some(lead) if lead.status == Status::Verified => "is a lead, and is verified",
             Some(lead) if !lead.self_reported || !is_authentic(answers, lead) => {
                 "is a lead, and no authentic input, choice or reset"
@@ -91,14 +92,14 @@ fn triggers(Answers { truth, .. }: &Answers, answer: &Answer, vertex: &Vertex) -
     let mut found = Vec::from_iter(vertex.trigger.clone());
     let Some((node, position)) = record_of(truth, &vertex.id) else { return found };
     let Some(event) = truth.event(node, position) else { return found };
-    if let Cause::Rule { trigger, .. } | Cause::Reset { reset: trigger } = event.cause {
+    if let Some(trigger) = logged_trigger(truth, vertex) {
         let is_earlier = |(at, earlier)| {
             let is_same_key = |it: &Event| it.tuple.key() == event.tuple.key();
             at == node && earlier < position && truth.event(at, earlier).is_some_and(is_same_key)
         };
         let ids = answer.vertices.iter().map(|it| &it.id);
         found.extend(ids.filter(|id| record_of(truth, id).is_some_and(is_earlier)).cloned());
-        found.push(format!("{}@{trigger}", vertex.node));
+        found.push(trigger);
     }
     found
 }

@@ -3,8 +3,7 @@
 
 use inquest_check::answer::Status;
 use inquest_check::{Fault, FaultKind};
-use inquest_proto::copies::LIVE_REPLAYS;
-use inquest_roster::NodeId;
+use inquest_roster::{COPIES, NodeId};
 
 use super::answers::{Answers, Judged};
 use super::{Case, Finding};
@@ -90,7 +89,7 @@ fn unexposed(case: &Case, node: NodeId) -> Option<String> {
         .rosters()
         .duties()
         .witness_line(node)
-        .take(LIVE_REPLAYS)
+        .take(COPIES)
         .any(|witness| !world.is_liar(witness));
     // A failed disk may take a lie with it, and a later record then gets its position.
     let is_sealed = |told: &Told| {

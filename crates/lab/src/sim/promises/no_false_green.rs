@@ -8,7 +8,7 @@ use inquest_check::{Answer, Subject};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
-use super::falsehoods::record_of;
+use super::falsehoods::{logged_trigger, record_of};
 use crate::sim::truth::Truth;
 
 pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
@@ -16,7 +16,7 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     let vouched = falsehoods.iter().filter(|falsehood| falsehood.is_vouched);
     let mut broken: Vec<_> = vouched.map(|it| Finding::new(&it.subject, &it.what)).collect();
     let looks_back = !matches!(asked.question.subject, Subject::Effects { .. });
-    let connected = if looks_back { connected(answer) } else { BTreeSet::new() };
+    let connected = if looks_back { connected(answers.truth, answer) } else { BTreeSet::new() };
     for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
         let what = if !is_authentic(answers, vertex) {
             "is not in the sealed log"
@@ -58,15 +58,19 @@ fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
 
 /// The changes that the answer explains, and all that verified ones among them lead to. Behind a
 /// verified reset, it also follows what the sender could not deliver.
-fn connected(answer: &Answer) -> BTreeSet<&str> {
+fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
     let bursts = answer.bursts.iter().flatten().flat_map(|burst| [&burst.first, &burst.last]);
     let mut reached: BTreeSet<_> = answer.root.iter().chain(bursts).map(String::as_str).collect();
     loop {
         let before = reached.len();
         for vertex in answer.vertices.iter().filter(|vertex| vertex.status == Status::Verified) {
             if reached.contains(vertex.id.as_str()) {
+                // Nothing checks what a standing vertex names as its trigger.
+                let trigger =
+                    logged_trigger(truth, vertex).filter(|_| vertex.kind != Kind::Standing);
                 let is_behind = |it: &&Vertex| {
                     vertex.kind == Kind::Reset && it.behind.as_ref() == Some(&vertex.id)
+                        || trigger.as_ref() == Some(&it.id)
                 };
                 let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
                 reached.extend(vertex.causes.iter().chain(behind).map(String::as_str));

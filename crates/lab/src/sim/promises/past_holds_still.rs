@@ -3,21 +3,34 @@
 
 use std::collections::BTreeMap;
 
-use inquest_check::Answer;
-use inquest_check::answer::{Status, Vertex};
+use inquest_check::answer::{Accusation, Status, Vertex};
+use inquest_check::{Answer, FaultKind};
 
 use super::answers::{Answers, Judged, outline};
+use super::falsehoods::window_end;
 use super::{Case, Finding};
+use crate::sim::asking::Asked;
 
 pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
-    let differs = first.and_then(|first| {
+    let differs = first.and_then(|Judged { asked: earlier, answer: first, .. }| {
         let finding = if first.digest == answer.digest {
             // Evidence can take a vertex's verification away, and never give it.
-            let is_lowered =
-                |it: &&Vertex| !asked.known.is_empty() && it.status != Status::Verified;
-            let vertex = other_statuses(first, answer).find(|it| !is_lowered(it))?;
-            Finding::new(&vertex.id, "has another status in an earlier complete answer")
+            let has_news = !asked.known.is_empty() || has_new_evidence(answers, earlier, asked);
+            let is_lowered = |it: &&Vertex| has_news && it.status != Status::Verified;
+            match other_statuses(first, answer).find(|it| !is_lowered(it)) {
+                Some(it) => {
+                    Finding::new(&it.id, "has another status in an earlier complete answer")
+                }
+                None => {
+                    let causes = first.root_causes.iter().chain(&answer.root_causes);
+                    let mut changed = causes.filter(|it| {
+                        first.root_causes.contains(it) != answer.root_causes.contains(it)
+                    });
+                    let changed = changed.next().filter(|_| !has_news)?;
+                    Finding::new(changed, "is a cause in only one of two complete answers")
+                }
+            }
         } else {
             Finding::new("it", "has another digest than an earlier complete answer")
         };
@@ -25,6 +38,19 @@ pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged
         Some(finding)
     });
     Vec::from_iter(differs)
+}
+
+/// Whether the later answer proves a lie for which the earlier seal lacked a peer's side.
+fn has_new_evidence(answers: &Answers, earlier: &Asked, later: &Asked) -> bool {
+    let (first, answer) = (&earlier.verdict.answer, &later.verdict.answer);
+    let is_new = |fault: &&Accusation| {
+        let is_same = |old: &Accusation| (&old.node, &old.offence) == (&fault.node, &fault.offence);
+        fault.kind == FaultKind::Lied && !first.faults.iter().any(is_same)
+    };
+    let mut liars = answer.faults.iter().filter(is_new).filter_map(|it| answers.node(&it.node));
+    let end = window_end(&later.question, answer);
+    earlier.sealed != later.sealed
+        && liars.any(|liar| answers.truth.was_unsettled(liar, end, &earlier.sealed))
 }
 
 /// The vertices of `answer` that have another status in `first`.

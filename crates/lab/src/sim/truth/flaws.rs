@@ -137,11 +137,11 @@ impl<'a> Comparison<'a> {
         self.derivations(&event.tuple, moment, &self.run.state(self.rules(moment), moment))
     }
 
-    /// Whether the rules give a tuple in the state at a moment.
-    pub fn gives(&self, tuple: &Tuple, moment: usize) -> bool {
+    /// What the rules give for a tuple's key, in the state at a moment.
+    pub fn owed(&self, tuple: &Tuple, moment: usize) -> Option<Tuple> {
         let candidates =
             self.derivations(tuple, moment, &self.run.state(self.rules(moment), moment));
-        candidates.first().is_some_and(|best| best.tuple == *tuple)
+        candidates.into_iter().next().map(|best| best.tuple)
     }
 
     pub fn event(&self, position: Position) -> Option<&'a Event> {

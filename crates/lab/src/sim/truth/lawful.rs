@@ -14,17 +14,22 @@ use inquest_rules::{Cause, Event, Kind, Pattern, TableId, Tuple};
 use super::Truth;
 use super::rules::{Derivation, Key, Rules, State};
 
+/// For how long renewals can keep a link past its hold time.
+const MAX_RENEWED_MS: u64 = 12_000;
+
 /// Where a liar's log leaves a choice of runs that all agree with the correct nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Reading {
     /// Whether a message that its index lacks arrived as soon as it was signed, or as late as it can have.
     pub is_prompt: bool,
+    /// Whether a batch that would have kept a link from running out arrived just in time.
+    pub is_renewed: bool,
     /// Inputs, choices, batches and resets that count as never taken, since its index denies them.
     pub denied: BTreeSet<Position>,
     /// Whether it believes what other liars signed for it, and not what it logged.
     pub hears_liars: bool,
-    /// Peers that could not be asked what it had acknowledged.
-    pub unheard: BTreeSet<NodeId>,
+    /// Where the logs of its peers could be read no further, for what it had acknowledged.
+    pub heard_until: BTreeMap<NodeId, Position>,
 }
 
 #[derive(Default)]
@@ -40,6 +45,8 @@ pub struct LawfulRun {
     pub taken: BTreeMap<(NodeId, Position), usize>,
     /// The records that are dated out of order, or outside their block.
     pub misdated: BTreeSet<Position>,
+    /// Whether a link ran out, and the log has no reset for that.
+    pub has_expired: bool,
     /// The blocks that have such records, with their moments.
     uncertain: Vec<(RangeInclusive<Time>, RangeInclusive<usize>)>,
     /// The times for which a missing block leaves the state unknown.
@@ -72,8 +79,10 @@ struct Link {
     cursor: Option<Cursor>,
     /// The end of the batch that the node is in the middle of.
     batch_until: Option<Position>,
-    /// Whether the node has ever reset it. Without a cursor, only a batch then brings messages.
-    was_reset: bool,
+    /// The last session that the node reset. Only its first batch can bring that one back.
+    ended: Option<usize>,
+    /// Until when renewals that the sender was not asked for would have kept its beliefs.
+    renewed: Option<Time>,
     /// When its beliefs run out.
     expiry: Option<Time>,
     /// The `sent_at` of each belief.
@@ -88,8 +97,8 @@ struct Runner<'a> {
     now: Moment,
     state: State,
     links: BTreeMap<NodeId, Link>,
-    /// What it acknowledged to correct peers, and is yet to be held to.
-    acks: Vec<&'a Signed<Commitment>>,
+    /// What it acknowledged to correct peers and is yet to be held to, each with its place.
+    acks: Vec<(Position, &'a Signed<Commitment>)>,
     changed: BTreeSet<TableId>,
     changed_since_flush: BTreeSet<TableId>,
     reopened: BTreeSet<NodeId>,
@@ -106,10 +115,7 @@ impl LawfulRun {
             now,
             state: State::new(),
             links: BTreeMap::new(),
-            acks: truth
-                .acknowledgements(me)
-                .filter(|it| !reading.unheard.contains(&it.body.to))
-                .collect(),
+            acks: in_order(truth.acknowledgements(me, &reading.heard_until)),
             changed: BTreeSet::new(),
             changed_since_flush: BTreeSet::new(),
             reopened: BTreeSet::new(),
@@ -175,6 +181,23 @@ impl LawfulRun {
     }
 }
 
+/// A link delivers in order. So an acknowledgement cannot place a message before one that an earlier
+/// acknowledgement has placed, whatever position it names.
+fn in_order<'a>(
+    acks: impl Iterator<Item = &'a Signed<Commitment>>,
+) -> Vec<(Position, &'a Signed<Commitment>)> {
+    let mut reached = BTreeMap::new();
+    let place = |ack: &'a Signed<Commitment>| {
+        let (Commitment { to, position, .. }, acked) = (ack.body, ack.body.received?);
+        let (until, place) = reached.entry((to, ack.incarnation, acked.session)).or_insert((0, 0));
+        (std::mem::replace(until, acked.until) != acked.until).then(|| {
+            *place = position.max(*place);
+            (*place, ack)
+        })
+    };
+    acks.filter_map(place).collect()
+}
+
 impl Moment {
     const START: Self = Self { time: Time(0), roster_version: 0, last_flush: 0 };
 }
@@ -235,29 +258,63 @@ impl<'a> Runner<'a> {
         if self.reading.is_prompt {
             self.take_unlogged(time);
         }
-        let is_due = |ack: &mut &Signed<Commitment>| {
-            ack.incarnation == block.incarnation
-                && (ack.body.position <= position || ack.body.time < time)
+        let is_due = |(place, ack): &mut (Position, &Signed<Commitment>)| {
+            ack.incarnation == block.incarnation && (*place <= position || ack.body.time < time)
         };
-        for ack in self.acks.extract_if(.., is_due).collect::<Vec<_>>() {
+        for (place, ack) in self.acks.extract_if(.., is_due).collect::<Vec<_>>() {
             let (peer, by) = (ack.body.to, time.min(ack.body.time.plus_ms(1)));
             let acked = ack.body.received.and_then(|acked| {
-                let session = self.truth.wire.sessions(peer, self.me).iter().rposition(|session| {
-                    let mut ends = session.commitments.keys();
-                    session.start == acked.session
-                        && ends.any(|&it| it.0 == acked.until && it.1 <= by)
-                });
-                Some(Cursor { session: session?, until: acked.until })
+                let sessions = self.truth.wire.sessions(peer, self.me).iter().enumerate();
+                sessions.rev().filter(|(_, it)| it.start == acked.session).find_map(
+                    |(session, it)| {
+                        let mut ends = it.commitments.keys();
+                        let (until, signed, _) =
+                            *ends.find(|&&it| it.0 == acked.until && it.1 <= by)?;
+                        Some((Cursor { session, until }, signed))
+                    },
+                )
             });
             match acked {
-                Some(cursor) => self.told_unlogged(peer, cursor, by),
+                Some((cursor, signed)) => self.told_unlogged(
+                    peer,
+                    cursor,
+                    if self.reading.is_prompt { signed } else { by },
+                ),
                 // Its position has come, but what it acknowledges has not been signed yet.
-                None if ack.body.time >= time => self.acks.push(ack),
+                None if ack.body.time >= time => self.acks.push((place, ack)),
                 None => {}
             }
         }
-        let expiries = self.links.iter().filter_map(|(&peer, link)| Some((link.expiry?, peer)));
-        for (expiry, peer) in expiries.filter(|&(at, _)| at < time).collect::<BTreeSet<_>>() {
+        self.expire(time);
+    }
+
+    /// Ends the beliefs on each link that runs out before `time`, unless a batch renews it.
+    fn expire(&mut self, time: Time) {
+        loop {
+            let expiries = self.links.iter().filter_map(|(&peer, link)| Some((link.expiry?, peer)));
+            let Some((expiry, peer)) = expiries.min().filter(|&(at, _)| at < time) else { return };
+            let cursor = self.link(peer).cursor.filter(|_| self.reading.is_renewed);
+            let renewed = cursor.and_then(|Cursor { session, until }| {
+                let sent = &self.truth.wire.sessions(peer, self.me)[session];
+                Some(Cursor { session, until: sent.next_batch(until, expiry)? })
+            });
+            if let Some(cursor) = renewed {
+                self.told_unlogged(peer, cursor, expiry);
+                continue;
+            }
+            // A sender that stood still signs renewals afterwards, if it goes on with the session.
+            let resumed = cursor.and_then(|Cursor { session, .. }| {
+                let lives = &self.truth.wire.sessions(peer, self.me)[session..];
+                let same = lives.iter().filter(|it| it.start == lives[0].start);
+                let dates = same.flat_map(|it| it.commitments.keys()).map(|&(_, date, _)| date);
+                dates.filter(|&date| date > expiry).min()
+            });
+            if let Some(date) = resumed.filter(|date| date.ms_since(expiry) <= MAX_RENEWED_MS) {
+                let link = self.link(peer);
+                (link.renewed, link.expiry) = (Some(date), Some(date));
+                continue;
+            }
+            self.run.has_expired |= !self.link(peer).beliefs.is_empty();
             self.begin(expiry.plus_ms(1));
             self.believe(peer);
             self.derive();
@@ -293,7 +350,8 @@ impl<'a> Runner<'a> {
     }
 
     fn step(&mut self, block: &BlockInfo, opener: &Record, time: Time) {
-        let next = opener.entry.event().and_then(|event| self.next_message(event, opener.time));
+        let next =
+            opener.entry.event().and_then(|event| self.next_message(event, opener.time.max(time)));
         if let Some((peer, cursor)) = next {
             self.told_unlogged(peer, cursor, time);
         }
@@ -306,7 +364,9 @@ impl<'a> Runner<'a> {
             }
             Entry::Batch(commitment) => self.batch(commitment),
             Entry::Reset { peer, .. } => {
-                *self.link(*peer) = Link { was_reset: true, ..Link::default() };
+                let link = self.link(*peer);
+                let ended = link.cursor.map(|cursor| cursor.session).or(link.ended);
+                *link = Link { ended, ..Link::default() };
                 let is_belief = |key: &&Key| {
                     let tuple = Tuple::new(key, &[]);
                     self.is_belief(&tuple) && tuple.peer() == *peer
@@ -371,14 +431,16 @@ impl<'a> Runner<'a> {
             return None;
         }
         let (link, mut found) = (self.links.get(&peer), Vec::new());
-        if link.is_some_and(|link| link.was_reset && link.cursor.is_none()) {
-            return None;
-        }
-        for (session, sent) in self.truth.wire.sessions(peer, self.me).iter().enumerate() {
+        let ended = link.filter(|link| link.cursor.is_none()).and_then(|link| link.ended);
+        let sessions = self.truth.wire.sessions(peer, self.me).iter().enumerate();
+        for (session, sent) in sessions.filter(|&(session, _)| Some(session) > ended) {
             for (&until, (message, signed)) in sent.messages.range(sent.first..) {
                 let cursor = Cursor { session, until };
                 let is_named = event.cause == Cause::Receive { sent_at: until };
-                let is_in_batch = link.is_some_and(|link| link.batch_until > Some(until));
+                let is_in_batch = link.is_some_and(|link| {
+                    link.batch_until > Some(until)
+                        && link.cursor.is_some_and(|it| it.session == session)
+                });
                 if (&message.tuple, message.present) == (&event.tuple, event.present)
                     && link.and_then(|link| link.cursor) <= Some(cursor)
                     && (is_in_batch || (is_named || self.reading.is_prompt) && *signed <= time)
@@ -397,8 +459,10 @@ impl<'a> Runner<'a> {
             sessions.iter().position(|it| it.has(commitment)).filter(|_| self.hears(peer));
         let (Some(session), Some(span)) = (session, commitment.body.sent) else { return };
         let link = self.link(peer);
-        // After a reset, a correct node takes nothing more of that session.
-        let is_open = link.cursor.is_some() || span.from == span.session;
+        // After a reset, a correct node takes nothing more of that session. The start of a later one
+        // can have come just now.
+        let is_open =
+            link.cursor.is_some() || span.from == span.session || link.ended < Some(session);
         if is_open && link.cursor <= Some(Cursor { session, until: span.until }) {
             link.cursor = link.cursor.max(Some(Cursor { session, until: span.from }));
             link.batch_until = Some(span.until);
@@ -412,7 +476,7 @@ impl<'a> Runner<'a> {
         let session = &self.truth.wire.sessions(peer, self.me)[session];
         let hold_ms = self.truth.cluster.roster().timing.hold_ms;
         let expiry = session.vouched_at(until).map(|time| time.plus_ms(hold_ms));
-        let expiry = expiry.filter(|&expiry| expiry >= self.now.time);
+        let expiry = expiry.max(self.link(peer).renewed).filter(|&expiry| expiry >= self.now.time);
         let (mut standing, moment) = (BTreeMap::new(), self.moment());
         for (_, (message, _)) in session.messages.range(..until).filter(|_| expiry.is_some()) {
             standing.insert(message.tuple.key(), message);

@@ -86,23 +86,34 @@ impl<'a> Truth<'a> {
         node: NodeId,
         shown: &BTreeSet<Position>,
         unheard: &BTreeSet<NodeId>,
+        sealed: &BTreeMap<NodeId, Position>,
         until: Time,
     ) -> impl Iterator<Item = Comparison<'a>> + use<'a> {
         let mut readings = BTreeSet::from([Reading::default()]);
         if self.liars.contains(&node) {
             let unheard = unheard | &self.strangers(node, until);
+            let end = |peer| sealed.get(&peer).copied().filter(|_| !unheard.contains(&peer));
+            let heard_until: BTreeMap<_, _> =
+                self.cluster.roster().active().map(|it| (it, end(it).unwrap_or(0))).collect();
             let denied = self.deniable(node, shown);
             let cut_off = &denied | &self.unheeded(node, until);
+            // A snapshot may own up to a hidden input, and the next change of that key stay hidden.
+            let key = |at| Some(self.event(node, at)?.tuple.key());
+            let is_last =
+                |at| key(at).is_none() || denied.range(at + 1..).all(|&it| key(it) != key(at));
+            let last = denied.iter().copied().filter(|&at| is_last(at)).collect();
             let ways = iproduct!(
-                [BTreeSet::new(), denied, cut_off],
+                [BTreeSet::new(), denied, cut_off, last],
                 [false, self.liars.len() > 1],
-                [false, true]
+                [false, true],
+                [false, self.comparison(node).run.has_expired]
             );
-            readings.extend(ways.map(|(denied, hears_liars, is_prompt)| Reading {
+            readings.extend(ways.map(|(denied, hears_liars, is_prompt, is_renewed)| Reading {
                 is_prompt,
+                is_renewed,
                 denied,
                 hears_liars,
-                unheard: unheard.clone(),
+                heard_until: heard_until.clone(),
             }));
         }
         readings.into_iter().map(move |reading| self.compare(node, reading))
@@ -118,6 +129,29 @@ impl<'a> Truth<'a> {
         let run = runs.entry((node, reading));
         let run = run.or_insert_with_key(|(_, it)| Rc::new(LawfulRun::of(self, node, it)));
         Comparison { truth: self, node, run: run.clone() }
+    }
+
+    /// Whether a correct peer had sent the node something by `time`, and had not yet `sealed` both
+    /// that and its acknowledgement.
+    pub fn was_unsettled(
+        &self,
+        node: NodeId,
+        time: Time,
+        sealed: &BTreeMap<NodeId, Position>,
+    ) -> bool {
+        let correct = (0..).map(NodeId).zip(&self.logs).filter(|(it, _)| !self.liars.contains(it));
+        let mut last_sends = correct.filter_map(|(peer, log)| {
+            let is_send = |it: &Event| it.tuple.is_outgoing() && it.tuple.peer() == node;
+            let mut records = log.records.iter();
+            let last = records.rfind(|it| it.time <= time && it.entry.event().is_some_and(is_send));
+            Some((peer, last?.position))
+        });
+        last_sends.any(|(peer, send)| {
+            let mut acks = self.acknowledgements(node, sealed).filter(|ack| ack.body.to == peer);
+            !acks.any(|ack| {
+                ack.body.received.is_some_and(|it| (it.session..it.until).contains(&send))
+            })
+        })
     }
 
     /// Prints every log.
@@ -220,10 +254,16 @@ impl<'a> Truth<'a> {
         all
     }
 
-    /// The node's commitments in the logs of its correct peers.
-    fn acknowledgements(&self, node: NodeId) -> impl Iterator<Item = &Signed<Commitment>> {
+    /// The node's commitments in the logs of its correct peers, each read up to its place in `ends`.
+    fn acknowledgements(
+        &self,
+        node: NodeId,
+        ends: &BTreeMap<NodeId, Position>,
+    ) -> impl Iterator<Item = &Signed<Commitment>> {
         let correct = (0..).map(NodeId).zip(&self.logs).filter(|(it, _)| !self.liars.contains(it));
-        correct.flat_map(|(_, log)| &log.records).filter_map(move |record| match &record.entry {
+        let read =
+            correct.flat_map(|(peer, log)| log.within(0..*ends.get(&peer).unwrap_or(&log.end)));
+        read.filter_map(move |record| match &record.entry {
             Entry::Batch(said) | Entry::Ack(said) if said.signer == node => Some(&**said),
             _ => None,
         })

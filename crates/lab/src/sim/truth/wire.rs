@@ -21,8 +21,8 @@ pub struct Session {
     pub first: Position,
     /// By `sent_at`, each with the date of the first commitment that covered it.
     pub messages: BTreeMap<Position, (Message, Time)>,
-    /// The commitments, by their `until` and date.
-    pub commitments: BTreeMap<(Position, Time), Signed<Commitment>>,
+    /// The commitments, by their `until`, date and `from`.
+    pub commitments: BTreeMap<(Position, Time, Position), Signed<Commitment>>,
 }
 
 impl Wire {
@@ -41,7 +41,7 @@ impl Wire {
         for message in messages {
             session.messages.entry(message.sent_at).or_insert_with(|| (message.clone(), time));
         }
-        session.commitments.insert((span.until, time), commitment.clone());
+        session.commitments.insert((span.until, time, span.from), commitment.clone());
     }
 
     pub fn sessions(&self, from: NodeId, to: NodeId) -> &[Session] {
@@ -55,7 +55,7 @@ impl Session {
     fn new(first: &Span, incarnation: Incarnation, resumed: Option<&Self>) -> Self {
         let messages = resumed.iter().flat_map(|it| it.messages.range(..first.from));
         let commitments = resumed.iter().flat_map(|it| &it.commitments);
-        let commitments = commitments.filter(|((until, _), _)| *until == first.from);
+        let commitments = commitments.filter(|((until, ..), _)| *until == first.from);
         Self {
             start: first.session,
             first: first.from,
@@ -67,10 +67,16 @@ impl Session {
 
     pub fn has(&self, commitment: &Signed<Commitment>) -> bool {
         let Commitment { time, sent, .. } = commitment.body;
-        let known = sent.and_then(|span| self.commitments.get(&(span.until, time)));
+        let known = sent.and_then(|span| self.commitments.get(&(span.until, time, span.from)));
         known.is_some_and(|known| {
             known.body.sent == sent && known.incarnation == commitment.incarnation
         })
+    }
+
+    /// The end of the first batch that goes past `until`, if one is dated `by` then.
+    pub fn next_batch(&self, until: Position, by: Time) -> Option<Position> {
+        let mut ends = self.commitments.keys();
+        ends.find(|&&(end, time, _)| end > until && time <= by).map(|&(end, ..)| end)
     }
 
     /// The date of the last commitment that a receiver can hold without any message from `until` on.

@@ -69,13 +69,16 @@ impl Draws {
         from == self.me || self.asked.take_if(|asked| *asked == from).is_some()
     }
 
-    /// The first seal after this height that made a draw.
+    /// The first seal after this height that made a draw. One who is further may be in a history
+    /// that restored notaries have left, and gets the latest.
     pub fn after(&self, height: u64) -> Option<&Certified> {
-        self.seals.iter().find(|seal| seal.height() > height)
+        let next = self.seals.iter().find(|seal| seal.height() > height);
+        next.or(self.seals.back().filter(|seal| seal.height() < height))
     }
 
     pub fn is_new(&self, seal: &Seal) -> bool {
-        seal.header.height.is_multiple_of(DRAW_EVERY) && seal.header.height > self.height()
+        seal.header.height.is_multiple_of(DRAW_EVERY)
+            && self.seals.back().is_none_or(|last| seal.header.time > last.time())
     }
 
     /// Whether `node` has lately been drawn for the log of `owner`.
@@ -85,6 +88,7 @@ impl Draws {
 
     /// Takes a [new](Self::is_new) seal. Gives what this node is to replay, and when to start.
     pub fn take(&mut self, now: Time, seal: Certified, rosters: &Rosters) -> Option<(Span, Time)> {
+        self.seals.retain(|kept| kept.height() < seal.height());
         let (order, earlier) = (shuffled(&seal, rosters), self.seals.back());
         let drawn = next_in(&order, self.me).and_then(|(place, owner)| {
             let row = seal.row(owner)?;

@@ -42,8 +42,10 @@ pub(super) struct LiveReplay {
     rests_until: Option<Time>,
     /// Whether it is working off what it missed during a rest.
     is_making_up: bool,
-    /// Whether its state alone was too large, so that only a later snapshot is worth a try.
+    /// Whether only a later snapshot is worth a try, as when its state alone was too large.
     seeks_snapshot: bool,
+    /// Whether the next block could not be replayed while the copy was damaged.
+    needs_repair: bool,
 }
 
 impl Grown {
@@ -65,6 +67,7 @@ impl LiveReplay {
             rests_until: None,
             is_making_up: false,
             seeks_snapshot: false,
+            needs_repair: false,
         }
     }
 
@@ -96,7 +99,11 @@ impl LiveReplay {
 
     pub fn has_work(&self) -> bool {
         let (from, blocks) = (self.store.whole_from(), self.stored_blocks());
+        let awaits_repair = self.needs_repair
+            && self.store.last_damaged().is_some()
+            && self.waiting_blocks() <= MAX_WAIT_BLOCKS;
         self.rests_until.is_none()
+            && !awaits_repair
             && (self.last.is_some() || from <= self.grown.base)
             && (from..blocks).contains(&self.next)
     }
@@ -139,11 +146,18 @@ impl LiveReplay {
             return;
         }
         let unpacked = self.grown.unpacked.upgrade();
-        found.extend(replay_block(&mut self.auditor, cluster, &self.store, &head, unpacked));
+        let replayed = replay_block(&mut self.auditor, cluster, &self.store, &head, unpacked);
+        self.needs_repair = replayed.is_none() && self.store.last_damaged().is_some();
+        if self.needs_repair && self.waiting_blocks() < MAX_WAIT_BLOCKS {
+            self.next = number;
+        }
+        found.extend(replayed.into_iter().flatten());
         if self.auditor.is_outgrown() {
             self.rest(now, cluster);
             self.seeks_snapshot = true;
         }
+        // Or else a liar could have its whole state read again for each block.
+        self.seeks_snapshot |= self.auditor.has_lost_track_of_liar() && !self.needs_repair;
     }
 
     fn stored_blocks(&self) -> u64 {

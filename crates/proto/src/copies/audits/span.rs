@@ -96,7 +96,8 @@ impl SpanReplay {
             return Some(self.is_whole);
         };
         self.next = label.head.body.blocks;
-        let found = replay_block(&mut self.auditor, cluster, &self.store, &label.head, None);
+        let found = replay_block(&mut self.auditor, cluster, &self.store, &label.head, None)
+            .unwrap_or_default();
         out.extend(found.into_iter().map(|evidence| AuditOutput::Evidence(Box::new(evidence))));
         self.auditor.is_outgrown().then_some(false)
     }

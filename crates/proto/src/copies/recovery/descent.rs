@@ -5,13 +5,14 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::iter::successors;
 
 use inquest_log::{BlockInfo, Head, Log};
 use inquest_roster::{NodeId, Rosters, Time};
 use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::Resume;
-use crate::copies::{CopyMessage, Fetch, Outbox};
+use crate::copies::{CopyMessage, Fetch, Outbox, is_oversize};
 
 const FETCH_TIMEOUT_MS: u64 = 1_000;
 /// Each is twice as long as the one before, since a block can be large.
@@ -139,7 +140,8 @@ impl Descent {
         let block =
             store.block(self.wanted.blocks - 1).filter(|b| b.head().root == self.wanted.root);
         // It has passed its checksum, and was checked in full before it was stored.
-        let Some(block) = block else { return false };
+        // No log that has an oversize block can be sealed, so the node goes on from before that.
+        let Some(block) = block.filter(|block| !is_oversize(block)) else { return false };
         let info = Log::new(block.head(), &block.page_set()).block(block.number());
         info.map(|info| self.take(&block.label, &info)).is_ok()
     }
@@ -158,8 +160,22 @@ impl Descent {
         }
     }
 
-    /// Makes the log the store's own, and drops whatever the store has after it.
+    /// The stored blocks that are not of this log. They may be the last copy of a write.
+    fn displaced(&self, store: &LogStore) -> Vec<u64> {
+        let beyond = successors(store.last_before(u64::MAX), |&it| store.last_before(it));
+        let heads = self.fetched.iter().flat_map(|block| [block.label.previous, *block.head()]);
+        let replaced = heads.filter_map(|head| {
+            let stored = store.label(head.blocks.checked_sub(1)?)?;
+            (stored.head.body.root != head.root).then(|| stored.number())
+        });
+        beyond.take_while(|&number| number >= self.head.blocks).chain(replaced).collect()
+    }
+
+    /// Makes the log the store's own, and sets aside whatever the store has in its place.
     pub fn store(&self, store: &LogStore) -> io::Result<()> {
+        if let Err(error) = store.set_aside(self.displaced(store)) {
+            tracing::error!("cannot keep abandoned blocks: {error}");
+        }
         let mut rest = &self.fetched[..];
         if self.head.blocks > 0 && store.head().is_none_or(|tail| tail.body.root != self.head.root)
         {

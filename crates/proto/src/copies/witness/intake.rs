@@ -81,7 +81,7 @@ pub(super) fn fill(
         if lowest < sealed.blocks && !under_seal {
             return Err(Refusal::WouldDisplace);
         }
-        set_aside(store, displaced, sealed.blocks)?;
+        set_aside(store, displaced, sealed.blocks, &sealed)?;
     }
     publish_loss(store, &blocks, context);
     store.fill(&blocks).map_err(Refusal::Disk)
@@ -115,15 +115,30 @@ fn make_way(
         return Err(Refusal::WouldDisplace);
     }
     let may_be_sealed = !ruled_out || store.whole_from() >= sealed.blocks;
-    let stored = successors(store.last_before(tail.body.blocks), |&it| store.last_before(it));
+    // The last run may be days long, and every offer that is refused comes by here.
+    let whole = store.whole_from()..tail.body.blocks;
+    let below = successors(store.last_before(whole.start), |&it| store.last_before(it));
+    let stored = whole.rev().chain(below);
     let displaced = stored.take_while(|&it| it >= first).collect();
-    set_aside(store, displaced, if may_be_sealed { sealed.blocks } else { u64::MAX })
+    set_aside(store, displaced, if may_be_sealed { sealed.blocks } else { u64::MAX }, &sealed)
 }
 
 /// The blocks from `sealable` on must be kept. The others are kept if they can be, since they must
-/// not stand in the way of the sealed log.
-fn set_aside(store: &LogStore, displaced: Vec<u64>, sealable: u64) -> Result<(), Refusal> {
+/// not stand in the way of the sealed log. But a history that is too long to set aside stays where it
+/// is, as after a restore from an old backup, and the owner finds another witness.
+fn set_aside(
+    store: &LogStore,
+    displaced: Vec<u64>,
+    sealable: u64,
+    sealed: &Head,
+) -> Result<(), Refusal> {
     let (needed, ruled_out): (Vec<_>, Vec<_>) = displaced.iter().partition(|&&it| it >= sealable);
+    if displaced.len() > store.room_aside() {
+        if !ruled_out.is_empty() {
+            return Err(Refusal::WouldDisplace);
+        }
+        store.settle(sealed).map_err(Refusal::Disk)?;
+    }
     store.set_aside(needed).map_err(Refusal::Disk)?;
     if let Err(error) = store.set_aside(ruled_out) {
         tracing::error!("cannot keep abandoned blocks: {error}");

@@ -80,13 +80,12 @@ impl Repair {
         (self.due, self.asked) = (None, None);
     }
 
-    /// When this was asked of `from`, if it was and is still unanswered.
+    /// When this was asked of `from`, if it was and is still unanswered. One reply answers a
+    /// repeated question too, since the first may never have arrived.
     pub fn take_question(&mut self, from: NodeId, fetch: &Fetch) -> Option<Time> {
         let is_it = |asked: &Asked| (asked.source, asked.fetch) == (from, *fetch);
-        match self.overdue.iter().position(is_it) {
-            Some(index) => Some(self.overdue.remove(index).at),
-            None => self.asked.take_if(|asked| is_it(asked)).map(|asked| asked.at),
-        }
+        let overdue = self.overdue.iter().position(is_it).map(|index| self.overdue.remove(index));
+        overdue.or(self.asked.take_if(|asked| is_it(asked))).map(|asked| asked.at)
     }
 
     /// A reply to what was asked at `asked_at` has been `stored`, or was of no use.
@@ -111,12 +110,13 @@ impl Repair {
         self.overdue.drain(..self.overdue.len().saturating_sub(MAX_OVERDUE));
     }
 
-    /// Looks through one file, or sends one fetch.
+    /// Looks through one file, or sends one fetch. The first source has every other turn if it
+    /// `is_waiting`, as the others then tend to lack the same block.
     pub fn step(
         &mut self,
         store: &LogStore,
         target: Option<Head>,
-        sources: &[NodeId],
+        (sources, is_waiting): (&[NodeId], bool),
         context: &mut Context,
     ) {
         if self.asked.is_some() {
@@ -136,7 +136,12 @@ impl Repair {
         let stored = store.last_before(head.blocks.saturating_sub(1)).map_or(0, |last| last + 1);
         let down_to = stored.max(store.floor()).min(head.blocks.saturating_sub(1));
         let fetch = Fetch { owner: store.owner(), head, down_to, recovering: false };
-        let source = sources[self.turn % sources.len()];
+        let turn = match self.turn {
+            turn if !is_waiting => turn,
+            turn if turn % 2 == 0 => 0,
+            turn => turn.div_ceil(2),
+        };
+        let source = sources[turn % sources.len()];
         context.send(source, CopyMessage::Fetch(fetch));
         self.asked = Some(Asked { source, fetch, at: context.now });
         let timeout_ms = (2 * self.latency_ms).clamp(FETCH_TIMEOUT_MS, NEXT_PASS_MS);

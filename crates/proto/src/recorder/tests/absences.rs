@@ -48,6 +48,32 @@ fn a_pause_of_the_whole_fleet_resets_nothing_and_sends_only_what_is_new() {
     }
 }
 
+/// The disks fill at another point of the block for each seed, with messages on their way.
+#[test]
+fn full_disks_are_waited_out_and_only_nodes_that_ran_on_reset_a_link() {
+    for (seed, full, expected) in (0..8).map(|seed| match seed % 2 {
+        0 => (seed, 0..4, [0, 0, 0, 0]),
+        _ => (seed, 0..2, [0, 0, 1, 0]),
+    }) {
+        let mut wire = converged(4, seed);
+        for number in 10..20 {
+            wire.write(0, originations(10 * number..10 * number + 10), true);
+            wire.run(3);
+        }
+        full.clone().for_each(|index| wire.ends[index].disk.is_full = true);
+        wire.write(1, originations(7..8), true);
+        wire.run(50_000);
+        assert!(!wire.ends[1].recorder.has_room() && !wire.holds(2, &route(7)));
+        full.for_each(|index| wire.ends[index].disk.is_full = false);
+        wire.run(6_000);
+        assert_eq!(resets(&wire), expected, "seed {seed}");
+        assert!(
+            [7, 0, 199].iter().all(|&it| wire.holds(3, &route(it))) && wire.holds(0, &route(3))
+        );
+        wire.audit();
+    }
+}
+
 #[test]
 fn a_peer_that_died_in_the_pause_costs_only_its_own_link() {
     let mut wire = converged(4, 0);

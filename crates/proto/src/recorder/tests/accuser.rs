@@ -97,7 +97,7 @@ fn input(rng: &mut ChaCha8Rng, node: usize, other: usize) -> String {
 fn batches(wire: &Wire, index: usize) -> Vec<Batch> {
     wire.view(index, |view| {
         let found = (0..view.head.body.end).filter_map(|position| view.batch(position).unwrap());
-        found.map(|(batch, _)| batch).collect()
+        found.map(|(batch, _)| Batch::clone(&batch)).collect()
     })
 }
 

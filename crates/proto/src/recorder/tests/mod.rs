@@ -5,5 +5,6 @@ mod accuser;
 mod forger;
 mod links;
 mod restarts;
+mod runaway;
 mod statements;
 mod wire;

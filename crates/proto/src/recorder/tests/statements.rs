@@ -19,7 +19,7 @@ fn with_sender(test: impl FnOnce(&View, &Signer, Batch)) {
     });
     wire.view(0, |view| {
         let signer = Signer::new(key(0), view.cluster.rosters(), NodeId(0), view.head.incarnation);
-        test(view, &signer, sent);
+        test(view, &signer, Batch::clone(&sent));
     });
 }
 

@@ -3,6 +3,7 @@
 use inquest_check::answer::{Burst, Change};
 use inquest_check::{ChangeKind, Subject};
 use inquest_roster::Position;
+use inquest_rules::Tuple;
 
 use super::{Part, record_of};
 
@@ -55,10 +56,21 @@ impl Part<'_> {
         if is_instant || answer.more_changes || answer.change_count > moments.len() as u64 {
             start = start.max(moments.first().copied().unwrap_or(0));
         }
-        let mut due = self.differences(pattern, start, *run.moments_at(scope.to)?.start());
+        let due = self.differences(pattern, start, *run.moments_at(scope.to)?.start());
+        let mut due = due.filter(|&(moment, key)| !self.could_have_gone_by(key, moment, start));
         let is_searched = answer.searched_from.is_none();
         (is_searched && due.any(|(moment, ..)| !moments.contains(&moment)))
             .then_some("leaves out a change")
+    }
+
+    /// Whether a liar's change of a send was owed from `start` until its `moment`. It logged no flush
+    /// in between, and could have logged one before `start`.
+    fn could_have_gone_by(&self, key: &[u8], moment: usize, start: usize) -> bool {
+        let (comparison, send) = (&self.comparison, Tuple::new(key, &[]));
+        let is_owed = |at| comparison.owed(&send, at).as_ref() == comparison.run.value(key, moment);
+        send.is_outgoing()
+            && comparison.truth.liars.contains(&comparison.node)
+            && (start..moment).all(is_owed)
     }
 
     /// None if no disk has the record.
@@ -101,8 +113,10 @@ impl Part<'_> {
         }
         let pattern = comparison.truth.cluster.latest_program().pattern_of_key(key)?;
         let quiet_from = run.moments[start].time.minus_ms(QUIET_MS - 1).max(scope.cutoff());
-        let mut earlier = self.differences(&pattern, *run.moments_at(quiet_from)?.end(), start - 1);
-        (!burst.cut && earlier.next().is_some()).then_some("leaves out the start of a burst")
+        let quiet = *run.moments_at(quiet_from)?.end();
+        let mut earlier = self.differences(&pattern, quiet, start - 1);
+        (!burst.cut && earlier.any(|(moment, key)| !self.could_have_gone_by(key, moment, quiet)))
+            .then_some("leaves out the start of a burst")
     }
 
     /// News that is shown on its way to this node had not been taken yet.

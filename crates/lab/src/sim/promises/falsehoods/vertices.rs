@@ -102,7 +102,12 @@ impl Part<'_> {
                 && self
                     .differences(&pattern, *starts.end(), *ends.start())
                     .any(|(moment, _)| !is_held(moment));
-            return (went || !ends.any(|end| is_held(end) == says_held))
+            // A liar that has logged no flush since a send became due could have logged one.
+            let key = cluster.latest_program().parse_key(&vertex.tuple, cluster.roster()).ok();
+            let send = key.filter(|key| is_liar && says_held && key.is_outgoing());
+            let owed = |end| self.comparison.owed(send.as_ref()?, end);
+            let is_due = |end| owed(end).is_some_and(|it| pattern.matches(&it));
+            return (went || !ends.any(|end| is_held(end) == says_held || is_due(end)))
                 .then_some("is shown as never gone, but the rules say otherwise");
         }
         let says_held =
@@ -112,7 +117,11 @@ impl Part<'_> {
         // A liar that has logged no flush since a send lost its grounds could have logged one.
         let must_hold = |moment| {
             let mut held = run.held(&pattern, moment).into_iter();
-            held.any(|it| !it.is_outgoing() || !is_liar || self.comparison.gives(it, moment))
+            held.any(|it| {
+                !it.is_outgoing()
+                    || !is_liar
+                    || self.comparison.owed(it, moment).as_ref() == Some(it)
+            })
         };
         let is_so = match says_held {
             true => widest.any(is_held),

@@ -137,11 +137,6 @@ impl Replica {
                 self.take_duty(Duty::Released(Surplus::new(context.now)));
             }
         }
-        // Abandoned blocks may be the last copy of a write, so they stay while there is room.
-        let crowded = seal.row(owner).filter(|_| self.store.has_much_aside());
-        if let Some(Err(error)) = crowded.map(|row| self.store.settle(&row.head.body)) {
-            tracing::error!("{error}");
-        }
         disposal::expire(&self.store, matches!(self.duty, Duty::Released(_)), seal, context);
     }
 

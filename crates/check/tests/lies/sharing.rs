@@ -1,0 +1,60 @@
+//! A walk that takes over the findings of others still gives the answer that its proof gives.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use inquest_check::{Answer, Subject, Task};
+use inquest_find::{Cache, Kept, serve};
+use inquest_log::{Page, PageId};
+use inquest_roster::{Hash, NodeId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::attested::random_run;
+use crate::stage::{ROUTE, id};
+
+/// Keeps findings, and has always just evicted the pages behind them.
+#[derive(Default)]
+struct FindingsOnly(Mutex<HashMap<(Hash, Task), Kept>>);
+
+impl Cache for FindingsOnly {
+    fn page(&self, _: NodeId, _: PageId) -> Option<Arc<Page>> {
+        None
+    }
+
+    fn keep_page(&self, _: NodeId, _: Arc<Page>) {}
+
+    fn is_new(&self, _: Hash) -> bool {
+        true
+    }
+
+    fn get(&self, basis: Hash, task: &Task) -> Option<Kept> {
+        self.0.lock().unwrap().get(&(basis, task.clone())).cloned()
+    }
+
+    fn keep(&self, basis: Hash, task: Task, kept: Kept, _: usize) {
+        self.0.lock().unwrap().insert((basis, task), kept);
+    }
+}
+
+/// The pages behind a finding of an earlier walk are in the proof, and can fill a gap offline.
+#[test]
+fn a_walk_that_gives_up_has_read_all_that_its_proof_holds() {
+    let stage = random_run(&mut ChaCha8Rng::seed_from_u64(1));
+    let ask = |node, cache: &Arc<FindingsOnly>, silent: Option<NodeId>| {
+        let subject = Subject::Why { node: id(node), pattern: stage.pattern(ROUTE), change: None };
+        let mut walk = stage.start(stage.question(subject)).with_cache(cache.clone());
+        let live = walk.run(|source, request| {
+            let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
+            let pages = &stage.nodes[owner.index()].pages;
+            (Some(owner) != silent).then(|| serve(&stage.cluster, signer, pages, request))
+        });
+        let offline = walk.proof().check(&stage.cluster).unwrap().answer;
+        assert_eq!(Answer { stats: live.answer.stats, ..offline }, live.answer);
+    };
+    for case in 0..64 {
+        let cache = Arc::default();
+        ask(case % 4, &cache, None);
+        ask(case / 4 % 4, &cache, Some(id(case / 16)));
+    }
+}

@@ -1,0 +1,86 @@
+//! Prefetching a chase, in which routers try ever longer dead paths after a withdrawal.
+//!
+//! The trail of its last change passes the same few nodes again and again, and nobody can tell which
+//! of their messages comes next. So each node on a path that the walk has met is asked once for all
+//! of its part. None of this is trusted, and a wrong guess only costs bytes.
+
+use foldhash::HashMap;
+use inquest_check::{Follow, LogCheck, LogQuery, View};
+use inquest_log::Read;
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Pattern;
+
+use crate::Hop;
+use crate::path::path_of;
+
+/// A walk that follows every cause is taken to be in a chase once it meets a path this long.
+const CHASE_PATH: usize = 12;
+/// How far a node's part reaches, before and after the message that led to it.
+const BEFORE_MS: u64 = 10_000;
+const AFTER_MS: u64 = 1_000;
+/// Liars can name any path, so one walk asks for no more parts than this.
+const MAX_PARTS: usize = 1_024;
+/// The most sends, and the most receives, in one part.
+const MAX_MESSAGES: usize = 2_048;
+pub(crate) const TASKS_PER_PART: usize = 512;
+/// Replays close together read the same pages, so this many of the sends stand for all.
+const REPLAYED: usize = 48;
+
+#[derive(Default)]
+pub(crate) struct Chase {
+    /// How far back each node has been asked.
+    asked: HashMap<NodeId, Time>,
+    parts: usize,
+}
+
+impl Chase {
+    /// The nodes to ask, given the follow-ups of one job.
+    pub fn guesses(
+        &mut self,
+        found: &[(NodeId, LogQuery)],
+        check: &LogCheck,
+    ) -> Vec<(NodeId, Hop)> {
+        let mut guesses = Vec::new();
+        if check.frame().follow != Follow::Causes {
+            return guesses;
+        }
+        // A receive's follow-ups do not have its time, but those of its replay do.
+        let time_of = |(_, query): &(NodeId, LogQuery)| match query {
+            LogQuery::Told(sends) => Some(sends.window.to),
+            _ => None,
+        };
+        let Some(time) = found.iter().filter_map(time_of).max() else { return guesses };
+        for (_, query) in found {
+            let LogQuery::Source(received) = query else { continue };
+            let tuple = &received.message.tuple;
+            let path = path_of(check.cluster().latest_program(), tuple).unwrap_or_default();
+            if self.parts == 0 && path.len() < CHASE_PATH {
+                continue;
+            }
+            for node in path {
+                if self.parts < MAX_PARTS && !self.covers(node, time) {
+                    self.asked.insert(node, time.minus_ms(BEFORE_MS));
+                    self.parts += 1;
+                    guesses.push((node, Hop::in_chase(tuple.key(), time)));
+                }
+            }
+        }
+        guesses
+    }
+
+    pub fn covers(&self, node: NodeId, time: Time) -> bool {
+        self.asked.get(&node).is_some_and(|&since| since <= time)
+    }
+}
+
+/// At a node: the queries that read its part in the chase of some messages, around a time.
+pub(crate) fn part(view: &View, like: &Pattern, time: Time) -> Read<Vec<LogQuery>> {
+    let position_by = |time: Time| view.position_after(time.min(view.head.body.closed));
+    let span = position_by(time.minus_ms(BEFORE_MS))?..position_by(time.plus_ms(AFTER_MS))?;
+    let keys = like.by_first_column();
+    let receives = view.log.changes(keys.prefix(), span.clone(), MAX_MESSAGES)?;
+    let sends = view.log.changes(keys.outgoing().prefix(), span, MAX_MESSAGES)?;
+    let steps = receives.iter().chain(&sends).map(|message| LogQuery::step(message.position));
+    let replayed = sends.iter().step_by(sends.len().div_ceil(REPLAYED).max(1));
+    Ok(steps.chain(replayed.map(|send| LogQuery::Replay { position: send.position })).collect())
+}

@@ -1,0 +1,98 @@
+//! What [`Salvage`](crate::salvage::Salvage) needs of the recorder.
+
+use std::collections::BTreeSet;
+
+use inquest_log::{Key, Note, Unchanged};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Refused, Tuple};
+
+use crate::recorder::{Moment, Recorder};
+use crate::salvage::{RELOG_MS, Stranded};
+
+/// The most keys whose repeated writes are kept out of the log at one time.
+const MAX_UNCHANGED_KEYS: usize = 1 << 18;
+
+/// The keys that clients have written.
+#[derive(Default)]
+pub(super) struct Written {
+    /// Those with a write that changed nothing, and was logged less than [`RELOG_MS`] before `until`.
+    unchanged: BTreeSet<Key>,
+    until: Time,
+    traced: Option<BTreeSet<Key>>,
+}
+
+impl Recorder {
+    /// Starts or stops remembering which keys clients write. Gives the position of the next record.
+    pub fn trace_writes(&mut self, is_on: bool) -> Position {
+        self.writes.written.traced = is_on.then(BTreeSet::new);
+        self.scribe.position()
+    }
+
+    pub fn has_traced(&self, key: &[u8]) -> bool {
+        self.writes.written.traced.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    /// Gives a write that no client waits for, and says whether it changed anything. None if the
+    /// node is not taking writes.
+    pub(crate) fn restore_write(&mut self, now: Moment, write: &Stranded) -> Option<bool> {
+        self.keep_time(now);
+        self.has_room().then(|| {
+            self.want(now.steady);
+            self.give_stranded(write)
+        })
+    }
+
+    /// The same, before the incarnation's first block is closed. Log time stands still for it.
+    pub(crate) fn restore_at_start(&mut self, write: &Stranded) {
+        self.scribe.date(self.scribe.time);
+        self.give_stranded(write);
+    }
+
+    fn give_stranded(&mut self, write: &Stranded) -> bool {
+        let before = self.scribe.position();
+        if let Err(refusal) = self.give(&write.tuple, write.present, Some(write.new_note())) {
+            tracing::warn!("cannot restore the write of {}: {refusal}", write.time);
+        }
+        let has_changed = self.scribe.position() > before;
+        if !has_changed {
+            self.log_unchanged(&write.tuple, write.present, Some(write.time));
+        }
+        has_changed
+    }
+
+    pub(super) fn give_for_client(
+        &mut self,
+        tuple: &Tuple,
+        present: bool,
+        note: Option<Box<Note>>,
+    ) -> Result<(), Refused> {
+        let before = self.scribe.position();
+        self.give(tuple, present, note)?;
+        let written = &mut self.writes.written;
+        if let Some(traced) = &mut written.traced {
+            traced.insert(Key::from_slice(tuple.key()));
+        }
+        if self.scribe.position() == before && written.is_due(tuple.key(), self.scribe.time) {
+            self.log_unchanged(tuple, present, None);
+        }
+        Ok(())
+    }
+
+    fn log_unchanged(&mut self, tuple: &Tuple, present: bool, first_given: Option<Time>) {
+        let write = Unchanged { tuple: tuple.clone(), present, first_given };
+        for piece in write.pieces(self.scribe.signer.incarnation) {
+            self.scribe.append(piece);
+        }
+    }
+}
+
+impl Written {
+    /// Whether a write that changed nothing is to be logged. An application may repeat all of its
+    /// inputs every few seconds.
+    fn is_due(&mut self, key: &[u8], now: Time) -> bool {
+        if now >= self.until || self.unchanged.len() >= MAX_UNCHANGED_KEYS {
+            (self.unchanged, self.until) = (BTreeSet::new(), now.plus_ms(RELOG_MS));
+        }
+        self.unchanged.insert(Key::from_slice(key))
+    }
+}

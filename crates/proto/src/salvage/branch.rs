@@ -1,0 +1,178 @@
+//! Reads one abandoned branch from its keeper, newest block first, back to where it left the log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use inquest_log::{Entry, Head, Log, Records, UnchangedReader};
+use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signed, Time};
+use inquest_rules::Cause;
+use inquest_store::{LogStore, SignedBlock};
+
+use super::verdict::LastWrites;
+use super::{Memory, Stranded};
+use crate::copies::{CopyMessage, Fetch, Outbox};
+
+/// A question is repeated after this long, and then after twice as long each time.
+const FETCH_TIMEOUT_MS: u64 = 1_000;
+const MAX_TIMEOUTS: u32 = 6;
+/// A branch with more keys than this is restored in parts.
+const MAX_KEYS: usize = 1 << 18;
+
+pub(super) struct Branch {
+    pub end: Head,
+    /// The head of the next block to read.
+    wanted: Head,
+    /// The last head that the branch shares with the log, once that is known.
+    pub fork: Option<Head>,
+    /// Its keeper lacks the wanted block.
+    is_broken: bool,
+    is_full: bool,
+    /// The store lacks the block that would tell whether this is the fork, as it does for a while
+    /// after a lost disk. The keeper will show the branch again.
+    is_premature: bool,
+    pub roots: Vec<Hash>,
+    pub incarnations: BTreeSet<Incarnation>,
+    writes: LastWrites,
+    pub had_writes: bool,
+    next_ask: Time,
+    timeouts: u32,
+}
+
+/// What the node knows of its own log.
+pub(super) struct Own<'a> {
+    pub rosters: &'a Rosters,
+    pub store: &'a LogStore,
+    pub memory: &'a Memory,
+    pub settled: &'a BTreeMap<Hash, Head>,
+}
+
+/// None while the store lacks the block that would tell.
+pub(super) fn is_abandoned(store: &LogStore, head: &Head) -> Option<bool> {
+    let Some(number) = head.blocks.checked_sub(1) else { return Some(false) };
+    if head.blocks > store.head()?.body.blocks {
+        return Some(true);
+    }
+    Some(store.label(number)?.head.body.root != head.root)
+}
+
+/// Whoever holds a replaced key can sign any branch with it.
+pub(super) fn is_under_present_key(rosters: &Rosters, me: NodeId, head: &Signed<Head>) -> bool {
+    let key_in = |version| Some(rosters.version(version)?.member(me)?.key);
+    head.signer == me
+        && key_in(head.roster_version) == key_in(rosters.latest().version)
+        && head.verify(rosters).is_ok()
+}
+
+impl Branch {
+    pub fn new(end: Head, now: Time) -> Self {
+        Self {
+            end,
+            wanted: end,
+            fork: None,
+            is_broken: false,
+            is_full: false,
+            is_premature: false,
+            roots: Vec::new(),
+            incarnations: BTreeSet::new(),
+            writes: LastWrites::default(),
+            had_writes: false,
+            next_ask: now,
+            timeouts: 0,
+        }
+    }
+
+    /// The fork, or else the earliest head of the branch that is known.
+    pub fn start(&self) -> Head {
+        self.fork.unwrap_or(self.wanted)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.fork.is_some() || self.is_broken || self.is_full
+    }
+
+    /// The part that there was no room for.
+    pub fn rest(&self, now: Time) -> Option<Self> {
+        self.is_full.then(|| Self::new(self.wanted, now))
+    }
+
+    /// The latest first.
+    pub fn take_writes(&mut self) -> Vec<Stranded> {
+        let mut writes = std::mem::take(&mut self.writes).in_order();
+        writes.reverse();
+        self.had_writes = !writes.is_empty();
+        writes
+    }
+
+    /// False once the keeper has been silent for too long, or the branch has come too soon.
+    pub fn ask(&mut self, now: Time, (keeper, owner): (NodeId, NodeId), out: &mut Outbox) -> bool {
+        if self.is_premature {
+            return false;
+        }
+        if self.is_ready() || now < self.next_ask {
+            return true;
+        }
+        let fetch = Fetch { owner, head: self.wanted, down_to: 0, recovering: true };
+        out.push((keeper, CopyMessage::Fetch(fetch)));
+        self.next_ask = now.plus_ms(FETCH_TIMEOUT_MS << self.timeouts);
+        self.timeouts += 1;
+        self.timeouts <= MAX_TIMEOUTS
+    }
+
+    pub fn fetched(&mut self, now: Time, fetch: Fetch, blocks: Vec<SignedBlock>, own: &Own) {
+        let owner = own.store.owner();
+        if self.is_ready() || self.is_premature || (fetch.owner, fetch.head) != (owner, self.wanted)
+        {
+            return;
+        }
+        (self.next_ask, self.timeouts) = (now, 0);
+        let read = |block: &SignedBlock| {
+            is_under_present_key(own.rosters, owner, &block.label.head).then(|| writes_in(block))?
+        };
+        for (block, writes) in fetch.verified(own.rosters, blocks, read) {
+            if !own.memory.is_unconfirmed(&block.label.head) {
+                self.writes.add_earlier(writes);
+            }
+            self.roots.push(block.head().root);
+            self.incarnations.insert(block.label.head.incarnation);
+            self.wanted = block.label.previous;
+            let Some(goes_on) = is_abandoned(own.store, &self.wanted) else {
+                return self.is_premature = true;
+            };
+            let joined = (!goes_on).then_some(self.wanted);
+            self.fork = own.settled.get(&self.wanted.root).copied().or(joined);
+            self.is_full = self.writes.count() >= MAX_KEYS;
+            if self.is_ready() {
+                return;
+            }
+        }
+        self.is_broken = self.wanted == fetch.head;
+    }
+}
+
+/// The writes in a block, in order. None unless the pages are those of its head.
+pub(super) fn writes_in(block: &SignedBlock) -> Option<Vec<Stranded>> {
+    let pages = block.page_set();
+    let positions = block.outline_from(&pages)?.positions;
+    writes_among(
+        Log::new(block.head(), &pages).records(positions),
+        Some(UnchangedReader::default()),
+    )
+}
+
+/// Those that changed nothing count only with a `reader`.
+pub(super) fn writes_among(
+    records: Records,
+    mut reader: Option<UnchangedReader>,
+) -> Option<Vec<Stranded>> {
+    let mut writes = Vec::new();
+    for record in records {
+        let record = record.ok()?;
+        if let Some((write, _)) = reader.as_mut().and_then(|it| it.read(&record.entry)) {
+            writes.push(Stranded::unchanged(record.position, record.time, write));
+        } else if let Entry::Event { event, note } = record.entry
+            && matches!(event.cause, Cause::Input | Cause::Choice { .. })
+        {
+            writes.push(Stranded::new(record.position, record.time, event, note));
+        }
+    }
+    Some(writes)
+}

@@ -1,0 +1,215 @@
+//! Takes back the writes in blocks that the log has gone on without.
+//!
+//! A node that starts beside two rolled-back witnesses cannot tell the third from a silent liar, so
+//! it goes on. When a keeper later shows blocks that the node once signed and its log lacks, the node
+//! gives the last write of each key in them again, unless that key has been written since.
+//!
+//! | a keeper might | why it cannot |
+//! |---|---|
+//! | make up a write | Each block must bear the node's signature, under the key that it has now. |
+//! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
+//! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
+//! | bring in one that was never confirmed | Not where that is [known](Memory::close). Otherwise its client was told that it may survive. |
+
+mod admissions;
+mod branch;
+mod memory;
+mod remnants;
+mod unchanged;
+mod verdict;
+
+use std::collections::BTreeMap;
+
+use inquest_check::LostSpan;
+use inquest_log::Head;
+use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
+use inquest_store::LogStore;
+
+use crate::copies::{CopyMessage, Outbox};
+use crate::recorder::{Moment, Recorder};
+use admissions::Admissions;
+use branch::Branch;
+pub(crate) use memory::Memory;
+pub(crate) use remnants::{carry_past_oversize, remnants};
+pub(crate) use unchanged::RELOG_MS;
+use unchanged::UnchangedWrites;
+use verdict::Since;
+pub(crate) use verdict::{Stranded, unmarked};
+
+/// How many writes are looked up and given in one tick.
+const WRITES_PER_TICK: usize = 64;
+const POLL_MS: u64 = 20;
+/// How many branches with a missing block are taken from one keeper in one incarnation.
+const MAX_BROKEN: usize = 64;
+
+/// For one incarnation, once it is recording.
+pub(crate) struct Salvage {
+    rosters: Rosters,
+    store: LogStore,
+    pub memory: Memory,
+    /// At most one from each keeper, so that a slow one holds up only its own.
+    branches: BTreeMap<NodeId, Branch>,
+    restoring: Option<Restoring>,
+    /// The root of each abandoned block that has been dealt with, and the head where its branch began.
+    settled: BTreeMap<Hash, Head>,
+    /// The heads that each keeper has shown, and could not give back to the log.
+    broken: BTreeMap<NodeId, Vec<Hash>>,
+    unadmitted: Admissions,
+    next_poll: Time,
+}
+
+struct Restoring {
+    keeper: NodeId,
+    branch: Branch,
+    /// The latest first.
+    writes: Vec<Stranded>,
+    /// The recorder knows which keys have been written from here on.
+    traced_from: Position,
+    /// Read once the stored blocks have reached that far.
+    unchanged: Option<UnchangedWrites>,
+    restored: usize,
+}
+
+impl Salvage {
+    pub fn new(rosters: Rosters, store: LogStore, memory: Memory) -> Self {
+        Self {
+            rosters,
+            store,
+            memory,
+            branches: BTreeMap::new(),
+            restoring: None,
+            settled: BTreeMap::new(),
+            broken: BTreeMap::new(),
+            unadmitted: Admissions::default(),
+            next_poll: Time(0),
+        }
+    }
+
+    pub fn set_rosters(&mut self, rosters: Rosters) {
+        self.rosters = rosters;
+    }
+
+    pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
+        match message {
+            CopyMessage::Stray(head) if self.is_news(from, &head, signer) => {
+                self.branches.insert(from, Branch::new(head.body, now));
+            }
+            CopyMessage::Fetched(fetch, blocks) => {
+                let Self { rosters, store, memory, settled, .. } = self;
+                if let Some(branch) = self.branches.get_mut(&from) {
+                    let own = branch::Own { rosters, store, memory, settled };
+                    branch.fetched(now, fetch, blocks, &own);
+                }
+            }
+            _ => return,
+        }
+        self.next_poll = self.next_poll.min(now);
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        (self.restoring.is_some() || !self.branches.is_empty()).then_some(self.next_poll)
+    }
+
+    pub fn tick(&mut self, now: Moment, recorder: &mut Recorder, out: &mut Outbox) {
+        if self.next_deadline().is_none_or(|due| now.steady < due) {
+            return;
+        }
+        self.next_poll = now.steady.plus_ms(POLL_MS);
+        let owner = self.store.owner();
+        self.branches.retain(|&keeper, branch| branch.ask(now.steady, (keeper, owner), out));
+        if self.restoring.is_none() {
+            self.begin_restoring(recorder);
+        }
+        let Some(mut work) = self.restoring.take() else { return };
+        match self.restore_some(now, &mut work, recorder) {
+            Ok(()) if !work.writes.is_empty() => return self.restoring = Some(work),
+            Ok(()) => self.finish(now, work),
+            // The keeper shows it again, and by then the log may have been repaired.
+            Err(error) => tracing::warn!("cannot yet restore abandoned writes: {error}"),
+        }
+        recorder.trace_writes(false);
+    }
+
+    /// The spans to admit, now that the log is saved up to `saved`.
+    pub fn admissions(&mut self, saved: &Head) -> impl Iterator<Item = LostSpan> {
+        self.unadmitted.take_due(saved.closed).into_iter()
+    }
+
+    fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
+        let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
+        head.incarnation != signer.incarnation
+            && !self.branches.contains_key(&keeper)
+            && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
+            && !self.settled.contains_key(&head.body.root)
+            && broken.len() < MAX_BROKEN
+            && !broken.contains(&head.body.root)
+            && branch::is_abandoned(&self.store, &head.body) == Some(true)
+            && branch::is_under_present_key(&self.rosters, self.store.owner(), head)
+    }
+
+    fn begin_restoring(&mut self, recorder: &mut Recorder) {
+        let ready = self.branches.extract_if(.., |_, branch| branch.is_ready()).next();
+        self.restoring = ready.map(|(keeper, mut branch)| {
+            let (writes, traced_from) = (branch.take_writes(), recorder.trace_writes(true));
+            Restoring { keeper, branch, writes, traced_from, unchanged: None, restored: 0 }
+        });
+    }
+
+    /// Waits until each later write is in a stored block, or else is known to the recorder.
+    fn restore_some(
+        &mut self,
+        now: Moment,
+        work: &mut Restoring,
+        recorder: &mut Recorder,
+    ) -> inquest_log::Read<()> {
+        let head = recorder.head();
+        if work.writes.is_empty() || head.end < work.traced_from {
+            return Ok(());
+        }
+        let pages = self.store.in_passing();
+        let log = || inquest_log::Log::new(&head, &pages);
+        let Some(since) = Since::read(log(), &work.branch)? else {
+            work.branch.had_writes = false;
+            work.writes.clear();
+            return Ok(());
+        };
+        let unchanged = match &mut work.unchanged {
+            Some(unchanged) => unchanged,
+            unread => unread.insert(UnchangedWrites::read(&log(), &work.branch)?),
+        };
+        for _ in 0..WRITES_PER_TICK {
+            let Some(write) = work.writes.last() else { break };
+            if !recorder.has_traced(write.tuple.key()) && !since.supersedes(write, unchanged)? {
+                let Some(has_changed) = recorder.restore_write(now, write) else { break };
+                work.restored += usize::from(has_changed);
+            }
+            work.writes.pop();
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, now: Moment, Restoring { keeper, branch, restored, .. }: Restoring) {
+        let (from, name) = (branch.start().closed, self.rosters.latest().name(keeper));
+        if restored > 0 {
+            tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
+            let until = now.clock.max(branch.end.closed);
+            self.unadmitted.add(now.clock, LostSpan { from, until });
+        } else if branch.had_writes && branch.fork.is_some() {
+            self.unadmitted.add(now.clock, LostSpan { from, until: self.resumed_after(&branch) });
+        }
+        match (branch.fork, branch.rest(now.steady)) {
+            (Some(fork), _) => self.settled.extend(branch.roots.iter().map(|&root| (root, fork))),
+            (None, Some(rest)) => drop(self.branches.insert(keeper, rest)),
+            (None, None) => self.broken.entry(keeper).or_default().push(branch.end.root),
+        }
+    }
+
+    /// When the log first closed a block after the end of the branch.
+    fn resumed_after(&self, branch: &Branch) -> Time {
+        let (pages, ended) = (self.store.in_passing(), branch.end.closed);
+        let next = |tail: Signed<Head>| {
+            inquest_log::Log::new(&tail.body, &pages).block_by_time(ended).ok()
+        };
+        self.store.head().and_then(next).map_or(ended, |block| block.closed)
+    }
+}
