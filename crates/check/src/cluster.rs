@@ -80,6 +80,14 @@ impl Cluster {
         later > earlier && key_in(later) != key_in(earlier)
     }
 
+    /// The one program, if the rules have never changed.
+    pub(crate) fn only_program(&self) -> Option<&Program> {
+        let latest = self.latest_program();
+        self.programs.iter().all(|program| Arc::ptr_eq(program, latest)).then_some(latest)
+    }
+
+    /// For names, kinds, keys and columns, which no later version may change. Rules, preferences and
+    /// sentences do change, so an answer takes those from [`View::program_at`](crate::View::program_at).
     pub fn latest_program(&self) -> &Arc<Program> {
         self.programs.last().expect("a chain is never empty")
     }

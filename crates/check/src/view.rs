@@ -106,6 +106,32 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The rules that were in force when the record at `position` was written.
+    pub fn program_at(&self, position: Position) -> Read<&'a Program> {
+        match self.cluster.only_program() {
+            Some(program) => Ok(program),
+            None => Ok(self.rules_at(position)?.0),
+        }
+    }
+
+    /// The rules that were in force at `time`.
+    pub fn program_at_time(&self, time: Time) -> Read<&'a Program> {
+        match self.cluster.only_program() {
+            Some(program) => Ok(program),
+            None => Ok(self.cluster.program(self.version_at(time)?).ok_or(Unread::Unsealed)?),
+        }
+    }
+
+    /// The roster version of the block that covers `time`, or of the head if the log ends before.
+    pub(crate) fn version_at(&self, time: Time) -> Read<u32> {
+        if self.head.roster_version == 0 || self.head.body.closed < time {
+            return Ok(self.head.roster_version);
+        }
+        let loss = self.log.loss_before(time)?;
+        let time = loss.map_or(time, |loss| time.max(loss.plus_ms(1)));
+        Ok(self.log.block_by_time(time)?.roster_version)
+    }
+
     /// The first position dated after `time`.
     pub fn position_after(&self, time: Time) -> Read<Position> {
         remembered(&self.memo.positions, time, || self.log.position_after(time))

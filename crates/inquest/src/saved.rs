@@ -67,13 +67,10 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         "roster_version": checked.rosters.latest().version,
         "faults": faults(checked),
     });
-    if let Content::Answer { answer, saved_by, has_former_notaries, is_less_checked } =
-        &checked.content
-    {
+    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
         report["digest"] = json!(answer.digest);
         report["complete"] = json!(answer.complete);
         report["missing"] = json!(answer.missing);
-        report["less_checked"] = json!(is_less_checked);
         report["signed_by"] = json!(saved_by);
         report["former_notaries"] = json!(has_former_notaries);
     }
@@ -101,13 +98,8 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             "ROSTER  that is version {held}; the file adds up to {used}, signed by the same root key\n"
         );
     }
-    if let Content::Answer { answer, saved_by, has_former_notaries, is_less_checked } =
-        &checked.content
-    {
+    if let Content::Answer { answer, saved_by, has_former_notaries } = &checked.content {
         text += &format!("SAVED   by {saved_by}; digest {}\n", answer.digest);
-        if *is_less_checked {
-            text += "OLDER   release 1 saved it: its records, edges and faults are confirmed, but what today's\n        rule needs more pages for is unverified below; ask again to verify that\n";
-        }
         if *has_former_notaries {
             text += &format!(
                 "SEAL    by former notaries, who could all be liars now; each log is under its own node's\n        signature, but that no node has since rewritten its own is {saved_by}'s word\n"

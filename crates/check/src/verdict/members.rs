@@ -28,7 +28,7 @@ impl Graph<'_> {
         let mut rosters = Vec::new();
         for &node in nodes.iter().filter(|&&node| reaches(node, scope.to)) {
             let roster = match self.query(node, LogQuery::Version(scope.to), None) {
-                Some(&Finding::Version(version)) => cluster.rosters().version(version),
+                Some(&Finding::Version(version, _)) => cluster.rosters().version(version),
                 _ => None,
             };
             rosters.push(roster.unwrap_or(cluster.roster()));

@@ -7,10 +7,12 @@
 mod common;
 mod record;
 
+use std::collections::BTreeSet;
+use std::fmt::Debug;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use common::{Cluster, eventually, inquest};
+use common::{Cluster, Ran, eventually, inquest};
 use inquest_check::{Answer, CHECKER};
 use inquest_lab::cluster::Blueprint;
 use inquest_lab::topology::Topology;
@@ -24,17 +26,42 @@ const LINKS: &str = "r-0 r-1 1\nr-1 r-2 1\nr-0 r-2 5\n";
 const ROOT_SEED: [u8; 32] = [200; 32];
 const OPERATOR_SEED: [u8; 32] = [201; 32];
 
-/// If this fails because the walk or a verdict has changed, raise `CHECKER` and add a set.
+/// The questions, as `SET/FILE`, whose digest today is not the one that was saved. The changelog
+/// says why for each. Their tuples and causes must still be the same.
+const OTHER_DIGESTS: &[&str] = &[];
+
+/// If this fails on the latest set because the walk or a verdict has changed, raise `CHECKER` and
+/// add a set.
 #[test]
-fn saved_answers_and_evidence_still_check() {
+fn a_saved_answer_is_confirmed_or_said_not_to_be() {
     for set in entries(&sets()) {
-        for file in [entries(&set.join("answers")), entries(&set.join("evidence"))].concat() {
-            let saved: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
-            let checked = inquest(&set, &["check", file.to_str().unwrap(), "--json"]);
-            let is_revised = checked.code == 3 && saved["checker"] != CHECKER;
-            assert!(checked.code == 0 || is_revised, "{checked}");
-            let report: Value = serde_json::from_str(&checked.stdout).unwrap();
-            assert_eq!(report["digest"], saved["digest"], "{}", file.display());
+        for file in entries(&set.join("answers")) {
+            let (saved, checked, report) = check(&set, &file);
+            assert_eq!(report["valid"], checked.code == 0, "{checked}");
+            assert_eq!(report["faults"], saved["faults"], "{}", file.display());
+            if checked.code != 0 {
+                assert!(checked.code == 3 && saved["checker"] != CHECKER, "{checked}");
+                let told = inquest(&set, &["check", file.to_str().unwrap()]);
+                assert!(told.code == 3 && told.stdout.starts_with("REVISED"), "{told}");
+            }
+            // An old proof may lack pages that are read today, and then gives only a part.
+            if checked.code == 0 || (report["complete"] == true && !has_other_digest(&file)) {
+                assert_eq!(report["digest"], saved["digest"], "{}", file.display());
+                assert_eq!(report["complete"], saved["complete"], "{}", file.display());
+            }
+        }
+    }
+}
+
+#[test]
+fn evidence_still_proves_its_fault() {
+    for set in entries(&sets()) {
+        for file in entries(&set.join("evidence")) {
+            let (saved, checked, report) = check(&set, &file);
+            assert_eq!(checked.code, 0, "{checked}");
+            for field in ["node", "kind", "offence"] {
+                assert_eq!(report["faults"][0][field], saved["fault"][field], "{checked}");
+            }
         }
     }
 }
@@ -69,9 +96,30 @@ fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
                 ran if ran.code == 0 => Ok(ran.answer()),
                 ran => Err(ran.to_string()),
             });
-            assert_eq!(again.digest, saved.digest, "{}", file.display());
+            let name = file.display();
+            assert_eq!(findings(&again), findings(&saved), "{name}");
+            assert_eq!(again.digest != saved.digest, has_other_digest(&file), "{name}");
         }
     }
+}
+
+/// The file, and how `check --json` ended, with its report.
+fn check(set: &Path, file: &Path) -> (Value, Ran, Value) {
+    let saved = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    let checked = inquest(set, &["check", file.to_str().unwrap(), "--json"]);
+    let report = serde_json::from_str(&checked.stdout).unwrap_or_else(|_| panic!("{checked}"));
+    (saved, checked, report)
+}
+
+fn has_other_digest(file: &Path) -> bool {
+    let name = |listed: &str| listed.replace('/', "/answers/") + ".json";
+    OTHER_DIGESTS.iter().any(|listed| file.ends_with(name(listed)))
+}
+
+/// What an answer found, apart from how it is drawn.
+fn findings(answer: &Answer) -> impl PartialEq + Debug {
+    let causes: BTreeSet<_> = answer.root_causes.iter().collect();
+    (&answer.tuples, &answer.nodes, &answer.changes, answer.change_count, &answer.root, causes)
 }
 
 fn sets() -> PathBuf {

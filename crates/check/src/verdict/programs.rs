@@ -1,0 +1,33 @@
+//! The rules that were in force. A later change of rules must alter no answer about the past.
+
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Program;
+
+use super::graph::Graph;
+use crate::LogQuery;
+use crate::queries::Finding;
+
+impl<'w> Graph<'w> {
+    /// The rules that `node` was under at `time`. As with [`Graph::query`], none means that a finding
+    /// is wanted, or that a gap has been listed under the vertex.
+    #[allow(dead_code)]
+    pub fn program_at(
+        &mut self,
+        node: NodeId,
+        time: Time,
+        under: Option<usize>,
+    ) -> Option<&'w Program> {
+        let cluster = self.cluster;
+        if let Some(program) = cluster.only_program() {
+            return Some(program);
+        }
+        let Finding::Version(_, version) = self.query(node, LogQuery::Version(time), under)? else {
+            return None;
+        };
+        let program = cluster.program(*version).map(|program| &**program);
+        if program.is_none() {
+            self.unsealed(node, under);
+        }
+        program
+    }
+}
