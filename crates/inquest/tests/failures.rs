@@ -165,7 +165,6 @@ fn whole(cluster: &Cluster, keeper: &str) -> Result<(), String> {
 
 #[track_caller]
 fn assert_no_liar(cluster: &Cluster) {
-    let status = cluster.ask(&["status"]);
-    let faults = status.json()["faults"].as_array().unwrap().clone();
-    assert!(faults.iter().all(|fault| fault["kind"] != "lied"), "{status}");
+    let faults = cluster.faults();
+    assert!(faults.iter().all(|fault| fault["kind"] != "lied"), "{faults:?}");
 }

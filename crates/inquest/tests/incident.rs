@@ -11,6 +11,7 @@ const DIAMOND: &str = "r-0 r-1 1\nr-1 r-3 1\nr-0 r-2 5\nr-2 r-3 5\nr-3 r-4 1\n";
 const ORIGIN: &str = "originate(10.4.0.0/16)";
 const ROUTE: &str = "route(10.4.0.0/16)";
 const NEAR: &str = "route(10.4.0.0/16, r-1, 2, [r-3, r-1, r-0])";
+const BEHIND_NEAR: &str = "route(10.4.0.0/16, r-3, 3, [r-4, r-3, r-1, r-0])";
 const FAR: &str = "route(10.4.0.0/16, r-2, 10, [r-3, r-2, r-0])";
 
 #[test]
@@ -18,9 +19,10 @@ fn a_flip_and_its_return_are_found_by_every_question() {
     let cluster = routed();
     let dropped = cluster.ask(&["drop", "r-1", "link(r-0)", "--why", "new optics"]).ok().json();
     let dropped = dropped["time"].as_str().unwrap();
+    cluster.await_tuples("r-1", ROUTE, &["route(10.4.0.0/16, r-3, 11, [r-1, r-3, r-2, r-0])"]);
     let while_far = cluster.await_tuples("r-3", ROUTE, &[FAR]);
     cluster.write("put", "r-1", "link(r-0, 1)");
-    let end = cluster.await_tuples("r-3", ROUTE, &[NEAR]);
+    let end = cluster.await_tuples("r-4", ROUTE, &[BEHIND_NEAR]);
 
     let history = cluster.ask(&["history", "r-3", ROUTE, "--from", dropped, "--to", &end]).ok();
     let changes = history.answer().changes;
@@ -68,7 +70,7 @@ fn after_a_flap_why_not_names_the_last_retraction() {
         cluster.write("put", "r-0", ORIGIN);
     }
     cluster.write("drop", "r-0", ORIGIN);
-    let end = eventually(|| match cluster.ask(&["find", ROUTE]).ok().answer() {
+    let end = eventually(|| match cluster.ask(&["find", ROUTE]).tried()?.answer() {
         found if found.tuples.is_empty() => Ok(found.question.to),
         found => Err(format!("{:?} remain", found.tuples)),
     });
@@ -90,7 +92,7 @@ fn a_liar_is_thrown_out_and_a_rebuilt_machine_starts_with_a_clean_name() {
     let (answer, proofs) = (cluster.path("answer.json"), cluster.path("proofs"));
     eventually(|| {
         let why = cluster.ask(&["why", "r-4", ROUTE, "--save", &answer]);
-        let faults = cluster.ask(&["faults", "--save", &proofs]).ok();
+        let faults = cluster.ask(&["faults", "--save", &proofs]).tried()?;
         let named = why.code == 4 && faults.json()["faults"][0]["node"] == "r-2";
         named.then_some(()).ok_or(format!("{why}{faults}"))
     });
@@ -186,7 +188,8 @@ fn a_saved_answer_checks_after_windows_has_rewritten_it() {
 fn routed() -> Cluster {
     let cluster = Cluster::with_links(DIAMOND);
     cluster.write("put", "r-0", ORIGIN);
-    cluster.await_tuples("r-3", ROUTE, &[NEAR]);
+    cluster.await_tuples("r-4", ROUTE, &[BEHIND_NEAR]);
+    cluster.await_tuples("r-3", "advert(r-2, _)", &["advert(r-2, 10.4.0.0/16, 5, [r-2, r-0])"]);
     cluster
 }
 

@@ -5,9 +5,10 @@ mod common;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use common::{Cluster, all_verified, eventually, root_causes, shared_data};
+use common::{Cluster, all_verified, eventually, root_causes};
 use inquest_check::Answer;
 use inquest_check::answer::Kind;
+use inquest_lab::public_data;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
 use inquest_query::{Asker, Query, Typed, Verb, with_early_cause};
@@ -21,28 +22,48 @@ const CHAIN: &str = r#"{"workflow": {"specification": {"tasks": [
     {"id": "load", "parents": ["extract"], "worker": "r-4"}]}}}"#;
 
 #[test]
-fn montage_is_explained_and_so_are_its_lost_partitions() {
-    let name = "workflows/montage-chameleon-2mass-05d-001.json";
-    let Some(montage) = shared_data(name) else { return };
-    let cluster = Cluster::up(&["--nodes", "40"]);
-    cluster.run(&["lab", "submit", "r-0", &montage, "--job", "sky", "--no-retry"]).ok();
+#[ignore = "needs the public data in INQUEST_TEST_DATA"]
+fn public_data_montage_is_explained_and_so_are_its_lost_partitions() {
+    let montage = public_data("workflows/montage-chameleon-2mass-05d-001.json");
+    let (cluster, file) = (Cluster::up(&["--nodes", "40"]), montage.display().to_string());
+    explain_job(&cluster, &file, (1_738, 39), ["mProject_ID0000001", "mViewer_ID0001738"]);
+}
+
+#[test]
+fn a_wide_job_is_explained_and_so_are_its_lost_partitions() {
+    let cluster = Cluster::up(&["--nodes", "8"]);
+    let parts = Vec::from_iter((0..70).map(|part| format!("part{part}")));
+    let mut tasks = Vec::from_iter(parts.iter().map(|id| json!({"id": id})));
+    tasks.push(json!({"id": "merge", "parents": parts}));
+    let file = cluster.file("sky.json", json!({"workflow": {"tasks": tasks}}).to_string());
+    explain_job(&cluster, &file, (71, 7), ["part0", "merge"]);
+}
+
+/// Runs a job, evicts the output of its `first` task, and kills the worker of its `last`.
+fn explain_job(
+    cluster: &Cluster,
+    file: &str,
+    (tasks, workers): (usize, usize),
+    [first, last]: [&str; 2],
+) {
+    cluster.run(&["lab", "submit", "r-0", file, "--job", "sky", "--no-retry"]).ok();
 
     let done = cluster.ask(&["why", "r-0", "done(sky)"]).ok().answer();
     assert!(done.complete && all_verified(&done));
     let finishes = done.vertices.iter().filter(|vertex| vertex.tuple.starts_with("finish(sky"));
-    assert_eq!(finishes.clone().count(), 1_738);
-    assert_eq!(finishes.map(|vertex| &vertex.node).collect::<BTreeSet<_>>().len(), 39);
+    assert_eq!(finishes.clone().count(), tasks);
+    assert_eq!(finishes.map(|vertex| &vertex.node).collect::<BTreeSet<_>>().len(), workers);
 
-    let evicted = "partition(sky, mProject_ID0000001)";
-    let worker = holder(&cluster, evicted);
-    cluster.write("put", &worker, "evict(sky, mProject_ID0000001)");
+    let (evicted, evict) = (&format!("partition(sky, {first})"), format!("evict(sky, {first})"));
+    let worker = holder(cluster, evicted);
+    cluster.write("put", &worker, &evict);
     cluster.await_tuples("r-0", evicted, &[]);
     let answer = cluster.ask(&["why", "r-0", evicted]).ok().answer();
     assert!(answer.complete && all_verified(&answer));
-    assert_eq!(root_causes(&answer), [(&*worker, Kind::Input, "evict(sky, mProject_ID0000001)")]);
+    assert_eq!(root_causes(&answer), [(&*worker, Kind::Input, &*evict)]);
 
-    let orphaned = "partition(sky, mViewer_ID0001738)";
-    let worker = holder(&cluster, orphaned);
+    let orphaned = &format!("partition(sky, {last})");
+    let worker = holder(cluster, orphaned);
     cluster.kill(&worker);
     cluster.await_tuples("r-0", orphaned, &[]);
     let answer = cluster.ask(&["why", "r-0", orphaned]).ok().answer();
@@ -84,7 +105,7 @@ fn a_restarted_coordinator_still_retries_a_lost_task() {
     let first = holder(&cluster, "partition(etl, extract)");
     cluster.write("put", &first, "evict(etl, extract)");
     eventually(|| {
-        let held = cluster.ask(&["get", "r-0", "partition(etl, extract)"]).answer().tuples;
+        let held = cluster.ask(&["get", "r-0", "partition(etl, extract)"]).tried()?.answer().tuples;
         let moved = matches!(&held[..], [tuple] if !tuple.contains(&first));
         if moved { Ok(()) } else { Err(format!("{held:?} has left {first}")) }
     });
@@ -110,8 +131,11 @@ fn a_paused_worker_is_the_longest_wait_of_a_job() {
     let tasks = Vec::from_iter((0..12).map(task));
     let file = cluster
         .file("j.json", json!({"workflow": {"specification": {"tasks": tasks}}}).to_string());
-    cluster.run(&["lab", "submit", "r-0", &file, "--job", "j", "--no-retry", "--no-wait"]).ok();
+    // However long the job takes to reach the paused worker, its link is not reset.
+    cluster.run(&["roster", "hold", "120"]).ok();
     cluster.signal("r-6", Signal::STOP);
+    cluster.run(&["lab", "submit", "r-0", &file, "--job", "j", "--no-retry", "--no-wait"]).ok();
+    cluster.await_tuples("r-0", "partition(j, t5)", &["partition(j, t5, r-1)"]);
     std::thread::sleep(Duration::from_secs(4));
     cluster.signal("r-6", Signal::CONT);
     let at = cluster.await_tuples("r-0", "done(j)", &["done(j)"]);

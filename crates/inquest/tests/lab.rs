@@ -74,17 +74,17 @@ fn machines_that_share_no_files_form_one_cluster_that_another_can_measure() {
 fn the_load_runs_both_programs_and_stops_when_told() {
     let cluster = Cluster::up(&["--nodes", "6", "--rate", "300", "--prefixes", "12"]);
     eventually(|| {
-        let flips = cluster.ask(&["history", "r-0", "route(_)"]).ok().answer().change_count;
-        let jobs = cluster.ask(&["history", "r-0", "done(_)"]).ok().answer().change_count;
+        let flips = cluster.ask(&["history", "r-0", "route(_)"]).tried()?.answer().change_count;
+        let jobs = cluster.ask(&["history", "r-0", "done(_)"]).tried()?.answer().change_count;
         if flips > 36 && jobs >= 2 { Ok(()) } else { Err(format!("{flips} flips, {jobs} jobs")) }
     });
     cluster.run(&["lab", "rate", "0"]).ok();
     cluster.await_tuples("r-0", "task(_, _)", &[]);
     eventually(|| {
-        let events = || cluster.ask(&["status"]).ok().json()["events"].as_u64();
-        let before = events();
+        let events = || cluster.ask(&["status"]).tried().map(|ran| ran.json()["events"].as_u64());
+        let before = events()?;
         std::thread::sleep(Duration::from_secs(2));
-        if events() == before { Ok(()) } else { Err("events are still being recorded".into()) }
+        if events()? == before { Ok(()) } else { Err("events are still being recorded".into()) }
     });
     assert_eq!(cluster.ask(&["get", "r-0", "route(_)"]).ok().answer().tuples.len(), 12);
 }

@@ -4,18 +4,20 @@ mod common;
 
 use std::collections::BTreeSet;
 
-use common::{Cluster, all_verified, eventually, inquest, root_causes, shared_data, vertex};
+use common::{Cluster, all_verified, eventually, inquest, root_causes, vertex};
 use inquest_check::answer::{Kind, Outcome, Status};
 use inquest_lab::oracle::Oracle;
+use inquest_lab::public_data;
 use inquest_lab::topology::Topology;
 
 const ROUTE: &str = "route(10.4.0.0/16)";
 const ORIGINATE: &str = "originate(10.4.0.0/16)";
 
 #[test]
-fn real_updates_on_a_real_network_match_the_oracle_and_a_dropped_link_is_found() {
-    let Some(graph) = shared_data("topologies/Geant2012.graphml") else { return };
-    let Some(updates) = shared_data("mrt/ris.rrc06.updates.1427846400.gz") else { return };
+#[ignore = "needs the public data in INQUEST_TEST_DATA"]
+fn public_data_real_updates_on_a_real_network_match_the_oracle_and_a_dropped_link_is_found() {
+    let graph = public_data("topologies/Geant2012.graphml").display().to_string();
+    let updates = public_data("mrt/ris.rrc06.updates.1427846400.gz").display().to_string();
     let topology = Topology::read(graph.as_ref()).unwrap();
     let mut oracle = Oracle::new(&topology);
     for change in inquest_lab::mrt::read(updates.as_ref(), 40).unwrap() {
@@ -23,9 +25,26 @@ fn real_updates_on_a_real_network_match_the_oracle_and_a_dropped_link_is_found()
     }
     let cluster = Cluster::up(&["--topology", &graph]);
     cluster.run(&["lab", "replay", &updates]).ok();
-    await_oracle(&cluster, &oracle);
+    routes_match_before_and_after_a_cut(&cluster, oracle, 15_000);
+}
 
-    // Cut the last link of the longest path, so that the news has the farthest to go.
+#[test]
+fn routes_on_a_ring_match_the_oracle_and_a_dropped_link_is_found() {
+    const NODES: usize = 12;
+    let links = (0..NODES).map(|node| format!("r-{node} r-{} 1\n", (node + 1) % NODES));
+    let cluster = Cluster::with_links(&links.collect::<String>());
+    let mut oracle = Oracle::new(&Topology::read(cluster.path("links.txt").as_ref()).unwrap());
+    for node in 0..NODES {
+        let prefix = format!("10.{node}.0.0/16");
+        oracle.originate(node, prefix.parse().unwrap(), true);
+        cluster.write("put", &format!("r-{node}"), &format!("originate({prefix})"));
+    }
+    routes_match_before_and_after_a_cut(&cluster, oracle, NODES * NODES - 1);
+}
+
+/// Cuts the last link of the longest path, so that the news has the farthest to go.
+fn routes_match_before_and_after_a_cut(cluster: &Cluster, mut oracle: Oracle, more_than: usize) {
+    await_oracle(cluster, &oracle, more_than);
     let routes = oracle.prefixes().flat_map(|prefix| {
         oracle.routes(prefix).into_iter().flatten().map(move |route| (prefix, route.path))
     });
@@ -36,7 +55,7 @@ fn real_updates_on_a_real_network_match_the_oracle_and_a_dropped_link_is_found()
         [format!("r-{asked}"), format!("r-{near}"), format!("link(r-{origin}, 1)")];
     cluster.write("drop", &near_name, &link);
     oracle.link(near, origin, None);
-    await_oracle(&cluster, &oracle);
+    await_oracle(cluster, &oracle, more_than);
 
     let answer = cluster.ask(&["why", &asked, &format!("route({prefix})")]).ok().answer();
     assert!(answer.complete && all_verified(&answer));
@@ -80,7 +99,11 @@ fn a_rewritten_log_is_named_and_the_saved_answer_checks_offline() {
     // Once it is proven, an answer names it even if only its witnesses are heard.
     cluster.kill("r-2");
     let later = cluster.path("later.json");
-    let known = cluster.ask(&[&question[..], &["--save", &later]].concat()).ok().answer();
+    let known = eventually(|| {
+        let known = cluster.ask(&[&question[..], &["--save", &later]].concat()).tried()?.answer();
+        let is_named = known.known_liars.as_ref().is_some_and(|liars| !liars.is_empty());
+        is_named.then_some(known).ok_or("the evidence has not spread".to_owned())
+    });
     assert_eq!((&known.digest, &*known.known_liars.unwrap()[0].node), (&honest.digest, "r-2"));
     let checked = cluster.run(&["check", &later]).ok();
     assert!(checked.stdout.contains("KNOWN   r-2"), "{checked}");
@@ -135,15 +158,16 @@ fn announced_along_a_line(nodes: usize) -> (Cluster, String) {
     (cluster, at)
 }
 
-/// Waits until, at one instant, every node holds exactly the oracle's routes.
-fn await_oracle(cluster: &Cluster, oracle: &Oracle) {
-    let mut expected = vec![BTreeSet::new(); 40];
+/// Waits until, at one instant, every node holds exactly the oracle's routes, `more_than` so many in all.
+fn await_oracle(cluster: &Cluster, oracle: &Oracle, more_than: usize) {
+    let nodes = oracle.routes(oracle.prefixes().next().unwrap()).len();
+    let mut expected = vec![BTreeSet::new(); nodes];
     for prefix in oracle.prefixes() {
         for (held, route) in expected.iter_mut().zip(oracle.routes(prefix)) {
             held.extend(route.map(|route| oracle.show(prefix, &route)));
         }
     }
-    assert!(expected.iter().map(BTreeSet::len).sum::<usize>() > 15_000);
+    assert!(expected.iter().map(BTreeSet::len).sum::<usize>() > more_than);
     eventually(|| {
         let at = inquest_roster::Time::now().to_string();
         expected.iter().enumerate().try_for_each(|(node, expected)| {

@@ -123,8 +123,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn real_updates_give_only_real_changes() {
-        let Some(path) = crate::shared_data("mrt/ris.rrc06.updates.1427846400.gz") else { return };
+    #[ignore = "needs the public data in INQUEST_TEST_DATA"]
+    fn public_data_real_updates_give_only_real_changes() {
+        let path = crate::public_data("mrt/ris.rrc06.updates.1427846400.gz");
         let changes = read(&path, 40).unwrap();
         let mut live = HashSet::new();
         for Origination { node, prefix, present, .. } in &changes {
@@ -183,8 +184,9 @@ mod tests {
     }
 
     #[test]
-    fn a_routers_own_dump_loads() {
-        let Some(path) = crate::shared_data("mrt/quagga_bgp") else { return };
+    #[ignore = "needs the public data in INQUEST_TEST_DATA"]
+    fn public_data_a_routers_own_dump_loads() {
+        let path = crate::public_data("mrt/quagga_bgp");
         assert!(read(&path, 4).unwrap().iter().any(|change| change.present));
     }
 

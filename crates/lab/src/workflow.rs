@@ -256,9 +256,10 @@ mod tests {
     }
 
     #[test]
-    fn montage_loads_with_short_run_times() {
+    #[ignore = "needs the public data in INQUEST_TEST_DATA"]
+    fn public_data_montage_loads_with_short_run_times() {
         let name = "workflows/montage-chameleon-2mass-05d-001.json";
-        let Some(path) = crate::shared_data(name) else { return };
+        let path = crate::public_data(name);
         let tasks = Workflow::read(&path, &roster()).unwrap().tasks;
         assert_eq!(tasks.len(), 1_738);
         assert_eq!(tasks.iter().map(|task| task.parents.len()).max(), Some(414));

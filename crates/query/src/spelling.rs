@@ -11,8 +11,10 @@ use tokio::time::timeout;
 
 use crate::{BadQuery, Source};
 
-/// How long an answer is held back for those questions.
-const PATIENCE: Duration = Duration::from_millis(1500);
+/// How long an answer is held back for those questions. It outlasts a silent node, so that a busy
+/// machine or fleet gets the same notes and exit code as a quiet one.
+const PATIENCE: Duration = Duration::from_secs(20);
+const UNFINISHED: &str = "the search for a typo did not finish; check the spelling";
 
 /// Notes for an answer that [`may_be_about_a_typo`], or a refusal if it clearly is. `typed` is the
 /// tuple as it was typed.
@@ -24,8 +26,11 @@ pub(crate) async fn check(
 ) -> Result<Vec<String>, BadQuery> {
     let (cluster, mut notes) = (source.cluster(), Vec::new());
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(notes) };
-    let searched = timeout(PATIENCE, search.run(question, answer, &mut notes));
-    searched.await.unwrap_or(Ok(())).map(|()| notes)
+    match timeout(PATIENCE, search.run(question, answer, &mut notes)).await {
+        Ok(searched) => searched?,
+        Err(_) => notes.push(UNFINISHED.to_owned()),
+    }
+    Ok(notes)
 }
 
 /// The same for keys that did not change in a window. `held` asks what stood at its end.
@@ -39,7 +44,8 @@ pub(crate) async fn check_unchanged(
     }
     match timeout(PATIENCE, source.answer(held.clone())).await {
         Ok(Ok(answer)) if may_be_about_a_typo(&answer) => check(source, typed, held, &answer).await,
-        _ => Ok(Vec::new()),
+        Ok(Ok(_)) => Ok(Vec::new()),
+        _ => Ok(vec![UNFINISHED.to_owned()]),
     }
 }
 

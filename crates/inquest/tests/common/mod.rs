@@ -41,15 +41,6 @@ pub struct Ran {
     pub stderr: String,
 }
 
-/// A file of the public test data beside the repository. Without it the test is skipped.
-pub fn shared_data(name: &str) -> Option<String> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data").join(name);
-    path.exists().then(|| path.display().to_string()).or_else(|| {
-        eprintln!("skipped: this test needs ../shared/data/{name}");
-        None
-    })
-}
-
 /// `inquest` with `dir` as its folder. `INQUEST_UNDER_TEST` names another build to test.
 pub fn command(dir: &Path) -> Command {
     let other = std::env::var_os("INQUEST_UNDER_TEST");
@@ -156,6 +147,17 @@ impl Cluster {
         })
     }
 
+    /// The proven faults, once enough notaries have replied for that list to be whole.
+    #[track_caller]
+    pub fn faults(&self) -> Vec<Value> {
+        eventually(|| {
+            let status = self.ask(&["status"]);
+            let said = serde_json::from_str::<Value>(&status.stdout).unwrap_or_default();
+            let faults = said["faults"].as_array().filter(|_| said["faults_complete"] == true);
+            faults.cloned().ok_or(status.to_string())
+        })
+    }
+
     pub fn pid(&self, node: &str) -> Pid {
         let text = std::fs::read_to_string(Dir::new(self.dir()).pid_path(node)).unwrap();
         Pid::from_raw(text.trim().parse().unwrap()).unwrap()
@@ -200,6 +202,11 @@ impl Ran {
     #[track_caller]
     pub fn ok(self) -> Self {
         self.exits(0)
+    }
+
+    /// As [`Ran::ok`], but for [`eventually`], which tries again after a failure.
+    pub fn tried(self) -> Result<Self, String> {
+        if self.code == 0 { Ok(self) } else { Err(self.to_string()) }
     }
 
     #[track_caller]

@@ -1,7 +1,7 @@
 //! Planned restarts and pauses change no route.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inquest_roster::Time;
 
@@ -15,9 +15,7 @@ const AWAY: Duration = Duration::from_secs(7);
 fn a_planned_restart_changes_no_route() {
     let (mut site, since) = routed();
     site.signal("r-1", "TERM");
-    site.await_exit("r-1");
-    sleep(AWAY);
-    site.start("r-1");
+    restart_after(&mut site, AWAY);
     assert_no_route_changed(&site, since);
 }
 
@@ -25,9 +23,7 @@ fn a_planned_restart_changes_no_route() {
 fn a_key_rotation_changes_no_route() {
     let (mut site, since) = routed();
     site.run(&["roster", "rotate", "r-1"]);
-    site.await_exit("r-1");
-    sleep(AWAY - Duration::from_secs(1));
-    site.start("r-1");
+    restart_after(&mut site, AWAY - Duration::from_secs(1));
     assert_no_route_changed(&site, since);
 }
 
@@ -50,6 +46,14 @@ fn a_longer_hold_time_outlasts_a_crash() {
     sleep(AWAY);
     site.start("r-1");
     assert_no_route_changed(&site, since);
+}
+
+/// Keeps r-1, which has been told to stop, away for so long. A slow exit does not add to that.
+fn restart_after(site: &mut Site, away: Duration) {
+    let told = Instant::now();
+    site.await_exit("r-1");
+    sleep(away.saturating_sub(told.elapsed()));
+    site.start("r-1");
 }
 
 /// A chain from r-0 to r-2, with a prefix at each end.

@@ -1,6 +1,5 @@
 //! Questions as people type and paste them, straight to the nodes and through a gateway.
 
-use crate::common::eventually;
 use crate::http::Gateway;
 use crate::{ROUTE, routed};
 
@@ -39,15 +38,8 @@ fn pasted_words_are_understood_and_a_typo_is_never_just_none() {
             (["why", "r-3", "10.1.0.0/24"], "the longest match for 10.1.0.0 is route(10.1.0.0/16)"),
             (["get", "r-3", "10.9.0.0/16"], "matches nothing that r-3 has held"),
         ] {
-            // The search for a note is cut short on a busy machine.
-            eventually(|| {
-                let ran = ask(&[&args[..], &["--at", &at_end]].concat()).ok();
-                if ran.json()["notes"].to_string().contains(note) {
-                    Ok(())
-                } else {
-                    Err(ran.to_string())
-                }
-            });
+            let ran = ask(&[&args[..], &["--at", &at_end]].concat()).ok();
+            assert!(ran.json()["notes"].to_string().contains(note), "{ran}");
         }
     }
     let refused = gateway.get(&format!("/api/why?node=r-0&tuple=done(Nightly)&at={at_end}"));

@@ -242,7 +242,8 @@ mod tests {
     }
 
     #[test]
-    fn the_topology_zoo_loads() {
+    #[ignore = "needs the public data in INQUEST_TEST_DATA"]
+    fn public_data_the_topology_zoo_loads() {
         let expected = [
             ("Abilene.graphml", 11, 14),
             ("Geant2012.graphml", 40, 61),
@@ -250,7 +251,7 @@ mod tests {
             ("Kdl.graphml", 754, 895),
         ];
         for (name, nodes, links) in expected {
-            let Some(path) = crate::shared_data(&format!("topologies/{name}")) else { return };
+            let path = crate::public_data(&format!("topologies/{name}"));
             let topology = Topology::read(&path).unwrap();
             assert_eq!((topology.names.len(), topology.links.len()), (nodes, links), "{name}");
         }
