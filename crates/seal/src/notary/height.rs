@@ -67,8 +67,6 @@ pub(super) enum Verdict {
     Closed,
 }
 
-const MAX_KEPT_CHANGES: usize = 8;
-
 impl Height {
     pub fn after(tip: &Tip, rosters: &Rosters, now: Time) -> Self {
         let roster_version = tip.header().next_roster_version;
@@ -130,15 +128,11 @@ impl Height {
         all.find(|(held, _)| *held == hash).map(|(_, changes)| changes)
     }
 
-    /// Returns whether they are new. The changes of the lock are never dropped: if it was decided,
-    /// only those who hold it can finish the seal.
+    /// Returns whether they are new. None are dropped before the height is decided: a leader can show
+    /// a quorum of prevotes at any later time, and only those who hold its changes can finish that seal.
     pub fn keep(&mut self, hash: Hash, changes: Bytes) -> bool {
         if self.kept.iter().any(|(held, _)| *held == hash) {
             return false;
-        }
-        if self.kept.len() == MAX_KEPT_CHANGES {
-            let locked = self.lock.as_ref().map(|lock| lock.header.changes);
-            self.kept.remove(usize::from(Some(self.kept[0].0) == locked));
         }
         self.kept.push((hash, changes));
         true
