@@ -33,6 +33,14 @@ impl Init {
     pub fn run(self, dir: &Dir) -> Result<Outcome> {
         let path = dir.roster_path();
         ensure!(!path.exists(), "{} exists; give a new cluster another --dir", path.display());
+        // The root key is what tells two clusters with the same nodes apart.
+        let root = dir.root_key_path();
+        ensure!(
+            !root.exists(),
+            "{} exists, and is an earlier cluster's. To go on with that cluster, copy its roster.json \
+             here from any node; give a new one another --dir, or remove that key",
+            root.display()
+        );
         let text = inquest_net::read_text(&self.nodes)
             .with_context(|| format!("cannot read the list of nodes {}", self.nodes.display()))?;
         let listed = parse(&text).with_context(|| self.nodes.display().to_string())?;
@@ -52,7 +60,9 @@ impl Init {
         let retention_ms = self.retention_days.unsigned_abs() * 86_400_000;
         let timing = Timing { retention_ms, ..Timing::default() };
         let roster = Roster { version: 0, nodes, operators, program, timing };
-        let rosters = Rosters::found(&key_at(&dir.root_key_path())?, roster)?;
+        let root_key = SecretKey::generate();
+        let rosters = Rosters::found(&root_key, roster)?;
+        write_key(&root, &root_key)?;
         write_rosters(&path, &rosters)?;
 
         let (count, cluster) = (rosters.latest().nodes.len(), rosters.cluster().to_string());
@@ -60,7 +70,7 @@ impl Init {
             "founded cluster {cluster}\n{} lists {count} nodes; copy it to each\n\
              {} can change the roster; keep it off the nodes",
             path.display(),
-            dir.root_key_path().display()
+            root.display()
         );
         Ok((text, json!({"cluster": cluster, "version": 0, "nodes": count})))
     }

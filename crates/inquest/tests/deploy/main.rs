@@ -4,6 +4,7 @@ mod absences;
 mod attach;
 mod clocks;
 mod evidence;
+mod founding;
 mod mistakes;
 mod roster;
 mod site;
