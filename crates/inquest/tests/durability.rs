@@ -35,11 +35,7 @@ fn nothing_is_confirmed_on_top_of_a_damaged_block_that_has_no_copy() {
     log_padding(&cluster, flicker, || fs::metadata(&file).unwrap().len() < 24 << 20);
     flip(&file, 21 << 20);
     signal(&cluster, 1..5, Signal::CONT);
-    for write in &WRITES[1..] {
-        eventually(|| {
-            Some(cluster.run(&["put", "r-0", write])).filter(|it| it.code == 0).ok_or(String::new())
-        });
-    }
+    WRITES[1..].iter().for_each(|write| confirm(&cluster, "r-0", write));
     cluster.kill("r-0");
     start(&cluster, 0..1);
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
@@ -48,131 +44,68 @@ fn nothing_is_confirmed_on_top_of_a_damaged_block_that_has_no_copy() {
 }
 
 #[test]
-fn unsealed_writes_survive_an_old_disk_when_the_witnesses_return_late() {
-    unsealed_writes_survive(|cluster| restore(cluster, 0));
+fn a_write_is_logged_at_once_and_confirmed_only_once_it_is_sealed() {
+    let cluster = with_a_sealed_write(NODES);
+    (4..NODES).for_each(|node| cluster.kill(&name(node)));
+    let mut replies = log_writes(&cluster, &WRITES[1..2]);
+    let refusal = cluster.run(&["put", "r-0", WRITES[2]]);
+    assert!(refusal.code != 0 && refusal.stderr.contains("it was not sealed"), "{refusal}");
+    start(&cluster, 4..NODES);
+    assert!(replies.next().unwrap().contains("confirmed"));
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
 #[test]
-fn unsealed_writes_survive_damage_to_all_copies_but_that_of_a_late_witness() {
-    unsealed_writes_survive(|cluster| {
+fn writes_survive_a_rollback_of_all_but_one_late_witness() {
+    writes_survive_a_rollback(3, |cluster| (0..3).for_each(|node| restore(cluster, node)));
+}
+
+/// Its seal is higher than the restored notaries' when it returns.
+#[test]
+fn writes_survive_a_rollback_of_all_but_one_late_notary() {
+    writes_survive_a_rollback(2, |cluster| [0, 1, 3].iter().for_each(|&it| restore(cluster, it)));
+}
+
+#[test]
+fn writes_survive_damage_to_all_copies_but_that_of_a_late_witness() {
+    writes_survive_a_rollback(3, |cluster| {
         for file in (0..3).map(|keeper| blocks_of_r0(cluster, keeper)) {
             flip(&file, position_of_a_write(&file));
         }
     });
 }
 
-fn unsealed_writes_survive(mishap: impl Fn(&Cluster)) {
-    let cluster = with_a_sealed_write(NODES);
-    let notaries = [9, 11, 13];
-    notaries.iter().for_each(|&node| cluster.kill(&name(node)));
-    back_up(&cluster, 0);
-    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
-    (0..NODES).filter(|node| !notaries.contains(node)).for_each(|it| cluster.kill(&name(it)));
-    mishap(&cluster);
-
-    start(&cluster, (4..NODES).chain([0]));
-    await_log(&cluster, "r-0", "waiting for its witnesses r-1, r-2, r-3");
-    start(&cluster, 1..3);
-    start(&cluster, 3..4);
+/// The key that signed the only copy is replaced while the node waits.
+#[test]
+fn writes_survive_a_new_key_before_the_late_witness_returns() {
+    let cluster = rolled_back(3, |cluster| (0..3).for_each(|node| restore(cluster, node)));
+    cluster.run(&["roster", "rotate", "r-0"]).ok();
+    start(&cluster, [3, 0].into_iter());
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
-/// The node cannot tell this from a start with one silent liar, so it goes on.
-#[test]
-fn a_late_witness_gives_back_and_keeps_the_writes_that_its_owner_went_on_without() {
-    let cluster = with_a_sealed_write(NODES);
-    (4..NODES).for_each(|node| cluster.kill(&name(node)));
-    (0..3).for_each(|node| back_up(&cluster, node));
-    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
-    (0..4).for_each(|node| cluster.kill(&name(node)));
-    (0..3).for_each(|node| restore(&cluster, node));
-    let held = copy_of_r0(&cluster.data_path("r-3"));
-    let blocks = (0..held.head().unwrap().body.blocks).filter_map(|number| held.block(number));
-    let blocks: Vec<_> = blocks.collect();
-    drop(held);
-
-    start(&cluster, (0..NODES).filter(|&node| node != 3));
-    cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
-    sleep(ABSENCE);
-    start(&cluster, 3..4);
-    cluster.await_tuples("r-0", "originate(_)", &WRITES);
-    let faults = eventually(|| {
-        let faults = cluster.ask(&["status"]).json()["faults"].clone();
-        Some(faults).filter(|it| it.to_string().contains("went on without")).ok_or(String::new())
-    });
-    for fault in faults.as_array().unwrap() {
-        assert_eq!((&fault["node"], &fault["kind"]), (&json!("r-0"), &json!("lost_data")));
-    }
-
-    // A restart makes the witness look at a new seal, and the blocks must outlast both.
-    sleep(ABSENCE / 5);
-    cluster.kill("r-3");
-    start(&cluster, 3..4);
-    cluster.write("put", "r-0", "originate(10.3.0.0/16)");
-    cluster.kill("r-3");
-    let kept = copy_of_r0(&cluster.data_path("r-3"));
-    assert!(!kept.has(blocks.last().unwrap().head()));
-    assert!(blocks.iter().all(|block| kept.block_of(block.head()).as_ref() == Some(block)));
-}
-
-#[test]
-fn sealed_writes_come_back_after_a_rollback_of_all_but_one_witness() {
-    sealed_writes_come_back_from(3);
-}
-
-/// Its seal is higher than the restored notaries' when it returns.
-#[test]
-fn sealed_writes_come_back_after_a_rollback_of_all_but_one_notary() {
-    sealed_writes_come_back_from(2);
-}
-
-fn sealed_writes_come_back_from(late: usize) {
-    let [kept, dropped, dropped_later, put_again, put_and_dropped_later] =
-        [1, 2, 3, 4, 5].map(|number| format!("originate(10.{number}.0.0/16)"));
-    let cluster = with_a_sealed_write(NODES);
-    let write = |verb, tuples: &[&String]| {
-        tuples.iter().for_each(|tuple| drop(cluster.write(verb, "r-0", tuple)));
-    };
-    let others = || (0..NODES).filter(|&node| node != late);
-    write("put", &[&dropped, &put_again]);
-    others().for_each(|node| back_up(&cluster, node));
-    write("put", &[&kept, &dropped_later, &put_and_dropped_later]);
-    write("drop", &[&dropped, &put_again]);
-    sleep(3 * ABSENCE / 2);
-    (0..NODES).for_each(|node| cluster.kill(&name(node)));
-    others().for_each(|node| restore(&cluster, node));
-
-    start(&cluster, others());
-    let meanwhile = cluster.await_tuples("r-0", "originate(_)", &[SEALED, &dropped, &put_again]);
-    // The first of each changes nothing, and has to outlast the disk all the same.
-    write("put", &[&put_again, &put_and_dropped_later]);
-    write("drop", &[&dropped_later, &put_and_dropped_later]);
-    cluster.kill("r-0");
-    fs::remove_dir_all(cluster.data_path("r-0")).unwrap();
-    start(&cluster, 0..1);
+fn writes_survive_a_rollback(late: usize, mishap: impl Fn(&Cluster)) {
+    let cluster = rolled_back(late, mishap);
     start(&cluster, late..late + 1);
-    cluster.await_tuples("r-0", "originate(_)", &[SEALED, &kept, &put_again]);
-
-    assert!(cluster.run(&["why", "r-0", &kept]).ok().stdout.contains("restored; first given at"));
-    let history = ["history", "r-0", "originate(_)", "--from", "-1h"];
-    for question in [&["get", "r-0", "originate(_)", "--at", &meanwhile][..], &history] {
-        eventually(|| {
-            let ran = cluster.ask(question);
-            let is_gap = ran.code == 3 && ran.stdout.contains("it lacked writes from");
-            is_gap.then_some(()).ok_or(ran.to_string())
-        });
-    }
-    // The same blocks, shown again to another incarnation, bring nothing back.
-    write("drop", &[&kept]);
-    [0, late].iter().for_each(|&node| cluster.kill(&name(node)));
-    start(&cluster, [late, 0].into_iter());
-    sleep(ABSENCE / 2);
-    cluster.await_tuples("r-0", "originate(_)", &[SEALED, &put_again]);
-    // With two other notaries down, the late one is needed for a quorum.
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    assert!(!json!(cluster.faults()).to_string().contains("lied"));
+    // With two other notaries down, the first two are needed for a quorum.
     [9, 11].iter().for_each(|&node| cluster.kill(&name(node)));
-    cluster.write("put", &name(late), SEALED);
-    cluster.await_tuples(&name(late), "originate(_)", &[SEALED]);
-    assert!(!cluster.ask(&["status"]).json()["faults"].to_string().contains("lied"));
+    confirm(&cluster, &name(late), SEALED);
+}
+
+/// All of `WRITES` are confirmed, the last two after a backup. The nodes beyond r-3 go back to it, and
+/// the others meet with `mishap`. All run but `late`, and r-0 waits for that one.
+fn rolled_back(late: usize, mishap: impl Fn(&Cluster)) -> Cluster {
+    let cluster = with_a_sealed_write(NODES);
+    (0..NODES).rev().for_each(|node| back_up(&cluster, node));
+    WRITES[1..].iter().for_each(|write| confirm(&cluster, "r-0", write));
+    (0..NODES).for_each(|node| cluster.kill(&name(node)));
+    (4..NODES).for_each(|node| restore(&cluster, node));
+    mishap(&cluster);
+    start(&cluster, (0..NODES).filter(|&node| node != late));
+    await_waiting(&cluster, &format!("its witnesses r-{late}"));
+    cluster
 }
 
 #[test]
@@ -186,25 +119,33 @@ fn a_node_that_runs_through_a_rollback_of_all_others_goes_on_with_its_writes() {
     others().for_each(|node| restore(&cluster, node));
     start(&cluster, others());
     await_log(&cluster, "r-5", "gone back to an earlier seal");
-    eventually(|| {
-        let ran = cluster.run(&["put", "r-5", WRITES[2]]);
-        (ran.code == 0).then_some(()).ok_or(ran.to_string())
-    });
+    confirm(&cluster, "r-5", WRITES[2]);
     cluster.await_tuples("r-5", "originate(_)", &WRITES[1..]);
-    assert!(!cluster.ask(&["status"]).json()["faults"].to_string().contains("lied"));
+    assert!(!json!(cluster.faults()).to_string().contains("lied"));
 }
 
 #[test]
 fn a_crash_with_unsealed_writes_and_a_late_witness_is_no_loss() {
     let cluster = with_a_sealed_write(NODES);
     (4..NODES).for_each(|node| cluster.kill(&name(node)));
-    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    drop(log_writes(&cluster, &WRITES[1..]));
     (0..4).for_each(|node| cluster.kill(&name(node)));
     start(&cluster, (0..NODES).filter(|&node| node != 3));
-    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    await_waiting(&cluster, "its witnesses r-3");
     start(&cluster, 3..4);
-    sleep(ABSENCE);
-    assert_eq!(cluster.ask(&["status"]).json()["faults"], json!([]));
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
+    await_witnesses(&cluster, &["r-1", "r-2", "r-3"]);
+    assert_eq!(json!(cluster.faults()), json!([]));
+}
+
+#[test]
+fn a_sound_disk_needs_no_operator_when_all_three_witnesses_start_empty() {
+    let cluster = with_a_sealed_write(NODES);
+    (0..4).for_each(|node| cluster.kill(&name(node)));
+    (1..4).for_each(|node| fs::remove_dir_all(cluster.data_path(&name(node))).unwrap());
+    start(&cluster, 0..4);
+    confirm(&cluster, "r-0", WRITES[1]);
+    cluster.await_tuples("r-0", "originate(_)", &WRITES[..2]);
 }
 
 #[test]
@@ -224,21 +165,22 @@ fn a_wiped_node_waits(absence: Duration) {
     fs::remove_dir_all(cluster.data_path("r-0")).unwrap();
     start(&cluster, 0..1);
     sleep(absence);
-    // One that never answers does not hold the node up.
-    start(&cluster, 1..3);
-    cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
     await_log(&cluster, "r-0", "r-1, r-2, r-3, which may hold its whole log");
+    start(&cluster, 1..3);
+    await_waiting(&cluster, "its witnesses r-3");
+    cluster.run(&["roster", "retire", "r-3"]).ok();
+    cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
     let refusal = cluster.run(&["accept-loss", "r-0", "--why", "too late"]).exits(2);
     assert!(refusal.stderr.contains("there is no loss to accept"), "{refusal}");
 }
 
 /// The two sides of the partition run in turn, so neither hears the other.
 #[test]
-fn a_twin_with_the_notaries_does_not_displace_what_the_original_confirmed() {
+fn a_twin_with_the_notaries_does_not_displace_what_the_original_logged() {
     let cluster = with_a_sealed_write(NODES);
     (4..NODES).for_each(|node| cluster.kill(&name(node)));
     back_up(&cluster, 0);
-    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    drop(log_writes(&cluster, &WRITES[1..]));
     signal(&cluster, 0..4, Signal::STOP);
 
     start(&cluster, 4..NODES);
@@ -248,12 +190,10 @@ fn a_twin_with_the_notaries_does_not_displace_what_the_original_confirmed() {
     twin.args(["node", "--config", &cluster.file("twin.toml", config)]);
     let twin =
         Process(twin.stderr(File::create(cluster.path("logs/twin.log")).unwrap()).spawn().unwrap());
-    sleep(ABSENCE);
-    signal(&cluster, 0..4, Signal::CONT);
-    sleep(ABSENCE / 2);
-    drop(twin);
-    cluster.await_tuples("r-0", "originate(_)", &WRITES);
     await_log(&cluster, "twin", "waiting for its witnesses r-1, r-2, r-3");
+    drop(twin);
+    signal(&cluster, 0..4, Signal::CONT);
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
 #[test]
@@ -264,8 +204,9 @@ fn the_loss_of_a_whole_log_is_a_gap_in_each_question_that_covers_it() {
         fs::remove_dir_all(blocks_of_r0(&cluster, node).parent().unwrap()).unwrap();
     }
     start(&cluster, 0..4);
+    await_waiting(&cluster, "an operator");
     let accepted = cluster.run(&["accept-loss", "r-0", "--why", "every disk failed"]);
-    cluster.write("put", "r-0", WRITES[1]);
+    confirm(&cluster, "r-0", WRITES[1]);
     cluster.await_tuples("r-0", "originate(_)", &[WRITES[1]]);
     assert_loss_shows(&cluster, SEALED, "it lost all of its log up to");
     assert!(accepted.ok().stdout.contains("none of its witnesses can give its whole log"));
@@ -281,6 +222,7 @@ fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
         flip(&file, position_of_a_write(&file));
     }
     start(&cluster, 0..4);
+    await_waiting(&cluster, "an operator");
     cluster.run(&["accept-loss", "r-0", "--why", "one block is gone"]).ok();
     cluster.await_tuples("r-0", "originate(_)", &[SEALED, WRITES[2]]);
     cluster.ask(&["history", "r-0", "originate(_)", "--from", "-1h"]).exits(3);
@@ -314,17 +256,16 @@ fn an_operator_gives_up_unsealed_writes_and_the_node_keeps_its_other_inputs() {
     let cluster = with_a_sealed_write(NODES);
     (4..NODES).for_each(|node| cluster.kill(&name(node)));
     back_up(&cluster, 0);
-    cluster.write("put", "r-0", WRITES[2]);
+    drop(log_writes(&cluster, &WRITES[2..]));
     (0..4).for_each(|node| cluster.kill(&name(node)));
     restore(&cluster, 0);
     start(&cluster, (4..NODES).chain([0]));
-    let awaited = cluster.ask(&["status"]).json()["waiting"]["r-0"].to_string();
+    await_waiting(&cluster, "its witnesses r-1, r-2, r-3, which may hold");
     let accepted = cluster.run(&["accept-loss", "r-0", "--why", "their rack burnt"]);
-    cluster.write("put", "r-0", WRITES[1]);
+    confirm(&cluster, "r-0", WRITES[1]);
     cluster.await_tuples("r-0", "originate(_)", &WRITES[..2]);
     assert_loss_shows(&cluster, WRITES[2], "it lost its log from");
 
-    assert!(awaited.contains("waiting for its witnesses"), "{awaited}");
     assert!(accepted.ok().stdout.contains("which may hold writes that it confirmed after"));
     assert!(cluster.run(&["why", "r-0", SEALED]).stdout.contains("their rack burnt"));
     cluster.await_tuples("r-4", "route(10.0.0.0/16)", &["route(10.0.0.0/16, r-0, 1, [r-4, r-0])"]);
@@ -343,7 +284,7 @@ fn assert_loss_shows(cluster: &Cluster, lost: &str, reason: &str) {
     assert!(cluster.ask(&history).answer().changes.iter().any(|it| it.tuple == WRITES[1]));
     cluster.ask(&["why", "r-0", WRITES[1]]).ok();
     eventually(|| {
-        let faults = cluster.ask(&["status"]).json()["faults"].to_string();
+        let faults = json!(cluster.faults()).to_string();
         assert!(!faults.contains("lied"), "{faults}");
         let status = cluster.run(&["status"]).stdout;
         status
@@ -361,15 +302,46 @@ fn with_a_sealed_write(nodes: usize) -> Cluster {
     let mut cluster = Cluster::with_links(&(star + if nodes > 5 { "r-0 r-4\n" } else { "" }));
     cluster.end_turn();
     assert_eq!(cluster.witnesses("r-0"), ["r-1", "r-2", "r-3"]);
-    cluster.write("put", "r-0", SEALED);
+    confirm(&cluster, "r-0", SEALED);
     cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
-    eventually(|| {
-        let holders = cluster.ask(&["status"]).json()["nodes"][0]["witnesses"].clone();
-        (holders == json!(["r-1", "r-2", "r-3"])).then_some(()).ok_or(holders.to_string())
-    });
-    // The node must have heard of that seal too, and of one after it.
-    sleep(Duration::from_secs(2));
+    await_witnesses(&cluster, &["r-1", "r-2", "r-3"]);
     cluster
+}
+
+/// Repeats a `put` until it is confirmed.
+#[track_caller]
+fn confirm(cluster: &Cluster, node: &str, tuple: &str) {
+    eventually(|| cluster.run(&["put", node, tuple]).tried());
+}
+
+/// Has r-0 log the tuples. Gives its further replies.
+fn log_writes(cluster: &Cluster, tuples: &[&str]) -> impl Iterator<Item = String> + use<> {
+    let mut socket = UnixStream::connect(cluster.path("sockets/r-0")).unwrap();
+    let changes: Vec<_> = tuples.iter().map(|tuple| json!({"put": tuple})).collect();
+    writeln!(socket, "{}", json!({"id": 1, "changes": changes, "urgent": true})).unwrap();
+    let mut replies = BufReader::new(socket).lines().map(Result::unwrap);
+    replies.find(|reply| reply.contains("logged")).unwrap();
+    replies
+}
+
+/// Until the seal names these as the holders of the log of r-0.
+#[track_caller]
+fn await_witnesses(cluster: &Cluster, witnesses: &[&str]) {
+    eventually(|| {
+        let status = cluster.ask(&["status"]).stdout;
+        let parsed = serde_json::from_str::<Value>(&status).unwrap_or_default();
+        (parsed["nodes"][0]["witnesses"] == json!(witnesses)).then_some(()).ok_or(status)
+    });
+}
+
+/// Until `status` says that r-0 waits for this.
+#[track_caller]
+fn await_waiting(cluster: &Cluster, awaited: &str) {
+    eventually(|| {
+        let status = cluster.ask(&["status"]).stdout;
+        let parsed = serde_json::from_str::<Value>(&status).unwrap_or_default();
+        parsed["waiting"]["r-0"].to_string().contains(awaited).then_some(()).ok_or(status)
+    });
 }
 
 /// Has r-0 log writes whose reasons do not compress, while `goes_on`. Gives their number.

@@ -134,7 +134,7 @@ impl Ticket {
         self.applied.insert((&mut self.logged).await.unwrap_or_else(stopped)).clone()
     }
 
-    /// Waits until witnesses hold the batch, so that it survives the loss of this node's disk.
+    /// Waits until witnesses hold the batch and it is sealed, so that it survives the loss of this node's disk.
     pub async fn confirmed(mut self) -> Result<Applied, Refusal> {
         let applied = self.logged().await?;
         self.confirmed.await.map_err(|_| started_over()).map(|()| applied)
@@ -207,5 +207,5 @@ impl Waiter {
 }
 
 fn started_over() -> Refusal {
-    Refusal::Unconfirmed("it stopped or its disk failed before witnesses took a copy".into())
+    Refusal::Unconfirmed("it stopped or its disk failed before the seal".into())
 }

@@ -232,9 +232,7 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
     let late = |_| {
         Refusal::Unconfirmed(match &app.board().status.borrow().waiting_for {
             Some(awaited) => format!("the node is waiting for {awaited}"),
-            None => {
-                format!("in {seconds} s it was neither sealed nor copied by all three witnesses")
-            }
+            None => format!("it was not sealed within {seconds} s"),
         })
     };
     let applied = timeout(WRITE_TIMEOUT, ticket.confirmed()).await.map_err(late)??;

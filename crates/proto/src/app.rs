@@ -32,7 +32,7 @@ pub enum Outcome {
     /// Durable on this node, apart from the tuples that the rules refused: each one's index in the
     /// write, and the reason.
     Logged { time: Time, refused: Vec<(usize, String)> },
-    /// Durable on the witnesses too.
+    /// Durable on the witnesses too, and sealed.
     Confirmed { time: Time },
     /// The node's disk failed before the write was confirmed. It may or may not survive.
     Unknown,

@@ -4,17 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use inquest_check::{Certified, Claim, Cluster, Evidence, FaultKind};
-use inquest_log::{Batch, Log, Packer};
-use inquest_proto::copies::CopyMessage;
+use inquest_log::{Batch, Log};
 use inquest_proto::{
     Boot, Config, Honest, Input, LinkMessage, Machine, Message, Node, Now, Outcome, Output, Phase,
     Role, Status, Tuning, Write,
 };
-use inquest_roster::{
-    Hash, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
-};
+use inquest_roster::{Hash, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
 use inquest_rules::Tuple;
-use inquest_store::{Label, MemoryDisk, Shelf, SignedBlock};
+use inquest_store::MemoryDisk;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -42,12 +39,6 @@ struct Site {
     paused: Option<usize>,
     /// Nothing that this one says about seals arrives.
     unheard: Option<usize>,
-    drops_fetches: bool,
-    /// Node 0 gets none of the history that it fetches in the background, nor its first blocks.
-    drops_backfill: bool,
-    tuning: Tuning,
-    /// Keepers hold back the blocks that closed before this.
-    serves_from: Time,
     write_every_ms: u64,
 }
 
@@ -101,10 +92,10 @@ fn a_twin_that_starts_among_urgent_writes_loses_none_of_them() {
     }
 }
 
-/// The original is cut off with spares only, with one of its witnesses, or is paused.
+/// The original is cut off with spares only, or is paused.
 #[test]
 fn a_replaced_node_whose_old_self_returns_loses_no_confirmed_write() {
-    for (seed, apart) in (0..).zip([&[0, 7, 8, 9][..], &[0, 1, 8, 9], &[]]) {
+    for (seed, apart) in (0..).zip([&[0, 7, 8, 9][..], &[]]) {
         let mut site = Site::running(seed);
         (site.apart, site.paused) = (apart.to_vec(), apart.is_empty().then_some(0));
         site.run(5_000);
@@ -118,10 +109,11 @@ fn a_replaced_node_whose_old_self_returns_loses_no_confirmed_write() {
     }
 }
 
-/// The original is cut off with two of its witnesses, or with all three and so goes on confirming.
+/// The original is cut off with one, two or all three of its witnesses.
 #[test]
 fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
-    for (seed, apart) in (0..).zip([&[0, 1, 2, 9][..], &[0, 1, 2, 3]]) {
+    let cuts = [([0, 1, 2, 9], "r-1, r-2"), ([0, 1, 2, 3], "r-1, r-2, r-3"), ([0, 1, 8, 9], "r-1")];
+    for (seed, (apart, witnesses)) in (0..).zip(cuts) {
         let mut site = Site::running(seed);
         let copy = site.disks[&0].backup();
         site.apart = apart.to_vec();
@@ -131,143 +123,11 @@ fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
         site.run(36_000);
         assert_eq!(site.recording(), [0], "seed {seed}");
         let awaited = site.processes[&NODES].1.waiting_for.clone().unwrap();
-        assert!(awaited.starts_with("its witnesses r-1, r-2"), "{awaited}");
+        assert!(awaited.starts_with(&format!("its witnesses {witnesses}, which")), "{awaited}");
         (site.apart, site.write_every_ms) = (Vec::new(), 50);
         site.run(6_000);
         site.assert_one_goes_on_with_all_that_was_confirmed();
     }
-}
-
-/// The original is cut off with one witness, which later shows what it alone was given. The other two
-/// know that none of it was confirmed, unless one of them may have been rolled back.
-#[test]
-fn a_witness_brings_back_unconfirmed_writes_only_if_they_may_have_been_confirmed() {
-    for restarts in [false, true] {
-        let mut site = Site::running(0);
-        site.apart = vec![0, 1];
-        site.run(100);
-        let cut_at = site.sent;
-        site.run(2_000);
-        site.processes.remove(&0);
-        let unconfirmed: Vec<_> = site.written.range(cut_at..).map(|(_, it)| it.clone()).collect();
-        if restarts {
-            site.processes.remove(&2);
-            site.start(2, &site.disks[&2].clone());
-        }
-        site.start(NODES, &MemoryDisk::new(0));
-        site.run(5_000);
-        site.apart.clear();
-        site.run(8_000);
-        site.assert_one_goes_on_with_all_that_was_confirmed();
-        let logged = site.sealed_tuples(NODES);
-        assert_eq!(unconfirmed.iter().any(|tuple| logged.contains(tuple)), restarts);
-        assert_eq!(site.evidence.iter().any(|it| it.lost_span().is_some()), restarts);
-    }
-}
-
-/// Two witnesses are rolled back while the owner runs, and have a gap where the confirmed writes were.
-#[test]
-fn witnesses_that_have_not_caught_up_do_not_rule_out_a_late_ones_writes() {
-    let mut site = Site::running(0);
-    let backups = site.back_up_before_unsealed_writes();
-    site.processes.retain(|index, _| !(1..=3).contains(index));
-    site.drops_fetches = true;
-    [1, 2].into_iter().for_each(|index| site.start(index, &backups[index]));
-    site.run(500);
-    site.start(0, &backups[0]);
-    (site.drops_fetches, site.apart) = (false, Vec::new());
-    site.run(25_000);
-    assert_eq!(site.recording(), [0]);
-    site.start(3, &site.disks[&3].clone());
-    site.run(6_000);
-    site.assert_nothing_confirmed_is_lost(0);
-}
-
-/// The original takes a write that is never confirmed, and its client then repeats the twin's value.
-/// The one witness of the first hides where the two logs parted.
-#[test]
-fn a_branch_without_its_start_overturns_no_later_write() {
-    let mut site = Site::running(0);
-    site.apart = vec![0, 1];
-    site.run(500);
-    site.start(2, &site.disks[&2].clone());
-    site.start(NODES, &MemoryDisk::new(0));
-    site.run(5_000);
-    site.write(NODES, "link(r-5, 7)");
-    site.write_every_ms = 500;
-    site.run(2_000);
-    let hidden_until = site.now;
-    site.write(0, "link(r-5, 9)");
-    site.write(0, "link(r-6, 9)");
-    site.run(1_500);
-    site.processes.remove(&0);
-    let repeated = site.sent;
-    site.write(NODES, "link(r-5, 7)");
-    site.run(2_000);
-    assert!(site.confirmed.contains(&repeated));
-    (site.apart, site.serves_from) = (Vec::new(), hidden_until);
-    site.run(20_000);
-    let logged = site.sealed_tuples(NODES);
-    let (program, roster) = (site.cluster.latest_program(), site.cluster.roster());
-    let is_logged = |text| logged.contains(&program.parse_tuple(text, roster).unwrap());
-    assert_eq!(["link(r-5, 9)", "link(r-6, 9)"].map(is_logged), [false, true]);
-}
-
-/// Until a wiped node has its older history again, it cannot tell where a branch left its log.
-#[test]
-fn a_branch_that_is_shown_again_to_a_wiped_node_makes_no_gap_of_its_earlier_past() {
-    let mut site = Site::running(0);
-    let before_fork = site.now;
-    let backups = site.back_up_before_unsealed_writes();
-    // The branch stays longer than the log, so it is known to be abandoned.
-    site.run(8_000);
-    site.write_every_ms = 500;
-    site.processes.retain(|&index, _| index > 3);
-    (site.apart, site.tuning.snapshot_floor) = (Vec::new(), Some(16));
-    (0..3).for_each(|index| site.start(index, &backups[index]));
-    site.run(8_000);
-    site.start(3, &site.disks[&3].clone());
-    site.run(15_000);
-    site.drops_backfill = true;
-    site.start(0, &MemoryDisk::new(0));
-    site.run(20_000);
-    assert!(site.processes[&0].0.shelf.pages(NodeId(0)).unwrap().whole_from() > 0);
-    site.drops_backfill = false;
-    site.run(35_000);
-    site.assert_nothing_confirmed_is_lost(1);
-    let starts: Vec<_> = site.evidence.iter().filter_map(|it| Some(it.lost_span()?.from)).collect();
-    assert!(!starts.is_empty() && starts.iter().all(|&from| from > before_fork), "{starts:?}");
-}
-
-/// As after a restore from yesterday's backup. The writes are at the far end of the branch.
-#[test]
-fn a_witness_keeps_and_gives_back_a_history_that_is_too_long_to_set_aside() {
-    let mut site = Site::running(0);
-    let backups = site.back_up_before_unsealed_writes();
-    site.processes.retain(|&index, _| index > 3);
-
-    let copy = Shelf::open(&site.disks[&3].folder()).unwrap().log(NodeId(0)).unwrap();
-    let first = copy.head().unwrap();
-    let signer = Signer::new(key(0), site.cluster.rosters(), NodeId(0), first.incarnation);
-    let mut packer = Packer::resume(&Log::new(&first.body, &copy)).unwrap();
-    for _ in 0..copy.room_aside() + 1_000 {
-        let previous = packer.head();
-        let block = packer.close(previous.closed.plus_ms(1), first.incarnation, 0);
-        let label = Label { head: signer.sign(block.head), previous };
-        copy.append(&SignedBlock { label, pages: block.pages }).unwrap();
-    }
-    drop(copy);
-
-    site.apart.clear();
-    (0..3).for_each(|index| site.start(index, &backups[index]));
-    site.run(10_000);
-    assert_eq!(site.recording(), [0]);
-    site.start(3, &site.disks[&3].clone());
-    site.run(10_000);
-    site.assert_nothing_confirmed_is_lost(0);
-    let copy = site.processes[&3].0.shelf.pages(NodeId(0)).unwrap();
-    assert!(copy.has(&first.body) && copy.has(&packer.head()));
-    assert!(!site.processes[&0].1.holders.contains(&NodeId(3)));
 }
 
 impl Site {
@@ -297,10 +157,6 @@ impl Site {
             apart: Vec::new(),
             paused: None,
             unheard: None,
-            drops_fetches: false,
-            drops_backfill: false,
-            tuning: Tuning::default(),
-            serves_from: Time(0),
             write_every_ms: 300,
         }
     }
@@ -316,17 +172,6 @@ impl Site {
         site
     }
 
-    /// The backups are of node 0 and two of its witnesses. All three witnesses are cut off with it.
-    fn back_up_before_unsealed_writes(&mut self) -> [MemoryDisk; 3] {
-        self.apart = vec![0, 1, 2, 3];
-        self.run(1_000);
-        let (backups, before) =
-            ([0, 1, 2].map(|it| self.disks[&it].backup()), self.confirmed.len());
-        self.run(1_000);
-        assert!(self.confirmed.len() > before);
-        backups
-    }
-
     fn start(&mut self, index: usize, disk: &MemoryDisk) {
         let config = Config {
             me: node_of(index),
@@ -334,7 +179,7 @@ impl Site {
             cluster: self.cluster.clone(),
             seed: self.random.random(),
             conduct: Arc::new(Honest),
-            tuning: self.tuning,
+            tuning: Tuning::default(),
             boot: Boot { id: Hash::default(), began: Time(0) },
         };
         let node = Node::start(config, &disk.folder(), Now { steady: self.now, wall: self.now });
@@ -408,25 +253,13 @@ impl Site {
     }
 
     /// Both twins hear all that others send to their node.
-    fn send(&mut self, index: usize, to: NodeId, mut message: Message) {
+    fn send(&mut self, index: usize, to: NodeId, message: Message) {
         let from = node_of(index);
         if let (NodeId(0), Message::Link(LinkMessage::Batch(envelope))) = (from, &message) {
             self.batches.push(envelope.batch.clone());
         }
         if self.unheard == Some(index) && matches!(message, Message::Seal(_)) {
             return;
-        }
-        if self.drops_fetches && matches!(message, Message::Copy(CopyMessage::Fetch(_))) {
-            return;
-        }
-        if let Message::Copy(CopyMessage::Fetched(fetch, blocks)) = &mut message {
-            if self.drops_backfill && to == NodeId(0) {
-                blocks.retain(|block| fetch.recovering && block.number() > 2);
-                if blocks.is_empty() {
-                    return;
-                }
-            }
-            blocks.retain(|block| block.head().closed >= self.serves_from);
         }
         let hears = |&other: &usize| node_of(other) == to && (to != from || other == index);
         let side = |index: &usize| self.apart.contains(index);

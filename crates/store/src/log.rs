@@ -126,12 +126,13 @@ impl LogStore {
         self.0.state.lock().claimed
     }
 
-    /// Notes durably that a process means to continue the log after this many blocks.
+    /// Notes that a process means to continue the log after this many blocks. After a failure, the
+    /// note lasts only as long as this process.
     pub fn claim(&self, blocks: u64) -> io::Result<()> {
         let _writing = self.0.writing.lock();
         if blocks > self.claimed() {
-            self.0.folder.save(CLAIM_FILE, &blocks.to_le_bytes())?;
             self.0.state.lock().claimed = blocks;
+            self.0.folder.save(CLAIM_FILE, &blocks.to_le_bytes())?;
         }
         Ok(())
     }

@@ -134,7 +134,7 @@ impl Replicator {
             out.push((candidate.node, offer.clone()));
         }
         self.next_review.get_or_insert(now.plus_ms(REVIEW_MS));
-        self.confirm();
+        self.count_copies();
         Ok(())
     }
 
@@ -153,17 +153,16 @@ impl Replicator {
     #[must_use]
     pub fn sealed(&mut self, now: Time, time: Time, head: &Head, holders: &[NodeId]) -> bool {
         self.brake.sealed(now);
-        if head.blocks > self.sealed.blocks && !self.advance_seal(now, head) {
+        if head.blocks > self.sealed.blocks && !self.advance_seal(head) {
             return false;
         }
         if head.blocks == self.sealed.blocks {
             self.promise.sealed(time, head, holders);
-            self.save();
         }
         true
     }
 
-    fn advance_seal(&mut self, now: Time, head: &Head) -> bool {
+    fn advance_seal(&mut self, head: &Head) -> bool {
         let ours = self.store.label(head.blocks - 1).map(|label| label.head.body);
         if head.blocks > self.head.blocks || ours.is_some_and(|ours| ours.root != head.root) {
             return false;
@@ -172,7 +171,6 @@ impl Replicator {
         if ours.is_some() && head.blocks >= self.first {
             self.promise.keep(*head);
         }
-        self.candidates.iter_mut().for_each(|candidate| candidate.sealed(now, head));
         if head.blocks >= self.next_rebase {
             self.next_rebase = head.blocks + REBASE_BLOCKS;
             if let Ok(snapshot) = Log::new(head, &self.store.in_passing()).snapshot_before(head.end)
@@ -193,7 +191,7 @@ impl Replicator {
                 let wanted = (self.needed_from(), self.head.blocks);
                 let holding = self.is_ours(&holding).then_some(holding);
                 self.candidates[rank].acknowledged(now, holding, wanted, self.brake.patience_ms());
-                self.confirm();
+                self.count_copies();
             }
             CopyMessage::Tail(_) => {
                 self.candidates[rank].answered(now);
@@ -237,7 +235,7 @@ impl Replicator {
         }
         self.remind_and_ask(now, out);
         self.challenge(now, out);
-        self.confirm();
+        self.count_copies();
     }
 
     fn remind_and_ask(&mut self, now: Time, out: &mut Outbox) {
@@ -328,11 +326,6 @@ impl Replicator {
     fn is_ours(&self, holding: &Holding) -> bool {
         holding.head == self.head
             || (holding.head.blocks < self.head.blocks && self.store.has(&holding.head))
-    }
-
-    fn confirm(&mut self) {
-        self.count_copies();
-        self.save();
     }
 
     fn count_copies(&mut self) {

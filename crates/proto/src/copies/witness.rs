@@ -197,13 +197,15 @@ impl Witness {
             .is_ok()
     }
 
-    /// Silent unless the claim is durable.
+    /// A full disk is no reason for silence, since the owner waits for the answer.
     fn claim(&mut self, now: Time, owner: NodeId, blocks: u64) -> Option<CopyMessage> {
         self.reader(owner, now).has_credit(now).then_some(())?;
         self.reader(owner, now).spend(0);
-        let store = self.shelf.log(owner).and_then(|store| store.claim(blocks).map(|()| store));
-        let store = store.inspect_err(|error| tracing::debug!("cannot store a claim: {error}"));
-        Some(CopyMessage::Claimed(blocks, store.ok()?.reach_from(blocks)))
+        let store = self.shelf.pages(owner);
+        if let Some(Err(error)) = store.as_ref().map(|store| store.claim(blocks)) {
+            tracing::debug!("cannot store a claim: {error}");
+        }
+        Some(CopyMessage::Claimed(blocks, store.and_then(|store| store.reach_from(blocks))))
     }
 
     /// Takes on a log at the word of another keeper, but only if a seal shows that its owner is gone.

@@ -40,9 +40,11 @@ fn confirmed_blocks_survive_an_empty_disk_and_an_old_one() {
     let backup = fleet.nodes[0].disk.backup();
     for disk in [MemoryDisk::new(1), backup] {
         fleet.run(30_000);
-        fleet.run_until(2_000, |fleet| fleet.nodes[0].promised != fleet.sealed(0));
+        fleet.run_until(2_000, |fleet| fleet.tail(1, 0) != fleet.sealed(0));
+        let copied = fleet.tail(1, 0);
         fleet.restart_on(0, disk);
         assert_comes_back(&mut fleet, 3_000);
+        assert!(fleet.store(0, 0).unwrap().has(&copied));
     }
 }
 
@@ -225,13 +227,17 @@ fn a_witness_gives_up_a_tail_that_the_owner_has_abandoned() {
             (!withheld && !matches!(message, CopyMessage::Fetch(_))).then_some((from, to, message))
         });
         fleet.run(3_000);
+        let abandoned = fleet.tail(1, 0);
+        fleet.meddler =
+            Box::new(|from, to, message| Some((from, to, without_tail_of_1(from, message))));
+        fleet.restart_on(0, MemoryDisk::new(0));
+        fleet.run_until(5_000, |fleet| fleet.nodes[0].resumed.is_some());
         fleet.kill(1);
         fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
-        fleet.restart_on(0, MemoryDisk::new(0));
-        fleet.run(2_100 + away_ms);
+        fleet.run(away_ms);
         fleet.start(1);
         fleet.run_until(20_000, |fleet| fleet.is_current(0) && fleet.whole_copies(0).len() == 4);
-        assert!(fleet.evidence.is_empty());
+        assert!(fleet.evidence.is_empty() && !fleet.store(1, 0).unwrap().has(&abandoned));
     }
 }
 
@@ -292,26 +298,25 @@ fn an_owner_without_spares_gets_a_tail_dropped_by_insisting() {
         (!withheld && !matches!(message, CopyMessage::Fetch(_))).then_some((from, to, message))
     });
     fleet.run(3_000);
-    fleet.kill(1);
     fleet.restart_on(0, MemoryDisk::new(0));
     fleet.meddler = Box::new(|from, to, message| {
         let offered = from.0 == 0 && to.0 == 2 && matches!(message, CopyMessage::Offer(_));
-        (!offered).then_some((from, to, message))
+        (!offered).then_some((from, to, without_tail_of_1(from, message)))
     });
     fleet.run_until(5_000, |fleet| fleet.nodes[0].resumed.is_some());
-    fleet.start(1);
     fleet.run(8_000);
     assert!(!fleet.is_current(0));
     assert_comes_back(&mut fleet, 20_000);
 }
 
 #[test]
-fn what_a_dead_owner_had_confirmed_outlives_its_witnesses_though_it_was_never_sealed() {
+fn what_a_dead_owner_had_copied_outlives_its_witnesses_though_it_was_never_sealed() {
     let mut fleet = running(12, 13);
     fleet.unheard = vec![0];
     fleet.run(3_000);
+    let promised = fleet.replicator(0, |own| own.copied().unwrap().head.body);
     fleet.kill(0);
-    let promised = fleet.nodes[0].promised;
+    fleet.nodes[0].promised = promised;
     assert!(promised.blocks > fleet.sealed(0).blocks + 3);
     for node in 1..=3 {
         fleet.kill(node);
@@ -452,6 +457,15 @@ fn hide_unsealed_blocks(fleet: &mut Fleet) {
         }
         message => Some((from, to, message)),
     });
+}
+
+/// What node 1 says to a starting owner, as if it had no copy.
+fn without_tail_of_1(from: NodeId, message: CopyMessage) -> CopyMessage {
+    match message {
+        CopyMessage::Tail(_) if from.0 == 1 => CopyMessage::Tail(None),
+        CopyMessage::Claimed(blocks, _) if from.0 == 1 => CopyMessage::Claimed(blocks, None),
+        message => message,
+    }
 }
 
 /// A disk for node 0 that has what is sealed of its log, and no more.

@@ -176,6 +176,11 @@ impl Fleet {
         self.nodes[usize::from(keeper)].process.as_ref()?.shelf.pages(NodeId(owner))
     }
 
+    /// Where `keeper`'s copy ends.
+    pub fn tail(&self, keeper: u16, owner: u16) -> Head {
+        self.store(keeper, owner).unwrap().head().unwrap().body
+    }
+
     pub fn replays(&self, node: u16) -> Replays {
         let process = self.nodes[usize::from(node)].process.as_ref();
         process.map(|it| it.audits.describe()).unwrap_or_default()
@@ -199,6 +204,27 @@ impl Fleet {
         match &self.nodes[usize::from(node)].process.as_ref()?.owner {
             Owner::Recovering(recovery) => recovery.at_stake(),
             Owner::Recording(_) => None,
+        }
+    }
+
+    pub fn waiting_for(&self, node: u16) -> String {
+        match &self.nodes[usize::from(node)].process {
+            Some(Process { owner: Owner::Recovering(recovery), .. }) => recovery.waiting_for(),
+            _ => panic!("node {node} is not starting"),
+        }
+    }
+
+    /// Only owners hear of it.
+    pub fn retire(&mut self, node: u16) {
+        let mut next = self.cluster.roster().clone();
+        next.version += 1;
+        next.nodes[usize::from(node)].standing = Standing::Retired;
+        let rosters = self.cluster.rosters().extended(&key(255), next).unwrap();
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            match &mut process.owner {
+                Owner::Recovering(recovery) => recovery.set_rosters(rosters.clone()),
+                Owner::Recording(own) => own.replicator.set_rosters(rosters.clone()),
+            }
         }
     }
 
@@ -374,9 +400,10 @@ impl Fleet {
             let Some(confirmed) = confirmed else { continue };
             let (old, store) = (self.sealed(index), self.store(index, index).unwrap());
             let next = store.label(old.blocks).filter(|_| confirmed.head.body.blocks > old.blocks);
-            if next.map_or(store.has(&old) && confirmed.head.body.blocks > old.blocks, |next| {
-                next.previous == old
-            }) {
+            if next.map_or(
+                (old.blocks == 0 || store.has(&old)) && confirmed.head.body.blocks > old.blocks,
+                |next| next.previous == old,
+            ) {
                 self.rows.insert(
                     NodeId(index),
                     Row::new(confirmed.head.clone(), confirmed.holders.clone()),

@@ -261,6 +261,7 @@ fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() 
         let tail = CopyMessage::Tail(Some(forged[8].label.head.clone()));
         recovery.receive(now, witness, tail, &mut sends);
     }
+    recovery.tick(now.plus_ms(1_000), &mut sends);
     let own = fleet.store(0, 0).unwrap().head().unwrap().body;
     for witness in (1..=3).map(NodeId) {
         let claimed = CopyMessage::Claimed(own.blocks, Some(forged[8].label.head.clone()));
@@ -268,7 +269,8 @@ fn a_tail_signed_under_an_earlier_roster_than_the_sealed_head_is_not_taken_up() 
     }
     recovery.tick(now.plus_ms(5_000), &mut sends);
     assert!(sends.iter().all(|(_, message)| !matches!(message, CopyMessage::Fetch(_))));
-    assert_eq!(recovery.at_stake(), Some(inquest_proto::copies::Loss::After(own.closed)));
+    recovery.sealed(now.plus_ms(5_000), now.plus_ms(5_000), Some(&row), &mut sends);
+    assert_eq!(recovery.finish().map(|it| (it.head, it.lost)), Some((own, false)));
 }
 
 #[test]
@@ -289,7 +291,7 @@ fn witnesses_that_dawdle_together_are_replaced() {
 }
 
 #[test]
-fn a_witness_that_invents_a_claim_is_replaced() {
+fn a_witness_that_invents_a_claim_delays_no_promise() {
     let mut fleet = running(8, 0);
     fleet.meddler = Box::new(|from, to, mut message| {
         if let (2, CopyMessage::Holding(holding)) = (from.0, &mut message) {
@@ -297,11 +299,9 @@ fn a_witness_that_invents_a_claim_is_replaced() {
         }
         Some((from, to, message))
     });
-    fleet.run(2_000);
-    for _ in 0..20 {
+    fleet.run(40);
+    for _ in 0..200 {
         fleet.run(100);
-        assert!(fleet.nodes[0].promised.blocks <= fleet.sealed(0).blocks);
+        assert!(fleet.nodes[0].promised == fleet.sealed(0) && fleet.is_current(0));
     }
-    fleet.run_until(10_000, |fleet| fleet.holders(0) == [1, 3, 4]);
-    fleet.run_until(2_000, |fleet| fleet.nodes[0].promised.blocks > fleet.sealed(0).blocks);
 }

@@ -5,8 +5,8 @@ mod failures;
 mod fleet;
 mod liars;
 mod overload;
+mod rollbacks;
 mod spares;
-mod unsealed;
 
 use fleet::Fleet;
 

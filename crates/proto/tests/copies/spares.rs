@@ -2,6 +2,7 @@
 
 use inquest_check::FaultKind;
 use inquest_proto::copies::{CopyMessage, Holding};
+use inquest_roster::NodeId;
 use inquest_store::MemoryDisk;
 
 use crate::Fleet;
@@ -99,6 +100,8 @@ fn a_late_spare_keeps_and_reports_its_tail_only_if_the_owner_has_abandoned_it() 
         fleet.run(3_000);
         let tail = fleet.store(4, 0).unwrap().head().unwrap().body;
         [0, 4].into_iter().for_each(|node| fleet.kill(node));
+        // As if the seal that first named the spare had never been made.
+        fleet.rows.get_mut(&NodeId(0)).unwrap().holders = [1, 2, 3].map(NodeId).into();
         fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
         fleet.start(3);
         if loses_disk {

@@ -152,10 +152,12 @@ impl Descent {
         // block that starts from nothing does not.
         let unsealed_snapshot =
             number == sealed.blocks && number > 0 && info.origin != info.positions.start;
+        // Any log extends a seal that has no row for it, even one whose first blocks have expired.
+        let is_linked = sealed.blocks == 0 || (number <= sealed.blocks && !unsealed_snapshot);
         self.wanted = label.previous;
         if number == sealed.blocks && label.previous.root != sealed.root {
             self.verdict = Some(Verdict::Abandoned);
-        } else if info.is_self_contained() && number <= sealed.blocks && !unsealed_snapshot {
+        } else if info.is_self_contained() && is_linked {
             self.verdict = Some(Verdict::Whole);
         }
     }
@@ -171,10 +173,12 @@ impl Descent {
         beyond.take_while(|&number| number >= self.head.blocks).chain(replaced).collect()
     }
 
-    /// Makes the log the store's own, and sets aside whatever the store has in its place.
-    pub fn store(&self, store: &LogStore) -> io::Result<()> {
-        if let Err(error) = store.set_aside(self.displaced(store)) {
-            tracing::error!("cannot keep abandoned blocks: {error}");
+    /// Makes the log the store's own, and sets aside whatever the store has in its place. If that
+    /// cannot be kept, it goes only if the seal has `ruled_out` the store's log.
+    pub fn store(&self, store: &LogStore, ruled_out: bool) -> io::Result<()> {
+        match store.set_aside(self.displaced(store)) {
+            Err(error) if ruled_out => tracing::error!("cannot keep abandoned blocks: {error}"),
+            kept => kept?,
         }
         let mut rest = &self.fetched[..];
         if self.head.blocks > 0 && store.head().is_none_or(|tail| tail.body.root != self.head.root)
