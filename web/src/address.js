@@ -19,8 +19,10 @@ export function followUp(view) {
 }
 
 /** @param {Params} view */
-export function typedWindow({ typed_from, typed_to, from, to, at }) {
+export function typedWindow({ typed_from, typed_to, from, to, at, around }) {
   if (typed_to) return { typed_from, typed_to };
+  // The form has no such field, so it shows the exact window.
+  if (around) return {};
   return { typed_from: from === to ? undefined : from, typed_to: to ?? at ?? "now" };
 }
 

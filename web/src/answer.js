@@ -20,10 +20,10 @@ const LISTED = 5;
  * Also keeps the address bar a permalink to the answer and the selected step.
  * @param {Reply} reply
  * @param {Params} permalink
- * @param {string | undefined} selected
+ * @param {{vertex?: string, through?: string}} shown The selected step, and one whose path it is on.
  * @param {Promise<Answer>} nearby An answer that lists the changes round this one.
  */
-export function answerPage(reply, permalink, selected, nearby) {
+export function answerPage(reply, permalink, shown, nearby) {
   const graph = new Graph(reply);
   const aside = el("aside", "");
   /** @type {Select} */
@@ -34,13 +34,19 @@ export function answerPage(reply, permalink, selected, nearby) {
   /** @type {Select} */
   const select = (vertex) => {
     show(vertex);
-    history.replaceState(null, "", linkTo({ ...permalink, vertex: vertex.id }));
+    history.replaceState(
+      null,
+      "",
+      linkTo({ ...permalink, vertex: vertex.id, through: lanes.through?.id }),
+    );
     lanes.element.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
   };
   const lanes = new Lanes(graph, select);
-  const lead = graph.get(selected) ?? graph.lead();
+  const through = graph.get(shown.through) ?? graph.lead();
+  const lead = graph.get(shown.vertex) ?? through;
+  if (through) lanes.show(through);
   if (lead) show(lead);
-  history.replaceState(null, "", linkTo(selected ? { ...permalink, vertex: selected } : permalink));
+  history.replaceState(null, "", linkTo({ ...permalink, ...shown }));
   const [top, changes] = [verdict(graph, select), el("div", "slot")];
   void nearby.then((listing) => {
     top.querySelector("dl")?.before(nextChange(listing, reply.answer) ?? "");
@@ -53,7 +59,7 @@ export function answerPage(reply, permalink, selected, nearby) {
     bursts(graph),
     lead && lanes.element,
     changes,
-    faults(graph),
+    faults(reply),
     gaps(graph, select),
     lead && everything(graph, select),
     exports(graph),
@@ -68,8 +74,9 @@ function tainted(graph, select) {
   return all.length > 0 && section("tainted", "Still rests on a false step", rows);
 }
 
-/** @param {Graph} graph */
-function faults({ answer, reply }) {
+/** Each proven fault, with its evidence. @param {Reply} reply */
+export function faults(reply) {
+  const { answer } = reply;
   /** @param {Fault} fault */
   const card = (fault) => {
     const { node, offence } = fault;

@@ -1,32 +1,24 @@
 // Which keys changed, where and how often. Each leads to its explanation.
 
-/** @import { ChangedKey, Changes } from "./types.js" */
+/** @import { ChangedKey, Changes, Gap, Reply } from "./types.js" */
 
 import { followUp, given, linkTo } from "./address.js";
+import { faults } from "./answer.js";
 import { ask, save } from "./api.js";
 import { badge, bar, button, el, facts, paged, section } from "./dom.js";
 import { gapRow, holdings, notes } from "./rows.js";
+import { accused, isClean, trustFacts } from "./verdict.js";
 import { clock, count, dated, span, table } from "./words.js";
 
 const LISTED = 8;
 const WIDER = { "-1h": "the last hour", "-24h": "the last day" };
 
 /** @param {Changes} answer @param {AbortSignal} signal */
-export function changesPage(answer, signal) {
-  const { node, tuple, to } = answer.question;
+export async function changesPage(answer, signal) {
   const tables = [...new Set(answer.tuples.map((it) => table(it.tuple)))];
-  const held = el("div", "slot");
-  // Nothing changed, so the next thing to know is who has it.
-  if (answer.keys.length === 0 && tuple?.includes("(") && !tuple.includes("(_")) {
-    const question = given({ verb: node ? "get" : "find", node, tuple, at: to });
-    ask(question, signal).then(
-      (reply) => held.append(holdings(reply.answer) || ""),
-      () => {},
-    );
-  }
-  const gaps =
-    answer.missing.length > 0 &&
-    section("gaps", count(answer.missing.length, "gap"), paged(answer.missing, gapRow, LISTED));
+  const outcome = await holders(answer, signal).catch((/** @type {Error} */ error) => error);
+  const [held, failure] = outcome instanceof Error ? [undefined, outcome] : [outcome];
+  signal.throwIfAborted();
   const file = () => save("changes.json", new Blob([JSON.stringify(answer)]));
   const again = section(
     "exports",
@@ -34,17 +26,32 @@ export function changesPage(answer, signal) {
     el("p", "actions", el("code", "", answer.command), button("", file, "Download JSON")),
   );
   const parts = [
-    headline(answer),
+    headline(answer, held, failure),
     ...tables.map((name) => busiest(answer, name)),
-    held,
-    gaps,
+    ...(held ? [holdings(held.answer), faults(held)] : []),
+    gaps([...answer.missing, ...(held?.answer.missing ?? [])]),
     again,
   ];
   return parts.filter((part) => part !== false);
 }
 
-/** @param {Changes} answer */
-function headline(answer) {
+/**
+ * If nothing changed, the next thing to know is who has it.
+ * @param {Changes} answer
+ * @param {AbortSignal} signal
+ */
+async function holders({ keys, question: { node, tuple, to } }, signal) {
+  if (keys.length > 0 || !tuple?.includes("(") || /\(_|^reset\(/.test(tuple)) return undefined;
+  return ask(given({ verb: node ? "get" : "find", node, tuple, at: to }), signal);
+}
+
+/** @param {Gap[]} all */
+function gaps(all) {
+  return all.length > 0 && section("gaps", count(all.length, "gap"), paged(all, gapRow, LISTED));
+}
+
+/** @param {Changes} answer @param {Reply} [held] @param {Error} [failure] Why `held` is not known. */
+function headline(answer, held, failure) {
   const { node, tuple } = answer.question;
   const isEmpty = answer.keys.length === 0;
   const where = node ? `at ${node}` : `on ${count(answer.nodes_changed, "node")}`;
@@ -53,10 +60,12 @@ function headline(answer) {
   const wider = Object.entries(WIDER).map(([from, text]) =>
     el("a", { class: "chip", href: linkTo({ verb: "changes", node, tuple, from }) }, text),
   );
+  const liars = held && accused(held.answer);
+  const isSure = answer.complete && !answer.notes && !failure && (!held || isClean(held.answer));
   return el(
     "section",
-    { id: "verdict", class: `card ${answer.complete && !answer.notes ? "note" : "unverified"}` },
-    el("h1", "", isEmpty ? none : some),
+    { id: "verdict", class: `card ${liars ? "faulty" : isSure ? "note" : "unverified"}` },
+    el("h1", "", isEmpty ? none : some, liars),
     el("p", "muted", `${tuple === "_" ? "Inputs and resets" : tuple} ${span(answer.question)}`),
     facts([
       ["Note", notes(answer.notes ?? [])],
@@ -71,6 +80,7 @@ function headline(answer) {
           ` ${count(answer.nodes_counted, "log")} counted. Unless it is marked verified, a count is that node’s own word.`,
         ),
       ],
+      ["Who holds it", held ? facts(trustFacts(held.answer)) : failure?.message],
       ["Look at", el("span", "actions", ...wider)],
     ]),
   );

@@ -3,7 +3,7 @@
 /** @import { Fault, Fleet, Table } from "./types.js" */
 
 import { linkTo } from "./address.js";
-import { download, status, tables } from "./api.js";
+import { download, Problem, status, tables } from "./api.js";
 import { badge, el, facts, paged, section, someOf } from "./dom.js";
 import { action, faultCard, nextStep } from "./rows.js";
 import { clock, count, dated, duration } from "./words.js";
@@ -13,8 +13,11 @@ const LISTED = 20;
 /** In a fleet up to this size, each node's tile has its name on it. */
 const NAMED_TILES = 150;
 
-/** @param {AbortSignal} signal Ends the updates. */
-export async function fleetPage(signal) {
+/**
+ * @param {AbortSignal} signal Ends the updates.
+ * @param {() => unknown} reopen Opens the page again, which asks for a token if it needs one.
+ */
+export async function fleetPage(signal, reopen) {
   let [fleet, program] = await Promise.all([status(signal), tables(signal)]);
   const [head, faults, nodes] = [new Part(), new Part(), new Part()];
   /** @param {Fleet} [earlier] @param {Error} [failure] */
@@ -31,6 +34,7 @@ export async function fleetPage(signal) {
         fleet = await status(signal);
         draw(earlier);
       } catch (failure) {
+        if (failure instanceof Problem && failure.cause === "token") return reopen();
         draw(undefined, /** @type {Error} */ (failure));
       }
     }

@@ -3,7 +3,7 @@
 /** @import { Params } from "./types.js" */
 
 import { given, typedWindow } from "./address.js";
-import { status, tables } from "./api.js";
+import { ask, status, tables } from "./api.js";
 import { el } from "./dom.js";
 
 export const form = /** @type {HTMLFormElement} */ (document.getElementById("ask"));
@@ -13,20 +13,39 @@ let nodeNames = new Set();
 /** @type {Promise<unknown> | undefined} */
 let offered;
 
-/** With no start, the end is read as `--at`, so that `03:12` means that minute. */
-export function readForm() {
+/**
+ * With no start, the end is read as `--at`, so that `03:12` means that minute. The questions that
+ * list changes read it as `--to`.
+ * @param {AbortSignal} signal
+ */
+export async function readForm(signal) {
   const [verb = "", node = "", tuple = "", from, to] = ["verb", "node", "tuple", "from", "to"].map(
     (name) => field(name).value.trim(),
   );
   if (verb === "why" && /^\S+@\d+$/.test(tuple)) return { verb, event: tuple };
   const kind = verb === "why-still" ? { verb: "why-not", gone: true } : { verb };
-  const [first = "", ...rest] = tuple.split(/\s+/);
-  const about = nodeNames.has(first.toLowerCase())
-    ? { node: first, tuple: rest.join(" ") }
-    : { node, tuple };
+  const about = (await splitOffNode(tuple, to, signal)) ?? { node, tuple };
   if (verb === "find") about.node = "";
-  if (!about.tuple && verb !== "effects") kind.verb = "changes";
-  return given({ ...kind, ...about, ...(from ? { from, to } : { at: to }) });
+  if (!about.tuple && verb === "why") kind.verb = "changes";
+  const isUntil = from || verb === "history" || verb === "changes";
+  return given({ ...kind, ...about, ...(isUntil ? { from, to } : { at: to }) });
+}
+
+/**
+ * The node whose name starts the words, and the rest. None if the words are the name of a job.
+ * @param {string} words
+ * @param {string | undefined} at
+ * @param {AbortSignal} signal
+ */
+async function splitOffNode(words, at, signal) {
+  const [, node = "", tuple = ""] = words.match(/^(\S*)\s*(.*)$/s) ?? [];
+  if (/[(/]/.test(node)) return undefined;
+  await offerNames();
+  if (!nodeNames.has(node.toLowerCase())) return undefined;
+  // With no node, the gateway answers only about a name that some node was given.
+  const isJob = () =>
+    ask({ verb: "get", tuple: words, at: at || "sealed" }, signal).then(Boolean, () => false);
+  return tuple && !tuple.includes("(") && (await isJob()) ? undefined : { node, tuple };
 }
 
 /** @param {Params} view */

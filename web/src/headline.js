@@ -1,9 +1,10 @@
 // An answer in one line, with a second that says when.
 
 /** @import { Graph } from "./graph.js" */
+/** @import { Answer } from "./types.js" */
 
 import { isGone, isMessage } from "./graph.js";
-import { burstVerb, count, dated, duration, span } from "./words.js";
+import { burstVerb, count, dated, duration, named, span } from "./words.js";
 
 /** @param {Graph} graph @returns {[string, string]} */
 export function headline(graph) {
@@ -11,7 +12,7 @@ export function headline(graph) {
   const { verb, node, gone, event } = answer.question;
   const searched = answer.searched_from ? `, searched back to ${dated(answer.searched_from)}` : "";
   const about = `${answer.question.tuple ?? event} ${span(answer.question)}${searched}`;
-  const unread = `Unknown: ${node ?? "part of the fleet"} could not be read`;
+  const unread = `Unknown: ${unreadNodes(answer)} could not be read`;
   const isUnread = !answer.complete && !root && answer.vertices.length === 0;
   if (verb === "get" || verb === "find") {
     const found = `${count(answer.tuples.length, "match", "matches")} ${node ? `at ${node}` : "in the fleet"}`;
@@ -37,7 +38,8 @@ export function headline(graph) {
     return [`${least}${count(answer.change_count, "change")} at ${node}`, about];
   }
   if (!root) {
-    return [answer.complete || answer.nearest.length > 0 ? `No change at ${node}` : unread, about];
+    const isBeside = answer.nearest.length > 0 && !answer.missing.some((it) => it.on_trigger_path);
+    return [answer.complete || isBeside ? `No change at ${node}` : unread, about];
   }
   if (verb === "why-late" && answer.waits) {
     const total = answer.waits.reduce((sum, wait) => sum + wait.ms, 0);
@@ -58,6 +60,12 @@ export function headline(graph) {
     `${root.kind === "standing" ? "Standing" : changed} at ${root.node}${verb === "why-not" ? " after all" : ""}`,
     dated(root.time) + matched,
   ];
+}
+
+/** Those on the trigger path, if any are. @param {Answer} answer */
+function unreadNodes({ missing }) {
+  const onPath = missing.filter((gap) => gap.on_trigger_path);
+  return named((onPath.length > 0 ? onPath : missing).map((gap) => gap.node));
 }
 
 /** @param {Graph} graph */

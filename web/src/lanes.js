@@ -20,6 +20,8 @@ export class Lanes {
   #body = el("div", "lanes");
   /** @type {Vertex[]} */
   #path = [];
+  /** The vertex whose path is shown. @type {Vertex | undefined} */
+  through;
   /** @type {Parameters<Graph["fold"]>[1]} */
   #wanted = { opened: new Set(), messages: false };
 
@@ -43,7 +45,10 @@ export class Lanes {
 
   /** Marks `vertex`, and changes to its path if it is not on this one. @param {Vertex} vertex */
   show(vertex) {
-    if (!this.#path.includes(vertex)) this.#path = this.graph.pathThrough(vertex);
+    if (!this.#path.includes(vertex)) {
+      this.through = vertex;
+      this.#path = this.graph.pathThrough(vertex);
+    }
     this.#wanted.selected = vertex;
     const isLead = this.graph.answer.leads?.includes(this.#path[0]?.id ?? "");
     const other = isLead ? "Path from a lead" : "Path through a standing condition";

@@ -14,8 +14,11 @@ import { problemPage } from "./problem.js";
 
 /** How much history is drawn on each side of a question about one instant. */
 const NEARBY_MS = 3_600_000;
-/** How long a question waits for the names of the nodes, by which the box is read. */
-const NAMES_MS = 1500;
+const NO_NODE = {
+  cause: "usage",
+  error: "this question is about one node",
+  fix: "fill in the node",
+};
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 let asking = new AbortController();
@@ -38,9 +41,10 @@ function arrive() {
 }
 
 async function submit() {
-  showWaiting();
-  await Promise.race([offerNames(), new Promise((wake) => setTimeout(wake, NAMES_MS))]);
-  history.pushState(null, "", linkTo(readForm()));
+  const signal = showWaiting();
+  const view = await readForm(signal);
+  if (signal.aborted) return;
+  history.pushState(null, "", linkTo(view));
   arrive();
 }
 
@@ -66,14 +70,16 @@ async function render() {
 
 /** @param {Params} view @param {AbortSignal} signal @returns {Promise<Node[]>} */
 async function pageFor(view, signal) {
-  const { vertex, typed_from, typed_to, ...question } = view;
-  if (!question.verb || question.verb === "status") return fleetPage(signal);
+  const { vertex, through, typed_from, typed_to, ...question } = view;
+  if (!question.verb || question.verb === "status") return fleetPage(signal, render);
   if (question.verb === "changes") return changesFor(view, signal);
   const answered = new AbortController();
   showEarlyCause(question, main, AbortSignal.any([signal, answered.signal]));
   const reply = await ask(question, signal)
     .catch((error) => {
-      if (!(error instanceof Problem && error.lacks === "node")) throw error;
+      const lacksNode = error instanceof Problem && error.lacks === "node";
+      if (!lacksNode) throw error;
+      if (question.verb !== "why") throw new Problem(NO_NODE);
     })
     .finally(() => answered.abort());
   // With no node, the first thing to know is where it changed.
@@ -92,9 +98,9 @@ async function pageFor(view, signal) {
     fillForm({
       ...permalink,
       node: question.node ?? "",
-      tuple: question.tuple ?? permalink.tuple ?? "",
+      tuple: question.tuple ?? permalink.tuple ?? permalink.event ?? "",
     });
-  return answerPage(reply, permalink, vertex, nearbyChanges(answer, exact, signal));
+  return answerPage(reply, permalink, { vertex, through }, nearbyChanges(answer, exact, signal));
 }
 
 /** @param {Params} view @param {AbortSignal} signal */

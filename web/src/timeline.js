@@ -3,7 +3,8 @@
 /** @import { Answer, Change } from "./types.js" */
 
 import { followUp } from "./address.js";
-import { badge, el, paged, section, svg } from "./dom.js";
+import { badge, el, facts, paged, section, svg } from "./dom.js";
+import { isClean, trustFacts } from "./verdict.js";
 import { clock, count, dated, duration, span } from "./words.js";
 
 const DID = { appear: "appeared", flip: "flipped", disappear: "disappeared" };
@@ -80,8 +81,8 @@ export function timeline(answer, current) {
       "muted",
       `${total} of ${tuple} ${span(answer.question)}${cut}. `,
       answer.checked_from && `Those before ${dated(answer.checked_from)} are the node’s own word. `,
-      !answer.complete && badge("unverified", "partial"),
     ),
+    !isClean(answer) && facts(trustFacts(answer)),
     svg(
       "svg",
       { class: "axis", height: 32 },

@@ -1,7 +1,8 @@
 // The first thing on the page: what happened, why, and how far that is proven.
 
+/** @import { Child } from "./dom.js" */
 /** @import { Graph } from "./graph.js" */
-/** @import { Fault, Select, Vertex } from "./types.js" */
+/** @import { Answer, Fault, Select, Vertex } from "./types.js" */
 
 import { followUp } from "./address.js";
 import { badge, button, el, facts, someOf } from "./dom.js";
@@ -9,7 +10,7 @@ import { isGone } from "./graph.js";
 import { headline } from "./headline.js";
 import { faultBadge, notes } from "./rows.js";
 import { waitWords } from "./spans.js";
-import { clock, count, duration, place, table } from "./words.js";
+import { clock, count, duration, named, place, table } from "./words.js";
 
 const LISTED = 3;
 /** The most causes that the verdict can unfold. The list of all steps has the rest. */
@@ -21,18 +22,15 @@ const MAX_MARKED = 400;
 /** @param {Graph} graph @param {Select} select */
 export function verdict(graph, select) {
   const { answer, reply } = graph;
-  const flawless = answer.complete && answer.faults.length === 0;
-  const clean = flawless && answer.vertices.every((vertex) => vertex.status === "verified");
-  const liars = [...new Set(answer.faults.filter((f) => f.kind === "lied").map((f) => f.node))];
-  const named = liars.length > LISTED ? count(liars.length, "node") : liars.join(", ");
-  const tone = named ? "faulty" : clean && reply.notes.length === 0 ? "verified" : "unverified";
+  const [clean, liars] = [isClean(answer), accused(answer)];
+  const tone = liars ? "faulty" : clean && reply.notes.length === 0 ? "verified" : "unverified";
   const [burst] = answer.bursts ?? [];
   const [title, when] = headline(graph);
   const unproven = !clean && !graph.isForward && graph.root;
   return el(
     "section",
     { id: "verdict", class: `card ${tone}` },
-    el("h1", "", title, named && el("span", "accused", ` · ${named} lied`)),
+    el("h1", "", title, liars),
     el("p", "muted", when),
     burst && burst.changes > 1
       ? states(burst.before, burst.after, true)
@@ -48,9 +46,7 @@ export function verdict(graph, select) {
       ["Lead", leads(graph, select)],
       ["In flight", inFlight(graph)],
       ["Retried", retries(graph)],
-      ["Trust", trust(graph)],
-      ["Faults", faults(answer.faults, place)],
-      ["Known liars", faults(answer.known_liars ?? [], () => "nothing read here is disproved")],
+      ...trustFacts(answer),
       [
         "Sealed late",
         someOf(
@@ -63,6 +59,26 @@ export function verdict(graph, select) {
       ["Ask next", nextQuestions(graph)],
     ]),
   );
+}
+
+/** Whether the command would exit 0. @param {Answer} answer */
+export function isClean({ complete, faults, vertices }) {
+  return complete && faults.length === 0 && vertices.every(({ status }) => status === "verified");
+}
+
+/** The end of a heading, if the answer proves a lie. @param {Answer} answer */
+export function accused({ faults }) {
+  const liars = named(faults.filter(({ kind }) => kind === "lied").map(({ node }) => node));
+  return liars !== "" && el("span", "accused", ` · ${liars} lied`);
+}
+
+/** How far an answer is proven, and who is at fault. @param {Answer} answer @returns {[string, Child][]} */
+export function trustFacts(answer) {
+  return [
+    ["Trust", trust(answer)],
+    ["Faults", faults(answer.faults, place)],
+    ["Known liars", faults(answer.known_liars ?? [], () => "nothing read here is disproved")],
+  ];
 }
 
 /** @param {Vertex} vertex */
@@ -192,8 +208,8 @@ function nextQuestions({ answer, root }) {
   return el("span", "actions", ...links);
 }
 
-/** @param {Graph} graph */
-function trust({ answer }) {
+/** @param {Answer} answer */
+function trust(answer) {
   const { vertices, missing } = answer;
   const having = (/** @type {string} */ status) =>
     vertices.filter((v) => v.status === status).length;

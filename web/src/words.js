@@ -44,3 +44,9 @@ export function burstVerb({ before, after }) {
   if (before === after) return "Flapped";
   return before ? (after ? "Flipped" : "Gone") : "Appeared";
 }
+
+/** A few nodes by name, and more by their number. @param {string[]} nodes */
+export function named(nodes) {
+  const distinct = [...new Set(nodes)];
+  return distinct.length > 3 ? count(distinct.length, "node") : distinct.join(", ");
+}

@@ -6,7 +6,11 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, beforeEach } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { launchBrowser, PATIENCE_MS } from "./lab.js";
+
+/** A test that reads the page straight after a click then fails every time, and not now and then. */
+const HASHCHANGE_DELAY_MS = 700;
 
 /** @type {Browser} */
 const browser = await launchBrowser();
@@ -21,6 +25,7 @@ beforeEach(async () => {
   offences = [];
   page = await browser.newPage({ viewport: { width: 1400, height: 900 }, ignoreHTTPSErrors: true });
   page.setDefaultTimeout(PATIENCE_MS);
+  await page.addInitScript(delayHashChanges, HASHCHANGE_DELAY_MS);
   page.on("pageerror", (error) => offences.push(error.message));
   page.on("dialog", (dialog) => offences.push(dialog.message()));
   page.on(
@@ -49,6 +54,14 @@ export function text(selector) {
   return page.locator(selector).innerText();
 }
 
+/** Waits until a field of the form has this value. @param {string} name @param {string} value */
+export async function awaitField(name, value) {
+  const field = page.locator(`#ask [name=${name}]`);
+  const deadline = Date.now() + PATIENCE_MS;
+  while ((await field.inputValue()) !== value && Date.now() < deadline) await setTimeout(50);
+  assert.equal(await field.inputValue(), value);
+}
+
 /** What `inquest check` says about the file behind a button. @param {Lab} lab @param {string} name */
 export async function checkDownload(lab, name) {
   const [file] = await Promise.all([
@@ -56,4 +69,13 @@ export async function checkDownload(lab, name) {
     page.getByRole("button", { name }).first().click(),
   ]);
   return JSON.parse(await lab.run("check", await file.path(), "--json"));
+}
+
+/** Runs in the page, before its own scripts. @param {number} ms */
+function delayHashChanges(ms) {
+  window.addEventListener("hashchange", (event) => {
+    if (!event.isTrusted) return;
+    event.stopImmediatePropagation();
+    window.setTimeout(() => window.dispatchEvent(new HashChangeEvent("hashchange")), ms);
+  });
 }

@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { checkDownload, open, page, text } from "./browser.js";
+import { awaitField, checkDownload, open, page, text } from "./browser.js";
 import { Lab, screenshot } from "./lab.js";
 import { startProxy } from "./proxy.js";
 
@@ -158,7 +158,7 @@ test("behind a TLS proxy, downloads are the answer on the screen and a dead gate
 
 test("the status follows a lie and its quarantine by itself", async () => {
   await page.goto(url);
-  assert.match(await text("#fleet h1"), /no proven liar/);
+  await page.getByRole("heading", { name: "no proven liar" }).waitFor();
   await lab.run("lab", "lie", "r-11", "false-send", "--about", "route(10.66.0.0/16)");
   await page.getByRole("heading", { name: "1 proven liar" }).waitFor();
   assert.match(await text("#faults"), /inquest roster quarantine r-11/);
@@ -179,12 +179,12 @@ test("the status of 2,400 nodes stays small, and every node can be asked about",
     await route.fulfill({ json: { ...fleet, nodes, faults, overdue: names.slice(900, 1500) } });
   });
   await page.goto(url);
-  assert.match(await text("#fleet h1"), /2,400 nodes, 120 proven liars/);
+  await page.getByRole("heading", { name: "2,400 nodes, 120 proven liars" }).waitFor();
   assert.ok(Number(await page.evaluate("document.documentElement.scrollHeight")) < 2000);
   await screenshot(page, "status-2400");
   await page.getByRole("button", { name: "and 550 more" }).click();
   await page.locator("#nodes-map dd").getByRole("link", { name: "r-1599" }).click();
-  assert.equal(await page.getByLabel("Node", { exact: true }).inputValue(), "r-1599");
+  await awaitField("node", "r-1599");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 

@@ -30,7 +30,7 @@ after(() => lab.down());
 
 test("the verdict comes first, and its permalink gives the same answer and step", async () => {
   await page.goto(url);
-  assert.match(await text("h1"), /14 nodes, no proven liar/);
+  await page.getByRole("heading", { name: "14 nodes, no proven liar" }).waitFor();
   await page.getByLabel("Node", { exact: true }).fill("r-13");
   await page.getByLabel("Tuple").fill(ROUTE);
   await page.getByRole("button", { name: "Ask" }).click();
@@ -155,7 +155,7 @@ test("a liar is named, with its statements side by side and evidence that checks
 
   await lab.until("r-9", "faults");
   await page.getByRole("link", { name: "Inquest" }).click();
-  assert.match(await text("#fleet h1"), /1 proven liar/);
+  await page.getByRole("heading", { name: "1 proven liar" }).waitFor();
   assert.equal((await checkDownload(lab, "Download evidence")).faults[0].node, "r-9");
 });
 

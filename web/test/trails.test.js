@@ -22,6 +22,7 @@ before(async () => {
   await lab.run("lab", "up", "--topology", lab.file("links.txt", LINKS.join("\n")));
   url = await lab.serve();
   await lab.run("put", "r-0", "originate(10.4.0.0/16)", "originate(10.5.0.0/16)");
+  await lab.until("r-1, r-0]", "get", "r-7", ROUTE);
   await setTimeout(QUIET_MS);
   await lab.run("drop", "r-0", "originate(10.4.0.0/16)");
   await lab.until("NONE", "get", "r-7", ROUTE);
@@ -79,6 +80,7 @@ test("a job's name leads to the worker that made it late, or that holds it up", 
 
   await lab.run("put", "r-5", "disk_failed()");
   await lab.run("lab", "submit", "r-1", job, "--job", "weekly", "--no-retry", "--no-wait");
+  await lab.until("disk_failed", "why-not", "r-1", "done(weekly)");
   await open(url, { verb: "why", tuple: "weekly" });
   assert.match(await text("#verdict"), /Absent at r-1.*r-5 put disk_failed/s);
   await screenshot(page, "stuck");

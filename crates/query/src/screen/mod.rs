@@ -102,9 +102,11 @@ impl<'a> Screen<'a> {
     fn no_change(&mut self) {
         let question = &self.answer.question;
         let tuple = question.tuple.as_deref().or(question.event.as_deref()).unwrap_or_default();
-        if !self.answer.complete && self.answer.nearest.is_empty() {
+        let is_in_doubt = self.answer.missing.iter().any(|gap| gap.on_trigger_path);
+        if is_in_doubt || (!self.answer.complete && self.answer.nearest.is_empty()) {
             let what = if question.event.is_some() { "the event" } else { "the changes to" };
-            return self.line("UNKNOWN", format!("{what} {tuple} could not be read"));
+            self.line("UNKNOWN", format!("{what} {tuple} could not be read"));
+            return self.answer.nearest.iter().for_each(|change| self.point_to("NEAREST", change));
         }
         let none = match question.change {
             None => "no change to",
