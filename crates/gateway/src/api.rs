@@ -20,10 +20,10 @@ use crate::format::{self, Draft, Format, JSON};
 use crate::gateway::Gateway;
 use crate::source::Queued;
 use crate::status::SharedStatus;
+use crate::transfer::Room;
 use crate::{Cause, Problem};
 
 const MAX_QUESTION_BYTES: usize = 64 << 10;
-const MAX_EXPORT_BYTES: usize = 32 << 20;
 
 type Shared = State<Arc<Gateway>>;
 type Status = Extension<Arc<SharedStatus>>;
@@ -44,6 +44,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .method_not_allowed_fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES))
         .layer(Extension(Arc::<SharedStatus>::default()))
+        .layer(Extension(Room::for_uploads()))
         .with_state(gateway)
 }
 
@@ -112,18 +113,18 @@ async fn tables(State(gateway): Shared) -> Response {
 /// Turns an answer that the client already has into another form, so that it is not asked again.
 async fn export(
     State(gateway): Shared,
+    Extension(room): Extension<Room>,
     RawQuery(parameters): RawQuery,
     body: Body,
 ) -> Result<Response, Problem> {
     let (_, format) = read_parameters(&parameters.unwrap_or_default())?;
-    let bad = |error: &dyn ToString| {
-        let fix = "save the answer, and run `inquest show FILE --format dot` or `prov`";
-        Problem::new(Cause::Usage, error.to_string(), fix)
-    };
+    const FIX: &str = "save the answer, and run `inquest show FILE --format dot` or `prov`";
+    let bad = |error: &dyn ToString| Problem::new(Cause::Usage, error.to_string(), FIX);
+    let upload = room.read(body, FIX).await?;
     let convert = async {
-        let body = axum::body::to_bytes(body, MAX_EXPORT_BYTES).await.map_err(|e| bad(&e))?;
         let written = tokio::task::spawn_blocking(move || {
-            let answer = serde_json::from_slice(&body).map_err(|e| bad(&e))?;
+            let upload = upload;
+            let answer = serde_json::from_slice(&upload.bytes).map_err(|e| bad(&e))?;
             format::export(format, &answer).ok_or_else(|| bad(&"`format` is `dot` or `prov`"))
         });
         written.await.map_err(|e| bad(&e))?

@@ -15,7 +15,7 @@ mod server;
 mod sharing;
 mod source;
 mod status;
-mod stream;
+mod transfer;
 
 pub use admission::Limits;
 pub use guard::{ShortToken, Token};

@@ -68,6 +68,7 @@ impl From<AskError> for Problem {
             AskError::Refused { refused: Refused::TooOld { .. }, .. } => {
                 (Cause::TooOld, "ask about a later time")
             }
+            AskError::Crowded => (Cause::Busy, "ask again later, or run another gateway"),
             _ => (Cause::Cluster, "check that the gateway's machine reaches the nodes"),
         };
         Self::new(cause, error, fix)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
 use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,6 +21,7 @@ use tokio_io_timeout::TimeoutStream;
 use tower_http::timeout::RequestBodyTimeout;
 
 use crate::gateway::Gateway;
+use crate::transfer::{Room, charge_reply};
 use crate::{Limits, Token, api, guard, page};
 
 /// Further clients wait in the kernel's backlog.
@@ -97,6 +98,7 @@ impl Server {
 
     fn routes(&self) -> Router {
         api::routes(self.gateway.clone())
+            .layer(map_response_with_state(Room::for_replies(), charge_reply))
             .merge(monitor::routes(self.gateway.clone()))
             .route_layer(from_fn_with_state(self.token.clone(), guard::guard))
             .merge(page::routes())

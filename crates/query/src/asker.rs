@@ -47,6 +47,8 @@ pub enum AskError {
     NoSeal,
     #[error("{refused}{}", if *.stalled { "; sealing has stopped, so too few notaries are connected, or else this machine's clock is ahead of the cluster's; see `inquest status`" } else { "" })]
     Refused { refused: Refused, stalled: bool },
+    #[error("other large questions have held the memory that this one needs for too long")]
+    Crowded,
     #[error("{node}: {error}{}", if matches!(.error, CallError::Unreachable(_)) { "; is that node running?" } else { "" })]
     Call { node: String, error: CallError },
     #[error("{0} did not confirm in time; the change may or may not be saved")]
@@ -134,11 +136,7 @@ impl Asker {
             drop(inquiry);
             inquiry = walker.walk(cluster, &newest, &question, &mut watch).await;
         }
-        inquiry.map_err(|refused| {
-            let is_too_new = matches!(refused, Refused::TooNew { .. });
-            let stalled = is_too_new && Time::now().ms_since(newest.time()) > 10_000;
-            AskError::Refused { refused, stalled }
-        })
+        inquiry
     }
 
     /// Learns the present key and address of a node. [`Asker::write`] cannot do that after a failure,

@@ -5,8 +5,10 @@
 //! again. Waiting questions so hold nothing, and none waits for a question of a larger class.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
 const MIB: u64 = 1 << 20;
 /// The most that a question holds without a slot.
@@ -18,6 +20,8 @@ pub(crate) const LARGE: usize = 2;
 /// What a byte that was moved, and a finding, take in memory.
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
+/// How long a question may wait for slots in all.
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(50);
 
 pub(crate) struct Budget([Arc<Semaphore>; CLASSES.len()]);
 
@@ -41,10 +45,12 @@ impl Budget {
         Ok(Slot(Some((class, permit))))
     }
 
-    /// First come, first served.
-    pub async fn take(&self, class: usize) -> Slot {
-        let permit = self.0[class].clone().acquire_owned().await;
-        Slot(Some((class, permit.expect("the slots are never closed"))))
+    /// First come, first served. None if that takes longer than `patience`, which it uses up.
+    pub async fn take(&self, class: usize, patience: &mut Duration) -> Option<Slot> {
+        let deadline = Instant::now() + *patience;
+        let permit = timeout_at(deadline, self.0[class].clone().acquire_owned()).await.ok()?;
+        *patience = deadline - Instant::now();
+        Some(Slot(Some((class, permit.expect("the slots are never closed")))))
     }
 }
 
@@ -80,8 +86,18 @@ mod tests {
         assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, 0]);
     }
 
-    #[test]
-    fn large_questions_stay_within_the_budget_and_leave_room_for_middling_ones() {
+    #[tokio::test(start_paused = true)]
+    async fn waits_for_slots_add_up_to_a_deadline() {
+        let (budget, last, started) = (Budget::default(), CLASSES.len() - 1, Instant::now());
+        let (other, mut patience) = (budget.try_take(last, true), MAX_WAIT);
+        let leaves = tokio::time::sleep(MAX_WAIT / 2).map(|()| drop(other));
+        let (first, ()) = tokio::join!(budget.take(last, &mut patience), leaves);
+        assert!(first.is_some() && budget.take(last, &mut patience).await.is_none());
+        assert_eq!(started.elapsed(), MAX_WAIT);
+    }
+
+    #[tokio::test]
+    async fn large_questions_stay_within_the_budget_and_leave_room_for_middling_ones() {
         let budget = Budget::default();
         let fill = |is_large| -> Vec<_> {
             (0..1_000).filter_map(|turn| budget.try_take(turn % LARGE, is_large).ok()).collect()
@@ -91,10 +107,11 @@ mod tests {
         assert_eq!(large.iter().chain(&middling).map(most).sum::<u64>(), 6 << 30);
         assert_eq!(middling.len(), 32 + 16);
 
-        let mut waiting = Box::pin(budget.take(budget.try_take(0, true).err().unwrap()));
+        let (class, mut patience) = (budget.try_take(0, true).err().unwrap(), MAX_WAIT);
+        let mut waiting = Box::pin(budget.take(class, &mut patience));
         assert!((&mut waiting).now_or_never().is_none());
         large.swap_remove(1);
         assert!(budget.try_take(1, true).is_err(), "the one that waited goes first");
-        assert!(waiting.now_or_never().is_some());
+        assert!(waiting.now_or_never().flatten().is_some());
     }
 }

@@ -2,11 +2,11 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 
 use serde_json::Value;
 
-use crate::common::{Cluster, eventually};
+use crate::common::{Cluster, command, eventually};
 
 /// Dropping it stops the process.
 pub struct Gateway {
@@ -23,9 +23,9 @@ pub struct Reply {
 
 impl Gateway {
     pub fn start(cluster: &Cluster, options: &[&str]) -> Self {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_inquest"));
+        let mut command = command(cluster.dir());
         command.args(["serve", "--listen", "127.0.0.1:0", "--json"]).args(options);
-        command.env("INQUEST_DIR", cluster.dir()).stdout(Stdio::piped());
+        command.stdout(Stdio::piped());
         let (mut process, mut line) = (command.spawn().unwrap(), String::new());
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let said: Value = serde_json::from_str(&line).unwrap();

@@ -5,6 +5,7 @@ mod changes;
 mod common;
 mod exports;
 mod http;
+mod slow_clients;
 mod typing;
 
 use common::{Cluster, inquest};

@@ -1,0 +1,156 @@
+//! Large bodies on their way in and out. They hold no turn and no question's memory, so a slow client
+//! delays nobody. What they hold in all is bounded, and past that a large transfer is refused.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{Cause, Problem};
+
+/// Any connection may hold a reply of this size.
+const FREE_BYTES: usize = 64 << 10;
+const REPLIES_BYTES: usize = 2 << 30;
+const UPLOADS_BYTES: usize = 512 << 20;
+const MAX_UPLOAD_BYTES: usize = 32 << 20;
+const MAX_UPLOAD_TIME: Duration = Duration::from_secs(120);
+
+/// Memory for bodies, one permit a byte. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Room {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
+
+/// A request's body. It counts against its room until it is dropped.
+pub(crate) struct Upload {
+    pub bytes: Vec<u8>,
+    held: OwnedSemaphorePermit,
+}
+
+impl Room {
+    pub fn for_replies() -> Self {
+        Self::of(REPLIES_BYTES)
+    }
+
+    pub fn for_uploads() -> Self {
+        Self::of(UPLOADS_BYTES)
+    }
+
+    /// Only what has arrived is charged, so a declared length reserves nothing.
+    pub async fn read(&self, body: Body, fix: &str) -> Result<Upload, Problem> {
+        let bad = |error: &dyn ToString| Problem::new(Cause::Usage, error.to_string(), fix);
+        let reading = async {
+            let mut upload = Upload { bytes: Vec::new(), held: self.take(0)? };
+            let mut chunks = body.into_data_stream();
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.map_err(|error| bad(&error))?;
+                if upload.bytes.len() + chunk.len() > MAX_UPLOAD_BYTES {
+                    return Err(bad(&"the body is over 32 MiB"));
+                }
+                upload.held.merge(self.take(chunk.len())?);
+                upload.bytes.extend_from_slice(&chunk);
+            }
+            Ok(upload)
+        };
+        let read = tokio::time::timeout(MAX_UPLOAD_TIME, reading).await;
+        read.unwrap_or_else(|_| Err(bad(&"the body took over two minutes")))
+    }
+
+    fn of(bytes: usize) -> Self {
+        Self { free: Semaphore::new(bytes).into(), bytes }
+    }
+
+    /// What is larger than the room takes all of it.
+    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
+        let taken = self.free.clone().try_acquire_many_owned(bytes.min(self.bytes) as u32);
+        taken.map_err(|_| {
+            let error = "the gateway is busy, and other clients' large transfers fill its memory";
+            Problem::new(Cause::Busy, error, "ask again in a second, or run another gateway")
+        })
+    }
+}
+
+/// Charges a large reply to `room` until its last piece has been taken, or its client has gone.
+pub(crate) async fn charge_reply(State(room): State<Room>, response: Response) -> Response {
+    let length = response.body().size_hint().lower() as usize;
+    if length <= FREE_BYTES {
+        return response;
+    }
+    let held = match room.take(length) {
+        Ok(held) => held,
+        Err(busy) => return busy.into_response(),
+    };
+    let (mut head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.expect("every reply is in memory");
+    head.headers.insert(CONTENT_LENGTH, length.into());
+    // In one piece, the server would copy it all to a buffer of its own, and free the room at once.
+    let pieces = (0..length).step_by(FREE_BYTES).map(move |from| {
+        let _until_the_last = &held;
+        Ok::<Bytes, Infallible>(bytes.slice(from..length.min(from + FREE_BYTES)))
+    });
+    Response::from_parts(head, Body::from_stream(stream::iter(pieces)))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::StatusCode;
+    use futures_util::FutureExt;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    async fn reply(room: &Room, bytes: usize) -> Response {
+        charge_reply(State(room.clone()), vec![7_u8; bytes].into_response()).await
+    }
+
+    /// A body that sends so many bytes every three seconds, for ever.
+    fn trickle(bytes: usize) -> Body {
+        Body::from_stream(stream::repeat(()).then(move |()| {
+            sleep(Duration::from_secs(3)).map(move |()| Ok::<_, Infallible>(vec![b' '; bytes]))
+        }))
+    }
+
+    #[tokio::test]
+    async fn unread_replies_fill_only_their_own_room() {
+        let (room, half) = (Room::of(1 << 20), 1 << 19);
+        let (first, _second) = (reply(&room, half).await, reply(&room, half).await);
+        let refused = reply(&room, FREE_BYTES + 1).await;
+        assert_eq!(refused.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(reply(&room, FREE_BYTES).await.status(), StatusCode::OK);
+
+        assert_eq!(to_bytes(first.into_body(), half).await.unwrap(), vec![7; half]);
+        assert_eq!(reply(&room, half).await.status(), StatusCode::OK);
+    }
+
+    #[tokio::test]
+    async fn a_reply_larger_than_the_room_is_sent_alone() {
+        let room = Room::of(1 << 20);
+        let alone = reply(&room, (2 << 20) + 1).await;
+        assert_eq!(reply(&room, 1 << 19).await.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(to_bytes(alone.into_body(), usize::MAX).await.unwrap().len(), (2 << 20) + 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_ends_at_its_limits_of_size_time_and_room() {
+        let (room, started) = (Room::for_uploads(), Instant::now());
+        let error = async |room: &Room, body| room.read(body, "").await.err().unwrap();
+        assert!(error(&room, trickle(1)).await.error.contains("two minutes"));
+        assert_eq!(started.elapsed(), MAX_UPLOAD_TIME);
+
+        let just_under = room.read(vec![0; MAX_UPLOAD_BYTES].into(), "").await.unwrap();
+        assert_eq!(just_under.bytes.len(), MAX_UPLOAD_BYTES);
+        assert!(error(&room, vec![0; MAX_UPLOAD_BYTES + 1].into()).await.error.contains("32 MiB"));
+        drop(just_under);
+        assert_eq!(room.free.available_permits(), UPLOADS_BYTES);
+
+        assert_eq!(error(&Room::of(1_000), trickle(400)).await.cause, Cause::Busy);
+    }
+}
