@@ -1,7 +1,8 @@
 //! Exit codes, and writing to standard output.
 
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use inquest_check::{Answer, Refused};
 use inquest_gateway::{Cause, RemoteError};
@@ -16,6 +17,8 @@ pub const INCOMPLETE: u8 = 3;
 pub const LIAR: u8 = 4;
 pub const TOO_NEW: u8 = 5;
 const TOO_OLD: u8 = 6;
+
+static UNWRITTEN: OnceLock<io::Error> = OnceLock::new();
 
 pub fn of_answer(answer: &Answer) -> ExitCode {
     match (answer.names_a_liar(), answer.is_clean()) {
@@ -57,9 +60,19 @@ pub fn complain(text: &str) {
     text.lines().for_each(|line| eprintln!("{}", printable(line)));
 }
 
-/// A reader that has gone, as `head` does, is no reason to fail.
+/// A failure does not stop the command, which may have more to save. [`printed`] reports it.
 pub fn print(text: &str) {
-    let _ = std::io::stdout().write_all(text.as_bytes());
+    let mut out = io::stdout().lock();
+    match out.write_all(text.as_bytes()).and_then(|()| out.flush()) {
+        // A reader that has gone, as `head` does, is no reason to fail.
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => drop(UNWRITTEN.set(error)),
+        _ => {}
+    }
+}
+
+/// Fails if some output could not be written.
+pub fn printed() -> anyhow::Result<()> {
+    UNWRITTEN.get().map_or(Ok(()), |error| anyhow::bail!("cannot write the output: {error}"))
 }
 
 pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {

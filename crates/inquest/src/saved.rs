@@ -53,15 +53,15 @@ pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     } else {
         exit::print(&checked_text(&checked, &trusted));
     }
-    let is_revised = matches!(checked.matches, Match::Revised(_));
+    let is_confirmed = checked.is_confirmed();
     // The process is about to end, which frees a large answer much sooner.
     std::mem::forget(checked);
-    Ok(if is_revised { exit::INCOMPLETE.into() } else { ExitCode::SUCCESS })
+    Ok(if is_confirmed { ExitCode::SUCCESS } else { exit::INCOMPLETE.into() })
 }
 
 fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
     let mut report = json!({
-        "valid": !matches!(checked.matches, Match::Revised(_)),
+        "valid": checked.is_confirmed(),
         "reworded": checked.matches == Match::Reworded,
         "roster": trusted.rosters().fingerprint().to_string(),
         "roster_version": checked.rosters.latest().version,
@@ -72,6 +72,7 @@ fn checked_json(checked: &Checked, trusted: &Cluster) -> Value {
         report["complete"] = json!(answer.complete);
         report["missing"] = json!(answer.missing);
         report["signed_by"] = json!(saved_by);
+        report["former_key"] = json!(checked.matches == Match::FormerKey);
         report["former_notaries"] = json!(has_former_notaries);
     }
     if let Content::Evidence { is_under_former_key, .. } = checked.content {
@@ -84,9 +85,16 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
     let against =
         format!("against the roster with fingerprint {}", trusted.rosters().fingerprint());
     let mut text = match checked.matches {
-        Match::Exact => format!("VALID   {against}\n"),
-        Match::Reworded => format!(
+        Match::Exact if checked.is_confirmed() => format!("VALID   {against}\n"),
+        Match::Exact => format!("UNSURE  {against}\n"),
+        Match::Reworded if checked.is_confirmed() => format!(
             "VALID   {against}\nWORDS   the file words some things differently; these are from its proof\n"
+        ),
+        Match::Reworded => format!(
+            "REVISED {against}\nWORDS   its facts are confirmed, but not all of its notes and sentences; these are from its proof\n"
+        ),
+        Match::FormerKey => format!(
+            "UNSURE  {against}\nKEY     it rests on evidence under a key that has since been replaced, which a thief could have made\n        below is what its proof gives without that\n"
         ),
         Match::Revised(part) => format!(
             "REVISED {against}\n        an older checker saved it, and this one does not confirm its {part}\n        below is what its proof gives today\n"
@@ -102,7 +110,7 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
         text += &format!("SAVED   by {saved_by}; digest {}\n", answer.digest);
         if *has_former_notaries {
             text += &format!(
-                "SEAL    by former notaries, who could all be liars now; each log is under its own node's\n        signature, but that no node has since rewritten its own is {saved_by}'s word\n"
+                "SEAL    by former notaries, so whoever has their old keys could have made all of this; that\n        it is the cluster's past is only {saved_by}'s word. Ask again for a proof under today's\n"
             );
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();

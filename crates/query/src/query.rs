@@ -103,6 +103,21 @@ impl Query {
         Ok(Question { subject, scope })
     }
 
+    /// Refuses a parameter that the question would ignore. No verb means `changes`.
+    pub(crate) fn check_fits(&self, verb: Option<Verb>) -> Result<(), BadQuery> {
+        let is = |wanted| verb == Some(wanted);
+        let (has_event, has_change) = (self.event.is_some(), self.change.is_some());
+        let misfits = [
+            (has_event && !is(Verb::Why), "only `why` takes `event`"),
+            (has_change && !is(Verb::Why), "only `why` takes `change`"),
+            (self.last && !is(Verb::Why), "only `why` takes `last`"),
+            (has_event && has_change, "give either `event` or `change`"),
+            (self.gone && !is(Verb::WhyNot), "only `why-not` takes `gone`"),
+            (self.node.is_some() && is(Verb::Find), "`find` asks every node; `get` asks one"),
+        ];
+        misfits.into_iter().find(|misfit| misfit.0).map_or(Ok(()), |it| Err(BadQuery::Usage(it.1)))
+    }
+
     /// The window. A minute, a day or an `around` that has not ended yet ends now.
     pub fn scope(&self, cluster: &Cluster, now: &Zoned) -> Result<Scope, BadQuery> {
         let when = |text: &Option<String>| text.as_ref().map(|t| When::parse(t, now)).transpose();

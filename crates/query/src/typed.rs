@@ -28,6 +28,9 @@ impl Typed {
         mut query: Query,
         now: &Zoned,
     ) -> Result<Result<Self, BadQuery>, S::Error> {
+        if let Err(misfit) = query.check_fits(Some(verb)) {
+            return Ok(Err(misfit));
+        }
         let read =
             |query: &Query, cluster: &Cluster, now: &Zoned| query.question(verb, cluster, now);
         let end = |question: &Question| {

@@ -18,6 +18,9 @@ pub enum Match {
     /// An older [`CHECKER`](super::CHECKER) saved it, and this one finds other facts, in this part.
     /// Anyone who saves a file can claim that, so the file's own facts are not confirmed.
     Revised(&'static str),
+    /// It says what its proof gave, but that rests on evidence under a key that has been replaced
+    /// since, which a thief of the key could have made.
+    FormerKey,
 }
 
 /// One part of an answer: its name, and what to say if it differs.
@@ -29,6 +32,8 @@ pub(super) fn answers(
     is_intact: bool,
     is_older: bool,
 ) -> Result<Match, Rejected> {
+    // What the walk cost is the asker's own word.
+    proven.stats = saved.stats;
     let Some((_, in_words)) = difference(&mut saved, proven) else {
         // Freeing a large answer takes a while, and nobody need wait for that.
         rayon::spawn(move || drop(saved));
@@ -75,7 +80,7 @@ fn difference(saved: &mut Answer, proven: &mut Answer) -> Option<Part> {
     }
 }
 
-/// The answer without its sentences, and without the count of the logs that one walk read.
+/// The answer without its sentences.
 fn facts(mut answer: Answer) -> Answer {
     for vertex in &mut answer.vertices {
         (vertex.reason, vertex.note, vertex.sentence, vertex.sentence_before) = Default::default();
@@ -87,7 +92,6 @@ fn facts(mut answer: Answer) -> Answer {
     for burst in answer.bursts.iter_mut().flatten() {
         (burst.sentence_before, burst.sentence_after) = (None, None);
     }
-    answer.stats.nodes = 0;
     Answer { faults: answer.faults.into_iter().map(charge).collect(), ..answer }
 }
 

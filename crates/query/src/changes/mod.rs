@@ -64,6 +64,7 @@ struct NodeCounts {
 
 impl Query {
     fn changes(&self, cluster: &Cluster, now: &Zoned) -> Result<ChangesQuestion, BadQuery> {
+        self.check_fits(None)?;
         let program = cluster.latest_program();
         let is_all = |text: &String| matches!(&*inquest_rules::unpasted(text), "_" | "*");
         // A table of the program's own keeps its name.
