@@ -132,6 +132,16 @@ impl<'a> View<'a> {
         Ok(self.log.block_by_time(time)?.roster_version)
     }
 
+    /// False if its first block covers `time`, and has no record by then. A log under the first
+    /// roster is as old as the cluster.
+    pub(crate) fn had_begun(&self, time: Time) -> Read<bool> {
+        Ok(self.head.roster_version == 0
+            || self.head.body.closed < time
+            || self.log.loss_before(time)?.is_some()
+            || self.log.block_by_time(time)?.number > 0
+            || self.position_after(time)? > 0)
+    }
+
     /// The first position dated after `time`.
     pub fn position_after(&self, time: Time) -> Read<Position> {
         remembered(&self.memo.positions, time, || self.log.position_after(time))

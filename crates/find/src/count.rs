@@ -44,7 +44,7 @@ pub struct Counts {
     /// Of all keys, listed or not.
     pub changes: u64,
     pub keys: u64,
-    /// Set if the log was lost up to this time in the window.
+    /// Set if the log lost records in the window, up to this time.
     pub lost_until: Option<Time>,
 }
 
@@ -106,7 +106,20 @@ pub fn count(pages: &dyn Pages, request: &CountRequest) -> Read<Counts> {
     let busiest = busiest.map(|(key, Count { changes, last })| {
         Ok(KeyCount { key, count: changes, last, until: log.block_at(last)?.closed.min(*to) })
     });
+    let lost_until = match lost_until {
+        None => lost_tail(&log, *from, *to)?,
+        whole_log => whole_log,
+    };
     Ok(Counts { busiest: busiest.collect::<Read<_>>()?, changes, keys, lost_until })
+}
+
+/// When the log went on after an accepted loss of its end, if the time lost overlaps the window.
+fn lost_tail(log: &Log, from: Time, to: Time) -> Read<Option<Time>> {
+    let origin = log.block_by_time(to)?.origin;
+    if origin == 0 || origin < log.block_by_time(from)?.positions.start {
+        return Ok(None);
+    }
+    Ok(Some(log.block_at(origin)?.closed).filter(|&until| from <= until))
 }
 
 fn in_parts(

@@ -21,7 +21,7 @@ mod walk;
 pub use cache::{Cache, Kept};
 pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};
 pub use family::{Family, Wanted};
-pub use job::{Job, Progress};
+pub use job::{Job, Progress, keepers};
 pub use path::Hop;
 pub use serve::{MAX_REPLY_BYTES, Reply, Request, serve, serve_until};
 pub use walk::Walk;

@@ -55,8 +55,12 @@ pub enum RemoteError {
     Foreign { url: String, status: StatusCode },
     #[error("{0} does not reply like a gateway of this version")]
     Garbled(String),
-    #[error("the gateway sent a proof for another question; do not use it")]
+    #[error("the gateway sent a reply to another question; do not use it")]
     OtherQuestion,
+    #[error(
+        "the gateway says that {0} is the newest sealed instant, which is over 10 s ago; sealing has stopped, this machine's clock is ahead, or the gateway is hiding newer seals. Give that time to ask about it"
+    )]
+    Stale(Time),
     #[error("the gateway's proof does not check: {0}")]
     Rejected(Rejected),
 }

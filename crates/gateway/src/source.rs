@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Answer, Cluster, Question};
-use inquest_query::{Changes, ChangesQuestion, Source};
+use inquest_query::{Changes, ChangesQuestion, STALE_MS, Source};
 use inquest_roster::{NodeId, Time};
 
 use crate::gateway::Gateway;
@@ -54,6 +54,15 @@ impl Source for Remote {
         horizon.map(Time::from).ok_or_else(|| self.garbled())
     }
 
+    /// Nothing shows that no newer seal exists, so an old horizon could be a replayed one.
+    async fn newest_sealed(&self) -> Result<Time, RemoteError> {
+        let horizon = self.horizon().await?;
+        match Time::now().ms_since(horizon) {
+            ..=STALE_MS => Ok(horizon),
+            _ => Err(RemoteError::Stale(horizon)),
+        }
+    }
+
     async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
         self.present(node).await
     }
@@ -68,13 +77,11 @@ impl Source for Remote {
             ("to", question.scope.to.to_string()),
         ];
         let parameters = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
-        let mut changes: Changes = self.get(&format!("/api/changes?{parameters}")).await?;
-        let leaders = changes.tuples.iter_mut().map(|tuple| &mut tuple.busiest);
-        leaders.chain(&mut changes.keys).for_each(|key| key.self_reported = true);
-        changes
-            .notes
-            .push("the gateway passed these counts on, and they were not checked here".into());
-        Ok(changes)
+        let changes: Changes = self.get(&format!("/api/changes?{parameters}")).await?;
+        if changes.seal.roster != self.cluster().rosters().fingerprint().to_string() {
+            self.refresh_roster().await?;
+        }
+        changes.relayed(question, &self.cluster()).ok_or(RemoteError::OtherQuestion)
     }
 
     async fn answer(&self, question: Question) -> Result<Answer, RemoteError> {

@@ -36,6 +36,9 @@ pub fn of_error(error: &anyhow::Error) -> u8 {
             _ => ERROR,
         };
     }
+    if let Some(RemoteError::Stale(_)) = error.downcast_ref() {
+        return TOO_NEW;
+    }
     match error.downcast_ref() {
         Some(AskError::Refused { refused: Refused::TooNew { .. }, .. }) => TOO_NEW,
         Some(AskError::Refused { refused: Refused::TooOld { .. }, .. }) => TOO_OLD,

@@ -25,7 +25,7 @@ const MAX_PAGES_OF_EVIDENCE: usize = 256;
 /// How many overdue nodes are asked why, and how much of each reason is kept.
 const MAX_WAITING: usize = 32;
 const MAX_REASON_CHARS: usize = 300;
-const STALE_MS: u64 = 10_000;
+pub const STALE_MS: u64 = 10_000;
 const SKEWED_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

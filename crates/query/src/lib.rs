@@ -35,7 +35,7 @@ pub use asker::{AskError, Asker};
 pub use audit::Audit;
 pub use changes::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, ask_changes};
 pub use early::with_early_cause;
-pub use fleet::{Fleet, HorizonState, NodeStatus};
+pub use fleet::{Fleet, HorizonState, NodeStatus, STALE_MS};
 pub use lane::{Size, in_lane};
 pub use query::{BadQuery, Query, Verb};
 pub use source::{Source, resolve};

@@ -15,6 +15,11 @@ pub trait Source: Sync {
     /// The newest sealed instant. Getting it also brings [`Source::cluster`] up to date.
     fn horizon(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send;
 
+    /// What `sealed` stands for in a window.
+    fn newest_sealed(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send {
+        self.horizon()
+    }
+
     /// See [`Asker::present`].
     fn present(
         &self,

@@ -11,6 +11,7 @@ impl Graph<'_> {
     ///
     /// A quarantined node may be readmitted, and its log then covers the time in between. So that
     /// this changes no answer, what counts is the roster that most logs were under at that time.
+    /// A log that began later has no say.
     pub fn fleet(&mut self) -> Vec<NodeId> {
         let (cluster, seal, scope) = (self.cluster, self.seal, self.question.scope);
         let reaches = |node, time| seal.row(node).is_some_and(|row| row.head.body.closed >= time);
@@ -28,6 +29,7 @@ impl Graph<'_> {
         let mut rosters = Vec::new();
         for &node in nodes.iter().filter(|&&node| reaches(node, scope.to)) {
             let roster = match self.query(node, LogQuery::Version(scope.to), None) {
+                Some(Finding::Version(_, None)) => continue,
                 Some(&Finding::Version(version, _)) => cluster.rosters().version(version),
                 _ => None,
             };

@@ -21,10 +21,11 @@ impl<'w> Graph<'w> {
         if let Some(program) = cluster.only_program() {
             return Some(program);
         }
-        let Finding::Version(_, version) = self.query(node, LogQuery::Version(time), under)? else {
+        let Finding::Version(first, covering) = self.query(node, LogQuery::Version(time), under)?
+        else {
             return None;
         };
-        let program = cluster.program(*version).map(|program| &**program);
+        let program = cluster.program(covering.unwrap_or(*first)).map(|program| &**program);
         if program.is_none() {
             self.unsealed(node, under);
         }

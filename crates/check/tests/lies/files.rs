@@ -108,7 +108,7 @@ fn files_check_under_an_earlier_roster_but_not_under_a_fork() {
 }
 
 /// The file as a version of inquest would have saved it that wrote `new` in place of `old`.
-fn resaved(text: &str, old: &str, new: &str) -> String {
+pub fn resaved(text: &str, old: &str, new: &str) -> String {
     assert!(text.contains(old), "{old}");
     let text = text.replace(old, new);
     let (body, last) = text.rsplit_once(',').unwrap();
@@ -125,7 +125,7 @@ fn resaved(text: &str, old: &str, new: &str) -> String {
 }
 
 #[test]
-fn another_versions_wording_and_fields_pass_but_nobody_elses() {
+fn other_wording_opens_only_under_its_savers_signature() {
     let files = Files::new();
     for (text, old, reason) in [
         (&files.answer, r#""summary":""#, "a fault was removed or changed"),
@@ -136,6 +136,11 @@ fn another_versions_wording_and_fields_pass_but_nobody_elses() {
         let checked =
             check_file(resaved(text, old, &new).as_bytes(), &files.stage.cluster).unwrap();
         assert_eq!(checked.matches, Match::Reworded);
+        assert_eq!(
+            checked.is_confirmed(),
+            *text == files.evidence,
+            "`show` prints an answer's words"
+        );
         assert!(!format!("{:?}", checked.content).contains("sadly"));
         assert!(files.reason(&text.replace(old, &new)).ends_with(reason));
     }
@@ -233,6 +238,16 @@ fn not_even_the_asker_can_sign_a_fault_away_and_no_node_can_sign_at_all() {
     let cleared = Answer { faults: Vec::new(), ..verdict.answer.clone() };
     assert!(reason(&cleared, operator()).ends_with("a fault was removed or changed"));
     assert!(reason(&verdict.answer, key(1)).ends_with("not signed by an operator in the roster"));
+}
+
+#[test]
+fn true_evidence_does_not_carry_an_answer() {
+    let files = Files::new();
+    let answer = serde_json::from_str::<Answer>(&files.other).unwrap();
+    let fields = serde_json::to_string(&answer).unwrap().strip_suffix('}').unwrap().to_owned();
+    let mixed = resaved(&files.evidence, r#"{"version":1"#, &fields);
+    assert_eq!(serde_json::from_str::<Answer>(&mixed).unwrap(), answer);
+    assert!(files.reason(&mixed).contains("both an answer and evidence"));
 }
 
 #[test]

@@ -61,6 +61,7 @@ fn former_notaries_speak_neither_for_a_correct_node_nor_for_a_later_roster() {
         roster.nodes.extend((5..100).map(added));
     });
     assert!(is_former(&stage));
+    assert!(!check_file(file.as_bytes(), &stage.cluster).unwrap().is_confirmed());
     let (new, _) = sealed_by_founders(&stage, stage.head(0));
     assert!(matches!(forged.check(&stage.cluster), Err(Rejected::Seal(Uncertified::Head))));
     assert!(matches!(new.check(&stage.cluster), Err(Rejected::Seal(Uncertified::Former))));

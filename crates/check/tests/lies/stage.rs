@@ -140,6 +140,12 @@ impl Stage {
         self.cluster = Arc::new(Cluster::new(rosters).unwrap());
     }
 
+    /// Starts the nodes that the roster has gained.
+    pub fn join_new_nodes(&mut self) {
+        let new = self.nodes.len()..self.cluster.roster().nodes.len();
+        self.nodes.extend(new.map(|node| Node::new(&self.cluster, node, Incarnation([1; 8]))));
+    }
+
     /// Moves a node whose block has just ended to the latest roster.
     pub fn upgrade(&mut self, node: usize) {
         let (roster_version, program) =

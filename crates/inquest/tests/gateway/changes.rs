@@ -1,10 +1,15 @@
 //! From "something is flapping" to its cause.
 
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+
+use inquest_net::Dir;
+use inquest_roster::Time;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::common::root_causes;
-use crate::http::Gateway;
+use crate::http::{Gateway, replaying};
 use crate::{ROUTE, routed};
 
 const FLAPPING: &str = "originate(10.7.0.0/16)";
@@ -26,8 +31,12 @@ fn keys(changes: &Value) -> Vec<(&str, &str, u64)> {
 
 #[test]
 fn the_busiest_key_comes_first_with_the_command_that_explains_it() {
-    let (cluster, from) = routed();
+    let (cluster, _) = routed();
     let route = "route(10.7.0.0/16)";
+    // The first route must have reached the end of the line before the window starts.
+    let far = "route(10.1.0.0/16, r-3, 4, [r-4, r-3, r-2, r-1, r-0])";
+    let from = cluster.await_tuples("r-4", ROUTE, &[far]).parse::<jiff::Timestamp>().unwrap();
+    let from = Time::from(from).plus_ms(1).to_string();
     for _ in 0..2 {
         cluster.write("put", "r-4", FLAPPING);
         cluster.await_tuples(
@@ -87,4 +96,66 @@ fn the_busiest_key_comes_first_with_the_command_that_explains_it() {
     assert_eq!(reset["missing"][0]["node"], "r-4");
     cluster.run(&["why", "--event", reset["keys"][0]["last"].as_str().unwrap()]).ok();
     cluster.signal("r-4", Signal::CONT);
+}
+
+#[test]
+fn an_instant_has_as_many_changes_as_were_logged_in_it() {
+    let (cluster, _) = routed();
+    let count = |at: &str| {
+        let changes = cluster.ask(&["changes", FLAPPING, "--from", at, "--to", at]).ok().json();
+        changes["change_count"].as_u64().unwrap()
+    };
+    let mut app = UnixStream::connect(Dir::new(cluster.dir()).socket_path("r-1")).unwrap();
+    let batch = json!({ "id": 1, "changes": [{ "put": FLAPPING }, { "drop": FLAPPING }] });
+    writeln!(app, "{batch}").unwrap();
+    let reply = BufReader::new(app).lines().nth(1).unwrap().unwrap();
+    let reply: Value = serde_json::from_str(&reply).unwrap();
+    assert_eq!(count(reply["time"].as_str().unwrap()), 2);
+}
+
+#[test]
+fn a_gateway_chooses_neither_the_question_nor_the_commands_nor_the_time() {
+    let (cluster, at) = routed();
+    let gateway = Gateway::start(&cluster, &[]);
+    let mut reply = gateway.get(&format!("/api/changes?tuple=originate&to={at}")).json();
+    let honest = reply.clone();
+    for planted in ["/command", "/keys/0/command", "/tuples/0/busiest/command"] {
+        *reply.pointer_mut(planted).unwrap() = json!("echo planted");
+    }
+    reply["notes"] = json!(["run `echo planted`"]);
+    let through = |reply: &Value, args: &[&str]| {
+        cluster.ask(&[args, &["--gateway", &replaying(reply.to_string().into())]].concat())
+    };
+    let told = through(&reply, &["changes", "originate", "--to", &at]).ok();
+    assert!(!told.stdout.contains("planted"), "{told}");
+    assert_eq!(told.json()["keys"][0]["command"], honest["keys"][0]["command"]);
+    assert_eq!(told.json()["command"], honest["command"]);
+
+    let mut other_key = honest.clone();
+    other_key["keys"][0]["tuple"] = json!(ROUTE);
+    for (reply, table) in [(&honest, "deny"), (&other_key, "originate")] {
+        let told = through(reply, &["changes", table, "--to", &at]).exits(1);
+        assert!(told.stderr.contains("another question"), "{told}");
+    }
+
+    let replayed = json!({ "horizon": Time::now().minus_ms(15_000).to_string() });
+    through(&replayed, &["get", "r-3", ROUTE, "--at", "sealed"]).exits(5);
+}
+
+#[test]
+fn a_parameter_that_would_be_ignored_is_refused() {
+    let (cluster, at) = routed();
+    let gateway = Gateway::start(&cluster, &[]);
+    for asked in [
+        "history?change=disappear",
+        "find?",
+        "effects?event=r-3@1",
+        "why?event=r-3@1&change=flip",
+        "why?gone=true",
+        "get?last=true",
+        "changes?change=flip",
+    ] {
+        let reply = gateway.get(&format!("/api/{asked}&node=r-3&tuple={ROUTE}&at={at}"));
+        assert_eq!(reply.status, 400, "{asked}");
+    }
 }

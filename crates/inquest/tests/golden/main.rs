@@ -67,6 +67,16 @@ fn evidence_still_proves_its_fault() {
 }
 
 #[test]
+fn output_that_cannot_be_written_is_an_error() {
+    let full = fs::File::create("/dev/full").unwrap();
+    let mut show = common::command(&sets().join("2"));
+    let show = show.arg("show").arg(sets().join("2/answers/why.json")).stdout(full);
+    let ended = show.output().unwrap();
+    assert_eq!(ended.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("cannot write the output"));
+}
+
+#[test]
 fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
     for set in entries(&sets()) {
         let cluster = Cluster::empty();

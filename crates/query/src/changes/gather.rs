@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Row};
-use inquest_find::{CountRequest, Counts, KEYS_PER_TABLE};
+use inquest_find::{CountRequest, Counts, KEYS_PER_TABLE, keepers};
 use inquest_net::{Client, Request, Response};
-use inquest_roster::{COPIES, Standing};
+use inquest_roster::{NodeId, Standing};
 use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -27,13 +27,18 @@ const HUB_FACTOR: u32 = 30;
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQuestion) -> Tally {
+pub(super) async fn gather(
+    asker: &Asker,
+    seal: &Certified,
+    question: &ChangesQuestion,
+    is_asked: impl Fn(NodeId) -> bool,
+) -> Tally {
     let (cluster, scope, mut tally) = (asker.cluster(), question.scope, Tally::default());
     // Each turn says whether it is too late.
     let (turn, turns) = watch::channel(false);
     let (mut calls, liveness) = (FuturesUnordered::new(), &Liveness::default());
     let members = cluster.roster().members();
-    for (node, member) in members.filter(|(node, _)| question.node.is_none_or(|it| it == *node)) {
+    for (node, member) in members.filter(|(node, _)| is_asked(*node)) {
         let row = seal.row(node);
         let closed = row.map(|row| row.head.body.closed);
         // The log of a node that the roster has excluded ends there, and nothing is missing.
@@ -45,9 +50,11 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
             tally.gaps.insert(node, (reason, true));
         }
         if let Some(row) = row.filter(|_| closed >= Some(scope.from)) {
-            let turns = turns.clone();
+            let (turns, mut keepers) = (turns.clone(), keepers(&cluster, node, &row.holders));
+            // Those that the roster excludes come last, so that they use up no turns.
+            keepers.sort_by_key(|&keeper| !cluster.roster().is_active(keeper));
             calls.push(async move {
-                (node, count(asker.client(), liveness, row, question, turns).await)
+                (node, count(asker.client(), liveness, row, keepers, question, turns).await)
             });
         }
     }
@@ -59,7 +66,7 @@ pub(super) async fn gather(asker: &Asker, seal: &Certified, question: &ChangesQu
                 None => return tally,
                 Some((node, Ok(counted))) => {
                     if let Some(until) = counted.counts.lost_until {
-                        tally.gaps.insert(node, (format!("its log is lost up to {until}"), false));
+                        tally.gaps.insert(node, (format!("it lost some of its log up to {until}"), false));
                     }
                     tally.counts.insert(node, counted);
                     if tally.counts.len() == half {
@@ -86,14 +93,14 @@ async fn count(
     client: &Client,
     liveness: &Liveness,
     row: &Row,
+    keepers: Vec<NodeId>,
     question: &ChangesQuestion,
     mut turns: watch::Receiver<bool>,
 ) -> Result<NodeCounts, String> {
     let (head, keys, scope) = (row.head.clone(), question.keys.clone(), question.scope);
     let (from, to) = (scope.from, scope.to.min(head.body.closed));
     let request = &Request::Count(Box::new(CountRequest { head, keys, from, to }));
-    let witnesses = row.holders.iter().take(COPIES).copied();
-    let mut keepers = std::iter::once(row.head.signer).chain(witnesses);
+    let mut keepers = keepers.into_iter();
     let (mut calls, mut awaited, mut first_failure) = (FuturesUnordered::new(), Vec::new(), None);
     while !*turns.borrow_and_update() {
         match keepers.next() {

@@ -5,10 +5,12 @@
 //! liar cannot put a key of its choice at the top.
 
 mod gather;
+mod recount;
+mod relayed;
 mod report;
 mod screen;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -140,11 +142,21 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     let stalled = Time::now().ms_since(seal.time()) > 10_000;
     Verifier::new(asker.cluster(), seal.clone(), question.held())
         .map_err(|refused| AskError::Refused { refused, stalled })?;
-    let mut tally = gather::gather(asker, &seal, question).await;
+    let mut tally =
+        gather::gather(asker, &seal, question, |node| question.node.is_none_or(|it| it == node))
+            .await;
     let table = asker.cluster().latest_program().table(question.pattern.table()).map(|it| it.kind);
     tally.is_local = table == Some(Kind::Input);
     tally.prove_leaders(asker, question.scope).await;
-    Ok(tally.report(question, &asker.cluster(), &seal))
+    let (cluster, seal) = (asker.cluster(), &seal);
+    let count_again = |keys, nodes: BTreeSet<NodeId>| async move {
+        let question = ChangesQuestion { keys, ..question.clone() };
+        gather::gather(asker, seal, &question, |node| nodes.contains(&node)).await
+    };
+    if tally.recount(cluster.latest_program(), count_again).await {
+        tally.prove_leaders(asker, question.scope).await;
+    }
+    Ok(tally.report(question, &cluster, seal))
 }
 
 impl Tally {
@@ -157,10 +169,8 @@ impl Tally {
             let checks = self.unchecked_leaders().into_iter().map(
                 |(node, KeyCount { key, count, .. })| async move {
                     let pattern = cluster.latest_program().pattern_of_key(&key)?;
-                    let question = Question { subject: Subject::History { node, pattern }, scope };
-                    let history = timeout_at(deadline, source.answer(question)).await.ok()?.ok()?;
-                    let is_all = history.is_clean() && !history.more_changes;
-                    is_all.then_some((node, key, count, history.change_count))
+                    let sealed = sealed_count(source, Subject::History { node, pattern }, scope);
+                    Some((node, key, count, timeout_at(deadline, sealed).await.ok()??))
                 },
             );
             let mut is_disproved = false;
@@ -189,6 +199,22 @@ impl Tally {
         let leaders = leaders.map(|(node, busiest)| (node, busiest.clone()));
         leaders.filter(|(node, it)| !self.checked.contains_key(&(*node, it.key.clone()))).collect()
     }
+}
+
+/// How many changes a history has in the window, if that can be proven.
+async fn sealed_count(source: &impl Source, subject: Subject, window: Scope) -> Option<u64> {
+    // The history of one instant is the last change by then, so a wider one is asked for.
+    let is_instant = window.from == window.to;
+    let scope = Scope { from: window.from.minus_ms(is_instant.into()), ..window };
+    let history = source.answer(Question { subject, scope }).await.ok()?;
+    if !history.is_clean() || history.more_changes {
+        return None;
+    } else if !is_instant {
+        return Some(history.change_count);
+    }
+    let (listed, instant) = (&history.changes, window.to.to_string());
+    let at_instant = listed.iter().filter(|change| change.time == instant).count();
+    (listed.len() as u64 == history.change_count).then_some(at_instant as u64)
 }
 
 #[cfg(test)]

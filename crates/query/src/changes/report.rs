@@ -14,7 +14,7 @@ use crate::screen::repeat_command;
 
 /// For each table.
 const MAX_KEYS: usize = 1000;
-const MAX_TUPLES: usize = 100;
+pub(super) const MAX_TUPLES: usize = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Changes {
@@ -65,7 +65,7 @@ pub struct ChangedTuple {
     pub busiest: ChangedKey,
 }
 
-type Listed<'a> = (NodeId, &'a KeyCount);
+pub(super) type Listed<'a> = (NodeId, &'a KeyCount);
 
 impl Tally {
     /// The nodes of each key. Keys and nodes are both busiest first. An input or a reset is its own
@@ -84,16 +84,7 @@ impl Tally {
         cluster: &Cluster,
         seal: &Certified,
     ) -> Changes {
-        let (roster, scope) = (cluster.roster(), question.scope);
-        let asked = Asked {
-            verb: "changes".to_owned(),
-            node: question.node.map(|node| roster.name(node)),
-            tuple: Some(question.tuple.clone()),
-            from: scope.from.to_string(),
-            to: scope.to.to_string(),
-            lookback_ms: scope.lookback_ms,
-            ..Asked::default()
-        };
+        let (roster, asked) = (cluster.roster(), question.asked(cluster));
         let key = |listed| self.describe(listed, &asked, cluster);
         let tuple = |nodes: Vec<Listed>| {
             let busiest = self.describe(nodes[0], &asked, cluster)?;
@@ -114,8 +105,6 @@ impl Tally {
         let counts = || self.counts.values().map(|it| &it.counts);
         let keys = at_most_per_table(self.listed(), MAX_KEYS, |(_, it)| it.key[0]);
         let tuples = at_most_per_table(self.by_tuple(), MAX_TUPLES, |nodes| nodes[0].1.key[0]);
-        let by_node = asked.node.iter().flat_map(|node| ["--node", node]);
-        let command = ["inquest", "changes", &question.tuple].into_iter().chain(by_node);
         Changes {
             version: ANSWER_VERSION,
             complete: self.gaps.is_empty(),
@@ -131,8 +120,7 @@ impl Tally {
                 horizon: seal.horizon().to_string(),
                 roster: cluster.rosters().fingerprint().to_string(),
             },
-            command: shlex::try_join(command.chain(["--from", &asked.from, "--to", &asked.to]))
-                .unwrap_or_default(),
+            command: command(&asked),
             notes: Vec::new(),
             question: asked,
         }
@@ -146,8 +134,38 @@ impl Tally {
         all.sorted_unstable_by_key(rank)
     }
 
-    /// None for bytes that are no key of the program.
     fn describe(&self, (node, it): Listed, asked: &Asked, cluster: &Cluster) -> Option<ChangedKey> {
+        let by = self.counts[&node].by;
+        Some(ChangedKey {
+            self_reported: !self.checked.contains_key(&(node, it.key.clone())),
+            ..ChangedKey::new(node, it, by, asked, cluster)?
+        })
+    }
+}
+
+impl ChangesQuestion {
+    pub(super) fn asked(&self, cluster: &Cluster) -> Asked {
+        Asked {
+            verb: "changes".to_owned(),
+            node: self.node.map(|node| cluster.roster().name(node)),
+            tuple: Some(self.tuple.clone()),
+            from: self.scope.from.to_string(),
+            to: self.scope.to.to_string(),
+            lookback_ms: self.scope.lookback_ms,
+            ..Asked::default()
+        }
+    }
+}
+
+impl ChangedKey {
+    /// A count on the word of `by`. None for bytes that are no key of the program.
+    pub(super) fn new(
+        node: NodeId,
+        it: &KeyCount,
+        by: NodeId,
+        asked: &Asked,
+        cluster: &Cluster,
+    ) -> Option<Self> {
         let (program, roster) = (cluster.latest_program(), cluster.roster());
         let (name, last) = (roster.name(node), event_id(roster, node, it.last));
         let why = Asked { verb: "why".to_owned(), node: Some(name.clone()), ..asked.clone() };
@@ -161,18 +179,24 @@ impl Tally {
                 (tuple.clone(), Asked { tuple: Some(tuple), burst: true, ..why })
             }
         };
-        let by = self.counts[&node].by;
-        Some(ChangedKey {
+        Some(Self {
             node: name,
             tuple,
             count: it.count,
             last,
             until: it.until.to_string(),
-            self_reported: !self.checked.contains_key(&(node, it.key.clone())),
+            self_reported: true,
             counted_by: (by != node).then(|| roster.name(by)),
             command: repeat_command(&why),
         })
     }
+}
+
+/// The command that repeats a `changes`.
+pub(super) fn command(asked: &Asked) -> String {
+    let by_node = asked.node.iter().flat_map(|node| ["--node", node]);
+    let words = ["inquest", "changes"].into_iter().chain(asked.tuple.as_deref()).chain(by_node);
+    shlex::try_join(words.chain(["--from", &asked.from, "--to", &asked.to])).unwrap_or_default()
 }
 
 /// Busiest first, and of equals the latest, to the second.
@@ -180,7 +204,7 @@ fn rank(&(node, it): &Listed) -> impl Ord + use<> {
     (Reverse((it.count, it.until.0 / 1000)), node, Reverse(it.last))
 }
 
-fn sum(nodes: &[Listed]) -> u64 {
+pub(super) fn sum(nodes: &[Listed]) -> u64 {
     nodes.iter().fold(0, |sum, (_, it)| sum.saturating_add(it.count))
 }
 

@@ -4,6 +4,7 @@ use inquest_check::Answer;
 use inquest_roster::{Member, Roster, Rosters, SecretKey, Standing, Timing};
 
 use super::*;
+use inquest_find::KEYS_PER_TABLE;
 
 const NODES: u16 = 8;
 const LIARS: u16 = 5;
@@ -49,15 +50,58 @@ fn cluster() -> Cluster {
     Cluster::new(Rosters::found(&SecretKey::generate(), roster).unwrap()).unwrap()
 }
 
+fn route(cluster: &Cluster, number: u16) -> Key {
+    let [high, low] = number.to_be_bytes();
+    let text = format!("route(10.{high}.{low}.0/24)");
+    Key::from_slice(cluster.latest_program().parse_key(&text, cluster.roster()).unwrap().key())
+}
+
+/// `changes route` after its recount, where `times(node, prefix)` is the truth.
+async fn recounted(times: impl Fn(u16, u16) -> u64) -> (Tally, Cluster) {
+    let cluster = cluster();
+    let count = |is_asked: &dyn Fn(&Key) -> bool, nodes: BTreeSet<NodeId>| {
+        let counts = |by: NodeId| {
+            let all = (0..1_000).filter(|&prefix| times(by.0, prefix) > 0).map(|prefix| {
+                let (key, count) = (route(&cluster, prefix), times(by.0, prefix));
+                KeyCount { key, count, last: 0, until: Time(0) }
+            });
+            let all = all.filter(|it| is_asked(&it.key)).sorted_by_key(|it| it.count);
+            let (keys, busiest) = (all.len() as u64, all.rev().take(KEYS_PER_TABLE).collect());
+            (by, NodeCounts { by, counts: Counts { busiest, keys, ..Counts::default() } })
+        };
+        Tally { counts: nodes.into_iter().map(counts).collect(), ..Tally::default() }
+    };
+    let mut tally = count(&|_| true, (0..NODES).map(NodeId).collect());
+    let again = |keys: Counted, nodes| std::future::ready(count(&|key| keys.has(key), nodes));
+    tally.recount(cluster.latest_program(), again).await;
+    (tally, cluster)
+}
+
+#[tokio::test]
+async fn the_busiest_key_is_found_though_half_the_nodes_have_busier_ones() {
+    let (tally, cluster) = recounted(|node, prefix| match (node, prefix) {
+        (_, 0) => 5,
+        (..4, ..=120) => 6,
+        _ => 0,
+    })
+    .await;
+    let first = &tally.by_tuple()[0];
+    assert_eq!((&first[0].1.key, report::sum(first)), (&route(&cluster, 0), 40));
+    assert!(tally.gaps.is_empty());
+}
+
+#[tokio::test]
+async fn a_busiest_key_that_no_node_lists_leaves_a_gap() {
+    let own = |node, prefix| if prefix / 100 == node { 6 } else { 0 };
+    let (tally, _) =
+        recounted(|node, prefix| if prefix == 999 { 5 } else { own(node, prefix) }).await;
+    assert_eq!(tally.gaps.len(), 1);
+}
+
 #[tokio::test]
 async fn liars_cannot_put_keys_of_their_choice_at_the_top() {
     let (sealed, mut tally) = (Sealed(Arc::new(cluster())), Tally::default());
-    let key = |number: u16| {
-        let text = format!("route(10.{number}.0.0/16)");
-        Key::from_slice(
-            sealed.0.latest_program().parse_key(&text, sealed.0.roster()).unwrap().key(),
-        )
-    };
+    let key = |number| route(&sealed.0, number);
     for node in 0..NODES {
         let (key, count) = if node < LIARS { (key(node), u64::MAX) } else { (key(99), TRUE_COUNT) };
         let busiest = vec![KeyCount { key, count, last: 0, until: Time(0) }];

@@ -1,0 +1,89 @@
+//! What a later roster, or an older label, does to an answer about the past.
+
+use std::sync::Arc;
+
+use inquest_check::{
+    Answer, CHECKER, Content, Evidence, Excerpt, KnownLie, Match, Proof, Subject, Verifier,
+    check_file, save_answer,
+};
+use inquest_log::Head;
+use inquest_roster::{Hash, Member, Standing};
+
+use crate::files::resaved;
+use crate::stage::{ROUTE, Reading, Stage, id, key, operator};
+
+fn get(stage: &Stage) -> Subject {
+    Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) }
+}
+
+/// What whoever has the key of `r-1` can sign.
+fn two_heads(stage: &Stage) -> Evidence {
+    let (head, root) = (stage.head(1), Hash::of("made up", &[]));
+    let other = stage.nodes[1].signer.sign(Head { root, ..head.body });
+    Evidence::TwoHeads([head, other].into())
+}
+
+/// A true seal with no pages, and this beside the log of `r-1`.
+fn without_pages(stage: &Stage, evidence: Option<Evidence>) -> Proof {
+    let question = stage.question(get(stage));
+    let seal = Arc::unwrap_or_clone(stage.walk(question.clone()).0.proof().seal);
+    let seal = seal.certify(stage.cluster.rosters()).unwrap();
+    let verifier = Verifier::new(stage.cluster.clone(), seal, question).unwrap();
+    Proof::new(&verifier, vec![(id(1), Excerpt { evidence, ..Excerpt::default() })])
+}
+
+#[test]
+fn an_older_label_does_not_pass_an_answer_without_its_pages() {
+    let stage = Stage::converged(&[(0, 1, 1)]);
+    let proof = without_pages(&stage, None);
+    let empty = proof.check(&stage.cluster).unwrap().answer;
+    let false_answer = Answer { complete: true, missing: Vec::new(), ..empty };
+    let text = save_answer(&false_answer, &proof, stage.cluster.rosters(), &operator());
+    for older in 1..CHECKER {
+        let label = |number| format!(r#""checker":{number}"#);
+        let text = resaved(&text, &label(CHECKER), &label(older));
+        assert!(!check_file(text.as_bytes(), &stage.cluster).unwrap().is_confirmed());
+    }
+}
+
+#[test]
+fn a_proof_from_before_a_rotation_brings_no_evidence_under_the_old_key() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let beside_log = without_pages(&stage, Some(two_heads(&stage)));
+    let mut walk = stage.walk(stage.question(get(&stage))).0;
+    walk.know(Arc::new(KnownLie::check(two_heads(&stage), &stage.cluster).unwrap()));
+    let then = stage.cluster.clone();
+    stage.amend(|roster| roster.nodes[1].key = key(50).public());
+
+    let accuses = |answer: &Answer| !answer.named().is_empty() || answer.known_liars.is_some();
+    for proof in [beside_log, walk.proof()] {
+        let answer = proof.check(&then).unwrap().answer;
+        assert!(accuses(&answer));
+        assert!(!accuses(&proof.check(&stage.cluster).unwrap().answer));
+
+        let file = save_answer(&answer, &proof, then.rosters(), &operator());
+        assert!(check_file(file.as_bytes(), &then).unwrap().is_confirmed());
+        let checked = check_file(file.as_bytes(), &stage.cluster).unwrap();
+        assert!(checked.matches == Match::FormerKey && !checked.is_confirmed());
+        assert!(matches!(checked.content, Content::Answer { answer, .. } if !accuses(&answer)));
+    }
+}
+
+#[test]
+fn nodes_that_joined_later_do_not_outvote_the_roster_of_the_time() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let question = stage.question(Subject::Find { pattern: stage.pattern(ROUTE) });
+    let before = stage.walk(question.clone()).1.answer;
+    stage.amend(|roster| {
+        roster.nodes[1].standing = Standing::Quarantined;
+        let first = roster.nodes[0].clone();
+        let added = |n| Member { name: format!("r-{n}"), key: key(n).public(), ..first.clone() };
+        roster.nodes.extend((5..11).map(added));
+    });
+    stage.join_new_nodes();
+    (0..5).for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    let after = stage.walk(question).1.answer;
+    assert!(before.complete && after.complete, "{after:#?}");
+    assert_eq!((&after.nodes, &after.digest), (&before.nodes, &before.digest));
+}
