@@ -10,7 +10,7 @@ use inquest_log::Head;
 use inquest_roster::{Hash, Member, Standing};
 
 use crate::files::resaved;
-use crate::stage::{ROUTE, Reading, Stage, id, key, operator};
+use crate::stage::{ROUTE, Stage, id, key, operator};
 
 fn get(stage: &Stage) -> Subject {
     Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) }
@@ -55,7 +55,8 @@ fn a_proof_from_before_a_rotation_brings_no_evidence_under_the_old_key() {
     let then = stage.cluster.clone();
     stage.amend(|roster| roster.nodes[1].key = key(50).public());
 
-    let accuses = |answer: &Answer| !answer.named().is_empty() || answer.known_liars.is_some();
+    let accuses =
+        |answer: &Answer| answer.names_a_liar() || answer.known_liars.iter().flatten().count() > 0;
     for proof in [beside_log, walk.proof()] {
         let answer = proof.check(&then).unwrap().answer;
         assert!(accuses(&answer));

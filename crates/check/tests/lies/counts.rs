@@ -1,0 +1,41 @@
+//! A node's side of `changes`.
+
+use inquest_find::{CountRequest, Counted, count, keepers};
+use inquest_log::Entry;
+use inquest_roster::Standing;
+
+use crate::stage::{ROUTE, Stage, id};
+
+#[test]
+fn an_accepted_loss_is_reported_for_each_window_that_it_touches() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let before = stage.now.minus_ms(1);
+    stage.now = stage.now.plus_ms(5_000);
+    stage.log(0, Entry::Lost);
+    stage.close(1_000);
+    let until = stage.now.minus_ms(1);
+    stage.close(1_000);
+    let lost_until = |from, to| {
+        let keys = Counted { patterns: vec![stage.pattern(ROUTE)], resets: false };
+        let request = CountRequest { head: stage.head(0), keys, from, to };
+        count(&stage.nodes[0].pages, &request).unwrap().lost_until
+    };
+    assert_eq!(lost_until(before.minus_ms(500), before), None);
+    assert_eq!(lost_until(before.plus_ms(1), before.plus_ms(2)), Some(until));
+    assert_eq!(lost_until(before, until.plus_ms(500)), Some(until));
+    assert_eq!(lost_until(until.plus_ms(1), until.plus_ms(500)), None);
+}
+
+#[test]
+fn a_log_whose_holders_have_all_retired_is_sought_at_those_who_took_it_over() {
+    let mut stage = Stage::of(8, inquest_rules::STANDARD, &[]);
+    let line = |stage: &Stage| -> Vec<_> {
+        stage.cluster.rosters().duties().witness_line(id(0)).take(3).collect()
+    };
+    let holders = line(&stage);
+    stage.amend(|roster| {
+        holders.iter().for_each(|node| roster.nodes[node.index()].standing = Standing::Retired);
+    });
+    let keepers = keepers(&stage.cluster, id(0), &holders);
+    assert!(line(&stage).iter().all(|new| !holders.contains(new) && keepers.contains(new)));
+}
