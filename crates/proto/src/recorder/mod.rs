@@ -12,6 +12,7 @@
 //! - A span lists exactly the log's sends to that peer, and an acknowledgement is true of the log.
 
 mod catch_up;
+mod ended;
 mod full_disk;
 mod inbound;
 mod outbound;

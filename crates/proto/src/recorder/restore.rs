@@ -105,7 +105,12 @@ impl Recorder {
             counters: Counters::default(),
         };
         match past {
-            Past::Kept { journal, .. } => recorder.repack(&journal)?,
+            Past::Kept { log, journal } => {
+                recorder.repack(&journal)?;
+                if let Err(unread) = recorder.recall_ended_sessions(log) {
+                    tracing::debug!("cannot look up the latest resets: {unread}");
+                }
+            }
             Past::Cut { operator, .. } => recorder.admit_loss(now, &inputs, operator),
             Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, &remnants, operator),
         }
