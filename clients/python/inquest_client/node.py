@@ -194,7 +194,8 @@ class _Connection:
         hello = json.loads(self._reader.readline() or "{}")
         if hello.get("protocol") != PROTOCOL:
             self.close()
-            raise InquestError(f"{path} does not speak stream protocol {PROTOCOL}")
+            other = f"{path} does not speak stream protocol {PROTOCOL}"
+            raise InquestError(hello.get("message", other))
         self.node: str = hello["node"]
 
     def send(self, line: dict[str, Any]) -> None:

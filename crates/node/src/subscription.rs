@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use foldhash::HashMap;
 use inquest_proto::{Change, Input};
 use inquest_rules::TableId;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -63,7 +64,8 @@ impl Subscription {
     ) -> Self {
         let id = subscribers.last_id.fetch_add(1, Relaxed);
         let unread = Mutex::new(Unread::Behind);
-        let feed = Arc::new(Feed { tables: tables.to_vec(), unread, filled: Notify::new() });
+        let tables = tables.iter().copied().unique().collect();
+        let feed = Arc::new(Feed { tables, unread, filled: Notify::new() });
         subscribers.feeds.lock().insert(id, feed.clone());
         let subscription = Self { subscribers, inboxes, stopped, id, feed };
         subscription.take();

@@ -7,20 +7,28 @@ use std::io;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::UnixStream as PlainStream;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use inquest_rules::TableId;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::lines::{Incoming, Outgoing};
 use crate::start::Network;
 use crate::{App, Subscription, Ticket};
 
 const MAX_APPLICATIONS: usize = 64;
+/// A connection is refused once no place has come free for this long.
+const WAIT_FOR_PLACE: Duration = Duration::from_secs(5);
+/// A hang-up wakes no task that has read to the end and has nothing to write.
+const HANG_UP_POLL: Duration = Duration::from_millis(100);
 const MAX_LINE_BYTES: u64 = 4 << 20;
 /// Lines that wait for the application to read them, and batches that wait to be logged.
 const MAX_QUEUED: usize = 1_024;
@@ -45,10 +53,19 @@ pub(crate) fn bind(path: &Path) -> anyhow::Result<UnixListener> {
 /// Parsing and printing tuples gets a thread of its own, so that it never delays a link.
 pub(crate) async fn accept(app: App, listener: UnixListener) {
     let places = Arc::new(Semaphore::new(MAX_APPLICATIONS));
-    let mut thread = None;
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let accepted = listener.accept().await.and_then(|(stream, _)| stream.into_std());
-        let started = accepted.and_then(|stream| {
+    let (mut thread, mut refuse_at) = (None, None);
+    loop {
+        let accepted = listener.accept().await.map(|(stream, _)| stream);
+        let deadline = *refuse_at.get_or_insert_with(|| Instant::now() + WAIT_FOR_PLACE);
+        let Ok(Ok(place)) = timeout_at(deadline, places.clone().acquire_owned()).await else {
+            if let Err(error) = async { refuse(accepted?).await }.await {
+                tracing::debug!("cannot refuse an application: {error}");
+                sleep(HANG_UP_POLL).await;
+            }
+            continue;
+        };
+        refuse_at = None;
+        let started = accepted.and_then(UnixStream::into_std).and_then(|stream| {
             let runtime = thread.take().map_or_else(|| Network::new("stream"), Ok)?;
             let app = app.clone();
             thread.insert(runtime).handle().spawn(async move {
@@ -61,14 +78,20 @@ pub(crate) async fn accept(app: App, listener: UnixListener) {
         });
         if let Err(error) = started {
             tracing::warn!("cannot take an application's connection: {error}");
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(1)).await;
         }
     }
 }
 
-/// Ends when the application has closed its side and has had every reply.
+async fn refuse(mut stream: UnixStream) -> io::Result<()> {
+    let message = format!("the node takes {MAX_APPLICATIONS} connections at a time; close one");
+    stream.write_all(&text([Outgoing::Error { id: None, message }])?).await
+}
+
+/// Ends when the application has closed its sending side, and has had every reply or has hung up.
+/// All that it sent is taken, whether or not it reads the replies.
 async fn converse(app: App, stream: PlainStream) -> io::Result<()> {
-    let (reader, writer) = UnixStream::from_std(stream)?.into_split();
+    let (mut reader, writer) = UnixStream::from_std(stream)?.into_split();
     let (replies, outgoing) = mpsc::channel(MAX_QUEUED);
     let (submitted, to_log) = mpsc::channel(MAX_QUEUED);
     let (logged, to_confirm) = mpsc::channel(MAX_UNCONFIRMED);
@@ -77,15 +100,32 @@ async fn converse(app: App, stream: PlainStream) -> io::Result<()> {
     let mut helpers = JoinSet::new();
     helpers.spawn(report_logged(to_log, logged, replies.clone()));
     helpers.spawn(report_confirmed(to_confirm, replies.clone()));
-    let read = read(&app, reader, submitted, watches, replies);
-    tokio::try_join!(read, write(&app, writer, outgoing, watched)).map(drop)
+    let mut write = pin!(write(&app, writer, outgoing, watched));
+    {
+        let mut read = pin!(read(&app, &mut reader, submitted, watches, replies));
+        tokio::select! {
+            result = &mut read => result?,
+            result = &mut write => return read.await.and(result),
+        }
+    }
+    tokio::select! {
+        result = write => result,
+        result = hang_up(&reader) => result,
+    }
+}
+
+async fn hang_up(socket: &OwnedReadHalf) -> io::Result<()> {
+    while !socket.ready(Interest::WRITABLE).await?.is_write_closed() {
+        sleep(HANG_UP_POLL).await;
+    }
+    Ok(())
 }
 
 async fn read(
     app: &App,
-    reader: OwnedReadHalf,
+    reader: &mut OwnedReadHalf,
     submitted: mpsc::Sender<(u64, Ticket)>,
-    watches: mpsc::Sender<Subscription>,
+    watches: mpsc::Sender<Vec<TableId>>,
     replies: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
     let (mut reader, mut line) = (BufReader::with_capacity(64 << 10, reader), Vec::new());
@@ -101,7 +141,7 @@ async fn read(
         }
         match Incoming::parse(&line, &app.cluster()) {
             Ok(Incoming::Blank) => {}
-            Ok(Incoming::Watch(tables)) => drop(watches.send(app.subscribe(&tables)).await),
+            Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
             Ok(Incoming::Batch { id, changes, author, urgent }) => {
                 let _ = submitted.send((id, app.submit(changes, author, urgent).await)).await;
             }
@@ -139,14 +179,16 @@ async fn report_confirmed(
 }
 
 /// Takes an update only when the last is written, so a slow reader's backlog stays in its
-/// [`Subscription`], where it is bounded.
+/// [`Subscription`], where it is bounded. Each watch costs a copy of its tables, so the next waits
+/// until that is written.
 async fn write(
     app: &App,
     mut writer: OwnedWriteHalf,
     mut replies: mpsc::Receiver<Outgoing>,
-    mut watches: mpsc::Receiver<Subscription>,
+    mut watches: mpsc::Receiver<Vec<TableId>>,
 ) -> io::Result<()> {
     let (mut watched, mut batch) = (None::<Subscription>, Vec::new());
+    let mut awaits_state = false;
     loop {
         tokio::select! {
             biased;
@@ -154,8 +196,11 @@ async fn write(
                 0 => return Ok(()),
                 _ => writer.write_all(&text(batch.drain(..))?).await?,
             },
-            Some(subscription) = watches.recv() => watched = Some(subscription),
+            Some(tables) = watches.recv(), if !awaits_state => {
+                (watched, awaits_state) = (Some(app.subscribe(&tables)), true);
+            }
             Some(update) = async { watched.as_mut()?.next().await } => {
+                awaits_state = false;
                 for line in Outgoing::update(&update, &app.cluster()) {
                     writer.write_all(&text([line])?).await?;
                 }

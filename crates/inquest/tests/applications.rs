@@ -1,0 +1,88 @@
+//! Applications that come and go, or ask too much, on a node's socket.
+
+mod common;
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use common::Cluster;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+struct Application(BufReader<UnixStream>);
+
+impl Application {
+    fn connect(cluster: &Cluster) -> Self {
+        let socket = UnixStream::connect(cluster.path("sockets/r-0")).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        Self(BufReader::new(socket))
+    }
+
+    fn send(&mut self, line: &Value) {
+        self.0.get_mut().write_all(format!("{line}\n").as_bytes()).unwrap();
+    }
+
+    fn put(&mut self, number: usize) {
+        let tuple = format!("originate(10.{}.{}.0/24)", number / 256, number % 256);
+        self.send(&json!({"id": number, "changes": [{"put": tuple}]}));
+    }
+
+    fn expect(&mut self, kind: &str) -> Value {
+        let mut line = String::new();
+        self.0.read_line(&mut line).unwrap();
+        let reply: Value = serde_json::from_str(&line).unwrap();
+        assert_eq!(reply["type"], kind, "{reply}");
+        reply
+    }
+}
+
+#[test]
+fn applications_that_have_left_in_a_partition_hold_no_place() {
+    let cluster = Cluster::line(4);
+    let others = ["r-1", "r-2", "r-3"];
+    others.iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let mut listening = Application::connect(&cluster);
+    listening.put(0);
+    listening.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    for number in 1..=100 {
+        let mut script = Application::connect(&cluster);
+        script.expect("hello");
+        script.put(number);
+        script.expect("logged");
+    }
+    others.iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    ["hello", "logged", "confirmed"].into_iter().for_each(|kind| drop(listening.expect(kind)));
+}
+
+#[test]
+fn the_65th_application_is_told_why_it_gets_no_place() {
+    let cluster = Cluster::line(2);
+    let mut all: Vec<_> = (0..64).map(|_| Application::connect(&cluster)).collect();
+    all.iter_mut().for_each(|application| drop(application.expect("hello")));
+    let refusal = Application::connect(&cluster).expect("error");
+    assert!(refusal["message"].as_str().unwrap().contains("64 connections"), "{refusal}");
+}
+
+#[test]
+fn all_that_an_application_sent_is_logged_although_it_reads_no_reply() {
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    script.0.get_ref().shutdown(Shutdown::Read).unwrap();
+    (0..3_000).for_each(|number| script.put(number));
+    drop(script);
+    cluster.await_tuples("r-0", "originate(10.11.183.0/24)", &["originate(10.11.183.0/24)"]);
+}
+
+#[test]
+fn each_watch_gets_a_table_once_however_often_it_names_it() {
+    let cluster = Cluster::line(2);
+    cluster.write("put", "r-0", "originate(10.1.0.0/16)");
+    let mut watcher = Application::connect(&cluster);
+    watcher.expect("hello");
+    (0..20).for_each(|_| watcher.send(&json!({"watch": vec!["route"; 100]})));
+    for _ in 0..20 {
+        assert_eq!(watcher.expect("state")["changes"].as_array().unwrap().len(), 1);
+    }
+}
