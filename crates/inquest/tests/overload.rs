@@ -67,5 +67,5 @@ fn a_runaway_rule_is_refused_whether_an_input_or_a_peer_sets_it_off() {
     cluster.await_tuples("r-0", "b(0, 0, 0)", &[]);
     cluster.await_tuples("r-0", "go(_)", &[]);
     cluster.run(&["audit", "r-0"]).ok();
-    assert_eq!(cluster.ask(&["status"]).json()["faults"], serde_json::json!([]));
+    assert_eq!(cluster.faults(), [serde_json::Value::Null; 0]);
 }

@@ -1,5 +1,7 @@
 //! From a departure from the replay to the claims that could prove it.
 
+use std::collections::BTreeSet;
+
 use inquest_check::Claim;
 use inquest_log::{Discrepancy, Key, Record};
 use inquest_roster::Position;
@@ -15,9 +17,16 @@ pub(super) struct Departure<'a> {
 }
 
 impl Departure<'_> {
-    /// Event by event, because the lie is nearly always in the first.
+    /// Event by event, because the lie is nearly always in the first. Events that were only moved,
+    /// or given another trigger, come last: those are no lies, and could hide one.
     pub fn claims(&self) -> impl Iterator<Item = Claim> {
-        (0..self.logged.len().max(self.expected.len())).flat_map(|index| {
+        let logged = || self.logged.iter().filter_map(|record| record.entry.event());
+        let only_logged = unmatched(logged(), self.expected.iter());
+        let only_expected = unmatched(self.expected.iter(), logged());
+        let all = 0..self.logged.len().max(self.expected.len());
+        let differing: BTreeSet<_> = only_logged.chain(only_expected).collect();
+        let others: Vec<_> = all.filter(|index| !differing.contains(index)).collect();
+        differing.into_iter().chain(others).flat_map(|index| {
             let record = self.logged.get(index);
             let logged = record.and_then(|record| Some((record.position, record.entry.event()?)));
             let unfounded = logged.map(|(position, _)| Claim::DoesNotFollow { position });
@@ -37,10 +46,7 @@ impl Departure<'_> {
     }
 
     fn stale(&self, position: Position, event: &Event) -> impl Iterator<Item = Claim> {
-        let support = match &event.cause {
-            Cause::Rule { support, .. } | Cause::Choice { support, .. } => &support[..],
-            _ => &[],
-        };
+        let support = support(&event.cause);
         let trigger = self.last_flush.map(|flush| Claim::StaleTrigger { position, flush });
         let superseded = support.iter().map(move |&cause| Claim::Superseded { position, cause });
         [Claim::Misreplaced { position }]
@@ -49,6 +55,24 @@ impl Departure<'_> {
             .chain(superseded)
             .chain([Claim::Disallowed { position }])
     }
+}
+
+pub(super) fn support(cause: &Cause) -> &[Position] {
+    match cause {
+        Cause::Rule { support, .. } | Cause::Choice { support, .. } => support,
+        _ => &[],
+    }
+}
+
+/// The indexes of the `events` whose tuple and support none of the `others` has.
+fn unmatched<'a>(
+    events: impl Iterator<Item = &'a Event>,
+    others: impl Iterator<Item = &'a Event>,
+) -> impl Iterator<Item = usize> {
+    let content =
+        |it: &'a Event| (it.tuple.key(), it.tuple.value(), it.present, support(&it.cause));
+    let others: BTreeSet<_> = others.map(content).collect();
+    events.enumerate().filter(move |&(_, it)| !others.contains(&content(it))).map(|it| it.0)
 }
 
 pub(super) fn index(Discrepancy { key, before, expected, .. }: Discrepancy) -> Vec<Claim> {

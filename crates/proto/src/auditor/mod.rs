@@ -11,15 +11,19 @@ use std::collections::BTreeSet;
 
 use inquest_check::{Claim, Cluster, Evidence, Lookup, View};
 use inquest_log::{Head, Opened, Pages, Read, Unread};
-use inquest_roster::{NodeId, Signed};
+use inquest_roster::{NodeId, PublicKey, Signed};
 
 use replay::Replay;
 
 /// How many missed blocks are replayed before the auditor prefers to start from a snapshot.
 const MAX_CATCH_UP_BLOCKS: u64 = 64;
-/// How many claims are tested for one block, which bounds what a liar can make its witness do.
-const MAX_CLAIMS_PER_BLOCK: usize = 4_096;
-/// The same, once the owner is a proven liar.
+/// How many claims are tested for one departure from the replay.
+const MAX_CLAIMS_PER_DEPARTURE: usize = 4_096;
+/// How many for one block, which bounds what a liar can make its witness do. Past that, a
+/// departure gets only its likeliest claims, so harmless ones cannot hide a later lie.
+const MAX_CLAIMS_PER_BLOCK: usize = 1 << 16;
+const LIKELIEST_CLAIMS: usize = 3;
+/// How many for one block in all, once the owner is a proven liar.
 const MAX_CLAIMS_ONCE_PROVEN: usize = 64;
 
 /// The replay of one log.
@@ -27,7 +31,9 @@ pub struct Auditor {
     owner: NodeId,
     /// The state after the last block, with the head that the log had then.
     replay: Option<(Replay, Head)>,
+    /// The offences that were proven under `key`.
     proven: BTreeSet<&'static str>,
+    key: Option<PublicKey>,
     unexplained: u64,
     max_bytes: usize,
     is_outgrown: bool,
@@ -41,6 +47,7 @@ impl Auditor {
             owner,
             replay: None,
             proven: BTreeSet::new(),
+            key: None,
             unexplained: 0,
             max_bytes: usize::MAX,
             is_outgrown: false,
@@ -59,8 +66,7 @@ impl Auditor {
 
     /// Whether it has proven a lie, and has no state to go on from.
     pub fn has_lost_track_of_liar(&self) -> bool {
-        let loss = Claim::Lost { position: 0 }.offence();
-        self.replay.is_none() && self.proven.iter().any(|&offence| offence != loss)
+        self.replay.is_none() && self.has_proven_lie()
     }
 
     /// Roughly the bytes of memory that it holds.
@@ -78,7 +84,7 @@ impl Auditor {
     }
 
     /// How many times the log departed from the replay in a way that no claim could prove, before
-    /// any fault was proven. A correct node never does.
+    /// any lie was proven. A correct node never does.
     pub fn unexplained(&self) -> u64 {
         self.unexplained
     }
@@ -87,7 +93,7 @@ impl Auditor {
     ///
     /// If the block does not follow the last one audited (a gap, a rollback, an earlier error),
     /// the auditor first catches up from `pages`. It returns verified evidence, and each kind of
-    /// offence only once in its life.
+    /// offence only once for each key of the owner.
     pub fn block(
         &mut self,
         cluster: &Cluster,
@@ -96,6 +102,11 @@ impl Auditor {
         block: &Opened,
     ) -> Read<Vec<Evidence>> {
         let (mut view, mut found) = (View::new(cluster, head, pages), Vec::new());
+        let roster = cluster.rosters().version(head.roster_version);
+        let key = roster.and_then(|roster| Some(roster.member(self.owner)?.key));
+        if std::mem::replace(&mut self.key, key) != key {
+            self.proven.clear();
+        }
         let number = block.info.number;
         let resumes = self.replay.as_ref().and_then(|(_, after)| {
             let missed = after.blocks..number;
@@ -131,11 +142,16 @@ impl Auditor {
         }
     }
 
+    fn has_proven_lie(&self) -> bool {
+        let loss = Claim::Lost { position: 0 }.offence();
+        self.proven.iter().any(|&offence| offence != loss)
+    }
+
     fn next(&mut self, view: &mut View, block: &Opened, found: &mut Vec<Evidence>) -> Read<()> {
         view.floor = block.info.positions.start;
         if view.cluster.program(block.info.roster_version).is_none() {
             let claim = Claim::Malformed(Lookup::Rules { position: view.floor });
-            Prover { view, auditor: self, found, tested: 0 }.try_claims([claim]);
+            Prover::new(view, self, found).try_claims([claim]);
             return Err(Unread::Unsealed);
         }
         let replay = match self.replay.take() {
@@ -144,9 +160,10 @@ impl Auditor {
         };
         self.is_outgrown = matches!(replay, Err(Unread::TooLarge));
         let mut replay = replay?;
-        let outcome = replay.block(block, &mut Prover { view, auditor: self, found, tested: 0 });
+        let mut prover = Prover::new(view, self, found);
+        let (outcome, unread) = (replay.block(block, &mut prover), prover.unread);
         self.is_outgrown = outcome == Err(Unread::TooLarge) && !replay.is_astray();
-        outcome?;
+        outcome.and(unread.map_or(Ok(()), Err))?;
         let blocks = block.info.number + 1;
         let latest = view.head.body;
         let after = if latest.blocks == blocks { latest } else { view.log.head_at(blocks)? };
@@ -168,27 +185,50 @@ struct Prover<'a> {
     auditor: &'a mut Auditor,
     found: &'a mut Vec<Evidence>,
     tested: usize,
+    /// A page that was missing or wrong, and without which a departure could not be proven.
+    unread: Option<Unread>,
 }
 
-impl Prover<'_> {
+impl<'a> Prover<'a> {
+    fn new(view: &'a View<'a>, auditor: &'a mut Auditor, found: &'a mut Vec<Evidence>) -> Self {
+        Self { view, auditor, found, tested: 0, unread: None }
+    }
+
     /// Takes the claims that could explain one departure, likeliest first, until one holds.
     fn try_claims(&mut self, claims: impl IntoIterator<Item = Claim>) {
-        let proven = &mut self.auditor.proven;
-        let limit = if proven.is_empty() { MAX_CLAIMS_PER_BLOCK } else { MAX_CLAIMS_ONCE_PROVEN };
-        for claim in claims.into_iter().take(limit.saturating_sub(self.tested)) {
+        let is_liar = self.auditor.has_proven_lie();
+        let limit = match is_liar {
+            true => MAX_CLAIMS_ONCE_PROVEN.saturating_sub(self.tested),
+            false if self.tested < MAX_CLAIMS_PER_BLOCK => MAX_CLAIMS_PER_DEPARTURE,
+            false => LIKELIEST_CLAIMS,
+        };
+        let mut unread = None;
+        for claim in claims.into_iter().take(limit) {
             self.tested += 1;
-            if !claim.holds(self.view).unwrap_or(false) {
-                continue;
+            match self.prove(claim) {
+                Ok(true) => return,
+                Err(error @ (Unread::Missing(_) | Unread::Wrong(_))) => unread = Some(error),
+                _ => {}
             }
-            if !proven.contains(claim.offence()) {
-                let offence = claim.offence();
-                let evidence = Evidence::prove_in(self.view, claim).ok().flatten();
-                let evidence = evidence.filter(|it| it.verify(self.view.cluster).is_ok());
-                proven.extend(evidence.is_some().then_some(offence));
-                self.found.extend(evidence);
-            }
-            return;
         }
-        self.auditor.unexplained += u64::from(proven.is_empty());
+        if !is_liar {
+            self.auditor.unexplained += 1;
+            self.unread = self.unread.or(unread);
+        }
+    }
+
+    /// Whether the claim holds, and there is evidence of its kind of offence.
+    fn prove(&mut self, claim: Claim) -> Read<bool> {
+        let offence = claim.offence();
+        if !claim.holds(self.view)? {
+            return Ok(false);
+        }
+        if !self.auditor.proven.contains(offence) {
+            let evidence = Evidence::prove_in(self.view, claim)?;
+            let evidence = evidence.filter(|it| it.verify(self.view.cluster).is_ok());
+            self.auditor.proven.extend(evidence.is_some().then_some(offence));
+            self.found.extend(evidence);
+        }
+        Ok(self.auditor.proven.contains(offence))
     }
 }

@@ -11,8 +11,8 @@ use super::Prover;
 use super::diagnose::{self, Departure};
 use super::links::Links;
 
-/// A step that changes more keys than this wrongly is not undone key by key: the replay starts
-/// again from a snapshot.
+/// A step of a proven liar that changes more keys than this wrongly is not undone key by key: the
+/// replay starts again from a snapshot.
 const MAX_UNDONE_KEYS: usize = 4_096;
 
 /// A node's state as its log tells it, lies included.
@@ -35,6 +35,8 @@ struct Steps {
     expected: Vec<Event>,
     /// Its records, from the first that differs from those.
     departed: Vec<Record>,
+    /// Roughly the memory that they take.
+    departed_bytes: usize,
     is_astray: bool,
 }
 
@@ -60,6 +62,7 @@ impl Replay {
             open: None,
             expected: Vec::new(),
             departed: Vec::new(),
+            departed_bytes: 0,
             is_astray: false,
         };
         let start = block.positions.start;
@@ -103,7 +106,7 @@ impl Replay {
 
 impl Steps {
     fn weight(&self) -> usize {
-        self.engine.weight() + self.links.weight()
+        self.engine.weight() + self.links.weight() + self.departed_bytes
     }
 
     fn check_weight(&self) -> Read<()> {
@@ -146,6 +149,9 @@ impl Steps {
                     self.start_step(record, info, program, prover)?;
                 }
                 self.compare(record, prover);
+            }
+            if self.departed.len() > MAX_UNDONE_KEYS {
+                self.check_weight()?;
             }
         }
         self.check_weight()
@@ -203,7 +209,12 @@ impl Steps {
         let Some(event) = record.entry.event() else { return };
         if self.departed.is_empty() && self.expected.get(step.agreed) == Some(event) {
             step.agreed += 1;
-        } else if self.departed.len() <= MAX_UNDONE_KEYS {
+        } else if self.departed.len() <= MAX_UNDONE_KEYS || !prover.auditor.has_proven_lie() {
+            let Event { tuple, cause, .. } = event;
+            self.departed_bytes += size_of::<Record>()
+                + tuple.key().len()
+                + tuple.value().len()
+                + size_of_val(diagnose::support(cause));
             self.departed.push(record.clone());
         }
     }
@@ -218,7 +229,8 @@ impl Steps {
             prover.try_claims(
                 Departure { logged, expected, end, last_flush: self.last_flush }.claims(),
             );
-            self.adopt(agreed, logged, end, flushes, prover.view)?;
+            self.departed_bytes = 0;
+            self.adopt(agreed, logged, end, flushes, prover)?;
         }
         if flushes {
             self.last_flush = Some(at - 1);
@@ -241,7 +253,7 @@ impl Steps {
         if !self.expected.is_empty() {
             let expected = &self.expected;
             prover.try_claims(Departure { logged: &[], expected, end, last_flush: None }.claims());
-            self.adopt(0, &[], end, true, prover.view)?;
+            self.adopt(0, &[], end, true, prover)?;
         }
         // With a later head, the claim is about the next record, which is later still.
         self.links.check_holds(info.closed, end, &mut self.engine, prover);
@@ -256,17 +268,17 @@ impl Steps {
         logged: &[Record],
         end: Position,
         flushed: bool,
-        view: &View,
+        prover: &Prover,
     ) -> Read<()> {
         self.is_astray = true;
         let wrong = &self.expected[agreed..];
-        if wrong.len().max(logged.len()) > MAX_UNDONE_KEYS {
+        if wrong.len().max(logged.len()) > MAX_UNDONE_KEYS && prover.auditor.has_proven_lie() {
             return Err(Unread::TooLarge);
         }
         let start = end - logged.len() as u64;
         for event in wrong {
             let key = event.tuple.key();
-            match view.standing(key, start)? {
+            match prover.view.standing(key, start)? {
                 Some(Record { position, entry: Entry::Event { event, .. }, .. }) => {
                     self.engine.restore(position, &event);
                 }

@@ -85,6 +85,13 @@ fn replay(cluster: &Cluster, row: &Row, remote: &Remote, scope: Scope) -> Audit 
             }
         }
     }
+    if auditor.unexplained() > 0 {
+        audit.missing.push(format!(
+            "its log departs from the replay in {} places that prove no lie; a correct node's \
+             never does",
+            auditor.unexplained()
+        ));
+    }
     found.extend(remote.false_reply(head, scope));
     let verified = |evidence: Evidence| Some((evidence.verify(cluster).ok()?, evidence));
     audit.faults = found.into_iter().filter_map(verified).collect();

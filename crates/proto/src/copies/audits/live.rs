@@ -138,7 +138,9 @@ impl LiveReplay {
     }
 
     fn replay(&mut self, number: u64, now: Time, cluster: &Cluster, found: &mut Vec<Evidence>) {
-        let Some(head) = self.store.label(number).map(|label| label.head) else { return };
+        let Some(head) = self.store.label(number).map(|label| label.head) else {
+            return self.retry_after_repair(number, true);
+        };
         self.last = Some(head.body);
         if self.seeks_snapshot {
             let info = Log::new(&head.body, &self.store.in_passing()).block(number);
@@ -147,10 +149,7 @@ impl LiveReplay {
         }
         let unpacked = self.grown.unpacked.upgrade();
         let replayed = replay_block(&mut self.auditor, cluster, &self.store, &head, unpacked);
-        self.needs_repair = replayed.is_none() && self.store.last_damaged().is_some();
-        if self.needs_repair && self.waiting_blocks() < MAX_WAIT_BLOCKS {
-            self.next = number;
-        }
+        self.retry_after_repair(number, replayed.is_none());
         found.extend(replayed.into_iter().flatten());
         if self.auditor.is_outgrown() {
             self.rest(now, cluster);
@@ -158,6 +157,13 @@ impl LiveReplay {
         }
         // Or else a liar could have its whole state read again for each block.
         self.seeks_snapshot |= self.auditor.has_lost_track_of_liar() && !self.needs_repair;
+    }
+
+    fn retry_after_repair(&mut self, number: u64, has_failed: bool) {
+        self.needs_repair = has_failed && self.store.last_damaged().is_some();
+        if self.needs_repair && self.waiting_blocks() < MAX_WAIT_BLOCKS {
+            self.next = number;
+        }
     }
 
     fn stored_blocks(&self) -> u64 {

@@ -83,8 +83,10 @@ fn audit_forgery(honest: &View, blocks: &[Opened], rng: &mut ChaCha8Rng) -> &'st
     let signer = Signer::new(key(node.index()), cluster.rosters(), node, Incarnation::default());
     let (head, mut auditor) = (signer.sign(packer.head()), Auditor::new(node));
     let mut found = auditor.read_block(cluster, &head, &pages, last.info.number).unwrap();
-    found.retain(|evidence| evidence.verify(cluster).unwrap().offence != "lost-log");
+    let admits_loss = forged.get(index).is_some_and(|record| record.entry == Entry::Lost);
+    found.retain(|it| admits_loss || it.verify(cluster).unwrap().offence != "lost-log");
     match found.first().map(|evidence| evidence.verify(cluster).unwrap()) {
+        Some(fault) if admits_loss && fault.node == node => fault.offence,
         Some(fault) => {
             assert_eq!((fault.node, fault.kind), (node, FaultKind::Lied));
             assert!(encode(&found[0]).len() < 1 << 20);

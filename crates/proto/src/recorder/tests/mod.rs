@@ -4,6 +4,7 @@ mod absences;
 mod accuser;
 mod forger;
 mod links;
+mod padding;
 mod restarts;
 mod runaway;
 mod statements;
