@@ -102,13 +102,7 @@ def verified_steps_follow(history: History) -> Findings:
         by_id = {vertex.id: vertex for vertex in answer.vertices}
         for vertex in answer.vertices if answer.verb == "why" else []:
             causes = [by_id[cause] for cause in vertex.causes if cause in by_id]
-            # A burst lists only the trigger of a fallback that has gone again.
-            is_stopgap = vertex.kind == "replace" and vertex.causes == [vertex.trigger]
-            if (
-                vertex.status == "verified"
-                and causes
-                and not (is_stopgap and answer.reply.get("bursts"))
-            ):
+            if vertex.status == "verified" and causes:
                 held = _follows(vertex, causes, partial=not answer.complete)
                 yield None if held else f"[{answer}] verified {vertex} from {causes}"
 

@@ -5,7 +5,7 @@ mod address;
 
 use std::ops::Range;
 
-use inquest_log::{Reach, Read, Record, Searched, Version};
+use inquest_log::{Reach, Read, Record, Searched, Unread, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
@@ -16,7 +16,7 @@ use crate::{ChangeKind, Claim, Scope, View};
 
 /// The most index entries that are counted for one window.
 pub(super) const MAX_VERSIONS: usize = 100_000;
-/// The most records that are read to find changes of one kind or value.
+/// How many records are read to count changes of one kind or value, once there is one to explain.
 const MAX_RECORDS: usize = 4096;
 /// How far past an empty window the next change is looked for.
 const NEAREST_MS: u64 = 3_600_000;
@@ -31,7 +31,8 @@ pub(super) const SNAPSHOTS_FOR_ALL: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
-    /// Oldest first. For an instant, the last change at or before it.
+    /// Oldest first. For an instant, the last change at or before it. If the latest records only
+    /// renew a value, the last real change takes the place of the oldest of them.
     pub latest: Vec<Changed>,
     pub count: u64,
     /// The search hit a limit, so `count` is a lower bound.
@@ -92,8 +93,11 @@ impl Changes {
             if search.found.latest.is_empty() && !search.found.more {
                 let earlier = search.last_before(start, SNAPSHOTS_FOR_ONE)?;
                 let later = first_after(view, pattern, scope.to, NEAREST_MS, kind)?;
+                // The window itself was searched whole.
+                if std::mem::take(&mut search.found.more) {
+                    search.found.unsearched = Some(scope.from);
+                }
                 search.found.nearest = earlier.into_iter().chain(later).collect();
-                (search.found.more, search.found.unsearched) = (false, None);
             }
         }
         let mut found = search.found;
@@ -124,7 +128,7 @@ impl Changes {
 
 impl Changed {
     /// False if its record only renews the causes of a value.
-    pub(super) fn is_real(&self) -> bool {
+    pub fn is_real(&self) -> bool {
         self.kind != ChangeKind::Flip || self.before.as_ref() != Some(&self.tuple)
     }
 }
@@ -134,18 +138,23 @@ impl Search<'_> {
         let (versions, cut) = versions(self.view, self.pattern, positions, MAX_VERSIONS)?;
         let unfiltered = self.kind.is_none() && self.pattern.keys_only() == *self.pattern;
         let reads = if unfiltered { limit } else { MAX_RECORDS };
-        for version in versions.iter().rev().take(reads) {
-            if let Some(change) = self.matching(version)? {
-                self.found.count += 1;
-                self.found.latest.push(change);
-            }
+        let (mut unread, mut real) = (versions.iter().rev().enumerate().peekable(), None);
+        while let Some((_, version)) = unread.next_if(|&(read, _)| read < reads || real.is_none()) {
+            let Some(change) = self.matching(version)? else { continue };
+            self.found.count += 1;
+            real = real.or_else(|| change.is_real().then(|| change.clone()));
+            self.found.latest.extend((self.found.latest.len() < limit).then_some(change));
         }
-        self.found.latest.truncate(limit);
+        if let Some((oldest, real)) = self.found.latest.last_mut().zip(real)
+            && real.position < oldest.position
+        {
+            *oldest = real;
+        }
         self.found.latest.reverse();
         if unfiltered {
             self.found.count = versions.len() as u64;
         }
-        self.found.more = cut || (!unfiltered && versions.len() > reads);
+        self.found.more = cut || (!unfiltered && unread.peek().is_some());
         Ok(())
     }
 
@@ -176,11 +185,11 @@ impl Search<'_> {
                 Some(oldest) if newest.len() == limit => until = oldest.position,
                 _ => break,
             }
-            if limit >= MAX_RECORDS {
+            if limit >= MAX_VERSIONS {
                 self.found.more = true;
                 return Ok(renewal);
             }
-            limit *= 8;
+            limit = MAX_VERSIONS.min(limit * 8);
         }
         if renewal.is_some() {
             return Ok(renewal);
@@ -267,12 +276,32 @@ pub(super) fn first_after(
     while from < horizon {
         let to = from.plus_ms(stretch_ms).min(horizon);
         let positions = view.position_after(from)?..view.position_after(to)?;
-        for version in versions(view, pattern, positions, MAX_RECORDS)?.0.iter().take(16) {
-            if let Some(change) = search.matching(version)? {
-                return Ok(Some(change));
-            }
+        let real = |version: &Version| Ok(search.matching(version)?.filter(Changed::is_real));
+        if let Some(change) = first_version(view, pattern, positions, real)? {
+            return Ok(Some(change));
         }
         (from, stretch_ms) = (to, stretch_ms * 8);
+    }
+    Ok(None)
+}
+
+/// What `read` makes of the oldest version of which it makes anything. The index lists the newest
+/// first, so a span with too many is halved.
+pub(super) fn first_version<T>(
+    view: &View,
+    pattern: &Pattern,
+    positions: Range<Position>,
+    mut read: impl FnMut(&Version) -> Read<Option<T>>,
+) -> Read<Option<T>> {
+    let (mut spans, mut left) = (vec![positions], MAX_VERSIONS);
+    while let Some(Range { start, end }) = spans.pop() {
+        let (found, is_cut) = versions(view, pattern, start..end, MAX_RECORDS)?;
+        left = left.checked_sub(if is_cut { 1 } else { found.len() }).ok_or(Unread::TooLarge)?;
+        if is_cut {
+            spans.extend([start.midpoint(end)..end, start..start.midpoint(end)]);
+        } else if let Some(first) = found.iter().find_map(|version| read(version).transpose()) {
+            return first.map(Some);
+        }
     }
     Ok(None)
 }

@@ -41,11 +41,6 @@ impl Row {
         Self { head, holders, holders_since: 0, late: Vec::new() }
     }
 
-    /// Whether the node's records of `time` were in every seal that had reached `horizon`.
-    pub fn was_prompt(&self, time: Time, horizon: Time) -> bool {
-        horizon.ms_since(time) >= Self::LATE_MS && !self.was_late(time, time)
-    }
-
     /// Whether any of the time from `from` to `to` was sealed late.
     pub fn was_late(&self, from: Time, to: Time) -> bool {
         self.late.iter().any(|&(after, until)| after < to && from <= until)

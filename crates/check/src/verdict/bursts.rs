@@ -12,8 +12,6 @@ use crate::queries::{Burst, TrailFinding};
 use crate::view::message_in;
 use crate::{LogQuery, TrailQuery};
 
-/// How many records are searched for news that is on its way.
-const MAX_STANDING: usize = 1024;
 /// How many of the choices nearest to the root are searched for earlier attempts.
 const MAX_CHOICES: usize = 8;
 
@@ -56,12 +54,13 @@ impl<'w> Graph<'w> {
         while let Some(at) = queue.pop() {
             // A step that does not follow can cite anything, and so point a lead at anyone.
             let Some(step) = self.step_at(at).filter(|step| !step.is_baseless()) else { continue };
-            if seen.len() == MAX_STANDING || !seen.insert(at) {
+            if !seen.insert(at) {
                 continue;
             }
             let node = self.vertices[at].id.node();
             match self.trail_query(node, TrailQuery::Standing(step.record.position), Some(at)) {
                 Some(TrailFinding::Stands(causes)) => {
+                    let causes: HashSet<_> = causes.iter().collect();
                     let is_asked = |&&next: &&usize| {
                         let position = self.step_at(next).map(|cause| cause.record.position);
                         let query = position.map(|at| (node, TrailQuery::Standing(at).into()));
@@ -115,7 +114,7 @@ impl<'w> Graph<'w> {
         for at in choices {
             let query = TrailQuery::Earlier(self.step_at(at)?.record.position);
             if let Some(TrailFinding::Records(earlier)) =
-                self.optional(self.vertices[at].id.node(), query)
+                self.trail_query(self.vertices[at].id.node(), query, Some(at))
                 && !earlier.is_empty()
             {
                 self.trails.retries.push((at, earlier));

@@ -10,7 +10,6 @@ use crate::queries::Finding;
 impl<'w> Graph<'w> {
     /// The rules that `node` was under at `time`. As with [`Graph::query`], none means that a finding
     /// is wanted, or that a gap has been listed under the vertex.
-    #[allow(dead_code)]
     pub fn program_at(
         &mut self,
         node: NodeId,

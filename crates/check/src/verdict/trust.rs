@@ -6,7 +6,7 @@ use inquest_rules::Cause;
 
 use super::graph::{Body, Graph, Id, Trust};
 
-pub(super) const DISCONNECTED: &str =
+const DISCONNECTED: &str =
     "authentic, but only steps that are not verified link it to the question";
 
 impl Graph<'_> {

@@ -104,7 +104,8 @@ impl<'w> Graph<'w> {
         let time = waits.first()?.to;
         let mut at_root = waits.iter().take_while(|wait| wait.to == time);
         let receive = at_root.find(|wait| wait.kind == WaitKind::InFlight)?;
-        let stall = self.optional(receive.node, TrailQuery::Stall(time))?;
+        let stall =
+            self.trail_query(receive.node, TrailQuery::Stall(time), Some(receive.vertex))?;
         let &TrailFinding::Stall { until: to, had_begun: true } = stall else { return None };
         Some(Wait { from: time, to, is_self_reported: true, ..*receive })
     }
@@ -159,7 +160,7 @@ impl<'w> Graph<'w> {
     /// When the receiver at which `wait` ends could first have taken a new batch from `sender`.
     fn receiver_ready(&mut self, wait: &Wait, sender: NodeId, receive: Position) -> Time {
         let since = wait.from;
-        let mut until = |node, query| match self.optional(node, query) {
+        let mut until = |node, query| match self.trail_query(node, query, Some(wait.vertex)) {
             Some(TrailFinding::Until(until) | TrailFinding::Stall { until, .. }) => *until,
             _ => since,
         };

@@ -7,11 +7,11 @@ use inquest_rules::{Cause, Event};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
-const LINE: [(usize, usize, u32); 4] = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)];
+pub const LINE: [(usize, usize, u32); 4] = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)];
 /// `r-1` alone reaches the origin, and the others have many dead ways through one another.
-const MESH: [(usize, usize, u32); 7] =
+pub const MESH: [(usize, usize, u32); 7] =
     [(0, 1, 1), (1, 2, 1), (1, 3, 3), (1, 4, 6), (2, 3, 1), (2, 4, 4), (3, 4, 1)];
-const ORIGIN: &str = "originate(10.0.0.0/8)";
+pub const ORIGIN: &str = "originate(10.0.0.0/8)";
 
 #[test]
 fn a_hunt_is_folded_and_can_be_unfolded() {
@@ -139,10 +139,11 @@ fn behind_a_false_step_the_lead_is_what_its_sender_told_it_and_not_what_it_cites
         Some(&answer.vertex(2, Kind::Send).id)
     );
 
-    // A lead that cannot be had leaves the digest as it is.
+    // A lead that cannot be had is a gap, and leaves the digest as it is.
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
     let without = burst(&stage, 3, ROUTE);
     assert_eq!((leads(&without), &without.digest), (vec![], &answer.digest));
+    assert!(!without.complete);
 }
 
 #[test]
@@ -233,9 +234,8 @@ fn a_withdrawal_that_could_not_be_delivered_is_found_behind_the_reset() {
     stage.close(1_000);
     let (reset, withdrawal) = (("r-1", Kind::Reset, "reset(r-0)"), ("r-0", Kind::Retract, ORIGIN));
 
-    // An earlier seal may have lacked the withdrawal, and no later one would say so.
     let soon = burst(&stage, 2, ROUTE);
-    assert_eq!((causes(&soon), leads(&soon)), (vec![reset], vec![withdrawal]));
+    assert_eq!((causes(&soon), leads(&soon)), (vec![reset, withdrawal], vec![]));
     assert!(soon.is_clean(), "{soon:#?}");
 
     stage.nodes[0].outgoing[1] = None;
@@ -407,14 +407,14 @@ fn a_message_behind_a_large_step_is_queued_and_the_step_is_named() {
 }
 
 /// The prefix has been everywhere for longer than the quiet time between bursts.
-fn quiet(links: &[(usize, usize, u32)]) -> Stage {
+pub fn quiet(links: &[(usize, usize, u32)]) -> Stage {
     let mut stage = Stage::converged(links);
     stage.wait(6);
     stage
 }
 
 /// `r-4` hears of the withdrawal from its best peer first, and so tries each of the others.
-fn withdraw_slowly(stage: &mut Stage) {
+pub fn withdraw_slowly(stage: &mut Stage) {
     stage.retract(0, ORIGIN);
     for (from, to) in [(0, 1), (1, 2), (2, 3), (3, 4), (1, 3), (3, 4), (2, 4), (1, 4)] {
         let batch = stage.tell(from, to);
@@ -424,7 +424,7 @@ fn withdraw_slowly(stage: &mut Stage) {
     stage.wait(1);
 }
 
-fn burst(stage: &Stage, node: usize, text: &str) -> Answer {
+pub fn burst(stage: &Stage, node: usize, text: &str) -> Answer {
     stage.ask(Subject::Burst { node: id(node), pattern: stage.pattern(text) })
 }
 
@@ -435,17 +435,17 @@ fn tainted_routes(answer: &Answer) -> Vec<&str> {
     tainted.iter().filter(|(.., tuple)| tuple.starts_with("route")).map(|it| it.0).collect()
 }
 
-type Named<'a> = Vec<(&'a str, Kind, &'a str)>;
+pub type Named<'a> = Vec<(&'a str, Kind, &'a str)>;
 
-fn causes(answer: &Answer) -> Named<'_> {
+pub fn causes(answer: &Answer) -> Named<'_> {
     named(answer, &answer.root_causes)
 }
 
-fn leads(answer: &Answer) -> Named<'_> {
+pub fn leads(answer: &Answer) -> Named<'_> {
     named(answer, answer.leads.as_ref().unwrap())
 }
 
-fn named<'a>(answer: &'a Answer, ids: &[String]) -> Named<'a> {
+pub fn named<'a>(answer: &'a Answer, ids: &[String]) -> Named<'a> {
     let vertex = |id: &String| answer.vertices.iter().find(|vertex| vertex.id == *id).unwrap();
     ids.iter().map(vertex).map(|it: &Vertex| (&*it.node, it.kind, &*it.tuple)).collect()
 }

@@ -154,7 +154,8 @@ fn a_large_fleet_is_not_searched_for_a_withdrawal_that_still_stands() {
     for node in [7, 30, 44] {
         let answer = stage.why_not(node, ROUTE);
         assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
-        assert!(answer.vertices.len() < 100, "{}", answer.vertices.len());
+        let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent);
+        assert_eq!(absences.count(), 1);
         assert!(answer.stats.round_trips <= 14, "{}", answer.stats.round_trips);
     }
 
@@ -196,7 +197,8 @@ fn a_flap_at_the_end_of_a_chase_does_not_hide_the_withdrawal() {
     stage.wait(1);
     let answer = stage.why_not(2, ROUTE);
     assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
-    assert!(answer.root_causes.len() == 1 && answer.vertices.len() < 20);
+    let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent);
+    assert_eq!((answer.root_causes.len(), absences.count()), (1, 1));
 }
 
 #[test]

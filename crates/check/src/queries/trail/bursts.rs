@@ -179,12 +179,13 @@ impl Start {
                 true => position,
                 false => view.search_start(quiet.max(limit), time)?,
             };
-            let (earlier, _) = versions(view, keys, from.max(view.floor)..position, MAX_VERSIONS)?;
+            let (earlier, is_cut) =
+                versions(view, keys, from.max(view.floor)..position, MAX_VERSIONS)?;
             let found = earlier.iter().enumerate().find_map(|(index, version)| {
                 Some((index, real_change(view, version).transpose()?))
             });
             let Some((index, change)) = found else {
-                start.is_cut = quiet < limit && position >= view.floor;
+                start.is_cut = is_cut || (quiet < limit && position >= view.floor);
                 break;
             };
             start.first = change?;

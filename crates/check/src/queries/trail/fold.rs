@@ -5,7 +5,7 @@
 
 use inquest_log::{Read, Record};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Derivation, RuleId, Support, Tuple};
+use inquest_rules::{Cause, Derivation, Program, RuleId, Support, Tuple};
 
 use super::{Span, record_of};
 use crate::view::message_in;
@@ -34,6 +34,7 @@ impl Fold {
         if !fell_back(view, record)? || message_in(&view.log.record(record.step)?).is_none() {
             return Ok(None);
         }
+        let program = view.program_at(record.position)?;
         let (mut later, mut skipped) = (record.clone(), Vec::new());
         let mut best: Option<(Tuple, Position, Time, usize)> = None;
         while let Some(earlier) = previous(view, &later)? {
@@ -42,7 +43,7 @@ impl Fold {
             if held.zip(best.as_ref()).is_some_and(|(held, (best, ..))| held.tuple == *best) {
                 break;
             } else if let Some(held) = held
-                && best.as_ref().is_none_or(|(best, ..)| is_better(view, &held.tuple, best))
+                && best.as_ref().is_none_or(|(best, ..)| is_better(program, &held.tuple, best))
             {
                 best = Some((held.tuple.clone(), later.position, later.time, skipped.len()));
             }
@@ -55,7 +56,7 @@ impl Fold {
         Ok(best.filter(|&(.., count)| count >= MIN_FOLDED).and_then(
             |(best, first, from, count)| {
                 skipped.truncate(count);
-                let keys = view.cluster.latest_program().pattern_of_key(best.key())?;
+                let keys = program.pattern_of_key(best.key())?;
                 Some(Self {
                     first,
                     span: Span::quiet_before(keys, from, record.time, scope),
@@ -67,18 +68,19 @@ impl Fold {
 }
 
 /// Whether a record's trigger only took a rival away, and left a worse value or none.
-pub(super) fn fell_back(view: &View, record: &Record) -> Read<bool> {
+fn fell_back(view: &View, record: &Record) -> Read<bool> {
     let Some(event) = record.entry.event() else { return Ok(false) };
     let Cause::Rule { trigger, support, replaces: Some(_), .. } = &event.cause else {
         return Ok(false);
     };
-    let table = view.cluster.latest_program().table(event.tuple.table());
+    let program = view.program_at(record.position)?;
+    let table = program.table(event.tuple.table());
     if !table.is_some_and(|table| table.selects()) || support.contains(trigger) {
         return Ok(false);
     }
     let old = previous(view, record)?;
     let old = old.as_ref().and_then(|old| old.entry.event());
-    Ok(old.is_some_and(|old| !event.present || is_better(view, &old.tuple, &event.tuple)))
+    Ok(old.is_some_and(|old| !event.present || is_better(program, &old.tuple, &event.tuple)))
 }
 
 /// The key's record before this one. After an absence, only if that was shorter than a pause.
@@ -96,11 +98,11 @@ fn previous(view: &View, record: &Record) -> Read<Option<Record>> {
     Ok(earlier.map(|earlier| record_of(view, key, earlier)).transpose()?.flatten())
 }
 
-fn is_better(view: &View, one: &Tuple, other: &Tuple) -> bool {
+fn is_better(program: &Program, one: &Tuple, other: &Tuple) -> bool {
     let bare = |tuple: &Tuple| Derivation {
         tuple: tuple.clone(),
         rule: RuleId(0),
         support: Support::new(),
     };
-    view.cluster.latest_program().outranks(&bare(one), &bare(other))
+    program.outranks(&bare(one), &bare(other))
 }
