@@ -7,8 +7,8 @@ use anyhow::Context;
 use inquest_check::answer::Accusation;
 use inquest_check::{Answer, Checked, Cluster, Content, Match, check_file};
 use inquest_net::{Dir, read_rosters};
-use inquest_query::export;
 use inquest_query::screen::{Screen, fault_in_full};
+use inquest_query::{Verb, export};
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 
@@ -110,7 +110,7 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
         text += &format!("SAVED   by {saved_by}; digest {}\n", answer.digest);
         if *has_former_notaries {
             text += &format!(
-                "SEAL    by former notaries, so whoever has their old keys could have made all of this; that\n        it is the cluster's past is only {saved_by}'s word. Ask again for a proof under today's\n"
+                "SEAL    by former notaries, so whoever has their old keys could have made all of this; that\n        it is the cluster's past is only {saved_by}'s word. Ask again for a new proof\n"
             );
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
@@ -129,6 +129,8 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
     let name = args.file.display();
     let answer: Answer = serde_json::from_str(&read_text(&args.file)?)
         .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
+    serde_json::from_value::<Verb>(json!(answer.question.verb))
+        .with_context(|| format!("{name} is not about a question that inquest knows"))?;
     eprintln!("This is what the file says. `inquest check {name}` checks it.");
     match (args.format, args.unfold.as_deref()) {
         (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),

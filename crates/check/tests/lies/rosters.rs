@@ -126,6 +126,36 @@ fn a_replaced_key_acknowledges_nothing() {
     assert!(answer.is_clean(), "{answer:#?}");
 }
 
+/// `r-0` rightly routes by `r-2`, since the better offer of `r-1` never reached it.
+#[test]
+fn an_acknowledgement_under_a_replaced_key_casts_no_doubt_on_any_step() {
+    for (beyond, wait_ms) in [(0, 100), (1_000, 100), (0, 3_000)] {
+        let (mut stage, stolen) = rotated(&[(0, 1, 1), (0, 2, 9)]);
+        stage.close(1_000);
+        stage.put(1, &format!("originate({PREFIX})"));
+        let span = stage.tell(1, 0).commitment.body.sent.unwrap();
+        let mut ack = stage.batch(0, 1);
+        let until = span.until + beyond;
+        ack.commitment.body.received = Some(Cursor { session: span.session, until });
+        ack.commitment = stolen.sign(ack.commitment.body);
+        stage.accept(1, &ack);
+        stage.close(wait_ms);
+        stage.put(2, &format!("originate({PREFIX})"));
+        let offer = stage.tell(2, 0);
+        stage.accept(0, &offer);
+        (0..3).for_each(|_| stage.close(1_000));
+        let (node, pattern) = (id(0), stage.pattern(ROUTE));
+        for subject in [
+            Subject::Get { node, pattern: pattern.clone() },
+            Subject::Burst { node, pattern: pattern.clone() },
+            Subject::Why { node, pattern, change: None },
+        ] {
+            let answer = stage.ask(subject);
+            assert!(answer.is_clean(), "{beyond} {wait_ms} {answer:#?}");
+        }
+    }
+}
+
 #[test]
 fn a_replaced_key_does_not_vouch_for_records_that_its_node_lacks() {
     let (mut stage, stolen) = rotated(&[(0, 1, 1)]);

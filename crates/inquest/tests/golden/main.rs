@@ -67,6 +67,14 @@ fn evidence_still_proves_its_fault() {
 }
 
 #[test]
+fn show_does_not_guess_at_a_question_that_it_does_not_know() {
+    let (cluster, text) = (Cluster::empty(), fs::read_to_string(sets().join("2/answers/get.json")));
+    let file =
+        cluster.file("get.json", text.unwrap().replace(r#""verb":"get""#, r#""verb":"GET""#));
+    assert!(cluster.run(&["show", &file]).exits(1).stderr.contains("unknown variant `GET`"));
+}
+
+#[test]
 fn output_that_cannot_be_written_is_an_error() {
     let full = fs::File::create("/dev/full").unwrap();
     let mut show = common::command(&sets().join("2"));
