@@ -77,6 +77,10 @@ impl Asker {
         &self.0.client
     }
 
+    pub(crate) fn walker(&self) -> &Walker {
+        &self.0.walker
+    }
+
     pub(crate) fn sources(&self) -> &Sources {
         self.0.walker.sources()
     }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inquest_check::{Cluster, Question, Scope, Subject, Verifier};
+use inquest_check::{Cluster, LostSpan, Question, Scope, Subject, Verifier};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
@@ -156,6 +156,12 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     if tally.recount(cluster.latest_program(), count_again).await {
         tally.prove_leaders(asker, question.scope).await;
     }
+    let known = asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await;
+    for loss in known {
+        if let Some(span) = loss.evidence().lost_span() {
+            tally.note_lost_span(loss.fault().node, span, question.scope);
+        }
+    }
     Ok(tally.report(question, &cluster, seal))
 }
 
@@ -191,6 +197,13 @@ impl Tally {
             if !is_disproved {
                 return;
             }
+        }
+    }
+
+    /// A node that was restored has admitted that its log lacks writes for a time.
+    fn note_lost_span(&mut self, node: NodeId, LostSpan { from, until }: LostSpan, scope: Scope) {
+        if from < scope.to && scope.from <= until {
+            self.gaps.insert(node, (format!("it lacked writes from {from} to {until}"), false));
         }
     }
 
