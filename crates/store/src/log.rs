@@ -9,6 +9,7 @@
 //! | the last frames fail their checksums | a torn tail: dropped, and sent again by whoever has it |
 //! | the same, but the [`length`] file says that they had been synced | damage: dropped, and [admitted](LogStore::has_lost_from) |
 //! | an earlier frame fails, when it is read | damage: reported, and a gap from then on |
+//! | the disk gives an error | nothing: the store does not open, and no block is dropped |
 
 mod aside;
 mod length;
@@ -48,6 +49,8 @@ struct State {
     whole_from: u64,
     floor: u64,
     damaged: BTreeSet<u64>,
+    /// Those of them for which the disk gave an error.
+    unreadable: BTreeSet<u64>,
     newly_damaged: Vec<u64>,
     keepers: Vec<NodeId>,
     aside: aside::Aside,

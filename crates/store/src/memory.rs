@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,6 +37,8 @@ struct State {
     /// Counts power losses. Files opened before the last are dead.
     boot: u64,
     planned: Option<(u64, DiskFault)>,
+    /// The reads that fail, counted from the next.
+    failing_reads: Range<u64>,
     full: bool,
     syncs: u64,
 }
@@ -65,6 +68,7 @@ impl MemoryDisk {
             durable_names: BTreeMap::new(),
             boot: 0,
             planned: None,
+            failing_reads: 0..0,
             full: false,
             syncs: 0,
         })))
@@ -78,6 +82,11 @@ impl MemoryDisk {
     /// Lets `operations` more changes or syncs succeed, and then brings on the fault.
     pub fn fail_after(&self, operations: u64, fault: DiskFault) {
         self.0.lock().planned = Some((operations, fault));
+    }
+
+    /// Makes these reads fail, counted from the next. What the disk holds stays as it is.
+    pub fn fail_reads(&self, reads: Range<u64>) {
+        self.0.lock().failing_reads = reads;
     }
 
     /// Keeps a random part of all that was not synced, and brings the disk back up.
@@ -153,7 +162,7 @@ impl State {
 }
 
 impl Content {
-    fn sector(&self, sector: usize) -> std::ops::Range<usize> {
+    fn sector(&self, sector: usize) -> Range<usize> {
         let size = self.bytes.len();
         (sector * SECTOR_BYTES).min(size)..((sector + 1) * SECTOR_BYTES).min(size)
     }
@@ -251,7 +260,12 @@ impl MemoryFile {
 
 impl DiskFile for MemoryFile {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let state = self.state()?;
+        let mut state = self.state()?;
+        let Range { start, end } = state.failing_reads;
+        state.failing_reads = start.saturating_sub(1)..end.saturating_sub(1);
+        if start == 0 && end > 0 {
+            return Err(io::Error::other("input/output error"));
+        }
         let rest = state.contents[self.content].bytes.get(offset as usize..);
         let bytes = rest.and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inquest_log::{MAX_PAGE_BYTES, Packed, PageId};
 
+use self::Miss::Absent;
 use crate::folder::{intact, with_checksum};
 use crate::{DiskFile, Label, MAX_BLOCK_BYTES, SignedBlock};
 
@@ -28,67 +29,78 @@ pub const SEGMENT_BLOCKS: u64 = 4096;
 const SLOT_BYTES: u64 = 8;
 const TABLE_BYTES: u64 = SEGMENT_BLOCKS * SLOT_BYTES;
 const FRAME_HEADER_BYTES: u64 = 8;
+const MAX_OFFSET: u64 = 1 << 62;
 
-/// Reads give None for whatever is absent, unreadable or damaged.
 #[derive(Clone)]
 pub(crate) struct Segment(pub Arc<dyn DiskFile>);
 
+/// Why a read gave nothing.
+pub(crate) enum Miss {
+    /// What is on the disk is not it: it was never stored, or is torn or damaged.
+    Absent,
+    /// The disk gave an error, which says nothing of what it holds.
+    Failed(io::Error),
+}
+
+pub(crate) type Found<T> = Result<T, Miss>;
+
+impl From<io::Error> for Miss {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == ErrorKind::UnexpectedEof { Self::Absent } else { Self::Failed(error) }
+    }
+}
+
+/// For a caller that must not take a failure for absence.
+pub(crate) fn for_certain<T>(found: Found<T>) -> io::Result<Option<T>> {
+    match found {
+        Ok(found) => Ok(Some(found)),
+        Err(Miss::Absent) => Ok(None),
+        Err(Miss::Failed(error)) => Err(error),
+    }
+}
+
 impl Segment {
     /// Whether each slot is in use.
-    pub fn occupied(&self) -> Vec<bool> {
-        let table = self.read(0, TABLE_BYTES).unwrap_or_else(|| vec![0; TABLE_BYTES as usize]);
-        table.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot) != 0).collect()
+    pub fn occupied(&self) -> Found<Vec<bool>> {
+        let table = self.read(0, TABLE_BYTES)?;
+        Ok(table.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot) != 0).collect())
     }
 
     /// The offset of a block's frame.
-    pub fn frame(&self, number: u64) -> Option<u64> {
+    pub fn frame(&self, number: u64) -> Found<u64> {
         let mut slot = [0; SLOT_BYTES as usize];
-        self.0.read(slot_offset(number), &mut slot).ok()?;
-        Some(u64::from_le_bytes(slot)).filter(|&offset| offset != 0)
+        self.0.read(slot_offset(number), &mut slot)?;
+        Some(u64::from_le_bytes(slot)).filter(|&offset| offset != 0).ok_or(Absent)
     }
 
-    pub fn label(&self, number: u64) -> Option<Label> {
+    pub fn label(&self, number: u64) -> Found<Label> {
         self.label_at(self.frame(number)?, number)
     }
 
-    pub fn label_at(&self, frame: u64, number: u64) -> Option<Label> {
-        decode_label(&self.part(frame, 0)?, number)
+    pub fn label_at(&self, frame: u64, number: u64) -> Found<Label> {
+        decode_label(&self.part(frame, 0)?, number).ok_or(Absent)
     }
 
     /// Unchecked: the caller has the page's hash.
-    pub fn page(&self, id: PageId) -> Option<Packed> {
+    pub fn page(&self, id: PageId) -> Found<Packed> {
         self.page_at(self.frame(id.block)?, id)
     }
 
-    pub fn page_at(&self, frame: u64, id: PageId) -> Option<Packed> {
-        Some(Packed { id, bytes: self.part(frame, u64::from(id.index) + 1)?.into() })
+    pub fn page_at(&self, frame: u64, id: PageId) -> Found<Packed> {
+        Ok(Packed { id, bytes: self.part(frame, u64::from(id.index) + 1)?.into() })
     }
 
-    pub fn block(&self, number: u64) -> Option<SignedBlock> {
+    pub fn block(&self, number: u64) -> Found<SignedBlock> {
         self.block_at(self.frame(number)?, number)
     }
 
-    pub fn block_at(&self, frame: u64, number: u64) -> Option<SignedBlock> {
-        let (checksum, parts) = self.pair(frame)?;
-        let (_, size) = self.bounds(frame, parts.checked_sub(1)?)?;
-        if size > MAX_BLOCK_BYTES as u64 || frame.checked_add(size)? > self.0.size().ok()? {
-            return None;
+    pub fn block_at(&self, frame: u64, number: u64) -> Found<SignedBlock> {
+        let (checksum, parts) = self.pair(frame, 0)?;
+        let (_, size) = self.bounds(frame, parts.checked_sub(1).ok_or(Absent)?)?;
+        if size > MAX_BLOCK_BYTES as u64 || frame.saturating_add(size) > self.0.size()? {
+            return Err(Absent);
         }
-        let bytes = Bytes::from(self.read(frame, size)?);
-        if u64::from(crc32fast::hash(bytes.get(4..)?)) != checksum {
-            return None;
-        }
-        let starts =
-            bytes.get(FRAME_HEADER_BYTES as usize..)?.as_chunks().0.get(..=parts as usize)?;
-        let mut parts = starts.windows(2).map(|pair| {
-            let range = u32::from_le_bytes(pair[0]) as usize..u32::from_le_bytes(pair[1]) as usize;
-            bytes.get(range).map(|part| bytes.slice_ref(part))
-        });
-        let label = decode_label(&parts.next()??, number)?;
-        let pages = parts
-            .zip(0..)
-            .map(|(bytes, index)| Some(Packed { id: PageId::new(number, index), bytes: bytes? }));
-        Some(SignedBlock { label, pages: pages.collect::<Option<_>>()? })
+        decode_frame(&self.read(frame, size)?.into(), (checksum, parts), number).ok_or(Absent)
     }
 
     /// Stores a block with one sync. A power loss can leave its slot pointing at a torn frame, so
@@ -123,7 +135,7 @@ impl Segment {
         }
         self.0.write(start, &bytes).and_then(|()| commit(&frames)).inspect_err(|_| {
             // What a failed sync covered can still be read, and must not pass for stored.
-            for &(number, _) in frames.iter().filter(|&&(n, at)| self.frame(n) == Some(at)) {
+            for &(number, _) in frames.iter().filter(|&&(n, at)| self.frame(n).ok() == Some(at)) {
                 let _ = self.0.write(slot_offset(number), &[0; SLOT_BYTES as usize]);
             }
             let _ = self.0.resize(start);
@@ -137,27 +149,32 @@ impl Segment {
         self.0.sync()
     }
 
-    fn part(&self, frame: u64, part: u64) -> Option<Vec<u8>> {
+    fn part(&self, frame: u64, part: u64) -> Found<Vec<u8>> {
         let (start, end) = self.bounds(frame, part)?;
-        let size = end.checked_sub(start).filter(|&size| size <= MAX_PAGE_BYTES as u64)?;
-        self.read(frame.checked_add(start)?, size)
+        let size = end.checked_sub(start).filter(|&size| size <= MAX_PAGE_BYTES as u64);
+        self.read(frame + start, size.ok_or(Absent)?)
     }
 
-    fn bounds(&self, frame: u64, part: u64) -> Option<(u64, u64)> {
-        self.pair(frame.checked_add(FRAME_HEADER_BYTES + 4 * part)?)
+    fn bounds(&self, frame: u64, part: u64) -> Found<(u64, u64)> {
+        self.pair(frame, FRAME_HEADER_BYTES + 4 * part)
     }
 
-    /// Two `u32`s.
-    fn pair(&self, offset: u64) -> Option<(u64, u64)> {
+    /// Two `u32`s within a frame.
+    fn pair(&self, frame: u64, offset: u64) -> Found<(u64, u64)> {
+        // The system would refuse such an offset with an error, and only a damaged slot has one.
+        if frame > MAX_OFFSET {
+            return Err(Absent);
+        }
         let mut bytes = [0; 8];
-        self.0.read(offset, &mut bytes).ok()?;
+        self.0.read(frame + offset, &mut bytes)?;
         let both = u64::from_le_bytes(bytes);
-        Some((both & u64::from(u32::MAX), both >> 32))
+        Ok((both & u64::from(u32::MAX), both >> 32))
     }
 
-    fn read(&self, offset: u64, size: u64) -> Option<Vec<u8>> {
+    fn read(&self, offset: u64, size: u64) -> Found<Vec<u8>> {
         let mut bytes = vec![0; size as usize];
-        self.0.read(offset, &mut bytes).ok().map(|()| bytes)
+        self.0.read(offset, &mut bytes)?;
+        Ok(bytes)
     }
 }
 
@@ -187,6 +204,22 @@ fn encode_frame(block: &SignedBlock, out: &mut Vec<u8>) -> io::Result<()> {
     let checksum = crc32fast::hash(&out[frame + 4..]);
     out[frame..frame + 4].copy_from_slice(&checksum.to_le_bytes());
     Ok(())
+}
+
+fn decode_frame(bytes: &Bytes, (checksum, parts): (u64, u64), number: u64) -> Option<SignedBlock> {
+    if u64::from(crc32fast::hash(bytes.get(4..)?)) != checksum {
+        return None;
+    }
+    let starts = bytes.get(FRAME_HEADER_BYTES as usize..)?.as_chunks().0.get(..=parts as usize)?;
+    let mut parts = starts.windows(2).map(|pair| {
+        let range = u32::from_le_bytes(pair[0]) as usize..u32::from_le_bytes(pair[1]) as usize;
+        bytes.get(range).map(|part| bytes.slice_ref(part))
+    });
+    let label = decode_label(&parts.next()??, number)?;
+    let pages = parts
+        .zip(0..)
+        .map(|(bytes, index)| Some(Packed { id: PageId::new(number, index), bytes: bytes? }));
+    Some(SignedBlock { label, pages: pages.collect::<Option<_>>()? })
 }
 
 fn decode_label(part: &[u8], number: u64) -> Option<Label> {

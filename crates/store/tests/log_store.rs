@@ -250,3 +250,31 @@ fn median(turns: usize, mut work: impl FnMut(usize)) -> Duration {
     times.sort_unstable();
     times[turns / 2]
 }
+
+#[test]
+fn a_failed_read_on_opening_drops_no_block() {
+    let blocks = blocks(5, 20, 99);
+    for (first, count) in (0..12).flat_map(|first| [(first, 1), (first, 100)]) {
+        let disk = MemoryDisk::new(0);
+        filled(&disk.folder(), &blocks);
+        disk.fail_reads(first..first + count);
+        match Shelf::open(&disk.folder()) {
+            Ok(shelf) => assert_eq!(length(&shelf.log(OWNER).unwrap()), 5, "read {first}"),
+            Err(error) => assert!(error.to_string().starts_with("cannot read"), "{error}"),
+        }
+        disk.fail_reads(0..0);
+        assert_holds(&open(&disk.folder()), &blocks);
+    }
+}
+
+#[test]
+fn a_block_that_could_not_be_read_for_a_while_is_not_lost() {
+    let (disk, blocks) = (MemoryDisk::new(0), blocks(5, 20, 99));
+    let store = filled(&disk.folder(), &blocks);
+    disk.fail_reads(0..u64::MAX);
+    assert_eq!((store.block(3), store.first()), (None, Some(0)));
+    assert!(store.reach_from(2).is_err() && store.set_aside([4]).is_err());
+    disk.fail_reads(0..0);
+    assert_eq!(store.reach_from(2).unwrap(), store.head());
+    assert!(!store.has_lost_from(0));
+}

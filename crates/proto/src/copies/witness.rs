@@ -26,6 +26,7 @@ const UPKEEP_MS: u64 = 1_000;
 /// A seal this old is replaced even if nothing calls for it, so that expiry goes on.
 const IDLE_SEAL_MS: u64 = 600_000;
 const SEAL_RETRY_MS: u64 = 1_000;
+const SLOW_LINK_BYTES_PER_MS: usize = 2_000;
 
 pub struct Witness {
     cluster: Arc<Cluster>,
@@ -38,6 +39,8 @@ pub struct Witness {
     next_upkeep: Time,
     /// What each node may still fetch from this one.
     readers: BTreeMap<NodeId, Budget>,
+    /// The replies that may be on their way until this time. To repeat one would clog a slow link.
+    in_flight: Vec<(NodeId, Fetch, Time)>,
     backfill: Backfill,
 }
 
@@ -76,6 +79,7 @@ impl Witness {
             next_seal_request: now,
             next_upkeep: now.plus_ms(UPKEEP_MS),
             readers: BTreeMap::new(),
+            in_flight: Vec::new(),
             backfill: Backfill::new(now),
         })
     }
@@ -205,7 +209,9 @@ impl Witness {
         if let Some(Err(error)) = store.as_ref().map(|store| store.claim(blocks)) {
             tracing::debug!("cannot store a claim: {error}");
         }
-        Some(CopyMessage::Claimed(blocks, store.and_then(|store| store.reach_from(blocks))))
+        // Silent while the disk gives errors, since this may be the only copy.
+        let reach = store.map_or(Ok(None), |store| store.reach_from(blocks));
+        Some(CopyMessage::Claimed(blocks, reach.ok()?))
     }
 
     /// Takes on a log at the word of another keeper, but only if a seal shows that its owner is gone.
@@ -243,9 +249,17 @@ impl Witness {
         drop(line);
         let store = self.shelf.pages(fetch.owner);
         let store = store.filter(|store| entitled || store.keepers().contains(&from));
-        self.reader(from, now).has_credit(now).then(|| {
+        self.in_flight.retain(|&(.., arrival)| now < arrival);
+        let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
+        (!is_repeat && self.reader(from, now).has_credit(now)).then(|| {
             let blocks = store.map_or(Vec::new(), |store| fetch.answer(&store));
-            self.reader(from, now).spend(blocks.iter().map(|block| block.packed_bytes()).sum());
+            let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
+            self.reader(from, now).spend(bytes);
+            self.in_flight.push((
+                from,
+                fetch,
+                now.plus_ms((bytes / SLOW_LINK_BYTES_PER_MS) as u64),
+            ));
             CopyMessage::Fetched(fetch, blocks)
         })
     }

@@ -75,7 +75,7 @@ impl Life {
         let past = match operator.filter(|_| resume.lost) {
             None => Past::Kept { log: &log, journal: records },
             Some(operator) if resume.has_lost_everything() => {
-                Past::Lost { head: resume.head, remnants: remnants(&store), operator }
+                Past::Lost { head: resume.head, remnants: remnants(&store)?, operator }
             }
             Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };

@@ -1,5 +1,6 @@
 //! What is left of a node's inputs when its log is not whole.
 
+use std::io;
 use std::iter::successors;
 
 use inquest_log::{Head, Log};
@@ -13,10 +14,12 @@ use crate::recorder::Recorder;
 
 /// The inputs and choices that stand by the blocks that can still be read, in the order in which
 /// they were given. A damaged block costs only its own writes, and a damaged snapshot not even those.
-pub(crate) fn remnants(store: &LogStore) -> Vec<Tuple> {
-    let mut last_writes = LastWrites::default();
-    let numbers = successors(store.last_before(u64::MAX), |&it| store.last_before(it));
-    for block in numbers.filter_map(|number| store.block(number)) {
+pub(crate) fn remnants(store: &LogStore) -> io::Result<Vec<Tuple>> {
+    let (mut last_writes, mut end) = (LastWrites::default(), u64::MAX);
+    store.reread()?;
+    while let Some(number) = store.try_last_before(end)? {
+        end = number;
+        let Some(block) = store.try_block(number)? else { continue };
         let (pages, Some(info)) = (block.page_set(), block.outline()) else { continue };
         let log = Log::new(block.head(), &pages);
         let snapshot = info.has_snapshot.then(|| log.snapshot_before(info.positions.end));
@@ -30,12 +33,8 @@ pub(crate) fn remnants(store: &LogStore) -> Vec<Tuple> {
             break;
         }
     }
-    last_writes
-        .in_order()
-        .into_iter()
-        .filter(|write| write.present)
-        .map(|write| write.tuple)
-        .collect()
+    let standing = last_writes.in_order().into_iter().filter(|write| write.present);
+    Ok(standing.map(|write| write.tuple).collect())
 }
 
 /// If the node has gone back to `resumed` to get rid of an oversize block, gives the writes of the

@@ -475,3 +475,32 @@ fn disk_with_sealed_blocks(fleet: &Fleet) -> MemoryDisk {
     (0..fleet.sealed(0).blocks).for_each(|n| stale.append(&kept.block(n).unwrap()).unwrap());
     old
 }
+
+#[test]
+fn failed_reads_at_a_start_cost_no_block_that_only_this_disk_has() {
+    for (first, count) in (0..40).step_by(3).flat_map(|first| [(first, 2), (first, 30)]) {
+        let mut fleet = Fleet::new(4, 0);
+        fleet.run(3_000);
+        (1..4).for_each(|node| fleet.kill(node));
+        fleet.run(2_000);
+        let logged = fleet.tail(0, 0);
+        (0..4).for_each(|node| fleet.start(node));
+        fleet.nodes[0].disk.fail_reads(first..first + count);
+        assert_comes_back(&mut fleet, 60_000);
+        assert!(fleet.store(0, 0).unwrap().has(&logged), "{count} reads from {first}");
+    }
+}
+
+/// Each reply takes longer than all three witnesses are given at first.
+#[test]
+fn a_slow_link_is_no_loss() {
+    let mut fleet = running(4, 0);
+    fleet.fetch_ms = 70_000;
+    fleet.restart_on(0, MemoryDisk::new(0));
+    for _ in 0..60 {
+        fleet.run(1_000);
+        assert_eq!(fleet.at_stake(0), None);
+    }
+    assert!(fleet.waiting_for(0).starts_with("a copy of its log from r-"));
+    fleet.run_until(15_000, |fleet| fleet.nodes[0].resumed.is_some_and(|it| !it.lost));
+}

@@ -34,6 +34,8 @@ pub struct Fleet {
     pub evidence: Vec<Evidence>,
     pub loss: f64,
     pub sealing: bool,
+    /// How long a reply to a starting owner's fetch is on its way.
+    pub fetch_ms: u64,
     /// For nodes that start from now on.
     pub replay_bytes: usize,
     pub meddler: Meddler,
@@ -126,6 +128,7 @@ impl Fleet {
             evidence: Vec::new(),
             loss: 0.0,
             sealing: true,
+            fetch_ms: 0,
             replay_bytes: 1 << 30,
             meddler: Box::new(|from, to, message| Some((from, to, message))),
             random,
@@ -291,6 +294,9 @@ impl Fleet {
     fn queue(&mut self, arrival: Time, to: NodeId, message: &mut CopyMessage) -> Option<Time> {
         let is_heavy = |block: &SignedBlock| self.load.0.contains(&block.head().closed);
         let blocks = match message {
+            CopyMessage::Fetched(fetch, _) if fetch.recovering => {
+                return Some(arrival.plus_ms(self.fetch_ms));
+            }
             _ if message.is_for_owner() || self.load.1 == 0 => return Some(arrival),
             CopyMessage::Offer(offer) => offer.block.as_slice(),
             // Small messages have a queue of their own, and senders take turns.

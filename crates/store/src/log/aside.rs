@@ -36,7 +36,7 @@ impl LogStore {
         let mut aside = self.0.state.lock().aside.clone();
         let before = aside.len();
         for number in numbers {
-            aside.extend(self.segment(number)?.and_then(|it| Some((number, it.frame(number)?))));
+            aside.extend(self.try_read(number, |it| Ok((number, it.frame(number)?)))?);
             if aside.len() > MAX_BLOCKS || aside.range(within(number..=number)).count() > MAX_RIVALS
             {
                 let text = "a log has abandoned too many blocks since it was last sealed";

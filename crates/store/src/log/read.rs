@@ -1,14 +1,15 @@
 //! Reading pages and blocks, and noticing damage.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::Signed;
 use parking_lot::Mutex;
 
-use super::LogStore;
-use crate::segment::Segment;
+use super::{LogStore, segment_name};
+use crate::segment::{Found, Segment, for_certain};
 use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
 
 /// Further damage is noticed again once some of this has been repaired.
@@ -102,6 +103,28 @@ impl LogStore {
         self.read_noting_damage(number, |segment| segment.block(number))
     }
 
+    /// Like [`LogStore::block`], for a caller that gives something up if there is none.
+    pub fn try_block(&self, number: u64) -> io::Result<Option<SignedBlock>> {
+        let block = self.try_read(number, |segment| segment.block(number))?;
+        if block.is_none() {
+            self.inspect(number);
+        }
+        Ok(block)
+    }
+
+    /// Reads again the blocks that count as damaged only because the disk gave an error.
+    pub fn reread(&self) -> io::Result<()> {
+        let _writing = self.0.writing.lock();
+        let unreadable = self.0.state.lock().unreadable.clone();
+        for number in unreadable {
+            let is_intact = self.try_read(number, |segment| segment.block(number))?.is_some();
+            let mut state = self.0.state.lock();
+            state.unreadable.remove(&number);
+            state.damaged.retain(|&damaged| damaged != number || !is_intact);
+        }
+        Ok(())
+    }
+
     /// Whether the block that ends in `head` is stored.
     pub fn has(&self, head: &Head) -> bool {
         let label = head.blocks.checked_sub(1).and_then(|number| self.label(number));
@@ -119,66 +142,84 @@ impl LogStore {
 
     /// Where the run of stored blocks that ends before `number` starts, looking in one file only.
     pub fn run_start(&self, number: u64) -> u64 {
-        let stored = number.checked_sub(1).map_or(Vec::new(), |last| self.stored_up_to(last));
+        let stored = number
+            .checked_sub(1)
+            .map_or(Vec::new(), |last| self.stored_up_to(last).unwrap_or_default());
         let run = stored.iter().rev().zip((0..number).rev()).take_while(|(a, b)| *a == b);
         number - run.count() as u64
     }
 
     /// How far this copy can take a log that has `blocks` already: its last head before any gap from
     /// there on. None if the disk is known to have lost a block that may have taken it further.
-    pub fn reach_from(&self, blocks: u64) -> Option<Signed<Head>> {
-        let tail = self.head()?;
+    pub fn reach_from(&self, blocks: u64) -> io::Result<Option<Signed<Head>>> {
+        self.reread()?;
+        let Some(tail) = self.head() else { return Ok(None) };
         let (mut end, mut start) = (tail.body.blocks, self.whole_from());
         for _ in 0..MAX_RUNS_PASSED {
             if start <= blocks {
                 break;
             }
-            let last = self.last_before(start)?;
+            let Some(last) = self.try_last_before(start)? else { return Ok(None) };
             end = if last + 1 == start { end } else { last + 1 };
             start = self.run_start(last + 1);
         }
         let is_tail = end == tail.body.blocks;
-        let head = if is_tail { tail } else { self.label(end - 1)?.head };
-        (is_tail && end > blocks || !self.has_lost_from(blocks)).then_some(head)
+        let head = match is_tail {
+            true => Some(tail),
+            false => self.try_read(end - 1, |it| it.label(end - 1))?.map(|label| label.head),
+        };
+        Ok(head.filter(|_| is_tail && end > blocks || !self.has_lost_from(blocks)))
     }
 
-    /// The first stored block.
+    /// The first block that may be stored. A file that cannot be read counts as full.
     pub fn first(&self) -> Option<u64> {
         let segments = self.0.state.lock().segments.clone();
-        let mut lasts = segments.iter().map(|index| (index + 1) * SEGMENT_BLOCKS - 1);
-        lasts.find_map(|last| self.stored_up_to(last).first().copied())
+        segments.iter().map(|index| index * SEGMENT_BLOCKS).find_map(|start| {
+            let stored = self.stored_up_to(start + SEGMENT_BLOCKS - 1);
+            stored.map_or(Some(start), |stored| stored.first().copied())
+        })
     }
 
     /// The last stored block before `number`.
     pub fn last_before(&self, number: u64) -> Option<u64> {
-        let last = number.checked_sub(1)?;
+        self.try_last_before(number).ok()?
+    }
+
+    /// The same, for a caller that gives something up if there is none.
+    pub fn try_last_before(&self, number: u64) -> io::Result<Option<u64>> {
+        let Some(last) = number.checked_sub(1) else { return Ok(None) };
         let segments = self.0.state.lock().segments.clone();
-        segments
-            .range(..=last / SEGMENT_BLOCKS)
-            .rev()
-            .find_map(|index| self.stored_up_to(last.min((index + 1) * SEGMENT_BLOCKS - 1)).pop())
+        let ends = segments.range(..=last / SEGMENT_BLOCKS).rev();
+        ends.map(|index| Ok(self.stored_up_to(last.min((index + 1) * SEGMENT_BLOCKS - 1))?.pop()))
+            .find_map(io::Result::transpose)
+            .transpose()
     }
 
     /// The blocks in the file of `last`, up to that one, but not those known to be damaged.
-    fn stored_up_to(&self, last: u64) -> Vec<u64> {
-        let occupied = self.read(last, |segment| Some(segment.occupied())).unwrap_or_default();
+    fn stored_up_to(&self, last: u64) -> io::Result<Vec<u64>> {
+        let occupied = self.try_read(last, Segment::occupied)?.unwrap_or_default();
         let state = self.0.state.lock();
         let slots = (last - last % SEGMENT_BLOCKS..=last).zip(occupied);
-        slots
-            .filter(|(number, used)| *used && !state.damaged.contains(number))
-            .map(|slot| slot.0)
-            .collect()
+        let stored = slots.filter(|(number, used)| *used && !state.damaged.contains(number));
+        Ok(stored.map(|slot| slot.0).collect())
     }
 
-    pub(super) fn read<T>(&self, number: u64, read: impl Fn(&Segment) -> Option<T>) -> Option<T> {
-        read(&self.segment(number).ok()??)
+    pub(super) fn read<T>(&self, number: u64, read: impl Fn(&Segment) -> Found<T>) -> Option<T> {
+        self.try_read(number, read).ok()?
     }
 
-    fn read_noting_damage<T>(
+    pub(super) fn try_read<T>(
         &self,
         number: u64,
-        read: impl Fn(&Segment) -> Option<T>,
-    ) -> Option<T> {
+        read: impl Fn(&Segment) -> Found<T>,
+    ) -> io::Result<Option<T>> {
+        let Some(segment) = self.segment(number)? else { return Ok(None) };
+        for_certain(read(&segment)).map_err(|error| {
+            self.0.folder.failed("read", &segment_name(number / SEGMENT_BLOCKS))(error)
+        })
+    }
+
+    fn read_noting_damage<T>(&self, number: u64, read: impl Fn(&Segment) -> Found<T>) -> Option<T> {
         let found = self.read(number, read);
         if found.is_none() {
             self.inspect(number);
@@ -201,12 +242,18 @@ impl LogStore {
             number >= state.whole_from
         };
         let damaged = match self.segment(number) {
-            Ok(Some(file)) if file.frame(number).is_some() => file.block(number).is_none(),
-            Ok(_) => expected,
-            Err(_) => false,
+            Ok(Some(file)) => match for_certain(file.frame(number)) {
+                Ok(Some(frame)) => for_certain(file.block_at(frame, number)).map(|it| it.is_none()),
+                other => other.map(|_| expected),
+            },
+            Ok(None) => Ok(expected),
+            Err(_) => Ok(false),
         };
+        // A bad sector needs a repair like any other damage, but the error may pass.
+        let (is_unreadable, damaged) = (damaged.is_err(), damaged.unwrap_or(true));
         let mut state = self.0.state.lock();
         if damaged && state.damaged.len() < MAX_DAMAGED_BLOCKS {
+            state.unreadable.extend(is_unreadable.then_some(number));
             state.damaged.insert(number);
             state.whole_from = state.whole_from.max(number + 1);
             if state.newly_damaged.len() < MAX_DAMAGED_BLOCKS {

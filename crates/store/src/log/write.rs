@@ -98,9 +98,9 @@ impl LogStore {
     pub(super) fn find_tail(&self) -> io::Result<()> {
         let mut end = u64::MAX;
         let tail = loop {
-            let Some(number) = self.last_before(end) else { break None };
+            let Some(number) = self.try_last_before(end)? else { break None };
             let Some(segment) = self.segment(number)? else { break None };
-            match segment.block(number) {
+            match self.try_read(number, |segment| segment.block(number))? {
                 // It may have outlived only the process.
                 Some(block) => break segment.0.sync().map(|()| Some(block.label))?,
                 None => self.write(number, |segment| segment.clear(number..number + 1))?,
@@ -128,8 +128,9 @@ impl LogStore {
             self.write(first, |segment| segment.clear(first..(index + 1) * SEGMENT_BLOCKS))
         });
         self.0.state.lock().damaged.retain(|&damaged| damaged < first);
-        self.0.state.lock().tail = None;
-        self.find_tail().and(dropped)
+        let tail = self.0.state.lock().tail.take();
+        // Without a tail, the next block would be stored whatever it follows.
+        self.find_tail().inspect_err(|_| self.0.state.lock().tail = tail).and(dropped)
     }
 
     fn forget(&self, number: u64) -> io::Result<()> {

@@ -15,7 +15,9 @@ use super::Resume;
 use crate::copies::{CopyMessage, Fetch, Outbox, is_oversize};
 
 const FETCH_TIMEOUT_MS: u64 = 1_000;
-/// Each is twice as long as the one before, since a block can be large.
+/// Each wait is twice as long as the one before, since a block can be large and a link slow.
+const MAX_DOUBLINGS: u32 = 6;
+/// After this many, a spare is given up as a source of blocks that are not known to be sealed.
 const MAX_TIMEOUTS: u32 = 3;
 
 pub(super) struct Descent {
@@ -29,6 +31,8 @@ pub(super) struct Descent {
     sources: VecDeque<Source>,
     /// Those that lack the wanted block, and may have earlier ones.
     lacking: Vec<Source>,
+    /// The witnesses that the seal names.
+    named: Vec<NodeId>,
     asked: Option<(Fetch, Time)>,
     verdict: Option<Verdict>,
 }
@@ -55,7 +59,12 @@ enum Verdict {
 }
 
 impl Descent {
-    pub fn new(head: Head, sealed: Head, sources: impl Iterator<Item = NodeId>) -> Self {
+    pub fn new(
+        head: Head,
+        sealed: Head,
+        named: Vec<NodeId>,
+        sources: impl Iterator<Item = NodeId>,
+    ) -> Self {
         Self {
             head,
             sealed,
@@ -63,6 +72,7 @@ impl Descent {
             fetched: Vec::new(),
             sources: sources.map(|node| Source { node, timeouts: 0 }).collect(),
             lacking: Vec::new(),
+            named,
             asked: None,
             verdict: (head.blocks == 0).then_some(Verdict::Whole),
         }
@@ -77,22 +87,42 @@ impl Descent {
         Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks }
     }
 
-    pub fn advance(&mut self, now: Time, store: &LogStore, out: &mut Outbox) -> Progress {
+    /// Those that have shown a copy, and have yet to give the wanted block or say that they lack it.
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.sources.iter().map(|source| source.node)
+    }
+
+    /// Those of them that have let a question time out.
+    pub fn late(&self) -> impl Iterator<Item = NodeId> {
+        self.sources.iter().filter(|source| source.timeouts > 0).map(|source| source.node)
+    }
+
+    /// `node` has shown a copy since the start, and is asked next.
+    pub fn add_source(&mut self, node: NodeId) {
+        if self.sources.iter().chain(&self.lacking).all(|source| source.node != node) {
+            self.sources.push_front(Source { node, timeouts: 0 });
+            self.asked = None;
+        }
+    }
+
+    /// Fails if the block that nobody will give may be on this disk, which gives an error.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        store: &LogStore,
+        out: &mut Outbox,
+    ) -> io::Result<Progress> {
         if let Some((_, deadline)) = self.asked {
             if now < deadline {
-                return Progress::Waiting;
+                return Ok(Progress::Waiting);
             }
-            self.asked = None;
-            if let Some(source) = self.sources.pop_front().filter(|s| s.timeouts + 1 < MAX_TIMEOUTS)
-            {
-                self.sources.push_back(Source { timeouts: source.timeouts + 1, ..source });
-            }
+            self.time_out();
         }
-        while self.verdict.is_none() && self.take_stored(store) {}
-        match (self.verdict, self.sources.front()) {
+        let read = self.take_stored(store);
+        Ok(match (self.verdict, self.sources.front()) {
             (Some(Verdict::Whole), _) => Progress::Whole,
             (Some(Verdict::Abandoned), _) => Progress::Abandoned,
-            (None, None) => Progress::Lacks(self.wanted.blocks - 1),
+            (None, None) => read.map(|()| Progress::Lacks(self.wanted.blocks - 1))?,
             (None, Some(source)) => {
                 let (owner, head) = (store.owner(), self.wanted);
                 let stored =
@@ -100,9 +130,24 @@ impl Descent {
                 let down_to = stored.map_or(0, |last| last + 1);
                 let fetch = Fetch { owner, head, down_to, recovering: true };
                 out.push((source.node, CopyMessage::Fetch(fetch)));
-                self.asked = Some((fetch, now.plus_ms(FETCH_TIMEOUT_MS << source.timeouts)));
+                let patience_ms = FETCH_TIMEOUT_MS << source.timeouts.min(MAX_DOUBLINGS);
+                self.asked = Some((fetch, now.plus_ms(patience_ms)));
                 Progress::Waiting
             }
+        })
+    }
+
+    /// Silence is no sign that a block is lost: its reply may be on its way.
+    fn time_out(&mut self) {
+        self.asked = None;
+        let Some(Source { node, timeouts }) = self.sources.pop_front() else { return };
+        let is_needed = self.wanted.blocks <= self.sealed.blocks || self.named.contains(&node);
+        if is_needed || timeouts + 1 < MAX_TIMEOUTS {
+            self.sources.push_back(Source { node, timeouts: timeouts.saturating_add(1) });
+        }
+        if timeouts >= MAX_TIMEOUTS {
+            // They may have got the block since.
+            self.lacking.drain(..).for_each(|source| self.sources.push_front(source));
         }
     }
 
@@ -136,14 +181,22 @@ impl Descent {
         }
     }
 
-    fn take_stored(&mut self, store: &LogStore) -> bool {
-        let block =
-            store.block(self.wanted.blocks - 1).filter(|b| b.head().root == self.wanted.root);
-        // It has passed its checksum, and was checked in full before it was stored.
-        // No log that has an oversize block can be sealed, so the node goes on from before that.
-        let Some(block) = block.filter(|block| !is_oversize(block)) else { return false };
-        let info = Log::new(block.head(), &block.page_set()).block(block.number());
-        info.map(|info| self.take(&block.label, &info)).is_ok()
+    /// Goes down as far as the store has this log.
+    fn take_stored(&mut self, store: &LogStore) -> io::Result<()> {
+        while self.verdict.is_none() {
+            // It has passed its checksum, and was checked in full before it was stored.
+            // No log that has an oversize block can be sealed, so the node goes on from before that.
+            let is_wanted =
+                |it: &SignedBlock| it.head().root == self.wanted.root && !is_oversize(it);
+            let Some(block) = store.try_block(self.wanted.blocks - 1)?.filter(is_wanted) else {
+                break;
+            };
+            let Ok(info) = Log::new(block.head(), &block.page_set()).block(block.number()) else {
+                break;
+            };
+            self.take(&block.label, &info);
+        }
+        Ok(())
     }
 
     fn take(&mut self, label: &Label, info: &BlockInfo) {

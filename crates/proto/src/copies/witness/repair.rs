@@ -93,6 +93,7 @@ impl Repair {
         if stored {
             self.put_aside();
             (self.failures, self.latency_ms) = (0, now.ms_since(asked_at));
+            self.given_up &= urgent;
             self.due = Some(now.plus_ms(if urgent { 0 } else { BACKFILL_PAUSE_MS }));
         } else if self.asked.is_none() {
             self.failed(now);
@@ -185,7 +186,8 @@ impl Repair {
 
     fn end_pass(&mut self, now: Time, given_up: bool) {
         let next_pass = now.plus_ms(if given_up { NEXT_PASS_MS } else { 0 });
-        *self = Self { given_up, next_pass, ..Self::default() };
+        let overdue = std::mem::take(&mut self.overdue);
+        *self = Self { given_up, next_pass, overdue, ..Self::default() };
     }
 }
 
