@@ -1,12 +1,16 @@
 //! `accept-loss`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use inquest_net::{CallError, Dir, Request, Response};
 use inquest_query::{AskError, Asker, resolve};
 use inquest_rules::find_node;
 
 use crate::exit;
+
+/// Longer than a node takes to search for its data, and then to get the loss sealed.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +25,14 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
     asker.locate(node).await;
     let name = asker.cluster().roster().name(node);
-    let awaited = match asker.client().call(node, &Request::AcceptLoss { why: args.why }).await {
+    let request = Request::AcceptLoss { why: args.why };
+    let Ok(reply) = tokio::time::timeout(PATIENCE, asker.client().call(node, &request)).await
+    else {
+        anyhow::bail!(
+            "{name} did not answer in time; `inquest status` shows whether it still waits"
+        );
+    };
+    let awaited = match reply {
         Ok(Response::LossAccepted { awaited }) => awaited,
         other => Err(AskError::Call {
             node: name.clone(),

@@ -142,7 +142,11 @@ fn summary(fleet: &Fleet) -> String {
     };
     let waiting = fleet.waiting.iter().take(LISTED);
     let waiting = waiting.map(|(node, why)| format!("WAITING {node}: {}\n", printable(why)));
-    lines.join("\n") + "\n" + &waiting.collect::<String>() + more
+    let short = match &fleet.short_of_copies[..] {
+        [] => String::new(),
+        nodes => format!("COPIES  too few whole copies of the logs of {}\n", names(nodes)),
+    };
+    lines.join("\n") + "\n" + &short + &waiting.collect::<String>() + more
 }
 
 fn horizon(fleet: &Fleet) -> String {

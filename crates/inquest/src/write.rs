@@ -1,13 +1,19 @@
 //! `put` and `drop`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
+use anyhow::anyhow;
 use inquest_check::Cluster;
-use inquest_net::{Change, Dir};
-use inquest_query::{Asker, BadQuery, resolve};
+use inquest_net::{CallError, Change, Dir, Refusal, Request};
+use inquest_query::{AskError, Asker, BadQuery, resolve};
 use inquest_rules::{Kind, find_node};
+use tokio::time::timeout;
 
 use crate::exit;
+
+/// How long to wait for a sign of the node before the write is sent all the same.
+const GREETING: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,11 +55,34 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
     };
     let (node, changes) = resolve(&asker, parse).await?;
     asker.locate(node).await;
-    let time = asker.write(node, changes, args.why).await?.time;
+    // What fails at this point has not been sent.
+    if let Ok(Err(error)) = timeout(GREETING, asker.client().call(node, &Request::Status)).await {
+        Err(AskError::Call { node: asker.cluster().roster().name(node), error })?;
+    }
+    let written = asker.write(node, changes, args.why).await;
+    let time = written.map_err(|error| explained(error, &args.tuples))?.time;
     if json {
         exit::print_json(&serde_json::json!({ "time": time.to_string() }))?;
     } else {
         exit::print(&format!("saved at {time}\n"));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Says what is known of each of `tuples`, after they were sent.
+fn explained(error: AskError, tuples: &[String]) -> anyhow::Error {
+    match error {
+        AskError::Call { node, error: CallError::Refused(Refusal::Rejected { index, reason }) }
+            if tuples.len() > 1 =>
+        {
+            let tuple = tuples.get(index as usize).map_or("", String::as_str);
+            anyhow!(
+                "{node} refused `{tuple}`: {reason}\nAny tuple that is not named here was saved"
+            )
+        }
+        AskError::Call { node, error: CallError::Unreachable(_) | CallError::Garbled } => {
+            anyhow!("{node} gave no answer to the change, which may or may not be saved")
+        }
+        other => other.into(),
+    }
 }

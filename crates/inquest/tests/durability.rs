@@ -224,6 +224,9 @@ fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
     start(&cluster, 0..4);
     await_waiting(&cluster, "an operator");
     cluster.run(&["accept-loss", "r-0", "--why", "one block is gone"]).ok();
+    // The word is durable by the time that the command returns.
+    cluster.kill("r-0");
+    start(&cluster, 0..1);
     cluster.await_tuples("r-0", "originate(_)", &[SEALED, WRITES[2]]);
     cluster.ask(&["history", "r-0", "originate(_)", "--from", "-1h"]).exits(3);
 }
@@ -269,6 +272,31 @@ fn an_operator_gives_up_unsealed_writes_and_the_node_keeps_its_other_inputs() {
     assert!(accepted.ok().stdout.contains("which may hold writes that it confirmed after"));
     assert!(cluster.run(&["why", "r-0", SEALED]).stdout.contains("their rack burnt"));
     cluster.await_tuples("r-4", "route(10.0.0.0/16)", &["route(10.0.0.0/16, r-0, 1, [r-4, r-0])"]);
+}
+
+#[test]
+fn status_lists_a_log_that_is_short_of_whole_copies() {
+    let cluster = with_a_sealed_write(4);
+    let await_short = |nodes: Value| {
+        eventually(|| {
+            let status = cluster.ask(&["status"]).tried()?;
+            (status.json()["short_of_copies"] == nodes).then_some(()).ok_or(status.stdout)
+        });
+    };
+    await_short(json!([]));
+    cluster.kill("r-3");
+    await_short(json!(["r-0", "r-1", "r-2"]));
+}
+
+#[test]
+fn put_says_what_became_of_each_tuple() {
+    let cluster = with_a_sealed_write(4);
+    let refused = ["finish(j, t0, 1)", "finish(j, t1, 1)"];
+    let ran = cluster.run(&["put", "r-0", WRITES[1], refused[0], WRITES[2], refused[1]]).exits(1);
+    for said in ["refused `finish(j, t0, 1)`", "tuple 4", "not named here was saved"] {
+        assert!(ran.stderr.contains(said), "{ran}");
+    }
+    cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
 /// `WRITES[1]` has been put since the loss.

@@ -110,6 +110,11 @@ pub enum Refusal {
     Stalled,
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "the node stopped or its disk failed before it could log the change, which may or may not be \
+         saved; give it again"
+    )]
+    Interrupted,
 }
 
 impl Refusal {
@@ -131,7 +136,7 @@ pub struct Status {
     pub recording: bool,
     /// Events in its own log.
     pub events: u64,
-    /// The witnesses that hold its latest confirmed block.
+    /// The witnesses that keep up with its log, and hold all of it.
     pub holders: Vec<NodeId>,
     /// The height and horizon of the latest seal that it knows of.
     pub seal_height: u64,

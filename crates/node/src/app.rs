@@ -21,6 +21,8 @@ use crate::subscription::Subscribers;
 
 /// How many changes may wait for the recorder before [`App::submit`] waits too.
 const MAX_QUEUED_CHANGES: usize = 2 * MAX_WRITE_TUPLES;
+/// Further refused changes of one write are named without their reasons.
+const MAX_REASONS: usize = 8;
 
 /// Cheap to clone. Its futures run on any tokio runtime.
 #[derive(Clone)]
@@ -44,6 +46,18 @@ pub struct Applied {
     pub time: Time,
     /// The changes that the rules turned down, by their place in the batch. The rest were made.
     pub rejected: Vec<(usize, String)>,
+}
+
+impl Applied {
+    /// Names every change that the rules turned down, if there is any.
+    pub(crate) fn refusal(&self) -> Option<Refusal> {
+        let ((index, first), others) = self.rejected.split_first()?;
+        let shown =
+            others.iter().take(MAX_REASONS).map(|(at, why)| format!("; tuple {}: {why}", at + 1));
+        let unshown = others.iter().skip(MAX_REASONS).map(|(at, _)| format!("; tuple {}", at + 1));
+        let reason = std::iter::once(first.clone()).chain(shown).chain(unshown).collect();
+        Some(Refusal::Rejected { index: *index as u32, reason })
+    }
 }
 
 impl App {
@@ -130,8 +144,7 @@ impl Ticket {
         if let Some(applied) = &self.applied {
             return applied.clone();
         }
-        let stopped = |_| Err(Refusal::NotRecording("it has stopped".into()));
-        self.applied.insert((&mut self.logged).await.unwrap_or_else(stopped)).clone()
+        self.applied.insert((&mut self.logged).await.unwrap_or_else(|_| Err(stopped()))).clone()
     }
 
     /// Waits until witnesses hold the batch and it is sealed, so that it survives the loss of this node's disk.
@@ -182,7 +195,7 @@ impl Writes {
                 waiter.answer(Ok(Applied { time, rejected: refused }));
                 self.state.lock().waiters.insert(id, waiter);
             }
-            Outcome::Unknown => waiter.answer(Err(started_over())),
+            Outcome::Unknown => waiter.answer(Err(Refusal::Interrupted)),
             Outcome::Confirmed { .. } => drop(waiter.confirmed.send(())),
         }
     }
@@ -194,7 +207,12 @@ impl Writes {
 
     pub fn close(&self) {
         self.room.close();
-        *self.state.lock() = WritesState::default();
+        let WritesState { queue, mut waiters, .. } = std::mem::take(&mut *self.state.lock());
+        for (write, _) in queue {
+            waiters.remove(&write.id);
+        }
+        // The recorder has taken these, and may have logged them.
+        waiters.values_mut().for_each(|waiter| waiter.answer(Err(Refusal::Interrupted)));
     }
 }
 
@@ -206,6 +224,38 @@ impl Waiter {
     }
 }
 
+fn stopped() -> Refusal {
+    Refusal::NotRecording("it has stopped".into())
+}
+
 fn started_over() -> Refusal {
     Refusal::Unconfirmed("it stopped or its disk failed before the seal".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A write that the recorder has taken.
+    fn taken(writes: &Writes) -> Ticket {
+        let (logged, confirmed) = (oneshot::channel(), oneshot::channel());
+        let waiter = Waiter { logged: Some(logged.0), confirmed: confirmed.0 };
+        writes.state.lock().waiters.insert(1, waiter);
+        Ticket { logged: logged.1, confirmed: confirmed.1, applied: None }
+    }
+
+    #[tokio::test]
+    async fn a_write_that_is_cut_short_is_called_logged_only_if_it_was() {
+        let ends: [fn(&Writes); 2] = [|writes| writes.settle(1, Outcome::Unknown), Writes::close];
+        for (end, is_logged) in ends.into_iter().flat_map(|end| [(end, false), (end, true)]) {
+            let writes = Writes::new();
+            let ticket = taken(&writes);
+            if is_logged {
+                writes.settle(1, Outcome::Logged { time: Time(1), refused: Vec::new() });
+            }
+            end(&writes);
+            let expected = if is_logged { started_over() } else { Refusal::Interrupted };
+            assert_eq!(ticket.confirmed().await.unwrap_err(), expected);
+        }
+    }
 }

@@ -14,18 +14,33 @@ pub(crate) struct Board {
     pub cluster: watch::Sender<Arc<Cluster>>,
     pub status: watch::Sender<Status>,
     pub replays: Mutex<Replays>,
+    /// The logs that it has yet to hold whole since it started, once that is known.
+    pub refilling: Mutex<Option<Vec<NodeId>>>,
     /// The latest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
 }
 
 impl Board {
     pub fn new(me: NodeId, cluster: Arc<Cluster>) -> Self {
-        let (status, replays, seal) = Default::default();
-        Self { me, cluster: watch::Sender::new(cluster), status, replays, seal }
+        let (status, replays, refilling, seal) = Default::default();
+        Self { me, cluster: watch::Sender::new(cluster), status, replays, refilling, seal }
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {
         self.cluster.borrow().clone()
+    }
+
+    /// Why it is too soon to take down another node, or replace another disk, if it is.
+    pub fn unreadiness(&self) -> Option<String> {
+        self.obstacle().or_else(|| match self.refilling.lock().as_deref() {
+            None => Some("it is checking its copies".into()),
+            Some([]) => None,
+            Some(logs) => {
+                let cluster = self.cluster();
+                let names: Vec<_> = logs.iter().map(|&log| cluster.roster().name(log)).collect();
+                Some(format!("it records, but is still copying the logs of {}", names.join(", ")))
+            }
+        })
     }
 
     /// What keeps the node from recording as a member, if anything does.

@@ -168,6 +168,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 node.writes.forget_abandoned();
             }
             Output::Replays(replays) => *node.board.replays.lock() = replays,
+            Output::Refilling(logs) => *node.board.refilling.lock() = Some(logs),
             Output::Evidence(evidence) => node.inboxes.gossip.push_own(GossipJob::Found(evidence)),
             Output::Seal(seal) => drop(node.board.seal.send_if_modified(|known| {
                 let newer = known.as_ref().is_none_or(|old| old.time() < seal.time());

@@ -236,8 +236,5 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
         })
     };
     let applied = timeout(WRITE_TIMEOUT, ticket.confirmed()).await.map_err(late)??;
-    match applied.rejected.into_iter().next() {
-        Some((index, reason)) => Err(Refusal::Rejected { index: index as u32, reason }),
-        None => Ok(Written { time: applied.time }),
-    }
+    applied.refusal().map_or(Ok(Written { time: applied.time }), Err)
 }

@@ -12,6 +12,8 @@ use crate::inboxes::Inboxes;
 
 /// A node that has just started takes a few seconds to learn what it lacks.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// The loss is durable only once the node's first block is sealed.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Refused unless the node has waited in vain, so that the word cannot be given in advance.
 pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: Author) -> Response {
@@ -23,7 +25,14 @@ pub(crate) async fn accept(board: Arc<Board>, inboxes: Arc<Inboxes>, operator: A
     match status.waiting_for.filter(|_| status.awaits_lost_data) {
         Some(awaited) => {
             inboxes.tell(&Input::AcceptLoss(operator));
-            Response::LossAccepted { awaited }
+            let records = updates.wait_for(|status| status.phase == Phase::Recording);
+            match timeout(SEAL_TIMEOUT, records).await.is_ok_and(|it| it.is_ok()) {
+                true => Response::LossAccepted { awaited },
+                false => Response::Refused(Refusal::NotRecording(format!(
+                    "{}. It has your word, but forgets it if it stops first",
+                    board.obstacle().unwrap_or_default()
+                ))),
+            }
         }
         None => {
             let doing = board.obstacle().unwrap_or_else(|| "it is recording".into());

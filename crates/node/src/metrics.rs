@@ -47,7 +47,7 @@ pub(crate) async fn serve(process: Arc<impl Monitored>, mut listener: TcpListene
 
 impl Monitored for Gauges {
     fn readiness(&self) -> Result<&'static str, String> {
-        self.board.obstacle().map_or(Ok("recording"), Err)
+        self.board.unreadiness().map_or(Ok("recording"), Err)
     }
 
     fn measure(&self, page: &mut Page) {
@@ -60,14 +60,15 @@ impl Monitored for Gauges {
 fn own_log(board: &Board, page: &mut Page) {
     let status = board.status.borrow().clone();
     let wanted = COPIES.min(board.cluster().roster().active().count().saturating_sub(1));
-    let missing = wanted.saturating_sub(status.holders.len());
+    let lacks_own = board.refilling.lock().as_ref().is_some_and(|logs| logs.contains(&board.me));
+    let missing = wanted.saturating_sub(status.holders.len()) + usize::from(lacks_own);
     let unconfirmed = status.blocks.saturating_sub(status.confirmed_blocks);
     let counters = status.counters;
     page.add("recording", "1 if the node takes inputs", u8::from(status.phase == Phase::Recording));
     page.add("events_total", "Events in the node's log", status.events);
     page.add("blocks_total", "Blocks in the node's log", status.blocks);
     page.add("unconfirmed_blocks", "Blocks that too few witnesses hold", unconfirmed);
-    page.add("missing_copies", "How many witnesses the log is short of", missing);
+    page.add("missing_copies", "How many whole copies the log is short of", missing);
     page.add("incoming_links", "Peers whose messages may stand", status.incoming_links);
     page.add("unacknowledged_messages", "Messages awaiting a peer's word", status.unacknowledged);
     page.add(

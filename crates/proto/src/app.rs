@@ -81,7 +81,7 @@ pub struct Status {
     pub seal_time: Time,
     pub seal_height: u64,
     pub horizon: Time,
-    /// The witnesses that hold every confirmed block.
+    /// The witnesses that keep up, and hold the whole log.
     pub holders: Vec<NodeId>,
     /// How many witnesses are keeping up.
     pub copies: usize,

@@ -49,6 +49,9 @@ pub struct Fleet {
     pub skewed: Vec<String>,
     /// The active nodes that did not serve their own sealed log just now.
     pub not_serving: Vec<String>,
+    /// The recording nodes whose logs have too few whole copies, on their own word.
+    #[serde(default)]
+    pub short_of_copies: Vec<String>,
     /// Whether enough notaries replied for one to be correct. If not, more faults may be proven.
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
@@ -91,10 +94,12 @@ impl Asker {
             let seal = self.seal().await?;
             Ok::<_, AskError>((tokio::join!(self.unserved(&seal), self.waiting(&seal)), seal))
         };
-        let (sealed, (offered, faults_complete), skews) =
-            tokio::join!(sealed, self.offered_evidence(), self.clock_skews());
+        let (sealed, (offered, faults_complete), reports) =
+            tokio::join!(sealed, self.offered_evidence(), self.own_reports());
         let (((unserved, waiting), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
+        let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
+        let short = reports.iter().filter(|(_, it)| it.is_short_of_copies);
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
         for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode)
         {
@@ -134,6 +139,7 @@ impl Asker {
             waiting,
             late: late.map(|row| roster.name(row.head.signer)).collect(),
             not_serving: unserved.into_iter().map(|node| roster.name(node)).collect(),
+            short_of_copies: short.map(|(&node, _)| roster.name(node)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults_complete,
             faults,

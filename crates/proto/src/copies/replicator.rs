@@ -148,6 +148,11 @@ impl Replicator {
         self.candidates.iter().filter(|candidate| candidate.counts()).count()
     }
 
+    /// Those of them that hold the whole log.
+    pub fn whole_copies(&self) -> Vec<NodeId> {
+        self.candidates.iter().filter(|it| it.is_settled()).map(|it| it.node).collect()
+    }
+
     /// Takes the node's row in the seal of `time`. False if this log does not extend its head: the
     /// row has moved elsewhere, and the node must recover again under another incarnation.
     #[must_use]

@@ -5,6 +5,7 @@ mod budget;
 mod disposal;
 mod intake;
 mod orphan;
+mod refill;
 mod repair;
 mod replica;
 mod strays;
@@ -19,6 +20,7 @@ use inquest_store::Shelf;
 
 use super::{CopyMessage, Fetch, Grown};
 use budget::{Backfill, Budget};
+use refill::Refill;
 use replica::Replica;
 
 /// How often the slow work is looked at: orphans, scrubbing and expiry.
@@ -42,6 +44,7 @@ pub struct Witness {
     /// The replies that may be on their way until this time. To repeat one would clog a slow link.
     in_flight: Vec<(NodeId, Fetch, Time)>,
     backfill: Backfill,
+    refill: Refill,
 }
 
 #[derive(Debug)]
@@ -52,6 +55,8 @@ pub enum WitnessOutput {
     Grown(Grown),
     /// Asks for a call of [`Witness::seal`]. Rare while all is well.
     FetchSeal,
+    /// The logs that it has yet to hold whole since it started. Not repeated once there are none.
+    Refilling(Vec<NodeId>),
 }
 
 /// What a replica's work needs from the witness.
@@ -81,6 +86,7 @@ impl Witness {
             readers: BTreeMap::new(),
             in_flight: Vec::new(),
             backfill: Backfill::new(now),
+            refill: Refill::default(),
         })
     }
 
@@ -169,6 +175,7 @@ impl Witness {
         if now >= self.next_upkeep {
             self.next_upkeep = now.plus_ms(UPKEEP_MS);
             self.with_replicas(now, out, Replica::upkeep);
+            self.review_refill(now, out);
             if self.seal.as_ref().is_none_or(|(_, at)| now.ms_since(*at) > IDLE_SEAL_MS) {
                 self.request_seal(now, out);
             }
@@ -275,12 +282,30 @@ impl Witness {
         out: &mut Vec<WitnessOutput>,
         work: impl FnOnce(&mut Replica, &mut Context),
     ) {
+        self.with_context(now, out, |replicas, _, context| {
+            if let Some(replica) = replicas.get_mut(&owner) {
+                work(replica, context);
+            }
+        });
+    }
+
+    fn review_refill(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
+        self.with_context(now, out, |replicas, refill, context| {
+            let lacking = refill.review(replicas, context);
+            context.out.extend(lacking.map(WitnessOutput::Refilling));
+        });
+    }
+
+    fn with_context(
+        &mut self,
+        now: Time,
+        out: &mut Vec<WitnessOutput>,
+        work: impl FnOnce(&mut BTreeMap<NodeId, Replica>, &mut Refill, &mut Context),
+    ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
         let backfill = &mut self.backfill;
         let mut context = Context { now, me, cluster, seal, wants_seal: false, backfill, out };
-        if let Some(replica) = self.replicas.get_mut(&owner) {
-            work(replica, &mut context);
-        }
+        work(&mut self.replicas, &mut self.refill, &mut context);
         if context.wants_seal {
             self.request_seal(now, out);
         }

@@ -218,9 +218,8 @@ impl Life {
         status.incarnation = self.keeper.signer.incarnation;
         status.copies = self.keeper.replicator.copies();
         let copied = self.keeper.replicator.copied();
-        if let Some(Copied { head, holders }) = copied {
-            (status.confirmed_blocks, status.holders) = (head.body.blocks, holders.clone());
-        }
+        status.confirmed_blocks = copied.map_or(0, |copied| copied.head.body.blocks);
+        status.holders = self.keeper.replicator.whole_copies();
         if self.unannounced > 0 {
             let awaited = if copied.is_some() { "a seal" } else { "its witnesses" };
             status.waiting_for = Some(awaited.into());

@@ -23,6 +23,7 @@ impl Machine for Witness {
             }
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
             WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),
+            WitnessOutput::Refilling(logs) => Output::Refilling(logs),
             WitnessOutput::FetchSeal => Output::Local(Input::WantSeal),
         }));
     }

@@ -66,6 +66,8 @@ pub struct Node {
     /// The last head that a client would have been told is saved.
     pub promised: Head,
     pub resumed: Option<Resume>,
+    /// What its witness last said to be lacking.
+    pub refilling: Option<Vec<NodeId>>,
     pub block_ms: u64,
     /// More records for its next block.
     pub extra: Vec<Entry>,
@@ -115,6 +117,7 @@ impl Fleet {
                 disk,
                 promised: Head::EMPTY,
                 resumed: None,
+                refilling: None,
                 block_ms: 500,
                 extra: Vec::new(),
                 process: None,
@@ -161,7 +164,7 @@ impl Fleet {
                 Audits::new(self.cluster.clone(), me, shelf.clone(), data, self.replay_bytes);
             Some(Process { shelf, witness, audits, owner: Owner::Recovering(Box::new(recovery)) })
         };
-        (slot.process, slot.resumed) = (start(), None);
+        (slot.process, slot.resumed, slot.refilling) = (start(), None, None);
     }
 
     /// Cuts the node's power.
@@ -520,6 +523,7 @@ impl Fleet {
             match output {
                 WitnessOutput::Send(to, message) => sends.push((to, message)),
                 WitnessOutput::Evidence(evidence) => self.evidence.push(*evidence),
+                WitnessOutput::Refilling(logs) => self.nodes[node.index()].refilling = Some(logs),
                 WitnessOutput::Grown(_) if !self.replays_copies => {}
                 WitnessOutput::Grown(grown) => self.audit(node, |it, now, _| it.grown(now, grown)),
                 WitnessOutput::FetchSeal => {

@@ -144,3 +144,36 @@ fn one_silent_witness_costs_one_spare_in_whatever_order_they_answer() {
         }
     }
 }
+
+#[test]
+fn a_copy_counts_only_once_it_is_whole() {
+    for wiped in [0, 1] {
+        let mut fleet = with_a_long_log();
+        fleet.restart_on(wiped, MemoryDisk::new(0));
+        fleet.limit_backfill(BACKFILL_BYTES);
+        fleet.run(10_000);
+        let counted = |fleet: &mut Fleet| fleet.replicator(0, |own| own.whole_copies().len());
+        assert!(fleet.is_current(0) && fleet.holders(0).contains(&1));
+        assert_eq!(counted(&mut fleet), 3 - usize::from(wiped));
+        assert_whole_when_refilled(&mut fleet, wiped);
+        fleet.run(1_000);
+        assert_eq!(counted(&mut fleet), 3);
+    }
+}
+
+#[test]
+fn an_emptied_keeper_of_a_dead_owner_says_that_it_lacks_that_log() {
+    let mut fleet = with_a_long_log();
+    fleet.kill(0);
+    fleet.run(40_000);
+    fleet.restart_on(1, MemoryDisk::new(0));
+    fleet.limit_backfill(BACKFILL_BYTES);
+    assert_whole_when_refilled(&mut fleet, 1);
+}
+
+#[track_caller]
+fn assert_whole_when_refilled(fleet: &mut Fleet, node: u16) {
+    assert!(!fleet.whole_copies(0).contains(&node));
+    fleet.run_until(150_000, |fleet| fleet.nodes[usize::from(node)].refilling == Some(Vec::new()));
+    assert!(fleet.whole_copies(0).contains(&node));
+}

@@ -98,7 +98,7 @@ impl Replica {
 
     /// Whether this node has `span`, and means to go on keeping it.
     pub fn keeps(&self, span: &Span) -> bool {
-        matches!(self.duty, Duty::Witnessing | Duty::Orphan(_)) && span.is_in(&self.store)
+        self.is_on_duty() && span.is_in(&self.store)
     }
 
     pub fn vouched(&mut self, keeper: NodeId, span: &Span, context: &mut Context) {

@@ -1,0 +1,53 @@
+//! What each node says of itself: its clock, and the copies of its log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inquest_net::{Request, Response};
+use inquest_roster::{COPIES, NodeId, Time};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Asker;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long each further reply is waited for, once most nodes have given one.
+const GRACE: Duration = Duration::from_millis(150);
+
+pub(crate) struct OwnReport {
+    /// The least skew that explains the reply, so that a slow one does not look like a wrong clock.
+    /// A clock that is ahead is positive.
+    pub skew_ms: i64,
+    pub is_short_of_copies: bool,
+}
+
+impl Asker {
+    /// For the active nodes that reply.
+    pub(crate) async fn own_reports(&self) -> BTreeMap<NodeId, OwnReport> {
+        let cluster = self.cluster();
+        let mut calls: FuturesUnordered<_> =
+            cluster.roster().active().map(|node| self.own_report(node)).collect();
+        let (asked, latest) = (calls.len(), Instant::now() + PATIENCE);
+        let (mut reports, mut deadline) = (BTreeMap::new(), latest);
+        while let Ok(Some(report)) = timeout_at(deadline, calls.next()).await {
+            reports.extend(report);
+            if 2 * calls.len() < asked {
+                deadline = latest.min(Instant::now() + GRACE);
+            }
+        }
+        reports
+    }
+
+    async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {
+        let asked = Time::now();
+        let Ok(Response::Status(status)) = self.client().call(node, &Request::Status).await else {
+            return None;
+        };
+        let nearest = status.clock.max(asked).min(Time::now());
+        let skew_ms = i64::try_from(status.clock.0).ok()?.saturating_sub_unsigned(nearest.0);
+        let wanted = self.cluster().rosters().duties().witness_line(node).take(COPIES).count();
+        let is_short_of_copies = status.recording && status.holders.len() < wanted;
+        Some((node, OwnReport { skew_ms, is_short_of_copies }))
+    }
+}
