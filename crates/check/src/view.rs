@@ -1,10 +1,9 @@
 //! One node's log, read with the roster at hand.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_log::{
     Batch, Commitment, Cursor, Entry, Head, LinkKey, Log, Message, Pages, Read, Record, Unread,
     Version,
@@ -12,10 +11,10 @@ use inquest_log::{
 use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 
-use crate::rule::{Listings, Progress};
-use crate::{Attester, Cluster, LogQuery, Lookup, Reader};
+use crate::rule::{Listings, Progress, outdated};
+use crate::{Claim, Cluster, Lookup, Reader};
 
 const MAX_REMEMBERED: usize = 256;
 
@@ -26,22 +25,19 @@ pub struct View<'a> {
     pub log: Reader<'a>,
     /// Causes before this position are read from a snapshot, so that their blocks may expire.
     pub floor: Position,
-    /// Where facts come from, if not from the pages. No claim reads them.
-    pub attester: Option<&'a dyn Attester>,
     pub memo: Memo,
 }
 
 /// Lookups that many looks of one question repeat.
 #[derive(Default)]
 pub struct Memo {
-    linked: Remembered<Range<Position>, Arc<[NodeId]>>,
+    outdated: Remembered<Position, Option<Claim>>,
     progress: Remembered<(NodeId, Position), Option<Progress>>,
     positions: Remembered<Time, Position>,
     blocks: Remembered<Time, Range<Position>>,
     states: Remembered<(Short, Position), Arc<[Version]>>,
     pub(crate) listings: Listings,
     batches: Remembered<Position, Option<Logged>>,
-    asked: Mutex<HashSet<(LogQuery, Vec<NodeId>)>>,
 }
 
 /// A batch, with the position of each receive.
@@ -59,6 +55,13 @@ pub struct Link {
     pub cursor: Cursor,
 }
 
+impl Link {
+    /// Its cursor, and the date of its commitment.
+    pub(crate) fn held(&self) -> (Cursor, Time) {
+        (self.cursor, self.commitment.body.time)
+    }
+}
+
 impl<'a> View<'a> {
     pub fn new(cluster: &'a Cluster, head: &'a Signed<Head>, pages: &'a dyn Pages) -> Self {
         Self {
@@ -67,15 +70,14 @@ impl<'a> View<'a> {
             pages,
             log: Reader::new(Log::new(&head.body, pages)),
             floor: 0,
-            attester: None,
             memo: Memo::default(),
         }
     }
 
     /// The same view, remembering nothing.
     pub(crate) fn afresh(&self) -> Self {
-        let Self { cluster, head, pages, floor, attester, .. } = *self;
-        Self { floor, attester, ..Self::new(cluster, head, pages) }
+        let Self { cluster, head, pages, floor, .. } = *self;
+        Self { floor, ..Self::new(cluster, head, pages) }
     }
 
     /// The view from which to check a record that is itself before the floor. What it cites may
@@ -245,23 +247,10 @@ impl<'a> View<'a> {
         Ok(next.as_ref().and_then(message_in).is_some_and(|next| next.tuple.peer() == peer))
     }
 
-    /// The peers from which a session was open at some time in a span.
-    pub(crate) fn linked(&self, span: Range<Position>) -> Read<Arc<[NodeId]>> {
-        // Whole blocks, so that their steps share the lookup.
-        let start = self.log.block_at(span.start.saturating_sub(1))?.positions.start;
-        let end = self.log.block_at(span.end.saturating_sub(1))?.positions.end;
-        remembered(&self.memo.linked, start..end, || {
-            let links = LinkKey::Incoming.prefix();
-            let mut versions = self.log.state(&links, end)?;
-            versions.extend(self.log.last_changes(&links, end, start)?);
-            let peers = versions.iter().map(|link| Tuple::new(&link.key, &[]).peer());
-            Ok(peers.collect::<BTreeSet<_>>().into_iter().collect())
-        })
-    }
-
-    /// False if this view has already had the same question put to the same peers.
-    pub(crate) fn is_new_question(&self, question: &LogQuery, peers: &[NodeId]) -> bool {
-        self.memo.asked.lock().insert((question.clone(), peers.to_vec()))
+    /// A claim that the block of `position` names older rules than the node had taken up.
+    pub(crate) fn outdated_rules(&self, position: Position) -> Read<Option<Claim>> {
+        let block = self.log.block_at(position)?;
+        remembered(&self.memo.outdated, block.positions.start, || outdated(self, &block))
     }
 
     /// How far `peer` had acknowledged this node's session to it, before a position.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Finished, Genuine, Task};
+use inquest_check::{Finished, Task};
 use inquest_log::{Page, PageId};
 use inquest_roster::{Hash, NodeId};
 
@@ -23,9 +23,8 @@ pub trait Cache: Send + Sync {
 }
 
 #[derive(Clone)]
-pub enum Kept {
-    /// What the log's owner attested when it was given the task.
-    Attestation(Arc<Genuine>),
-    /// With the pages that a proof needs for it, and perhaps a few more.
-    Finding(Arc<Finished>, Arc<[Arc<Page>]>),
+pub struct Kept {
+    pub finished: Arc<Finished>,
+    /// The pages that a proof needs for it, and perhaps a few more.
+    pub pages: Arc<[Arc<Page>]>,
 }

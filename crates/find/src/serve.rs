@@ -3,11 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use foldhash::{HashMap, HashSet};
-use inquest_check::{
-    Attestation, AttestedFact, Attester, Cluster, Damaged, Frame, LogQuery, Served, Task, Topic,
-    View,
-};
+use foldhash::HashSet;
+use inquest_check::{Attestation, CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
 use inquest_log::{Head, Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Signed, Signer, Time};
 use parking_lot::Mutex;
@@ -29,8 +26,6 @@ const TASKS_PER_FAMILY: usize = 2_048;
 pub(crate) const MAX_HOPS: usize = 16;
 const MAX_EXITS: usize = 64;
 const MAX_GUESSED_TASKS: usize = 256;
-/// The most facts in one reply.
-pub(crate) const MAX_FACTS: usize = 30_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -44,8 +39,9 @@ pub struct Request {
     pub hops: Vec<Hop>,
     /// Pages that the asker has, in order.
     pub have: Vec<PageId>,
-    /// Whether the owner may attest in place of proofs.
-    pub takes_attestations: bool,
+    /// The asker's [`CHECKER`], or 0 if the tasks read the same pages in every release. Release 0.2.0
+    /// has a flag here, and can read no larger number.
+    pub checker: u32,
     /// Whether it is part of a huge question, and so should give way to other work.
     pub can_wait: bool,
 }
@@ -56,7 +52,7 @@ pub struct Reply {
     pub pages: Vec<Packed>,
     /// The owner signs for what it serves, so that a rewritten page convicts it.
     pub served: Option<Signed<Served>>,
-    /// What the owner says in place of proofs. A witness proves everything.
+    /// Never sent and never read. It keeps its place in the encoding.
     pub attestation: Option<Signed<Attestation>>,
     /// Added by an owner whose store found one of the pages damaged.
     pub damaged: Option<Signed<Damaged>>,
@@ -65,6 +61,12 @@ pub struct Reply {
 }
 
 impl Request {
+    /// Whether this release would pick the pages that the asker reads. If not, the asker takes
+    /// whole blocks.
+    pub fn is_understood(&self) -> bool {
+        [0, CHECKER].contains(&self.checker)
+    }
+
     /// About how many tasks it takes to serve.
     pub fn work(&self) -> usize {
         let hops = self.hops.iter().map(Hop::work).sum::<usize>();
@@ -85,14 +87,12 @@ pub fn serve_until(
     request: &Request,
     is_enough: &(dyn Fn(usize) -> bool + Sync),
 ) -> Reply {
-    let Request { head, frame, tasks, families, hops, have, takes_attestations, .. } = request;
+    let Request { head, frame, tasks, families, hops, have, .. } = request;
     let bytes = AtomicUsize::new(0);
     let pages = &Limited { pages, bytes: &bytes, is_enough };
     let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
     let is_owner = signer.node == head.signer;
-    let attester = OwnerAttester::new(View::new(cluster, head, pages));
-    let attests = (is_owner && *takes_attestations).then_some(&attester as &dyn Attester);
-    let view = || View { attester: attests, ..View::new(cluster, head, &touched) };
+    let view = || View::new(cluster, head, &touched);
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
         let queries = Members::read(&view(), family).map(|members| members.queries);
@@ -101,7 +101,7 @@ pub fn serve_until(
     // What is read only to make guesses is not sent.
     let aside = View::new(cluster, head, pages);
     tasks.truncate(MAX_REQUEST_TASKS);
-    // In any other order, a long job's facts push one another's pages out of the cache.
+    // In any other order, a long job's confirmations push one another's pages out of the cache.
     tasks.sort_by_key(window_end);
     let mut exits = Vec::new();
     let rehearse = |tasks| exits.extend(frame.rehearse(view(), tasks, MAX_REQUEST_TASKS));
@@ -110,14 +110,13 @@ pub fn serve_until(
     let next_hops = exits.flatten().take(MAX_HOPS).collect();
     // A guess leads to no further ones, or wrong ones would multiply.
     let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
-    frame.rehearse(View::new(cluster, head, &touched), guessed.collect(), MAX_GUESSED_TASKS);
+    frame.rehearse(view(), guessed.collect(), MAX_GUESSED_TASKS);
 
     let (mut pages, _) = touched.listed.into_inner();
     pages.sort_unstable_by_key(|page| page.reference());
     let listed: Vec<_> = pages.iter().map(|page| (page.id(), page.hash())).collect();
     let pages = pages.iter().map(|page| page.packed().clone()).collect();
     let mut reply = Reply { pages, hops: next_hops, ..Reply::default() };
-    reply.attestation = attester.sign(signer, MAX_FACTS);
     if is_owner && !listed.is_empty() {
         reply.served = Some(signer.sign(Served::of(head.body.root, &listed)));
     }
@@ -126,7 +125,10 @@ pub fn serve_until(
 
 fn window_end(task: &Task) -> Option<Time> {
     match task {
-        Task::Query(LogQuery::Told(sends) | LogQuery::ProvenTold(sends)) => Some(sends.window.to),
+        Task::Query(LogQuery::Told(sends) | LogQuery::ToldSince { sends, .. }) => {
+            Some(sends.window.to)
+        }
+        Task::Query(LogQuery::Sent { time, .. }) => Some(*time),
         _ => None,
     }
 }
@@ -165,51 +167,5 @@ impl Pages for ToSend<'_> {
             pages.push(page.clone());
         }
         Ok(page)
-    }
-}
-
-/// An owner reads its facts from a view whose pages are not sent.
-struct OwnerAttester<'a> {
-    view: View<'a>,
-    said: Mutex<Said>,
-}
-
-#[derive(Default)]
-struct Said {
-    facts: Vec<(Topic, AttestedFact)>,
-    index: HashMap<Topic, usize>,
-}
-
-impl<'a> OwnerAttester<'a> {
-    fn new(view: View<'a>) -> Self {
-        Self { view, said: Mutex::default() }
-    }
-
-    /// The first `limit` facts, if there are any.
-    fn sign(&self, signer: &Signer, limit: usize) -> Option<Signed<Attestation>> {
-        let mut facts = std::mem::take(&mut self.said.lock().facts);
-        facts.truncate(limit);
-        (!facts.is_empty())
-            .then(|| signer.sign(Attestation { root: self.view.head.body.root, facts }))
-    }
-}
-
-impl Attester for OwnerAttester<'_> {
-    fn fact(
-        &self,
-        topic: Topic,
-        prove: &dyn Fn(&Topic) -> Read<AttestedFact>,
-    ) -> Read<AttestedFact> {
-        if let Said { facts, index } = &*self.said.lock()
-            && let Some(&known) = index.get(&topic)
-        {
-            return Ok(facts[known].1.clone());
-        }
-        // The asker must see for itself why a lookup fails.
-        let Ok(fact) = topic.read(&self.view) else { return prove(&topic) };
-        let Said { facts, index } = &mut *self.said.lock();
-        index.insert(topic.clone(), facts.len());
-        facts.push((topic, fact.clone()));
-        Ok(fact)
     }
 }

@@ -80,6 +80,9 @@ impl RequestHandler {
         let (board, faults) = (&self.board, &self.gossip.faults);
         let done = |outcome: Result<(), String>| outcome.map_or_else(invalid, |()| Response::Done);
         Answer::Ready(match request {
+            Request::Read(read) if !read.is_understood() => {
+                Response::Refused(Refusal::unreadable())
+            }
             Request::Read(read) => self.read(read, responder),
             Request::Seal { after } => return self.seal(*after),
             Request::Status => Response::Status(Box::new(self.app.status())),

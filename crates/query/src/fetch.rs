@@ -12,7 +12,6 @@ use foldhash::HashSet;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, once};
-use inquest_check::Task;
 use inquest_find::{Job, Progress};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
@@ -21,7 +20,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tracing::debug;
 
 use crate::lane::{Lane, Size};
-use crate::latency::GRACE;
 use crate::read::{Served, read};
 use crate::sources::{Call, Reply, Sources};
 
@@ -87,11 +85,7 @@ impl Fetcher {
     }
 
     async fn work_on(self, mut job: Job, mut called_off: watch::Receiver<()>) -> Job {
-        let (owner, is_large) = (job.node(), self.lane.is_large());
-        let is_out =
-            self.sources.comes_last(owner, is_large) || self.sources.is_suspect(owner, is_large);
-        let work = if is_out { Job::work_without_owner } else { Job::work };
-        job = self.lane.run(Size::Pages(job.page_count()), job, work).await.0;
+        job = self.lane.run(Size::Pages(job.page_count()), job, Job::work).await.0;
         let deadline = Instant::now() + JOB_DEADLINE;
         while !job.is_done() {
             let advanced;
@@ -260,12 +254,7 @@ impl<'a> Race<'a> {
         let call = sources.call(source, request.work(), self.is_large);
         let is_long_shot = self.untried.len() < self.long_shots;
         let growth = if is_long_shot { 0 } else { HEAD_START_GROWTH.pow(working.min(3) as u32) };
-        let mut head_start = growth * call.head_start();
-        // A witness's pages cost the asker 30 times as much as the owner's attestation.
-        let attests = source == job.node() && request.tasks.iter().all(Task::only_confirms);
-        if attests && call.head_start() > call.due {
-            head_start += GRACE;
-        }
+        let head_start = growth * call.head_start();
         let tasks = request.tasks.len();
         debug!(log = job.node().0, source = source.0, tasks, ?head_start, "asked");
         let reply = read(sources.client().clone(), source, request, job.lacking_blocks());

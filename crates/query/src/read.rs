@@ -47,7 +47,7 @@ pub(crate) fn bare_request(head: &Signed<Head>, tasks: Vec<Task>) -> inquest_fin
         families: Vec::new(),
         hops: Vec::new(),
         have: Vec::new(),
-        takes_attestations: false,
+        checker: 0,
         can_wait: false,
     }
 }

@@ -31,7 +31,8 @@ pub enum Claim {
     Unindexed { position: Position, before: Position },
     /// The index entry or snapshot copy for `key` as of `before` disagrees with the record.
     Misindexed { key: Key, before: Position },
-    /// The batch record's commitment is forged, or the receives after it are not its messages.
+    /// The batch record's commitment is forged or under a newer roster version than its block, or the
+    /// receives after it are not its messages.
     BadBatch { position: Position },
     /// The receive belongs to no batch.
     Unbatched { position: Position },
@@ -55,6 +56,8 @@ pub enum Claim {
     Outdone { key: Key, before: Position, among: Vec<Key> },
     /// The record admits that the node has lost part of its log.
     Lost { position: Position },
+    /// The block names an older roster version than the one before it, with no loss in between.
+    Downgraded { block: u64 },
 }
 
 impl std::hash::Hash for Claim {
@@ -91,6 +94,7 @@ impl Claim {
             Self::Unreached { .. } => "unreached",
             Self::Disallowed { .. } => "disallowed",
             Self::Lost { .. } => "lost-log",
+            Self::Downgraded { .. } => "downgraded",
         }
     }
 
@@ -142,6 +146,7 @@ impl Claim {
             Self::Unreached { commitment } => told::unreached(view, commitment),
             Self::Disallowed { position } => state::disallowed(view, *position),
             Self::Lost { position } => index::lost(view, *position),
+            Self::Downgraded { block } => steps::downgraded(view, *block),
         }
     }
 }

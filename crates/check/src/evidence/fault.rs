@@ -37,13 +37,6 @@ pub enum FaultKind {
     LostData,
 }
 
-impl Fault {
-    /// Whether `reason` ends with the summary of a fault that a lost disk explains.
-    pub(crate) fn is_cited_as_loss(reason: &str) -> bool {
-        reason.ends_with(RESTARTED)
-    }
-}
-
 /// The outcome of a claim's test. Words are only put together once it is known to hold.
 pub(super) type Found = Read<Option<Finding>>;
 

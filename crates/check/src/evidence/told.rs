@@ -92,7 +92,11 @@ pub(super) fn false_ack(view: &View, commitment: &Signed<Commitment>) -> Found {
             None => format!("in its log, no session from {peer} is open by then"),
         },
     ];
-    let incarnation = view.log.block_at(position.saturating_sub(1))?.incarnation;
+    let incarnation = match position.checked_sub(1) {
+        Some(last) => view.log.block_at(last)?.incarnation,
+        // No run of a correct node has anything to acknowledge before its first record.
+        None => commitment.incarnation,
+    };
     let deed = format!("acknowledged messages from {peer} that its log does not have");
     Ok(Some(Finding::lie(deed, statements).between(commitment.incarnation, incarnation)))
 }

@@ -1,17 +1,28 @@
 //! A receiver's batches, held against their own signatures.
 //!
-//! A sender that has lost the end of its log cannot show what it sent there. The receiver's copies
-//! of those batches are then the only witness of a message that it left out, or kept out of its index.
+//! A sender that has lost the end of its log, or not sealed it, cannot show what it sent there. The
+//! receiver's copies of those batches are then the only witness of a message that it left out, or
+//! kept out of its index.
 
-use inquest_log::Read;
+use inquest_log::{Message, Read};
 use inquest_roster::{Incarnation, NodeId, Position};
 use inquest_rules::Pattern;
 
-use super::{Receipt, first_that_holds};
+use super::first_that_holds;
 use crate::{Claim, View};
 
 /// How many blocks a restart can have written in place of those that were lost.
 const MAX_BLOCKS: u64 = 16;
+/// How many batches of one session are read.
+const MAX_BATCHES: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) enum Batches {
+    /// All that the sender signed under the keys, in order.
+    Signed(Vec<Message>),
+    Offence(Claim),
+    TooMany,
+}
 
 /// Where the blocks up to `position` begin that `signer` did not write. None if it wrote the last,
 /// or none of them, as when it only resumed its predecessor's session.
@@ -31,37 +42,40 @@ pub(super) fn rewritten_from(
     Ok(from.filter(|_| last <= MAX_BLOCKS))
 }
 
-/// Goes back through the batches of the session that is open `before` a position, to the one that
-/// has the sender's position `from`.
-pub(super) fn check(
-    view: &View,
-    peer: NodeId,
-    keys: &Pattern,
-    mut before: Position,
-    from: Position,
-) -> Read<Receipt> {
-    while let Some(link) = view.link(peer, before)?.filter(|link| link.position < before) {
-        let position = link.position;
-        let claims = [Claim::BadBatch { position }, Claim::BrokenChain { position }];
-        if let Some(claim) = first_that_holds(view, claims)? {
-            return Ok(Receipt::Offence(claim));
+impl Batches {
+    /// Goes back through the batches of the session that is open `before` a position, to the one
+    /// that has the sender's position `from`.
+    pub(super) fn read(
+        view: &View,
+        peer: NodeId,
+        keys: &Pattern,
+        mut before: Position,
+        from: Position,
+    ) -> Read<Self> {
+        let mut signed = Vec::new();
+        for _ in 0..MAX_BATCHES {
+            let Some(link) = view.link(peer, before)?.filter(|link| link.position < before) else {
+                return Ok(Self::Signed(signed));
+            };
+            let position = link.position;
+            let claims = [Claim::BadBatch { position }, Claim::BrokenChain { position }];
+            if let Some(claim) = first_that_holds(view, claims)? {
+                return Ok(Self::Offence(claim));
+            }
+            if let Some((batch, receives)) = view.batch(position)? {
+                let logged = batch.messages.iter().zip(receives.iter());
+                let asked = logged.filter(|(message, _)| keys.matches_key(message.tuple.key()));
+                let hidden = |(_, &position)| Claim::Unindexed { position, before: position + 1 };
+                if let Some(claim) = first_that_holds(view, asked.clone().map(hidden))? {
+                    return Ok(Self::Offence(claim));
+                }
+                signed.splice(..0, asked.map(|(message, _)| message.clone()));
+            }
+            if link.commitment.body.sent.is_none_or(|span| span.from <= from.max(span.session)) {
+                return Ok(Self::Signed(signed));
+            }
+            before = position;
         }
-        if let Some(claim) = hidden_receive(view, position, keys)? {
-            return Ok(Receipt::Offence(claim));
-        }
-        if link.commitment.body.sent.is_none_or(|span| span.from <= from.max(span.session)) {
-            break;
-        }
-        before = position;
+        Ok(Self::TooMany)
     }
-    Ok(Receipt::Unsettled)
-}
-
-/// A receive under `keys`, in the batch at a position, that the index passes over.
-fn hidden_receive(view: &View, batch: Position, keys: &Pattern) -> Read<Option<Claim>> {
-    let Some((batch, receives)) = view.batch(batch)? else { return Ok(None) };
-    let logged = batch.messages.iter().zip(receives.iter());
-    let asked = logged.filter(|(message, _)| keys.matches_key(message.tuple.key()));
-    let hidden = asked.map(|(_, &position)| Claim::Unindexed { position, before: position + 1 });
-    first_that_holds(view, hidden)
 }

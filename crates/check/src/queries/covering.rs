@@ -10,8 +10,8 @@ use inquest_roster::NodeId;
 use inquest_rules::Pattern;
 
 use super::{LogQuery, all_versions};
-use crate::rule::{Replay, is_quiet};
-use crate::{View, Window};
+use crate::rule::{Replay, earliest_send, is_quiet};
+use crate::{Scope, View, Window};
 
 #[derive(Debug, Default)]
 pub(crate) struct Covering {
@@ -23,7 +23,11 @@ pub(crate) struct Covering {
 }
 
 impl Covering {
-    pub(super) fn read(view: &View, Window { keys, from, to }: &Window) -> Read<Self> {
+    pub(super) fn read(
+        view: &View,
+        scope: &Scope,
+        Window { keys, from, to }: &Window,
+    ) -> Read<Self> {
         let span = view.position_after(from.minus_ms(1))?..view.position_after(*to)?;
         let (mut prefixes, mut sends) = (Vec::new(), BTreeSet::new());
         for prefix in keys.covering() {
@@ -41,7 +45,8 @@ impl Covering {
             }
         }
         let ask = |keys| {
-            let window = Box::new(Window { keys, from: *from, to: *to });
+            let window =
+                Box::new(Window { keys, from: earliest_send(view.cluster, scope, *from), to: *to });
             LogQuery::SentCovering { window, longest: prefixes.len() as u8 }
         };
         let questions = sends.into_iter().map(|(peer, keys)| (peer, ask(keys))).collect();
@@ -75,7 +80,7 @@ fn unheard_sends(
 }
 
 /// Among the `longest` prefixes that cover an address, the places of those that are not quiet.
-pub(crate) fn sent_covering(view: &View, window: &Window, longest: u8) -> Read<Vec<u8>> {
+pub(super) fn sent_covering(view: &View, window: &Window, longest: u8) -> Read<Vec<u8>> {
     let mut places = Vec::new();
     for (place, keys) in (0..longest).zip(window.keys.covering()) {
         places.extend((!is_quiet(view, &Window { keys, ..*window })?).then_some(place));

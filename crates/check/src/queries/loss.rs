@@ -45,6 +45,11 @@ impl Loss {
         find().ok().flatten().ok_or(error)
     }
 
+    /// Whether the log is whole again from a time on.
+    pub fn is_over_by(&self, time: Time) -> bool {
+        self.until < time
+    }
+
     /// The reason for a gap.
     pub fn describe(&self) -> String {
         match self.after {

@@ -42,13 +42,12 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Whether the node had logged the peer's messages up to a cursor.
-    pub fn has_reached(&self, cursor: Cursor) -> bool {
-        let held = self.link.as_ref().map(|link| link.cursor);
-        held.is_some_and(|held| held.session == cursor.session && held.until >= cursor.until)
+    /// How far the node had logged the peer's messages, whether or not the link has run out.
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.link.as_ref().or(self.idle.as_ref()).map(|link| link.cursor)
     }
 
-    pub(super) fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
+    pub fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
         let Some(last) = before.checked_sub(1) else {
             return Ok(Self { link: None, idle: None, lapse: None, step_end: 0, offence: None });
         };

@@ -1,7 +1,7 @@
 //! A sender's side of a confrontation.
 
 use inquest_log::{Commitment, Cursor, Entry, LinkKey, Message, Read};
-use inquest_roster::{NodeId, Position, Signed, Time};
+use inquest_roster::{Incarnation, NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 
 use super::changes::versions;
@@ -21,6 +21,8 @@ pub(crate) struct Sent {
     pub until: Position,
     /// The rest of the way to the cursor is not sealed yet. Otherwise the sender has lost it.
     pub is_unsealed: bool,
+    /// The run of the process that logged the last record before `until`.
+    pub incarnation: Option<Incarnation>,
     /// Whether there was a send on these keys that the cursor does not cover.
     pub behind: bool,
     /// If so, the receiver's commitments from about then, which say how far it had really got.
@@ -46,6 +48,9 @@ impl Sent {
             sent.is_unsealed = cursor.until > reached && closed < signed.min(time);
             cursor.until = cursor.until.min(reached);
             sent.until = cursor.until;
+            if let Some(last) = cursor.until.checked_sub(1) {
+                sent.incarnation = Some(view.log.block_at(last)?.incarnation);
+            }
             for (key, record) in view.live(pattern, cursor.until)? {
                 let message = message_under(view.node(), &key, &record);
                 sent.standing.extend(message.filter(|_| record.position >= cursor.session));

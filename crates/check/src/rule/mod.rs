@@ -10,7 +10,7 @@
 //! | 3. A record is that difference, and its trigger is among those changes.      | [`difference`]        |
 //! | 4. All claims of one answer agree on how far each link had got.              | [`cursors`]           |
 //!
-//! Where the two ends of a link do not plainly agree, `verdict::confront` settles it by signatures.
+//! `verdict::confront` settles both ends of every account by signatures, and any doubt between them.
 
 mod beliefs;
 mod cursors;
@@ -18,13 +18,15 @@ mod difference;
 mod replay;
 mod timeline;
 mod told;
+mod versions;
 
 pub(crate) use beliefs::{Beliefs, Doubts, Moment, Strangers};
 pub(crate) use cursors::Cursors;
 pub(crate) use replay::Replay;
 pub(crate) use timeline::Listings;
-pub use told::{Later, Sends, Told, Window};
-pub(crate) use told::{Progress, first_ack, is_quiet, message_under};
+pub(crate) use told::{Later, Progress, Told, earliest_send, first_ack, is_quiet, message_under};
+pub use told::{Sends, Window};
+pub(crate) use versions::outdated;
 
 /// How far back it is checked that a key had not changed, where no window says how far.
 pub(crate) const UNCHANGED_MS: u64 = 600_000;

@@ -4,7 +4,7 @@ mod listing;
 
 use std::ops::Range;
 
-use inquest_log::{Key, Read, Record};
+use inquest_log::{Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event, Pattern};
 
@@ -21,8 +21,6 @@ pub(super) struct Timeline {
     next: usize,
     /// What stands now, in key order.
     live: Vec<usize>,
-    /// The keys that change in the rest of the block.
-    pub soon: Vec<Key>,
     /// A claim against an index entry that points at another key's record, or against a record that
     /// misstates what it replaces.
     pub flaw: Option<Claim>,
@@ -30,9 +28,13 @@ pub(super) struct Timeline {
 
 impl Timeline {
     pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
+        if span.end == 0 {
+            let (records, live) = Default::default();
+            return Ok(Self { keys, records, initial: 0, next: 0, live, flaw: None });
+        }
         let listing = Listing::covering(view, &keys, span)?;
         let standing = listing.standing(view, &keys, span.start)?;
-        let (changes, soon) = listing.changes.split_at(listing.changes_before(span.end));
+        let changes = &listing.changes[..listing.changes_before(span.end)];
         let changes = &changes[listing.changes_before(span.start).min(changes.len())..];
         let (mut records, mut flaw) = (Vec::with_capacity(standing.len() + changes.len()), None);
         let mut keep = |records: &mut Vec<Record>, entry: &Entry, before| {
@@ -47,9 +49,8 @@ impl Timeline {
         standing.into_iter().try_for_each(|entry| keep(&mut records, entry, span.start))?;
         let initial = records.len();
         changes.iter().try_for_each(|it| keep(&mut records, it, it.version.position + 1))?;
-        let soon = soon.iter().map(|entry| Key::from_slice(&entry.version.key)).collect();
         let live = (0..initial).collect();
-        Ok(Self { keys, records, initial, next: initial, live, soon, flaw })
+        Ok(Self { keys, records, initial, next: initial, live, flaw })
     }
 
     pub fn initial(&self) -> &[Record] {

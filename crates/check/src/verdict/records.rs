@@ -238,7 +238,11 @@ impl<'w> Graph<'w> {
                 receive
             }
             Some(_) => self.in_flight(at, node, &step.record),
-            None => None,
+            None => {
+                let unheard = self.undelivered_to(peer);
+                self.vertices[at].trust.lower_to(unheard);
+                None
+            }
         };
         if let Some(next) = next {
             self.vertices[next].trigger = under;

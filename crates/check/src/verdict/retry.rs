@@ -20,8 +20,6 @@ pub(super) enum Retry {
     Record(NodeId, Position),
     /// The match of a receive with its send.
     Receive(NodeId, Position),
-    /// An account, against its sender's pages.
-    Sends(Beliefs),
     /// An account that lacks a send, although the one given had arrived by that moment.
     Overtaken(Beliefs, Moment, (Position, Position)),
 }
@@ -53,7 +51,6 @@ impl<'w> Graph<'w> {
                 Retry::Receive(node, position) => {
                     self.record(node, position, None).and_then(|at| self.settle_receive(at));
                 }
-                Retry::Sends(ref beliefs) => self.hold_to_pages(beliefs, None),
                 Retry::Overtaken(ref beliefs, moment, arrived) => {
                     self.confront(beliefs, moment, Some(arrived), None);
                 }

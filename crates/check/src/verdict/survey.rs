@@ -45,7 +45,7 @@ pub(super) struct Passed<'w> {
     runner_up: Option<&'w (Derivation, String)>,
     compared: Vec<Compared<'w>>,
     read: SmallVec<[NodeId; 8]>,
-    asked: Vec<&'w [NodeId]>,
+    has_asked_fleet: bool,
 }
 
 impl<'w> Survey<'w> {
@@ -102,7 +102,7 @@ impl<'w> Graph<'w> {
         self.vertices[at].trust.lower_to(Trust::Verified);
         self.compared.extend(passed.compared.iter().map(|it| Compared { under: Some(at), ..*it }));
         self.read.extend(&passed.read);
-        self.asked.extend(&passed.asked);
+        self.has_asked_fleet |= passed.has_asked_fleet;
     }
 
     fn survey(&mut self, place @ (node, _): Place) -> Surveyed<'w> {
@@ -120,7 +120,7 @@ impl<'w> Graph<'w> {
             runner_up: replay.and_then(|replay| replay.runner_up.as_deref()),
             compared: self.compared.drain(..).collect(),
             read: self.read.drain().collect(),
-            asked: self.asked.drain(..).collect(),
+            has_asked_fleet: std::mem::take(&mut self.has_asked_fleet),
         };
         if self.wanted.is_empty() && self.is_blank() {
             return (trust == Trust::Verified).then_some(passed);
@@ -128,7 +128,7 @@ impl<'w> Graph<'w> {
         let stained = std::mem::replace(self, self.blank());
         // Only the first few claims against a liar are proven, and the graph knows which those are.
         if stained.convictions.is_empty() {
-            self.wanted = stained.wanted;
+            (self.wanted, self.unquiet) = (stained.wanted, stained.unquiet);
         }
         None
     }

@@ -1,7 +1,7 @@
 //! Liars whose own logs are in order, and whom only a peer can contradict.
 
 use inquest_check::answer::Status;
-use inquest_check::{Answer, AttestedFact, Subject};
+use inquest_check::{Answer, Subject};
 use inquest_log::{Batch, Cursor, Entry, Message, Span};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
@@ -116,11 +116,11 @@ fn a_belief_that_was_only_just_withdrawn_is_not_a_cause() {
 }
 
 #[test]
-fn a_false_word_about_a_correct_node_changes_nothing() {
+fn a_node_that_serves_nothing_changes_nothing() {
     let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1), (0, 2, 5)]);
     let truth = stage.why(2, ROUTE);
     for liar in 0..3 {
-        stage.alter_attestations(liar, |_| AttestedFact::Told(Default::default()));
+        stage.silence(liar);
         let answer = stage.why(2, ROUTE);
         assert!(answer.is_clean() && answer.digest == truth.digest, "{answer:#?}");
     }

@@ -1,14 +1,10 @@
 //! Saved answers and evidence, intact and altered.
 
-use std::cell::RefCell;
-
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_check::{
-    Answer, Attestation, AttestedFact, CHECKER, Content, LogQuery, Match, Subject, Task, Told,
-    Topic, Verdict, check_file, save_answer, save_evidence,
+    Answer, CHECKER, Content, Match, Subject, Verdict, check_file, save_answer, save_evidence,
 };
-use inquest_find::Reply;
 use inquest_roster::Hash;
 use serde_json::{Value, json};
 
@@ -265,33 +261,4 @@ fn no_changed_byte_of_an_answer_passes() {
         bytes[place] ^= 1;
         assert!(check_file(&bytes, &files.stage.cluster).is_err(), "byte {place}");
     }
-}
-
-/// `r-0` has not sealed as far as the step. Only when asked again does it offer its word on that.
-#[test]
-fn a_late_word_does_not_spoil_a_saved_answer() {
-    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
-    stage.open(0, 1);
-    stage.wait(1);
-    stage.put(2, &format!("originate({PREFIX})"));
-    stage.settle();
-    stage.now = stage.now.plus_ms(1_000);
-    (1..3).for_each(|node| stage.close_block(node, stage.now));
-    let asked = RefCell::new(Vec::new());
-    stage.meddle = Box::new(move |signer, request, reply| {
-        if request.head.signer != id(0) {
-            return Some(reply);
-        }
-        let facts = asked.take();
-        asked.borrow_mut().extend(request.tasks.iter().filter_map(|task| match task {
-            Task::Query(LogQuery::Told(window)) => {
-                Some((Topic::Told((**window).clone()), AttestedFact::Told(Told::default())))
-            }
-            _ => None,
-        }));
-        let attestation = (!facts.is_empty())
-            .then(|| signer.sign(Attestation { root: request.head.body.root, facts }));
-        (signer.node == id(0)).then(|| Reply { attestation, ..Reply::default() })
-    });
-    assert!(!stage.why_event(1, stage.held(1, ROUTE)).complete);
 }

@@ -1,10 +1,10 @@
 //! Senders that try to cast doubt on a correct receiver without being named for it.
 
 use inquest_check::answer::Status;
-use inquest_check::{Answer, AttestedFact, Later, Subject};
-use inquest_log::{Batch, Cursor, Entry, Message};
+use inquest_check::{Answer, Subject};
+use inquest_log::{Batch, Cursor, Entry};
 
-use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+use crate::stage::{ROUTE, Reading, Stage, id};
 
 const ORIGIN: &str = "originate(10.0.0.0/8)";
 
@@ -24,26 +24,6 @@ fn history(stage: &Stage, ms: u64) -> Answer {
         stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
     question.scope.from = question.scope.to.minus_ms(ms);
     stage.walk(question).1.answer
-}
-
-#[test]
-fn a_send_that_is_only_attested_puts_nothing_in_doubt() {
-    let mut stage = with_a_silent_rival();
-    let (route, time) = (stage.held(1, ROUTE), stage.now.minus_ms(10));
-    let session = stage.nodes[2].outgoing[1].as_ref().unwrap().0.session;
-    stage.close(1_000);
-    let truth = stage.why_event(1, route);
-    assert!(truth.is_clean());
-
-    let tuple = stage.tuple(&format!("advert(r-2, {PREFIX}, 0, [r-2])"));
-    let message = Message { tuple, present: true, sent_at: session };
-    stage.alter_attestations(2, move |fact| {
-        let AttestedFact::Told(mut told) = fact.clone() else { return fact.clone() };
-        told.later.push(Later { message: message.clone(), time, session, acked: None });
-        AttestedFact::Told(told)
-    });
-    let answer = stage.why_event(1, route);
-    assert_eq!((answer.vertices, answer.missing), (truth.vertices, truth.missing));
 }
 
 #[test]

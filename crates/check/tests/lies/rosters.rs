@@ -3,8 +3,8 @@
 use inquest_check::answer::{Kind, Status};
 use inquest_check::seal::Uncertified;
 use inquest_check::{
-    Answer, AttestedFact, Content, Damaged, Evidence, Proof, Rejected, Row, Seal, Served, Subject,
-    check_file, save_answer,
+    Answer, Content, Damaged, Evidence, Proof, Rejected, Row, Seal, Served, Subject, check_file,
+    save_answer,
 };
 use inquest_find::{Reply, Walk, serve};
 use inquest_log::{Batch, Cursor, Head, Message};
@@ -206,34 +206,6 @@ fn replacing_a_liars_key_does_not_change_an_older_answer() {
     assert_eq!(after.answer.named(), ["r-0 sent-otherwise"]);
     assert_eq!(before.answer.vertices, after.answer.vertices);
     assert_eq!(after.evidence[0].roster_version(), 0, "it counts against the old key only");
-}
-
-#[test]
-fn a_replaced_key_does_not_speak_for_its_node() {
-    let (mut stage, stolen) = rotated(&[(0, 1, 1), (1, 2, 9)]);
-    stage.put(0, &format!("originate({PREFIX})"));
-    let better = stage.tell(0, 1);
-    stage.admit(1, &better);
-    stage.close(1_000);
-    stage.put(2, &format!("originate({PREFIX})"));
-    let worse = stage.tell(2, 1);
-    stage.accept(1, &worse);
-    stage.close(1_000);
-    // The owner is slow, and the thief answers as one of its witnesses.
-    stage.meddle = Box::new(move |_, _, mut reply| {
-        if let Some(attestation) =
-            reply.attestation.as_mut().filter(|attestation| attestation.signer == id(0))
-        {
-            attestation
-                .body
-                .facts
-                .iter_mut()
-                .for_each(|(_, said)| *said = AttestedFact::Told(Default::default()));
-            *attestation = stolen.sign(attestation.body.clone());
-        }
-        Some(reply)
-    });
-    assert_eq!(stage.why_event(1, stage.held(1, ROUTE)).named(), ["r-1 bad-batch"]);
 }
 
 #[test]

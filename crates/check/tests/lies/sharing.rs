@@ -10,7 +10,7 @@ use inquest_roster::{Hash, NodeId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::attested::random_run;
+use crate::sources::random_run;
 use crate::stage::{ROUTE, id};
 
 /// Keeps findings, and has always just evicted the pages behind them.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_check::{Answer, AttestedFact, Cluster, Question, Row, Scope, Seal, Subject, Verdict};
+use inquest_check::{Answer, Cluster, Question, Row, Scope, Seal, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_log::{Batch, Commitment, Cursor, Entry, Head, Message, Packer, PageSet, Record, Span};
 use inquest_roster::{
@@ -369,21 +369,9 @@ impl Stage {
         pages.extend(packer.close(closed, signer.incarnation, signer.roster_version).pages);
     }
 
-    /// From now on, `liar` says something else in place of each fact.
-    pub fn alter_attestations(
-        &mut self,
-        liar: usize,
-        say: impl Fn(&AttestedFact) -> AttestedFact + 'static,
-    ) {
-        self.meddle = Box::new(move |signer, _, mut reply| {
-            if let Some(attestation) =
-                reply.attestation.as_mut().filter(|_| signer.node == id(liar))
-            {
-                attestation.body.facts.iter_mut().for_each(|(_, fact)| *fact = say(fact));
-                *attestation = signer.sign(attestation.body.clone());
-            }
-            Some(reply)
-        });
+    /// From now on, a node leaves all questions about its log to the others.
+    pub fn silence(&mut self, node: usize) {
+        self.meddle = Box::new(move |signer, _, reply| (signer.node != id(node)).then_some(reply));
     }
 
     pub fn why(&self, node: usize, text: &str) -> Answer {

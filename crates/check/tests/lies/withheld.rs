@@ -4,7 +4,7 @@ use inquest_check::{Answer, Excerpt, Proof, Question, Subject, Verifier};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::attested::random_run;
+use crate::sources::random_run;
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
 /// `r-1` leaves out a better offer and its withdrawal, both well inside the window.

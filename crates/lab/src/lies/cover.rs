@@ -7,9 +7,6 @@ use inquest_rules::{Engine, Event};
 
 use super::story::{Plot, Story};
 
-/// How many messages a liar keeps its story straight about.
-pub(super) const MAX_REMEMBERED: usize = 65_536;
-
 /// The events that a liar logs, and keeps from its engine.
 pub(super) trait BlindSpot: Send {
     fn ignores(plot: &mut Plot, engine: &mut Engine, at: Position, event: &Event) -> bool;

@@ -1,25 +1,17 @@
 //! Commits to a different history toward each peer. Its own log is clean, so no witness sees it.
 
-use std::collections::BTreeMap;
-
-use inquest_check::AttestedFact;
 use inquest_log::Message;
-use inquest_net::Request;
-use inquest_node::Reply;
 use inquest_proto::Invention;
-use inquest_roster::{NodeId, Position};
+use inquest_roster::NodeId;
 use inquest_rules::{Engine, Tuple};
 
-use super::cover::MAX_REMEMBERED;
-use super::forgery::{alter_attestations, altered, standing_messages};
+use super::forgery::{altered, standing_messages};
 use super::story::{Plot, Span, Story};
 
 #[derive(Default)]
 pub(super) struct Equivocate {
     /// Sends that stood when the lie began, and that a peer has yet to hear otherwise.
     retold: Option<Vec<Tuple>>,
-    /// What it told in place of the send at each position.
-    versions: BTreeMap<Position, Tuple>,
 }
 
 impl Story for Equivocate {
@@ -33,20 +25,6 @@ impl Story for Equivocate {
             .iter()
             .flat_map(|send| [Invention::Flush, Invention::Span { to: send.peer() }])
             .collect()
-    }
-
-    /// Its word is what each peer heard.
-    fn reply(&mut self, plot: &mut Plot, _: &Request, reply: &mut Reply) {
-        alter_attestations(plot, reply, |_, _, fact| {
-            let AttestedFact::Told(told) = fact else { return };
-            for message in
-                told.settled.iter_mut().chain(told.later.iter_mut().map(|it| &mut it.message))
-            {
-                if let Some(version) = self.versions.get(&message.sent_at) {
-                    message.tuple = version.clone();
-                }
-            }
-        });
     }
 
     fn messages(&mut self, plot: &mut Plot, to: NodeId, span: &Span, messages: &mut Vec<Message>) {
@@ -67,10 +45,6 @@ impl Story for Equivocate {
             let sent = message.tuple.mirrored(to);
             let other = altered(plot.program(), &message.tuple, 1 + u64::from(to.0 % 3));
             if let Some(other) = other.filter(|_| plot.concerns(&sent)) {
-                self.versions.insert(message.sent_at, other.clone());
-                if self.versions.len() > MAX_REMEMBERED {
-                    self.versions.pop_first();
-                }
                 message.tuple = other;
                 plot.told_at(message.sent_at, &sent);
             }

@@ -1,6 +1,6 @@
 //! Plausible tuples and replies that are not true.
 
-use inquest_check::{AttestedFact, Served, Topic};
+use inquest_check::Served;
 use inquest_log::{Packed, Page, Record};
 use inquest_net::{Request, Response};
 use inquest_node::Reply;
@@ -144,23 +144,6 @@ pub(super) fn serve_edited(
     if edited {
         plot.told();
         sign_again(plot, reply);
-    }
-}
-
-/// Edits the facts in the owner's attestation, and signs for the result.
-pub(super) fn alter_attestations(
-    plot: &mut Plot,
-    reply: &mut Reply,
-    mut edit: impl FnMut(&mut Plot, &Topic, &mut AttestedFact),
-) {
-    if let Reply::Now(Response::Read(reply)) = reply
-        && let Some(attestation) = &mut reply.attestation
-    {
-        let mut body = attestation.body.clone();
-        body.facts.iter_mut().for_each(|(topic, fact)| edit(plot, topic, fact));
-        if body != attestation.body {
-            *attestation = plot.signer.sign(body);
-        }
     }
 }
 

@@ -1,7 +1,6 @@
 //! Mutates its records, commitments, words and proofs at random, so that tests are not limited
 //! to the lies that somebody thought of.
 
-use inquest_check::AttestedFact;
 use inquest_log::{Batch, Commitment, Entry, Message, Record};
 use inquest_net::{Request, Response};
 use inquest_node::Reply;
@@ -11,12 +10,11 @@ use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::forgery::{alter_attestations, garbled, pages_in, sign_again};
+use super::forgery::{garbled, pages_in, sign_again};
 use super::story::{Plot, Run, Span, Story};
 
 /// One chance in this many is taken.
 const ODDS: u32 = 24;
-const ATTESTATION_ODDS: u32 = 6;
 /// Most changes to the bytes of a value decode to nothing.
 const MAX_ATTEMPTS: usize = 16;
 
@@ -87,17 +85,6 @@ impl Story for Random {
         if let Reply::Now(Response::Seal(Some(seal))) = reply {
             return mutate(plot, seal);
         }
-        alter_attestations(plot, reply, |plot, _, fact| {
-            if plot.rng.random_ratio(1, ATTESTATION_ODDS) {
-                plot.told();
-                match fact {
-                    AttestedFact::Told(told) if !told.settled.is_empty() => {
-                        shuffle(plot, &mut told.settled)
-                    }
-                    _ => mutate(plot, fact),
-                }
-            }
-        });
         let Some((_, pages)) = pages_in(request, reply) else { return };
         for page in pages {
             if dares(plot) {

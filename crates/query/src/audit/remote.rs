@@ -84,7 +84,7 @@ impl Remote {
             families: Vec::new(),
             hops: Vec::new(),
             have: Vec::new(),
-            takes_attestations: false,
+            checker: 0,
             can_wait: true,
         };
         let Response::Read(reply) = self.call(self.owner, &Request::Read(request.into()))? else {

@@ -2,7 +2,7 @@
 
 use inquest_roster::NodeId;
 
-use super::{Graph, Id, Trust};
+use super::{DoubtKind, Graph, Id, Trust};
 use crate::queries::Finding;
 use crate::verdict::NO_EVIDENCE;
 use crate::{Claim, Evidence, Fault, FaultKind, Task};
@@ -93,7 +93,7 @@ impl<'w> Graph<'w> {
     ) -> Trust {
         let trust = match fault.kind {
             FaultKind::Lied => Trust::Faulty(fault.summary.clone()),
-            FaultKind::LostData => Trust::Unverified(fault.summary.clone()),
+            FaultKind::LostData => Trust::doubt(DoubtKind::Loss, fault.summary.clone()),
         };
         self.disproved
             .extend(fault.disproves.clone().next().map(|at| (fault.node, at, trust.clone())));

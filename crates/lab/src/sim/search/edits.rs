@@ -7,7 +7,7 @@ use inquest_proto::Step;
 use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Event, Support, Tuple};
 
-use super::attestations::Attestations;
+use super::replies::Replies;
 use super::stage::{LIAR, Stage, nodes};
 use crate::lies::{altered, opener};
 
@@ -19,7 +19,7 @@ pub struct Edits {
     pub chances: usize,
     /// Those that it took, in words.
     pub made: Vec<String>,
-    pub attestations: Option<Attestations>,
+    pub replies: Option<Replies>,
     /// A peer of which it logs nothing any more, although it acknowledges it.
     denied_peer: Option<NodeId>,
     /// What it logged and kept from its engine.
@@ -40,9 +40,9 @@ impl Edits {
 
     pub fn of(chosen: &[usize]) -> Self {
         let mut edits = Self { chosen: Some(chosen.to_vec()), ..Self::default() };
-        for (attestations, what) in Attestations::ALL {
+        for (replies, what) in Replies::ALL {
             if edits.makes(|| what.into()) {
-                edits.attestations = Some(attestations);
+                edits.replies = Some(replies);
             }
         }
         edits

@@ -3,9 +3,9 @@
 //!
 //! Each case is staged, questioned, and judged by the simulator's ground truth.
 
-mod attestations;
 mod edits;
 mod questions;
+mod replies;
 mod scripts;
 mod stage;
 
@@ -20,8 +20,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use self::attestations::Attestations;
 use self::edits::Edits;
+use self::replies::Replies;
 use self::scripts::{SCRIPTS, Script};
 use self::stage::{LIAR, Stage};
 use super::promises::Answers;
@@ -69,11 +69,8 @@ pub fn search(most: usize, reach: usize) -> Findings {
             let case = &cases[index as usize];
             let chances = case.judge(&clusters[case.script], &findings);
             let first = case.edits.last().map_or(0, |last| last + 1);
-            let later = (first..chances).take(if first <= Attestations::ALL.len() {
-                usize::MAX
-            } else {
-                reach
-            });
+            let later =
+                (first..chances).take(if first <= Replies::ALL.len() { usize::MAX } else { reach });
             let longer =
                 later.map(|edit| Case { edits: [&case.edits[..], &[edit]].concat(), ..*case });
             next.lock().extend(longer.filter(|case| case.edits.len() <= most));

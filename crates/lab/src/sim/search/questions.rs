@@ -5,7 +5,7 @@ use inquest_find::serve;
 use inquest_roster::{NodeId, Time};
 use itertools::Itertools;
 
-use super::attestations::Attestations;
+use super::replies::Replies;
 use super::scripts::Script;
 use super::stage::{LIAR, Stage};
 use crate::sim::asking::{Asked, ask_through};
@@ -13,20 +13,20 @@ use crate::sim::asking::{Asked, ask_through};
 /// Makes standing leaves of all that is a block old.
 const SHORT_LOOKBACK_MS: u64 = 1;
 
-/// A liar that edits its attestations is asked twice, and tells the truth the first time.
+/// A liar that edits its replies is asked twice, and tells the truth the first time.
 pub fn ask_all(stage: &Stage, script: &Script) -> Vec<Asked> {
     let (seal, questions) = (stage.seal(), questions(stage, script));
-    let ask = |(edit, (number, question)): (Option<Attestations>, (usize, &Question))| {
+    let ask = |(edit, (number, question)): (Option<Replies>, (usize, &Question))| {
         ask_through(&stage.cluster, &seal, number, question, true, &[], |source, request| {
             let (signer, owner) = (&stage.nodes[source.index()].signer, request.head.signer);
             let reply = serve(&stage.cluster, signer, &stage.nodes[owner.index()].pages, request);
             match edit.filter(|_| source == LIAR) {
-                Some(edit) => edit.edit(signer, reply),
+                Some(edit) => edit.edit(reply),
                 None => Some(reply),
             }
         })
     };
-    let tellings = [None, stage.edits.attestations].into_iter().dedup();
+    let tellings = [None, stage.edits.replies].into_iter().dedup();
     tellings.cartesian_product(questions.iter().enumerate()).filter_map(ask).collect()
 }
 
