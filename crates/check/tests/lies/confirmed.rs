@@ -10,7 +10,7 @@ use inquest_log::Head;
 use inquest_roster::{Hash, Member, Standing};
 
 use crate::files::resaved;
-use crate::stage::{ROUTE, Stage, id, key, operator};
+use crate::stage::{PREFIX, ROUTE, Stage, id, key, operator};
 
 fn get(stage: &Stage) -> Subject {
     Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) }
@@ -87,4 +87,38 @@ fn nodes_that_joined_later_do_not_outvote_the_roster_of_the_time() {
     let after = stage.walk(question).1.answer;
     assert!(before.complete && after.complete, "{after:#?}");
     assert_eq!((&after.nodes, &after.digest), (&before.nodes, &before.digest));
+}
+
+#[test]
+fn new_rules_change_no_answer_about_the_time_before_them() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (0, 2, 4), (1, 2, 1), (1, 3, 7), (2, 3, 1)]);
+    let (node, pattern, from) = (id(3), stage.pattern(ROUTE), stage.now);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.wait(3);
+    let questions = [
+        Subject::Burst { node, pattern: pattern.clone() },
+        Subject::WhyLate { node, pattern: pattern.clone() },
+        Subject::WhyNot { node, pattern: pattern.clone() },
+        Subject::WhyStill { node, pattern: pattern.clone() },
+        Subject::History { node, pattern },
+        Subject::Effects { node: id(0), pattern: Some(stage.pattern("originate(_)")) },
+    ];
+    let mut questions = questions.map(|subject| stage.question(subject));
+    questions[0].scope.from = from;
+    stage.wait(3);
+    let past = |stage: &Stage| {
+        let answers = questions.clone().map(|question| stage.walk(question).1.answer);
+        answers.map(|it| Answer { seal: <_>::default(), stats: <_>::default(), ..it })
+    };
+    let before = past(&stage);
+    assert!(before.iter().all(|answer| answer.complete));
+
+    let order = "min cost, min len(path), min next_hop";
+    assert!(stage.cluster.roster().program.contains(order));
+    stage.amend(|it| it.program = it.program.replace(order, "max cost, max next_hop"));
+    (0..5).for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    for (before, after) in before.into_iter().zip(past(&stage)) {
+        assert_eq!(before, Answer { nearest: before.nearest.clone(), ..after });
+    }
 }

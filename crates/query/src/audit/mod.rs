@@ -39,10 +39,11 @@ impl Asker {
         } else if scope.from > seal.horizon() {
             return refuse(Refused::TooNew { asked: scope.from, horizon: seal.horizon() });
         }
-        let Some(row) = seal.row(node).cloned() else {
+        let Some(mut row) = seal.row(node).cloned() else {
             let missing = vec!["no head of its log has been sealed".to_owned()];
             return Ok(Audit { missing, ..Audit::default() });
         };
+        row.holders = inquest_find::keepers(&self.cluster(), node, &row.holders).split_off(1);
         let (cluster, remote) = (self.cluster(), Remote::new(self.client().clone(), &row));
         let replay = tokio::task::spawn_blocking(move || replay(&cluster, &row, &remote, scope));
         Ok(replay.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
