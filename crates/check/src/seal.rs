@@ -138,8 +138,8 @@ impl Seal {
         };
         let vote = Vote { height, round: 0, phase: Phase::Precommit, header: header.hash() };
         let notaries = signers.into_iter().filter(|signer| rosters.duties().is_notary(signer.node));
-        let votes =
-            notaries.map(|signer| Signer { roster_version: version, ..signer.clone() }.sign(vote));
+        let votes = notaries
+            .map(|it| Signer::new(it.key.clone(), rosters, it.node, it.incarnation).sign(vote));
         Self { header, certificate: Certificate::of(0, votes), table }
     }
 }

@@ -75,7 +75,7 @@ mod tests {
     #[test]
     fn a_write_of_any_length_is_read_back_only_from_all_its_pieces() {
         let (program, timing) = ("input name(n: text).".to_owned(), Timing::default());
-        let roster = Roster { version: 0, nodes: vec![], operators: vec![], program, timing };
+        let roster = Roster { version: 0, nodes: [].into(), operators: vec![], program, timing };
         let program = Program::parse(&roster.program).unwrap();
         let mut reader = UnchangedReader::default();
         for length in 0..200 {

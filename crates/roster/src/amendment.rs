@@ -7,33 +7,38 @@ use crate::{Member, NodeId, Operator, Roster, Signature, Timing};
 /// It means nothing until [`Rosters::amended`](crate::Rosters::amended) has checked its signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    /// The members that are new or changed, by ascending node.
-    nodes: Vec<(NodeId, Member)>,
-    operators: Option<Vec<Operator>>,
-    program: Option<String>,
-    timing: Timing,
+    pub(crate) changes: Changes,
     /// The root's, on the whole version.
     pub(crate) signature: Signature,
 }
 
-impl Amendment {
-    pub(crate) fn between(old: &Roster, new: &Roster, signature: Signature) -> Self {
-        let changed = new.members().filter(|&(node, member)| old.member(node) != Some(member));
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Changes {
+    /// The members that are new or changed, by ascending node.
+    pub nodes: Vec<(NodeId, Member)>,
+    operators: Option<Vec<Operator>>,
+    program: Option<String>,
+    timing: Timing,
+}
+
+impl Changes {
+    pub fn between(old: &Roster, new: &Roster) -> Self {
+        let changed = new.nodes.changed_since(&old.nodes);
         Self {
-            nodes: changed.map(|(node, member)| (node, member.clone())).collect(),
+            nodes: changed.map(|(at, member)| (NodeId(at as u16), member.clone())).collect(),
             operators: (new.operators != old.operators).then(|| new.operators.clone()),
             program: (new.program != old.program).then(|| new.program.clone()),
             timing: new.timing,
-            signature,
         }
     }
 
-    pub(crate) fn applied_to(&self, old: &Roster) -> Roster {
+    pub fn applied_to(&self, old: &Roster) -> Roster {
         let mut nodes = old.nodes.clone();
         for (node, member) in &self.nodes {
-            match nodes.get_mut(node.index()) {
-                Some(listed) => *listed = member.clone(),
-                None => nodes.push(member.clone()),
+            match node.index() < nodes.len() {
+                true => nodes[node.index()] = member.clone(),
+                false => nodes.push(member.clone()),
             }
         }
         Roster {

@@ -1,29 +1,44 @@
-//! `roster.json`: every version of the roster, chained from one root key.
+//! Every version of the roster, chained from one root key.
+
+mod file;
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Amendment, Duties, Hash, PublicKey, Roster, SecretKey, Signature};
-
-const FORMAT: u32 = 1;
+use crate::amendment::Changes;
+use crate::{Amendment, Duties, Hash, NodeId, PublicKey, Roster, SecretKey, Signature};
 
 /// A checked chain of roster versions. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Rosters {
     root: PublicKey,
-    versions: Vec<Arc<Version>>,
+    versions: Arc<Vec<Arc<Version>>>,
+}
+
+/// What a version means. The root's signature covers it, and a chain never goes back to an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Format {
+    /// The only one that releases up to 0.2.0 read.
+    First = 1,
+    /// A node's signature covers the version's fingerprint and not just its number, and a log's
+    /// witnesses are on distinct hosts.
+    Second = 2,
 }
 
 #[derive(Debug)]
 struct Version {
     roster: Roster,
+    /// None for version 0.
+    changes: Option<Changes>,
+    format: Format,
     signature: Signature,
     /// Covers the root key and every version up to this one.
     fingerprint: Hash,
-    duties: Duties,
+    duties: OnceLock<Duties>,
 }
+
+/// Up to this many changed members are each compared with all the others.
+const FEW_CHANGES: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RosterError {
@@ -35,35 +50,39 @@ pub enum RosterError {
     Unsigned(u32),
     #[error("roster version {0} differs from the one of that number that is known here")]
     Forked(u32),
+    #[error("roster version {0} is not known here")]
+    Lacks(u32),
     #[error("roster version {version} is invalid: {reason}")]
     Invalid { version: u32, reason: String },
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct File {
-    format: u32,
-    root: PublicKey,
-    versions: Vec<FileVersion>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct FileVersion {
-    roster: Roster,
-    #[serde(with = "hex")]
-    signature: Vec<u8>,
+impl Format {
+    pub const LATEST: Self = Self::Second;
 }
 
 impl Rosters {
-    /// Starts a cluster with `first` as version 0.
+    /// Starts a cluster with `first` as version 0, in the format that every release reads.
     pub fn found(root: &SecretKey, first: Roster) -> Result<Self, RosterError> {
-        Self { root: root.public(), versions: Vec::new() }.extended(root, first)
+        Self::found_in(Format::First, root, first)
     }
 
-    /// This chain with one more version.
+    pub fn found_in(format: Format, root: &SecretKey, first: Roster) -> Result<Self, RosterError> {
+        Self::empty(root.public()).extended_in(format, root, first)
+    }
+
+    /// This chain with one more version, in the format of the last.
     pub fn extended(&self, root: &SecretKey, next: Roster) -> Result<Self, RosterError> {
-        let signature = root.sign(&self.fingerprint_with(&next).0);
+        self.extended_in(self.format(), root, next)
+    }
+
+    pub fn extended_in(
+        &self,
+        format: Format,
+        root: &SecretKey,
+        next: Roster,
+    ) -> Result<Self, RosterError> {
+        let changes = self.versions.last().map(|last| Changes::between(&last.roster, &next));
+        let signature = root.sign(&self.fingerprint_with(format, &next, changes.as_ref()).0);
         let mut chain = self.clone();
         chain.push(next, signature)?;
         Ok(chain)
@@ -71,45 +90,40 @@ impl Rosters {
 
     /// Every version after the first, for whoever holds an earlier form of this chain.
     pub fn amendments(&self) -> impl Iterator<Item = Amendment> {
-        let pairs = self.versions.iter().zip(&self.versions[1..]);
-        pairs.map(|(old, new)| Amendment::between(&old.roster, &new.roster, new.signature))
+        self.amendments_after(0)
+    }
+
+    /// The versions after `known`.
+    pub fn amendments_after(&self, known: u32) -> impl Iterator<Item = Amendment> {
+        self.versions.iter().skip(known as usize).skip(1).filter_map(|version| {
+            Some(Amendment { changes: version.changes.clone()?, signature: version.signature })
+        })
     }
 
     /// This chain, with the versions that it lacks of another's [`Self::amendments`].
     pub fn amended(&self, amendments: &[Amendment]) -> Result<Self, RosterError> {
-        if let Some(same) = self.amendments().zip(amendments).position(|(own, other)| own != *other)
-        {
-            return Err(RosterError::Forked(same as u32 + 1));
+        self.amended_after(0, amendments)
+    }
+
+    /// This chain, with the versions that it lacks of another's [`Self::amendments_after`].
+    pub fn amended_after(&self, known: u32, amendments: &[Amendment]) -> Result<Self, RosterError> {
+        let Some(shared) = self.latest().version.checked_sub(known) else {
+            return Err(RosterError::Lacks(known));
+        };
+        let mut both = self.amendments_after(known).zip(amendments);
+        if let Some(same) = both.position(|(own, other)| own != *other) {
+            return Err(RosterError::Forked(known + same as u32 + 1));
         }
         let mut chain = self.clone();
-        for amendment in amendments.iter().skip(self.versions.len() - 1) {
-            chain.push(amendment.applied_to(chain.latest()), amendment.signature)?;
+        for amendment in amendments.iter().skip(shared as usize) {
+            chain.push(amendment.changes.applied_to(chain.latest()), amendment.signature)?;
         }
         Ok(chain)
     }
 
-    pub fn from_json(text: &str) -> Result<Self, RosterError> {
-        let file: File = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-        if file.format != FORMAT {
-            return Err(RosterError::Format(file.format));
-        }
-        let mut chain = Self { root: file.root, versions: Vec::new() };
-        for FileVersion { roster, signature } in file.versions {
-            chain.push(roster, Signature::from_bytes(&signature).unwrap_or_default())?;
-        }
-        if chain.versions.is_empty() {
-            return Err(RosterError::Unsigned(0));
-        }
-        Ok(chain)
-    }
-
-    pub fn to_json(&self) -> String {
-        let versions = self.versions.iter().map(|version| FileVersion {
-            roster: version.roster.clone(),
-            signature: version.signature.as_bytes().to_vec(),
-        });
-        let file = File { format: FORMAT, root: self.root, versions: versions.collect() };
-        serde_json::to_string_pretty(&file).expect("a roster always serializes") + "\n"
+    /// The format of the latest version.
+    pub fn format(&self) -> Format {
+        self.last().format
     }
 
     /// The cluster's identity: the fingerprint of version 0.
@@ -122,10 +136,21 @@ impl Rosters {
         self.last().fingerprint
     }
 
+    /// The fingerprint of the chain up to `version`.
+    pub fn fingerprint_at(&self, version: u32) -> Option<Hash> {
+        self.versions.get(version as usize).map(|version| version.fingerprint)
+    }
+
+    /// What a node's signature under `version` is bound to. If the root signs two versions with one
+    /// number, nothing that is signed under one of them may be judged by the other.
+    pub(crate) fn context(&self, version: u32) -> Hash {
+        let bound = self.versions.get(version as usize).filter(|it| it.format > Format::First);
+        bound.map_or(self.cluster(), |version| version.fingerprint)
+    }
+
     /// Whether this chain has all of `other`, and perhaps more.
     pub fn extends(&self, other: &Self) -> bool {
-        let same_length = self.versions.get(other.versions.len() - 1);
-        same_length.is_some_and(|version| version.fingerprint == other.fingerprint())
+        self.fingerprint_at(other.latest().version) == Some(other.fingerprint())
     }
 
     /// Whether this chain has all of `other`, and more.
@@ -135,7 +160,8 @@ impl Rosters {
 
     /// The chain as it was at `version`.
     pub fn up_to(&self, version: u32) -> Option<Self> {
-        Some(Self { root: self.root, versions: self.versions.get(..=version as usize)?.to_vec() })
+        let versions = Arc::new(self.versions.get(..=version as usize)?.to_vec());
+        Some(Self { root: self.root, versions })
     }
 
     pub fn latest(&self) -> &Roster {
@@ -151,51 +177,108 @@ impl Rosters {
         self.versions.get(version as usize).map(|version| &version.signature)
     }
 
-    pub fn versions(&self) -> impl Iterator<Item = &Roster> {
+    pub fn versions(&self) -> impl DoubleEndedIterator<Item = &Roster> {
         self.versions.iter().map(|version| &version.roster)
+    }
+
+    /// The keys that `node` has been given after `version`, the earliest first.
+    pub fn later_keys(&self, node: NodeId, version: u32) -> Vec<PublicKey> {
+        let key_in = |roster: &Roster| roster.member(node).map(|member| member.key);
+        let then = self.version(version).and_then(key_in);
+        if then.is_none() || then == key_in(self.latest()) {
+            return Vec::new();
+        }
+        let mut keys: Vec<_> = self.versions().skip(version as usize).filter_map(key_in).collect();
+        keys.dedup();
+        keys.split_off(1)
     }
 
     /// Duties under the latest version.
     pub fn duties(&self) -> &Duties {
-        &self.last().duties
+        self.last().duties()
     }
 
     pub fn duties_at(&self, version: u32) -> Option<&Duties> {
-        self.versions.get(version as usize).map(|version| &version.duties)
+        self.versions.get(version as usize).map(|version| version.duties())
+    }
+
+    /// The nodes that are out, but may still have to seal that: notaries of version `sealed`, whose
+    /// turn it is, or of one that they could hand over to.
+    pub fn outgoing_notaries(&self, sealed: u32) -> Vec<NodeId> {
+        let (latest, pending) = (self.latest(), self.versions.iter().skip(sealed as usize));
+        let had_seat = |&node: &NodeId| {
+            pending.clone().any(|it| it.roster.is_active(node) && it.duties().is_notary(node))
+        };
+        let nodes = latest.members().map(|(node, _)| node);
+        nodes.filter(|&node| !latest.is_active(node)).filter(had_seat).collect()
+    }
+
+    fn empty(root: PublicKey) -> Self {
+        Self { root, versions: Arc::default() }
     }
 
     fn last(&self) -> &Version {
         self.versions.last().expect("a chain is never empty")
     }
 
-    fn fingerprint_with(&self, next: &Roster) -> Hash {
+    fn fingerprint_with(&self, format: Format, next: &Roster, changes: Option<&Changes>) -> Hash {
         let previous = self.versions.last().map(|version| version.fingerprint);
-        Hash::of_value("roster", &(self.root, previous, next))
+        match (format, changes) {
+            (Format::First, _) => Hash::of_value("roster", &(self.root, previous, next)),
+            (Format::Second, None) => Hash::of_value("first roster", &(self.root, next)),
+            (Format::Second, Some(changes)) => {
+                Hash::of_value("roster changes", &(previous, changes))
+            }
+        }
     }
 
     fn push(&mut self, roster: Roster, signature: Signature) -> Result<(), RosterError> {
-        let version = roster.version;
-        let fingerprint = self.fingerprint_with(&roster);
-        if self.root.is_weak() || !self.root.verifies(&fingerprint.0, &signature) {
-            return Err(RosterError::Unsigned(version));
-        }
-        self.admits(&roster).map_err(|reason| RosterError::Invalid { version, reason })?;
-        let duties = Duties::of(&roster);
-        self.versions.push(Arc::new(Version { roster, signature, fingerprint, duties }));
+        let (version, last) = (roster.version, self.versions.last());
+        let changes = last.map(|last| Changes::between(&last.roster, &roster));
+        let (format, fingerprint) = [Format::Second, Format::First]
+            .into_iter()
+            .filter(|&format| last.is_none_or(|last| last.format <= format))
+            .map(|format| (format, self.fingerprint_with(format, &roster, changes.as_ref())))
+            .find(|(_, hash)| !self.root.is_weak() && self.root.verifies(&hash.0, &signature))
+            .ok_or(RosterError::Unsigned(version))?;
+        self.admits(&roster, changes.as_ref())
+            .map_err(|reason| RosterError::Invalid { version, reason })?;
+        // A version that was read whole would share no members with the one before.
+        let shared = changes.as_ref().zip(last).map(|(it, last)| it.applied_to(&last.roster));
+        let (roster, duties) = (shared.unwrap_or(roster), OnceLock::new());
+        let version = Version { roster, changes, format, signature, fingerprint, duties };
+        Arc::make_mut(&mut self.versions).push(Arc::new(version));
         Ok(())
     }
 
-    fn admits(&self, next: &Roster) -> Result<(), String> {
+    fn admits(&self, next: &Roster, changes: Option<&Changes>) -> Result<(), String> {
         if next.version as usize != self.versions.len() {
             return Err(format!("version {} comes next", self.versions.len()));
         }
         if next.active().next().is_none() || next.nodes.len() > usize::from(u16::MAX) {
             return Err("a cluster has from 1 to 65,535 nodes".into());
         }
-        let (mut names, mut keys) = (HashSet::new(), HashSet::new());
+        let changed = changes.map(|changes| &changes.nodes[..]);
+        if let Some((last, changed)) = self.versions.last().zip(changed) {
+            let renamed = changed.iter().filter_map(|(node, new)| {
+                last.roster.member(*node).filter(|old| old.name != new.name)
+            });
+            if let Some(old) = renamed.chain(last.roster.nodes.get(next.nodes.len())).next() {
+                return Err(format!("`{}` lost its place; retire a node instead", old.name));
+            }
+        }
         let nodes = next.nodes.iter().map(|node| (&node.name, node.key));
         let operators = next.operators.iter().map(|operator| (&operator.name, operator.key));
-        for (name, key) in nodes.chain(operators) {
+        // The version before was checked, so only what is like a changed member can be wrong.
+        let suspects = changed.filter(|changed| changed.len() <= FEW_CHANGES).map(|changed| {
+            let changed = changed.iter().map(|(_, node)| (&node.name, node.key));
+            changed.chain(operators.clone()).collect::<Vec<_>>()
+        });
+        let is_suspect = |(name, key): &(&String, PublicKey)| {
+            suspects.as_ref().is_none_or(|all| all.iter().any(|it| it.1 == *key || it.0 == *name))
+        };
+        let (mut names, mut keys) = (HashSet::new(), HashSet::new());
+        for (name, key) in nodes.filter(is_suspect).chain(operators) {
             if !names.insert(name) || !keys.insert(key) {
                 return Err(format!("the name or key of `{name}` is used twice"));
             }
@@ -203,12 +286,12 @@ impl Rosters {
                 return Err(format!("anyone can sign for the key of `{name}`; make a real one"));
             }
         }
-        let earlier = self.versions.last().map_or(&[][..], |version| &version.roster.nodes);
-        for (index, old) in earlier.iter().enumerate() {
-            if next.nodes.get(index).is_none_or(|new| new.name != old.name) {
-                return Err(format!("`{}` lost its place; retire a node instead", old.name));
-            }
-        }
         Ok(())
+    }
+}
+
+impl Version {
+    fn duties(&self) -> &Duties {
+        self.duties.get_or_init(|| Duties::of(&self.roster, self.format))
     }
 }

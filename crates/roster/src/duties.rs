@@ -1,8 +1,8 @@
 //! Who is a notary, and who witnesses whom: pure functions of a roster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{NodeId, Roster};
+use crate::{Format, NodeId, Roster};
 
 /// How many witnesses keep a copy of each log.
 pub const COPIES: usize = 3;
@@ -14,6 +14,7 @@ pub struct Duties {
     ring: Vec<NodeId>,
     seats: Vec<Seat>,
     max_liars: usize,
+    format: Format,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,7 +25,7 @@ struct Seat {
 }
 
 impl Duties {
-    pub(crate) fn of(roster: &Roster) -> Self {
+    pub(crate) fn of(roster: &Roster, format: Format) -> Self {
         let mut seats = vec![Seat::default(); roster.nodes.len()];
         let mut hosts = BTreeMap::new();
         let mut dealt = Vec::new();
@@ -47,7 +48,7 @@ impl Duties {
         let mut notaries: Vec<_> = (0..count).map(|i| by_host[i * by_host.len() / count]).collect();
         notaries.sort_unstable();
         let ring = dealt.into_iter().map(|(_, _, node)| node).collect();
-        Self { notaries, ring, seats, max_liars }
+        Self { notaries, ring, seats, max_liars, format }
     }
 
     /// `f`: 5% of the active nodes, and at least one.
@@ -70,14 +71,23 @@ impl Duties {
     }
 
     /// Every other active node, in the order in which `owner` takes them as witnesses: the first
-    /// [`COPIES`] that respond hold its log. Nodes on the owner's own host come last.
+    /// [`COPIES`] that respond hold its log. One node of each other host comes first, and nodes on
+    /// the owner's own host come last.
     pub fn witness_line(&self, owner: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         self.seats.get(owner.index()).into_iter().flat_map(move |own| {
             let (before, after) = self.ring.split_at(own.ring_index);
             let others = after[1..].iter().chain(before).copied();
             let active = others.filter(move |node| self.seats[node.index()].active);
             let at_home = move |node: &NodeId| self.seats[node.index()].host == own.host;
-            active.clone().filter(move |node| !at_home(node)).chain(active.filter(at_home))
+            let away = active.clone().filter(move |node| !at_home(node));
+            let part = |is_first_of_host: bool| {
+                let mut hosts = BTreeSet::new();
+                away.clone().filter(move |node| {
+                    let host = self.seats[node.index()].host;
+                    (self.format == Format::First || hosts.insert(host)) == is_first_of_host
+                })
+            };
+            part(true).chain(part(false)).chain(active.filter(at_home))
         })
     }
 }

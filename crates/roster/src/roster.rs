@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, PublicKey};
+use crate::{Members, NodeId, PublicKey};
 
 /// One version of the list of nodes, keys, addresses and program.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,7 +9,7 @@ pub struct Roster {
     /// Counts from 0.
     pub version: u32,
     /// Indexed by [`NodeId`]. A later version only appends; a node that leaves is retired.
-    pub nodes: Vec<Member>,
+    pub nodes: Members,
     pub operators: Vec<Operator>,
     /// The text of the rules.
     pub program: String,
@@ -97,7 +97,7 @@ impl Roster {
     }
 
     pub fn members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        (0..=u16::MAX).map(NodeId).zip(&self.nodes)
+        (0..=u16::MAX).map(NodeId).zip(self.nodes.iter())
     }
 
     pub fn active(&self) -> impl Iterator<Item = NodeId> {

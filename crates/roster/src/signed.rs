@@ -2,7 +2,7 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Incarnation, NodeId, PublicKey, Rosters, SecretKey, Signature};
+use crate::{Incarnation, NodeId, PublicKey, Rosters, SecretKey, Signature};
 
 /// Something that a node can sign.
 pub trait Statement: Serialize {
@@ -32,9 +32,13 @@ pub enum Forged {
 
 impl<T: Statement> Signed<T> {
     pub fn verify(&self, rosters: &Rosters) -> Result<(), Forged> {
-        let genuine =
-            self.key(rosters)?.verifies(&self.message(rosters.cluster()), &self.signature);
-        genuine.then_some(()).ok_or(Forged::Signature)
+        self.is_by(self.key(rosters)?, rosters).then_some(()).ok_or(Forged::Signature)
+    }
+
+    /// Whether it is signed with a key that a version after its own gives the signer.
+    pub fn is_by_later_key(&self, rosters: &Rosters) -> bool {
+        let keys = rosters.later_keys(self.signer, self.roster_version);
+        keys.into_iter().any(|key| self.is_by(key, rosters))
     }
 
     /// The same as [`Self::verify`] on each, but quicker.
@@ -43,7 +47,7 @@ impl<T: Statement> Signed<T> {
         rosters: &Rosters,
     ) -> Result<(), Forged> {
         let parts =
-            |one: &Self| Ok((one.key(rosters)?, one.signature, one.message(rosters.cluster())));
+            |one: &Self| Ok((one.key(rosters)?, one.signature, one.message(rosters)));
         let all = all.into_iter().map(|one| parts(one.borrow())).collect::<Result<Vec<_>, _>>()?;
         PublicKey::all_verify(&all).then_some(()).ok_or(Forged::Signature)
     }
@@ -54,9 +58,14 @@ impl<T: Statement> Signed<T> {
         Ok(roster.member(self.signer).ok_or(Forged::UnknownSigner)?.key)
     }
 
-    fn message(&self, cluster: Hash) -> Vec<u8> {
+    fn is_by(&self, key: PublicKey, rosters: &Rosters) -> bool {
+        key.verifies(&self.message(rosters), &self.signature)
+    }
+
+    fn message(&self, rosters: &Rosters) -> Vec<u8> {
         let Self { signer, roster_version, incarnation, body, signature: _ } = self;
-        crate::encode(&(T::KIND, cluster, roster_version, signer, incarnation, body))
+        let context = rosters.context(*roster_version);
+        crate::encode(&(T::KIND, context, roster_version, signer, incarnation, body))
     }
 }
 
@@ -64,7 +73,8 @@ impl<T: Statement> Signed<T> {
 #[derive(Clone)]
 pub struct Signer {
     pub key: SecretKey,
-    pub cluster: Hash,
+    /// Must have `roster_version`.
+    pub rosters: Rosters,
     pub roster_version: u32,
     pub node: NodeId,
     pub incarnation: Incarnation,
@@ -73,8 +83,13 @@ pub struct Signer {
 impl Signer {
     /// Signs as `node` under the latest roster.
     pub fn new(key: SecretKey, rosters: &Rosters, node: NodeId, incarnation: Incarnation) -> Self {
-        let (cluster, roster_version) = (rosters.cluster(), rosters.latest().version);
-        Self { key, cluster, roster_version, node, incarnation }
+        let (rosters, roster_version) = (rosters.clone(), rosters.latest().version);
+        Self { key, rosters, roster_version, node, incarnation }
+    }
+
+    /// Signs under the latest of `rosters` from now on.
+    pub fn follow(&mut self, rosters: &Rosters) {
+        (self.rosters, self.roster_version) = (rosters.clone(), rosters.latest().version);
     }
 
     pub fn sign<T: Statement>(&self, body: T) -> Signed<T> {
@@ -85,7 +100,7 @@ impl Signer {
             body,
             signature: Signature::default(),
         };
-        signed.signature = self.key.sign(&signed.message(self.cluster));
+        signed.signature = self.key.sign(&signed.message(&self.rosters));
         signed
     }
 }

@@ -167,6 +167,7 @@ impl Reporter {
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
         self.carriers.retain(|&notary| rosters.duties().is_notary(notary));
+        self.signer.follow(&rosters);
         self.rosters = rosters;
     }
 

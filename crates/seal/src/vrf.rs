@@ -47,7 +47,7 @@ mod tests {
         });
         let roster = |version| Roster {
             version,
-            nodes: nodes.to_vec(),
+            nodes: nodes.clone().into(),
             operators: Vec::new(),
             program: String::new(),
             timing: Timing::default(),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use inquest_log::{Entry, Log, Packer, Pages, Record, Unread};
-use inquest_roster::{Hash, Incarnation, NodeId, SecretKey, Signer, Time};
+use inquest_roster::{Hash, Incarnation, NodeId, SecretKey, Signed, Time};
 use inquest_store::{
     DiskFault, Folder, Journal, Label, LogStore, MemoryDisk, SEGMENT_BLOCKS, Shelf, SignedBlock,
 };
@@ -21,14 +21,9 @@ fn blocks(count: u64, records: u64, fork: u64) -> Vec<SignedBlock> {
         }
         let incarnation = Incarnation([u8::from(number >= fork); 8]);
         let block = packer.close(time, incarnation, 0);
-        let signer = Signer {
-            key: key.clone(),
-            cluster: Hash::default(),
-            roster_version: 0,
-            node: OWNER,
-            incarnation,
-        };
-        SignedBlock { label: Label { head: signer.sign(block.head), previous }, pages: block.pages }
+        let (signature, body) = (key.sign(&block.head.root.0), block.head);
+        let head = Signed { signer: OWNER, roster_version: 0, incarnation, body, signature };
+        SignedBlock { label: Label { head, previous }, pages: block.pages }
     };
     (0..count).map(block).collect()
 }

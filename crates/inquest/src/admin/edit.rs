@@ -204,7 +204,7 @@ fn check(next: &Roster, base: &Rosters, operator: PublicKey) -> Result<()> {
             bail!("{other} and {} would both be at {}", member.name, member.address);
         }
         let changed = base.latest().member(node).is_none_or(|old| old.key != member.key);
-        let mut earlier = base.versions().flat_map(|version| &version.nodes);
+        let mut earlier = base.versions().flat_map(|version| version.nodes.iter());
         if changed && let Some(holder) = earlier.find(|old| old.key == member.key) {
             bail!("{} has had that key; make a new one with `inquest keygen`", holder.name);
         }

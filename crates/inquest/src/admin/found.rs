@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, read_key, write_key, write_rosters};
-use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing, Timing};
+use inquest_roster::{Format, Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing, Timing};
 use serde_json::json;
 
 use super::Outcome;
@@ -54,14 +54,14 @@ impl Init {
                 key.map_or_else(|| key_at(&dir.key_path(&name)).map(|key| key.public()), Ok)?;
             Ok(Member { name, key, address, standing: Standing::Active })
         });
-        let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
+        let nodes = nodes.collect::<Result<_>>()?;
         let key = key_at(&dir.operator_key_path())?.public();
         let operators = vec![Operator { name: "operator".into(), key, may_write: true }];
         let retention_ms = self.retention_days.unsigned_abs() * 86_400_000;
         let timing = Timing { retention_ms, ..Timing::default() };
         let roster = Roster { version: 0, nodes, operators, program, timing };
         let root_key = SecretKey::generate();
-        let rosters = Rosters::found(&root_key, roster)?;
+        let rosters = Rosters::found_in(Format::LATEST, &root_key, roster)?;
         write_key(&root, &root_key)?;
         write_rosters(&path, &rosters)?;
 

@@ -158,7 +158,7 @@ fn furnish(cluster: &Cluster) -> Roster {
     let mut roster = dir.rosters().unwrap().latest().clone();
     replace(dir.root_key_path(), ROOT_SEED);
     roster.operators[0].key = replace(dir.operator_key_path(), OPERATOR_SEED);
-    for (number, node) in (0..).zip(&mut roster.nodes) {
+    for (number, node) in (0..).zip(roster.nodes.iter_mut()) {
         node.key = replace(dir.key_path(&node.name), [number; 32]);
     }
     roster

@@ -198,7 +198,8 @@ impl Conduct for Liar {
 
     fn input(&self, role: Role, _: Now, input: Input, out: &mut Vec<Output>) -> Option<Input> {
         if let Input::Cluster(cluster) = &input {
-            self.0.mind.lock().cluster = cluster.clone();
+            let mut mind = self.0.mind.lock();
+            (mind.cluster, mind.signer.rosters) = (cluster.clone(), cluster.rosters().clone());
         }
         let mut admitted = true;
         self.each(None, |story, plot| admitted &= story.admits(plot, role, &input, out));

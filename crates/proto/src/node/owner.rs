@@ -165,7 +165,7 @@ impl Owner {
                     Stage::Resting { .. } | Stage::StandingBy { .. } => {}
                     Stage::CatchingUp(recovery) => recovery.set_rosters(cluster.rosters().clone()),
                     Stage::Writing(life) => {
-                        life.keeper.signer.roster_version = cluster.roster().version;
+                        life.keeper.signer.follow(cluster.rosters());
                         life.keeper.replicator.set_rosters(cluster.rosters().clone());
                         life.salvage.set_rosters(cluster.rosters().clone());
                         life.recorder.set_cluster(cluster.clone());

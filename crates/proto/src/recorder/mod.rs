@@ -282,7 +282,7 @@ impl Recorder {
     /// Takes a longer roster chain. The log moves to it at the next tick.
     pub fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         let hold_ms = self.timing().hold_ms;
-        self.scribe.signer.roster_version = cluster.roster().version;
+        self.scribe.signer.follow(cluster.rosters());
         self.scribe.cluster = cluster;
         // The hold time may have changed.
         (self.next_expiry, self.hurried) = (Time(0), true);

@@ -138,7 +138,7 @@ impl Machine {
     pub fn set_rosters(&mut self, rosters: &Rosters) {
         self.rosters = rosters.clone();
         if let Some(process) = &mut self.process {
-            process.signer.roster_version = rosters.latest().version;
+            process.signer.follow(rosters);
             process.notary.set_rosters(rosters.clone());
             process.reporter.set_rosters(rosters.clone());
         }

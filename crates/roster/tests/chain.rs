@@ -1,0 +1,119 @@
+//! Long chains, forked chains, and the two formats.
+
+use std::collections::BTreeSet;
+
+use inquest_roster::{
+    COPIES, Format, Hash, Incarnation, Member, NodeId, PublicKey, Roster, Rosters, SecretKey,
+    Signer, Standing, Statement, Timing,
+};
+
+#[derive(serde::Serialize)]
+struct Note;
+
+impl Statement for Note {
+    const KIND: &'static str = "note";
+}
+
+fn root() -> SecretKey {
+    SecretKey::from_seed([0; 32])
+}
+
+fn founded(format: Format, hosts: impl IntoIterator<Item = usize>) -> Rosters {
+    let nodes = hosts.into_iter().enumerate().map(|(number, host)| Member {
+        name: format!("r-{number}"),
+        key: PublicKey(Hash::of_value("test key", &number).0),
+        address: format!("host-{host}:{number}"),
+        standing: Standing::Active,
+    });
+    let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
+    let mut first = Roster { version: 0, nodes: nodes.collect(), operators, program, timing };
+    first.nodes[0].key = SecretKey::from_seed([1; 32]).public();
+    Rosters::found_in(format, &root(), first).unwrap()
+}
+
+fn next(rosters: &Rosters, change: impl FnOnce(&mut Roster)) -> Roster {
+    let mut next = Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
+    change(&mut next);
+    next
+}
+
+fn witnesses(rosters: &Rosters, node: NodeId) -> Vec<NodeId> {
+    rosters.duties().witness_line(node).take(COPIES).collect()
+}
+
+#[test]
+fn what_is_signed_under_one_version_never_passes_under_another_of_that_number() {
+    for format in [Format::First, Format::Second] {
+        let base = founded(format, 0..4);
+        let [one, other] = [7_000, 8_000].map(|hold_ms| {
+            let next = next(&base, |roster| roster.timing.hold_ms = hold_ms);
+            base.extended_in(Format::Second, &root(), next).unwrap()
+        });
+        let key = SecretKey::from_seed([1; 32]);
+        let note = Signer::new(key, &one, NodeId(0), Incarnation::default()).sign(Note);
+        assert!(note.verify(&one).is_ok() && note.verify(&other).is_err());
+        assert!(other.amended(&one.amendments().collect::<Vec<_>>()).is_err());
+    }
+}
+
+#[test]
+fn thousands_of_versions_of_a_large_roster_stay_small() {
+    let first = founded(Format::Second, 0..2_400);
+    let mut rosters = first.clone();
+    for node in 0..2_000 {
+        let next = next(&rosters, |roster| roster.nodes[node].standing = Standing::Quarantined);
+        rosters = rosters.extended(&root(), next).unwrap();
+    }
+    let text = rosters.to_json();
+    assert!(text.len() < 3 << 20, "{} bytes", text.len());
+    assert_eq!(Rosters::from_json(&text).unwrap().fingerprint(), rosters.fingerprint());
+    let (known, rest) = (1_990, rosters.amendments_after(1_990).collect::<Vec<_>>());
+    assert!(rosters.up_to(known).unwrap().amended_after(known, &rest).unwrap().extends(&rosters));
+    assert!(first.amended_after(known, &rest).is_err());
+}
+
+#[test]
+fn a_chain_moves_to_the_second_format_and_never_back() {
+    let old = founded(Format::First, 0..4);
+    let old = old.extended(&root(), next(&old, |roster| roster.timing.hold_ms += 1)).unwrap();
+    assert!(old.to_json().contains("\"format\": 1") && !old.to_json().contains("changes"));
+    let new = old.extended_in(Format::Second, &root(), next(&old, |_| {})).unwrap();
+    let read = Rosters::from_json(&new.to_json()).unwrap();
+    assert!(read.format() == Format::Second && read.supersedes(&old));
+    assert!(new.extended_in(Format::First, &root(), next(&new, |_| {})).is_err());
+}
+
+#[test]
+fn no_version_repeats_a_name_or_key_or_drops_a_node() {
+    let base = founded(Format::Second, 0..20);
+    let changes: [fn(&mut Roster); 4] = [
+        |roster| roster.nodes[3].key = roster.nodes[9].key,
+        |roster| roster.nodes.push(Member { key: root().public(), ..roster.nodes[9].clone() }),
+        |roster| roster.nodes[3].name = "other".into(),
+        |roster| roster.nodes = roster.nodes.iter().take(19).cloned().collect(),
+    ];
+    for change in changes {
+        assert!(base.extended(&root(), next(&base, change)).is_err());
+    }
+}
+
+#[test]
+fn witnesses_are_on_distinct_hosts_however_uneven_those_are() {
+    for (crowded, extra) in [(0, 1), (3, 3), (7, 20)] {
+        let rosters = founded(Format::Second, (0..8).chain(vec![crowded; extra]));
+        for (node, _) in rosters.latest().members() {
+            let keepers = witnesses(&rosters, node).into_iter().chain([node]);
+            let hosts = keepers.map(|it| rosters.latest().nodes[it.index()].host());
+            assert_eq!(hosts.collect::<BTreeSet<_>>().len(), 1 + COPIES, "{node:?}");
+            assert_eq!(rosters.duties().witness_line(node).count(), 7 + extra);
+        }
+    }
+}
+
+#[test]
+fn duties_under_the_first_format_stay_those_of_earlier_releases() {
+    let uneven = founded(Format::First, (0..8).chain([3; 3]));
+    assert_eq!(witnesses(&uneven, NodeId(7)), [8, 9, 10].map(NodeId));
+    let [old, new] = [Format::First, Format::Second].map(|it| founded(it, (0..24).map(|n| n / 4)));
+    assert!(old.latest().active().all(|node| witnesses(&old, node) == witnesses(&new, node)));
+}
