@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use inquest_net::{CallError, Dir, Request, Response};
+use inquest_query::screen::printable;
 use inquest_query::{AskError, Asker, resolve};
 use inquest_rules::find_node;
 
@@ -42,6 +43,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     if json {
         exit::print_json(&serde_json::json!({ "node": name, "awaited": awaited }))?;
     } else {
+        let awaited = printable(&awaited);
         exit::print(&format!("{name} goes on, and logs a loss. It was waiting for {awaited}\n"));
     }
     Ok(ExitCode::SUCCESS)

@@ -4,15 +4,19 @@
 //! is [`PING`], asks for a sign of life. A node that knows neither refuses them, which does as well.
 
 use std::io;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
 use inquest_roster::Operator;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::{Notify, watch};
 
+use crate::directory::{Directory, Party};
 use crate::outbox::Outbox;
 use crate::wire::{Lane, MAX_MESSAGE_BYTES};
 use crate::{Refusal, Response};
@@ -41,14 +45,32 @@ pub struct Responder {
 }
 
 /// One operator's connection.
-#[derive(Default)]
 pub(crate) struct Caller {
     pub outbox: Outbox,
+    operator: Arc<Operator>,
+    directory: watch::Receiver<Arc<Directory>>,
+    /// Woken whenever a call is abandoned.
+    leaving: Notify,
     /// The calls that have a responder.
     open: Mutex<HashMap<u32, Arc<AtomicBool>>>,
 }
 
 impl Caller {
+    pub fn new(operator: Arc<Operator>, directory: watch::Receiver<Arc<Directory>>) -> Self {
+        let (outbox, leaving, open) = Default::default();
+        Self { outbox, operator, directory, leaving, open }
+    }
+
+    pub fn hang_up(&self) {
+        self.outbox.close();
+        self.leaving.notify_waiters();
+    }
+
+    fn is_listed(&self) -> bool {
+        let directory = self.directory.borrow();
+        matches!(directory.party(&self.operator.key), Some(Party::Operator(it)) if *it == self.operator)
+    }
+
     /// The request in a message, unless that only cancels or pings.
     pub fn take(self: &Arc<Self>, message: Bytes) -> io::Result<Option<(Bytes, Responder)>> {
         let (number, request) = split_number(message)?;
@@ -57,6 +79,7 @@ impl Caller {
                 self.outbox.push(Lane::Quick, bare(PING));
             }
             self.open.lock().get(&number).inspect(|is_cancelled| is_cancelled.store(true, Relaxed));
+            self.leaving.notify_waiters();
             return Ok(None);
         }
         let is_cancelled = self.open.lock().entry(number).or_default().clone();
@@ -68,9 +91,28 @@ impl Caller {
 }
 
 impl Responder {
-    /// Whether the caller has gone or has cancelled, so that an answer is not worth making.
+    /// Whether the caller has gone, has cancelled or has lost its rights. Nothing more is to be done
+    /// for it then.
     pub fn is_abandoned(&self) -> bool {
-        self.is_cancelled.load(Relaxed) || self.caller.outbox.is_closed()
+        self.is_cancelled.load(Relaxed)
+            || self.caller.outbox.is_closed()
+            || !self.caller.is_listed()
+    }
+
+    /// Runs `work`, but no step of it once the call is [abandoned](Self::is_abandoned).
+    pub async fn while_wanted<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            let mut leaving = std::pin::pin!(self.caller.leaving.notified());
+            let step = std::future::poll_fn(|context| match leaving.as_mut().poll(context) {
+                _ if self.is_abandoned() => Poll::Ready(Break(None)),
+                Poll::Ready(()) => Poll::Ready(Continue(())),
+                Poll::Pending => work.as_mut().poll(context).map(|done| Break(Some(done))),
+            });
+            if let Break(outcome) = step.await {
+                return outcome;
+            }
+        }
     }
 
     /// Sends the reply in a lane where it holds up no other but those that can wait too.

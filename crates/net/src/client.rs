@@ -181,15 +181,35 @@ impl Client {
     /// them. Returns the longer chain, if there is one.
     pub async fn refresh_rosters(&self, node: NodeId) -> Result<Option<Rosters>, CallError> {
         let known = self.0.rosters.borrow().latest().version;
-        match self.call(node, &Request::Roster { known }).await? {
-            Response::Roster(None) => Ok(None),
-            Response::Roster(Some(text)) => {
-                let offered = Rosters::from_json(&text).map_err(|_| CallError::Garbled)?;
-                self.adopt(&offered);
-                Ok(Some(self.rosters()).filter(|own| own.latest().version > known))
+        // Adopting a page may end the line, so all are fetched first.
+        let mut chain = self.rosters();
+        loop {
+            match self.versions_after(node, &chain).await {
+                Ok(longer) if longer.supersedes(&chain) => chain = longer,
+                Err(error) if chain.latest().version == known => return Err(error),
+                _ => break,
             }
-            _ => Err(CallError::Garbled),
         }
+        self.adopt(&chain);
+        Ok(Some(self.rosters()).filter(|own| own.latest().version > known))
+    }
+
+    /// `chain`, with as many later versions as `node` gives in one reply.
+    async fn versions_after(&self, node: NodeId, chain: &Rosters) -> Result<Rosters, CallError> {
+        let known = chain.latest().version;
+        let reply = match self.call(node, &Request::Amendments { known }).await {
+            Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => {
+                self.call(node, &Request::Roster { known }).await
+            }
+            reply => reply,
+        };
+        match reply? {
+            Response::Amendments(amendments) => chain.amended_after(known, &amendments).ok(),
+            Response::Roster(Some(text)) => Rosters::from_json(&text).ok(),
+            Response::Roster(None) => Some(chain.clone()),
+            _ => None,
+        }
+        .ok_or(CallError::Garbled)
     }
 
     /// The line to `node`; a new one if there is none, or the last failed `patience` ago.

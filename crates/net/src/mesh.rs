@@ -40,6 +40,8 @@ const IDLE: Duration = Duration::from_secs(60);
 pub trait Handler: Send + Sync + 'static {
     /// Returns whether there was room for the message.
     fn message(&self, from: NodeId, lane: Lane, message: Bytes) -> bool;
+    /// The same from a notary that is retired or quarantined, until that has been sealed.
+    fn message_of_outgoing(&self, from: NodeId, lane: Lane, message: Bytes) -> bool;
     fn connected(&self, peer: NodeId);
     fn call(&self, call: Call);
 }
@@ -79,10 +81,16 @@ struct PeerState {
 }
 
 impl Mesh {
-    /// Call within the runtime that is to run the connections.
-    pub fn new(key: SecretKey, rosters: Rosters, handler: Arc<dyn Handler>) -> io::Result<Self> {
+    /// Call within the runtime that is to run the connections. `sealed` is the version whose
+    /// notaries sign the next seal, as far as is known.
+    pub fn new(
+        key: SecretKey,
+        rosters: Rosters,
+        sealed: u32,
+        handler: Arc<dyn Handler>,
+    ) -> io::Result<Self> {
         let dialer = Dialer::new(key.clone(), rosters.cluster());
-        let directory = watch::Sender::new(Arc::new(Directory::new(rosters)));
+        let directory = watch::Sender::new(Arc::new(Directory::new(rosters, sealed)));
         Ok(Self(Arc::new(Shared {
             runtime: Handle::current(),
             handler,
@@ -151,8 +159,8 @@ impl Mesh {
     }
 
     /// Connections whose keys the new roster no longer admits are closed.
-    pub fn set_rosters(&self, rosters: Rosters) {
-        self.0.directory.send_replace(Arc::new(Directory::new(rosters)));
+    pub fn set_rosters(&self, rosters: Rosters, sealed: u32) {
+        self.0.directory.send_replace(Arc::new(Directory::new(rosters, sealed)));
     }
 
     pub fn connected_peers(&self) -> Vec<NodeId> {
@@ -184,8 +192,8 @@ impl Mesh {
             sleep(wait).await;
         }
         let directory = self.0.directory.borrow().clone();
-        let roster = directory.rosters.latest();
-        let member = roster.member(node).filter(|_| roster.is_active(node));
+        let member = directory.rosters.latest().member(node);
+        let member = member.filter(|member| directory.party(&member.key).is_some());
         let permit = self.0.dials.acquire().await;
         if peer.state.lock().connections == 0 {
             {
@@ -230,7 +238,7 @@ impl Mesh {
         stream: Stream,
         mut accepted: Option<watch::Receiver<()>>,
     ) {
-        let Shared { wire, handler, .. } = &*self.0;
+        let Shared { wire, handler, directory, .. } = &*self.0;
         peer.state.lock().connections += 1;
         wire.traffic.connections.fetch_add(1, Relaxed);
         handler.connected(node);
@@ -239,7 +247,11 @@ impl Mesh {
         let (opened, heard) = (Instant::now(), AtomicBool::new(false));
         let read = wire.read(reader, Lane::limit_between_nodes, |lane, message| {
             heard.store(true, Relaxed);
-            Ok(handler.message(node, lane, message))
+            let is_outgoing = directory.borrow().is_outgoing(node);
+            Ok(match is_outgoing {
+                true => handler.message_of_outgoing(node, lane, message),
+                false => handler.message(node, lane, message),
+            })
         });
         let write = async {
             let _turn = peer.writing.lock().await;
@@ -276,7 +288,7 @@ impl Mesh {
         let Shared { wire, handler, operators, last_operator, .. } = &*self.0;
         let Ok(_permit) = operators.try_acquire() else { return };
         let connection = last_operator.fetch_add(1, Relaxed);
-        let caller = Arc::new(Caller::default());
+        let caller = Arc::new(Caller::new(operator.clone(), self.0.directory.subscribe()));
         let (reader, writer) = tokio::io::split(stream);
         let read = wire.read(
             reader,
@@ -299,7 +311,7 @@ impl Mesh {
             _ = wire.write(writer, &caller.outbox) => {}
             _ = read => {}
         }
-        caller.outbox.close();
+        caller.hang_up();
     }
 
     /// Returns once the roster no longer gives `key` to `party`.

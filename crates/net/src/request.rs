@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use inquest_check::{Evidence, Seal};
-use inquest_log::Packed;
-use inquest_roster::{NodeId, Time};
+use inquest_log::{Head, Packed};
+use inquest_roster::{Amendment, Hash, NodeId, Time};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,16 @@ pub enum Request {
     Liars,
     /// Its evidence that one node lied. Gives [`Response::Faults`].
     LiesOf(NodeId),
+    /// As many roster versions after `known` as fit one reply. Gives [`Response::Amendments`].
+    Amendments { known: u32 },
+    /// The roster versions after `known`. The root's signature is their authority. Gives
+    /// [`Response::Holdings`].
+    Amend { known: u32, amendments: Vec<Amendment> },
+    /// Gives [`Response::Holdings`].
+    Holdings,
+    /// Whether the node has all of `owner`'s log up to `head` that has not expired. Gives
+    /// [`Response::Done`] if so.
+    HasWhole { owner: NodeId, head: Head },
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -75,6 +85,17 @@ pub enum Response {
     Counts(Box<inquest_find::Counts>),
     /// Each with the number of pieces of evidence.
     Liars(Vec<(NodeId, u8)>),
+    Amendments(Vec<Amendment>),
+    Holdings(Holdings),
+}
+
+/// A node's own word on what is on its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    pub roster_version: u32,
+    pub fingerprint: Hash,
+    /// The owners of the logs that it has any part of.
+    pub logs: Vec<NodeId>,
 }
 
 /// An input or a choice, as the tuple's table says, given or taken back.

@@ -29,6 +29,10 @@ impl Handler for Echo {
         self.0.send((from, message)).is_ok()
     }
 
+    fn message_of_outgoing(&self, from: NodeId, _: Lane, _: Bytes) -> bool {
+        self.0.send((from, "outgoing".into())).is_ok()
+    }
+
     fn connected(&self, _: NodeId) {}
 
     fn call(&self, call: Call) {
@@ -55,7 +59,7 @@ struct Node {
 
 fn start(key: SecretKey, rosters: &Rosters, listener: TcpListener) -> Node {
     let (sender, inbox) = mpsc::unbounded_channel();
-    let mesh = Mesh::new(key, rosters.clone(), Arc::new(Echo(sender))).unwrap();
+    let mesh = Mesh::new(key, rosters.clone(), 0, Arc::new(Echo(sender))).unwrap();
     tokio::spawn(mesh.clone().listen(listener));
     Node { mesh, inbox }
 }
@@ -185,7 +189,7 @@ async fn a_removed_operator_loses_an_open_connection() {
     let client = Client::new(rosters.clone(), key(OPERATOR));
     echo(&client, "hello").await.unwrap();
     let next = Roster { version: 1, operators: Vec::new(), ..rosters.latest().clone() };
-    first.mesh.set_rosters(rosters.extended(&key(ROOT), next).unwrap());
+    first.mesh.set_rosters(rosters.extended(&key(ROOT), next).unwrap(), 0);
     assert!(matches!(echo(&client, "").await, Err(CallError::Unreachable(_))));
 }
 
@@ -196,12 +200,27 @@ async fn a_rotated_key_loses_a_connection_however_busy() {
     second.inbox.recv().await.unwrap();
     let mut next = Roster { version: 1, ..rosters.latest().clone() };
     next.nodes[0].key = key(STRANGER).public();
-    second.mesh.set_rosters(rosters.extended(&key(ROOT), next).unwrap());
+    second.mesh.set_rosters(rosters.extended(&key(ROOT), next).unwrap(), 0);
     let delivered = second.inbox.len();
     while !second.mesh.connected_peers().is_empty() {
         tokio::task::yield_now().await;
     }
     assert_eq!(second.inbox.len(), delivered);
+}
+
+#[tokio::test]
+async fn a_quarantined_notary_stays_connected_only_until_that_is_sealed() {
+    let (rosters, first, mut second) = pair().await;
+    let mut next = Roster { version: 1, ..rosters.latest().clone() };
+    next.nodes[0].standing = Standing::Quarantined;
+    let rosters = rosters.extended(&key(ROOT), next).unwrap();
+    second.mesh.set_rosters(rosters.clone(), 0);
+    first.mesh.send(NodeId(1), Lane::Seal, "a vote".into());
+    assert_eq!(second.inbox.recv().await.unwrap(), (NodeId(0), "outgoing".into()));
+    second.mesh.set_rosters(rosters, 1);
+    while !second.mesh.connected_peers().is_empty() {
+        tokio::task::yield_now().await;
+    }
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! What a node's threads publish for one another.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Replays;
@@ -18,12 +19,15 @@ pub(crate) struct Board {
     pub refilling: Mutex<Option<Vec<NodeId>>>,
     /// The latest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
+    /// The roster version whose notaries sign the next seal, as far as is known.
+    pub sealed_version: AtomicU32,
 }
 
 impl Board {
-    pub fn new(me: NodeId, cluster: Arc<Cluster>) -> Self {
+    pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32) -> Self {
         let (status, replays, refilling, seal) = Default::default();
-        Self { me, cluster: watch::Sender::new(cluster), status, replays, refilling, seal }
+        let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
+        Self { me, cluster, status, replays, refilling, seal, sealed_version }
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {

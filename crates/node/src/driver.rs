@@ -150,6 +150,7 @@ impl Job {
 fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
     let mut sends = Vec::new();
     for output in outputs.drain(..) {
+        note_handover(node, &output);
         match output {
             Output::Send { to, message } if to == node.board.me => {
                 node.inboxes.tell(&Input::Message { from: to, message });
@@ -183,6 +184,17 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
     }
     if !sends.is_empty() {
         node.mesh.send_all(sends);
+    }
+}
+
+fn note_handover(node: &Handles, output: &Output) {
+    let version = match output {
+        Output::Status(status) => status.sealed_version,
+        Output::Seal(seal) => seal.seal().header.next_roster_version,
+        _ => return,
+    };
+    if node.board.sealed_version.fetch_max(version, SeqCst) < version {
+        node.inboxes.gossip.push_own(GossipJob::HandedOver);
     }
 }
 

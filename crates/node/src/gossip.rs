@@ -4,16 +4,17 @@
 //! and seldom after, and each asks for what it lacks. Notaries do the same among themselves.
 //! Nothing is kept or passed on before it has been verified here.
 //!
-//! Nodes tell each other their roster version when they connect and when it changes, and the one
-//! that is behind asks for the rest.
+//! Nodes tell each other their roster version when they connect, when it changes and now and then,
+//! and the one that is behind asks for the rest.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use inquest_check::Evidence;
 use inquest_net::{Lane, Mesh};
-use inquest_roster::{NodeId, decode, encode};
+use inquest_roster::{Amendment, Format, NodeId, decode, encode};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ const EAGER_ROUNDS: u32 = 5;
 const EAGER_FANOUT: usize = 3;
 const EAGER_PERIOD: Duration = Duration::from_millis(250);
 const SLOW_PERIOD: Duration = Duration::from_secs(4);
+/// How often a peer is told the roster version, and a roster that could not be saved is tried again.
+const REVIEW_PERIOD: Duration = Duration::from_secs(3);
 const MAX_OFFERED: usize = 4_096;
 /// The most pieces that go out for one offer.
 const MAX_WANTED: usize = 32;
@@ -51,9 +54,13 @@ enum Gossip {
     Offer(Vec<FaultId>),
     Want(Vec<FaultId>),
     Evidence(FaultId, Box<Evidence>),
+    /// This and the next two are for peers up to release 0.2.0, which send whole chains.
     Version(u32),
     WantRosters,
     Rosters(String),
+    Latest(u32),
+    WantAfter(u32),
+    Amendments(u32, Vec<Amendment>),
 }
 
 struct Gossiper<'a> {
@@ -64,15 +71,24 @@ struct Gossiper<'a> {
     offered: HashSet<NodeId>,
     /// When each peer will be back within its share.
     owing: HashMap<NodeId, Instant>,
+    /// The peers that are known to send amendments.
+    amending: HashSet<NodeId>,
 }
 
 /// Returns when the node stops.
 pub(crate) fn gossip(node: &Handles) {
-    let (offered, owing) = Default::default();
+    let ((offered, owing, amending), now) = (Default::default(), Instant::now());
     let mut gossiper =
-        Gossiper { node, eager_rounds: 0, next_round: Instant::now(), offered, owing };
-    let inbox = &node.inboxes.gossip;
-    while inbox.wait((node.faults.count() > 0).then_some(gossiper.next_round)) {
+        Gossiper { node, eager_rounds: 0, next_round: now, offered, owing, amending };
+    let (inbox, mut next_review) = (&node.inboxes.gossip, now + REVIEW_PERIOD);
+    while inbox.wait(Some(match node.faults.count() {
+        0 => next_review,
+        _ => next_review.min(gossiper.next_round),
+    })) {
+        if next_review <= Instant::now() {
+            next_review = Instant::now() + REVIEW_PERIOD;
+            gossiper.review_roster();
+        }
         if let Some(job) = inbox.pop() {
             gossiper.take(job);
         }
@@ -103,6 +119,7 @@ impl Gossiper<'_> {
                 self.node.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
                 self.take(GossipJob::Spread);
             }
+            GossipJob::HandedOver => drop(self.node.rosters.settle()),
             GossipJob::Found(evidence) => {
                 if let Err(reason) = keep(self.node, &evidence) {
                     tracing::error!("cannot keep what this node found: {reason}");
@@ -118,7 +135,9 @@ impl Gossiper<'_> {
     }
 
     fn hear_within_share(&mut self, from: NodeId, bytes: &[u8]) {
-        let (started, known) = (Instant::now(), self.node.faults.count());
+        let node = self.node;
+        let knowledge = || (node.faults.count(), node.rosters.known().latest().version);
+        let (known, started) = (knowledge(), Instant::now());
         let owing = self.owing.get(&from).map_or(started, |&until| until.max(started));
         if owing > started + CREDIT {
             return;
@@ -133,13 +152,14 @@ impl Gossiper<'_> {
         if let Err(reason) = heard.and_then(|gossip| self.hear(from, gossip)) {
             tracing::debug!("gossip from node {}: {reason}", from.0);
         }
-        if self.node.faults.count() == known {
+        if knowledge() == known {
             self.owing.insert(from, owing + (started.elapsed() * share).min(most));
         }
     }
 
     fn hear(&mut self, from: NodeId, gossip: Gossip) -> Result<(), String> {
-        let (node, cluster) = (self.node, self.node.rosters.cluster());
+        let (node, rosters) = (self.node, self.node.rosters.known());
+        let own = rosters.latest().version;
         match gossip {
             Gossip::Offer(ids) => {
                 let ids = ids.into_iter().take(MAX_OFFERED);
@@ -159,14 +179,36 @@ impl Gossiper<'_> {
             Gossip::Evidence(id, evidence) if node.faults.wants(&id) => {
                 keep(node, &evidence)?;
             }
-            Gossip::Version(version) if version > cluster.roster().version => {
+            Gossip::Latest(version) => {
+                self.amending.insert(from);
+                match version.cmp(&own) {
+                    Ordering::Greater => self.send(from, &Gossip::WantAfter(own)),
+                    Ordering::Less => self.tell_version(from),
+                    Ordering::Equal => {}
+                }
+            }
+            Gossip::WantAfter(known) if known < own => {
+                self.send(from, &Gossip::Amendments(known, rosters.page_after(known)));
+            }
+            Gossip::Amendments(known, amendments) => {
+                node.rosters.amend(known, &amendments)?;
+                let reached = node.rosters.known().latest().version;
+                if reached > own {
+                    self.send(from, &Gossip::WantAfter(reached));
+                }
+            }
+            Gossip::Version(version) if version > own && !self.amending.contains(&from) => {
                 self.send(from, &Gossip::WantRosters);
             }
-            Gossip::WantRosters => {
-                self.send(from, &Gossip::Rosters(cluster.rosters().to_json()));
+            Gossip::WantRosters if rosters.format() == Format::First => {
+                self.send(from, &Gossip::Rosters(rosters.to_json()));
             }
             Gossip::Rosters(text) => node.rosters.adopt(&text)?,
-            Gossip::Want(_) | Gossip::Evidence(..) | Gossip::Version(_) => {}
+            Gossip::Want(_)
+            | Gossip::Evidence(..)
+            | Gossip::Version(_)
+            | Gossip::WantRosters
+            | Gossip::WantAfter(_) => {}
         }
         Ok(())
     }
@@ -186,9 +228,19 @@ impl Gossiper<'_> {
         }
     }
 
+    /// Any message may be lost, and any write may fail.
+    fn review_roster(&self) {
+        let _ = self.node.rosters.settle();
+        if let Some(&peer) = self.node.mesh.connected_peers().choose(&mut rand::rng()) {
+            self.tell_version(peer);
+        }
+    }
+
     fn tell_version(&self, peer: NodeId) {
-        let version = self.node.rosters.cluster().roster().version;
-        if version > 0 {
+        let rosters = self.node.rosters.known();
+        let version = rosters.latest().version;
+        self.send(peer, &Gossip::Latest(version));
+        if version > 0 && rosters.format() == Format::First {
             self.send(peer, &Gossip::Version(version));
         }
     }

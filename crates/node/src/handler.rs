@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use inquest_check::{Certified, Cluster, Damaged};
-use inquest_log::{Page, PageRef, Pages, Read, Unread};
-use inquest_net::{Change, Refusal, Request, Responder, Response, Written};
+use inquest_log::{Head, Page, PageRef, Pages, Read, Unread};
+use inquest_net::{Change, Holdings, Refusal, Request, Responder, Response, Written};
 use inquest_proto::{Author, Input};
 use inquest_roster::{NodeId, Operator, SecretKey, Signer};
 use inquest_store::{LogStore, Shelf};
@@ -118,6 +118,18 @@ impl RequestHandler {
             }
             Request::Count(request) => self.count(request),
             Request::Adopt(text) => done(self.gossip.rosters.adopt(text)),
+            Request::Amendments { known } => {
+                Response::Amendments(self.gossip.rosters.known().page_after(*known))
+            }
+            Request::Amend { known, amendments } => {
+                let amended = self.gossip.rosters.amend(*known, amendments);
+                amended.map_or_else(invalid, |()| self.holdings())
+            }
+            Request::Holdings => self.holdings(),
+            Request::HasWhole { owner, head } => match self.has_whole(*owner, head) {
+                true => Response::Done,
+                false => invalid("this node has no whole copy of that log".into()),
+            },
             Request::LogTime => match board.obstacle() {
                 Some(why) => Response::Refused(Refusal::NotRecording(why)),
                 None => Response::LogTime(board.status.borrow().time),
@@ -128,6 +140,22 @@ impl RequestHandler {
             }
             Request::Retired => Response::Refused(Refusal::unreadable()),
             Request::Custom(_) => invalid("this node takes no custom requests".into()),
+        })
+    }
+
+    fn holdings(&self) -> Response {
+        let rosters = self.gossip.rosters.saved();
+        Response::Holdings(Holdings {
+            roster_version: rosters.latest().version,
+            fingerprint: rosters.fingerprint(),
+            logs: self.shelf.logs().iter().map(LogStore::owner).collect(),
+        })
+    }
+
+    fn has_whole(&self, owner: NodeId, head: &Head) -> bool {
+        self.shelf.pages(owner).is_some_and(|log| {
+            while log.survey() {}
+            log.has(head) && log.whole_from() <= log.floor() && log.last_damaged().is_none()
         })
     }
 

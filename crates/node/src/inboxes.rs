@@ -43,6 +43,8 @@ pub(crate) enum GossipJob {
     Spread,
     /// This node has a new roster version.
     Announce,
+    /// A seal has put the notaries of a later roster version in office.
+    HandedOver,
 }
 
 impl Inboxes {
@@ -93,6 +95,15 @@ impl Handler for Inboxes {
             let job = Job::Message { from, framed: message.clone() };
             self.machine(role).push(sender, length, job).is_ok() && fitted
         })
+    }
+
+    fn message_of_outgoing(&self, from: NodeId, lane: Lane, message: Bytes) -> bool {
+        let is_heeded = match lane {
+            Lane::Gossip => true,
+            Lane::Seal | Lane::Bulk => addressees(&message).eq([Role::Notary]),
+            Lane::Quick => false,
+        };
+        !is_heeded || self.message(from, lane, message)
     }
 
     fn connected(&self, peer: NodeId) {

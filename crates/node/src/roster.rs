@@ -1,12 +1,14 @@
 //! The roster chain at a node: which one it starts with, and how it takes a longer one.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, bail};
 use inquest_check::Cluster;
 use inquest_net::Mesh;
 use inquest_proto::Input;
-use inquest_roster::{Hash, NodeId, PublicKey, Rosters, decode, encode};
+use inquest_roster::{Amendment, Hash, NodeId, PublicKey, Rosters, decode, encode};
 use inquest_store::Folder;
 use parking_lot::Mutex;
 
@@ -17,6 +19,7 @@ use crate::stop::Stopper;
 
 const IDENTITY: &str = "identity";
 const SAVED: &str = "roster";
+const SEALED: &str = "sealed-version";
 
 /// All that has to hear of a new roster.
 pub(crate) struct Adopter {
@@ -26,8 +29,19 @@ pub(crate) struct Adopter {
     pub mesh: Mesh,
     pub inboxes: Arc<Inboxes>,
     /// Held while the roster changes.
-    pub adopting: Mutex<()>,
+    pub progress: Mutex<Progress>,
     pub stopper: Stopper,
+}
+
+/// How far the disk has followed what the node knows.
+pub(crate) struct Progress {
+    /// The longest chain that the node has seen. It says who may connect, even on a full disk.
+    known: Arc<Cluster>,
+    /// The part of it that a restart would find. The node signs nothing under a later version that
+    /// it learns while it runs.
+    saved_version: u32,
+    pub sealed_version: u32,
+    is_failing: bool,
 }
 
 /// The longer of the configured chain and the one that the node last adopted, and the node's place
@@ -37,15 +51,17 @@ pub(crate) fn load(
     configured: Rosters,
     folder: &Folder,
     key: PublicKey,
-) -> anyhow::Result<(Cluster, NodeId)> {
+) -> anyhow::Result<(Arc<Cluster>, NodeId, Progress)> {
     let saved = folder.load(SAVED)?.and_then(|bytes| String::from_utf8(bytes).ok());
     let saved = saved.and_then(|text| Rosters::from_json(&text).ok());
+    let is_part = |saved: &&Rosters| saved.cluster() == configured.cluster();
+    let saved_version = saved.as_ref().filter(is_part).map_or(0, |saved| saved.latest().version);
     let rosters = match saved {
         Some(saved) if saved.extends(&configured) => saved,
         Some(saved) if saved.cluster() == configured.cluster() && !configured.extends(&saved) => {
             bail!(
                 "{} and the roster that this node last ran with have different versions under one \
-                 number; fetch the cluster's own with `inquest roster pull`",
+                 number; give it the cluster's own, and an empty data folder if it ran with another",
                 config.roster.display()
             )
         }
@@ -63,7 +79,9 @@ pub(crate) fn load(
         );
     }
     claim(folder, rosters.cluster(), &config.name)?;
-    Ok((Cluster::new(rosters)?, me))
+    let sealed = folder.load(SEALED).ok().flatten().and_then(|bytes| decode(&bytes).ok());
+    let (known, sealed_version) = (Arc::new(Cluster::new(rosters)?), sealed.unwrap_or(0));
+    Ok((known.clone(), me, Progress { known, saved_version, sealed_version, is_failing: false }))
 }
 
 impl Adopter {
@@ -71,35 +89,94 @@ impl Adopter {
         self.board.cluster()
     }
 
+    pub fn known(&self) -> Rosters {
+        self.progress.lock().known.rosters().clone()
+    }
+
+    /// The part of the chain that would outlast a restart.
+    pub fn saved(&self) -> Rosters {
+        let progress = self.progress.lock();
+        progress.known.rosters().up_to(progress.saved_version).expect("it is part of the chain")
+    }
+
     /// Takes the chain in `text` if the cluster's root has signed it and it is longer than the node's.
     pub fn adopt(&self, text: &str) -> Result<(), String> {
-        let offered = Rosters::from_json(text).map_err(|error| error.to_string())?;
-        let _one_at_a_time = self.adopting.lock();
-        let own = self.cluster();
-        if own.rosters().extends(&offered) {
-            return Ok(());
+        self.take(Rosters::from_json(text).map_err(|error| error.to_string())?)
+    }
+
+    /// The same for the versions that follow version `known`.
+    pub fn amend(&self, known: u32, amendments: &[Amendment]) -> Result<(), String> {
+        self.take(self.known().amended_after(known, amendments).map_err(|error| error.to_string())?)
+    }
+
+    /// Saves what is not yet saved, and goes by it. Call it again after a while if it fails.
+    pub fn settle(&self) -> Result<(), String> {
+        let progress = &mut *self.progress.lock();
+        let outcome = self.save_chain(progress).and(self.save_handover(progress));
+        let had_failed = std::mem::replace(&mut progress.is_failing, outcome.is_err());
+        if let (Err(error), false) = (&outcome, had_failed) {
+            tracing::error!("cannot save the roster, and keeps trying: {error}");
         }
-        if !offered.extends(own.rosters()) {
+        outcome.map_err(|error| format!("it cannot save the roster: {error}"))
+    }
+
+    fn take(&self, offered: Rosters) -> Result<(), String> {
+        let mut progress = self.progress.lock();
+        if offered.supersedes(progress.known.rosters()) {
+            progress.known = Arc::new(Cluster::new(offered).map_err(|error| error.to_string())?);
+            let roster = progress.known.roster();
+            if roster.member(self.board.me).map(|member| member.key) != Some(self.key) {
+                // Signing under the new version with the old key would only make forgeries.
+                let (version, saved) = (roster.version, self.write_chain(&mut progress));
+                self.stopper.stop(Err(format!(
+                    "roster version {version} gives this node another key; install it and start again"
+                )));
+                return saved.map_err(|error| error.to_string());
+            }
+            self.admit(&progress);
+        } else if !progress.known.rosters().extends(&offered) {
             return Err(format!(
                 "that roster does not continue this node's, which is at version {}",
-                own.roster().version
+                progress.known.roster().version
             ));
         }
-        let cluster = Arc::new(Cluster::new(offered).map_err(|error| error.to_string())?);
-        self.folder.save(SAVED, text.as_bytes()).map_err(|error| error.to_string())?;
-        let version = cluster.roster().version;
-        tracing::info!("adopted roster version {version}");
-        if cluster.roster().member(self.board.me).map(|member| member.key) != Some(self.key) {
-            // Signing under the new version with the old key would only make forgeries.
-            self.stopper.stop(Err(format!(
-                "roster version {version} gives this node another key; install it and start again"
-            )));
-            return Ok(());
+        drop(progress);
+        self.settle()
+    }
+
+    fn admit(&self, progress: &Progress) {
+        let sealed = self.board.sealed_version.load(SeqCst);
+        self.mesh.set_rosters(progress.known.rosters().clone(), sealed);
+    }
+
+    fn write_chain(&self, progress: &mut Progress) -> io::Result<()> {
+        self.folder.save(SAVED, progress.known.rosters().to_json().as_bytes())?;
+        progress.saved_version = progress.known.roster().version;
+        Ok(())
+    }
+
+    fn save_chain(&self, progress: &mut Progress) -> io::Result<()> {
+        let (cluster, version) = (progress.known.clone(), progress.known.roster().version);
+        if progress.saved_version < version && self.stopper.outcome().is_none() {
+            self.write_chain(progress)?;
+            if self.cluster().roster().version < version {
+                tracing::info!("adopted roster version {version}");
+                self.board.cluster.send_replace(cluster.clone());
+                self.inboxes.tell(&Input::Cluster(cluster));
+                self.inboxes.gossip.push_own(GossipJob::Announce);
+            }
         }
-        self.mesh.set_rosters(cluster.rosters().clone());
-        self.board.cluster.send_replace(cluster.clone());
-        self.inboxes.tell(&Input::Cluster(cluster.clone()));
-        self.inboxes.gossip.push_own(GossipJob::Announce);
+        Ok(())
+    }
+
+    /// Saved so that a restart does not let former notaries connect again.
+    fn save_handover(&self, progress: &mut Progress) -> io::Result<()> {
+        let sealed = self.board.sealed_version.load(SeqCst);
+        if progress.sealed_version < sealed {
+            self.admit(progress);
+            self.folder.save(SEALED, &encode(&sealed))?;
+            progress.sealed_version = sealed;
+        }
         Ok(())
     }
 }

@@ -149,8 +149,9 @@ impl<'a> Crew<'a> {
             Answer::Later(response) => {
                 let (runtime, handler, seam) = (&handler.runtime, handler.clone(), seam.clone());
                 runtime.spawn(async move {
-                    let response = response.await;
-                    send(&handler, responder, seam.reply(&handler, &request, response));
+                    if let Some(response) = responder.while_wanted(response).await {
+                        send(&handler, responder, seam.reply(&handler, &request, response));
+                    }
                 });
             }
         }

@@ -64,16 +64,18 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     raise_open_file_limit();
     let (key, configured) = (read_key(&config.key)?, read_rosters(&config.roster)?);
     let folder = Folder::open(&config.data)?;
-    let (cluster, me) = roster::load(&config, configured, &folder, key.public())?;
-    let cluster = Arc::new(cluster);
+    host::make_private(&config);
+    let (cluster, me, progress) = roster::load(&config, configured, &folder, key.public())?;
+    let (inboxes, writes) = (Arc::new(Inboxes::default()), Arc::new(Writes::new()));
+    let (stopper, sealed) =
+        (Stopper::new(inboxes.clone(), writes.clone()), progress.sealed_version);
 
-    let network = Network::new("network")?;
+    let network = Network::of("network", Some(stopper.clone()))?;
     let runtime = network.handle().clone();
     let _within = runtime.enter();
     let address = &cluster.roster().nodes[me.index()].address;
     let listener = host::listen(config.listen, address)?;
-    let inboxes = Arc::new(Inboxes::default());
-    let mesh = Mesh::new(key.clone(), cluster.rosters().clone(), inboxes.clone())?;
+    let mesh = Mesh::new(key.clone(), cluster.rosters().clone(), sealed, inboxes.clone())?;
 
     let clock = Clock::new();
     let (seed, conduct) = (rand::random(), hooks.conduct);
@@ -87,12 +89,13 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         boot: clock.boot(),
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
-    let (board, shelf) = (Arc::new(Board::new(me, cluster)), machines.shelf.clone());
-    let (writes, faults) = (Arc::new(Writes::new()), Faults::open(folder.subfolder("evidence")?)?);
-    let stopper = Stopper::new(inboxes.clone(), writes.clone());
+    let (board, shelf) = (Arc::new(Board::new(me, cluster, sealed)), machines.shelf.clone());
+    let faults = Faults::open(folder.subfolder("evidence")?)?;
     let driving =
         driver::Handles { clock, mesh, inboxes, writes, subscribers: Arc::default(), board };
-    let gossiping = for_gossip(&driving, faults, folder, key.public(), stopper.clone());
+    let gossiping = for_gossip(&driving, faults, folder, key.public(), progress, stopper.clone());
+    // On a full disk it still serves its logs, and the gossip thread tries again.
+    let _ = gossiping.rosters.settle();
     let app = for_application(&driving, &gossiping, shelf.clone(), &stopper);
     let handler = RequestHandler {
         inboxes: driving.inboxes.clone(),
@@ -127,6 +130,7 @@ fn for_gossip(
     faults: Faults,
     folder: Folder,
     key: PublicKey,
+    progress: roster::Progress,
     stopper: Stopper,
 ) -> Arc<gossip::Handles> {
     let rosters = roster::Adopter {
@@ -135,7 +139,7 @@ fn for_gossip(
         folder,
         mesh: mesh.clone(),
         inboxes: inboxes.clone(),
-        adopting: Default::default(),
+        progress: progress.into(),
         stopper,
     };
     let (mesh, inboxes, faults) = (mesh.clone(), inboxes.clone(), Arc::new(faults));
@@ -230,9 +234,16 @@ impl Drop for Node {
 pub(crate) struct Network(Option<Runtime>);
 
 impl Network {
+    /// For the node whose task calls this.
     pub fn new(name: &str) -> io::Result<Self> {
+        Self::of(name, Stopper::of_this_thread())
+    }
+
+    /// A task that panics stops the node.
+    pub fn of(name: &str, node: Option<Stopper>) -> io::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).max_blocking_threads(2).thread_name(name).enable_all();
+        builder.on_thread_start(move || node.iter().for_each(Stopper::stop_if_this_thread_panics));
         Ok(Self(Some(builder.build()?)))
     }
 

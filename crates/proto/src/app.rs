@@ -80,6 +80,8 @@ pub struct Status {
     /// The time of the last seal that the node has heard of.
     pub seal_time: Time,
     pub seal_height: u64,
+    /// The roster version whose notaries sign the seal after that one.
+    pub sealed_version: u32,
     pub horizon: Time,
     /// The witnesses that keep up, and hold the whole log.
     pub holders: Vec<NodeId>,

@@ -39,6 +39,7 @@ struct Version {
 
 /// Up to this many changed members are each compared with all the others.
 const FEW_CHANGES: usize = 8;
+const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RosterError {
@@ -98,6 +99,17 @@ impl Rosters {
         self.versions.iter().skip(known as usize).skip(1).filter_map(|version| {
             Some(Amendment { changes: version.changes.clone()?, signature: version.signature })
         })
+    }
+
+    /// As many of the versions after `known` as fit one message, and at least one if there is any.
+    pub fn page_after(&self, known: u32) -> Vec<Amendment> {
+        let mut bytes = 0;
+        let fits = |amendment: &Amendment| {
+            let is_first = bytes == 0;
+            bytes += crate::encode(amendment).len();
+            is_first || bytes <= PAGE_BYTES
+        };
+        self.amendments_after(known).take_while(fits).collect()
     }
 
     /// This chain, with the versions that it lacks of another's [`Self::amendments`].

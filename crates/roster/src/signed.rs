@@ -46,8 +46,7 @@ impl<T: Statement> Signed<T> {
         all: impl IntoIterator<Item = impl Borrow<Self>>,
         rosters: &Rosters,
     ) -> Result<(), Forged> {
-        let parts =
-            |one: &Self| Ok((one.key(rosters)?, one.signature, one.message(rosters)));
+        let parts = |one: &Self| Ok((one.key(rosters)?, one.signature, one.message(rosters)));
         let all = all.into_iter().map(|one| parts(one.borrow())).collect::<Result<Vec<_>, _>>()?;
         PublicKey::all_verify(&all).then_some(()).ok_or(Forged::Signature)
     }

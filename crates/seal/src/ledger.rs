@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use inquest_check::seal::{Certificate, Header, Row, Seal, Table, Tree};
 use inquest_log::{Abridged, Extension, Head};
-use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Time};
+use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::intervals::Intervals;
@@ -32,6 +32,8 @@ type Peaks = BTreeMap<NodeId, Arc<Extension>>;
 pub(crate) struct Tip {
     pub ledger: Arc<Ledger>,
     pub tree: Tree,
+    /// Has the version whose notaries sign the next seal.
+    pub rosters: Rosters,
 }
 
 /// What a leader adds to the table. Both lists are by ascending signer.
@@ -48,6 +50,9 @@ pub(crate) struct Draft {
     pub table: Table,
     pub tree: Tree,
     peaks: Peaks,
+    /// Whether a change is under a key that is [no longer listed](Tip::lists). No correct notary
+    /// votes for that, but it can follow a seal of notaries that run an earlier release.
+    pub has_former_key: bool,
 }
 
 impl Tip {
@@ -66,8 +71,8 @@ impl Tip {
             passed_over: Vec::new(),
         };
         let table = Table::default();
-        let draft = Draft { tree: table.tree(), table, peaks: Peaks::new() };
-        Self::drafted(header, Certificate::default(), draft)
+        let draft = Draft { tree: table.tree(), table, peaks: Peaks::new(), has_former_key: false };
+        Self::drafted(header, Certificate::default(), draft, rosters)
     }
 
     /// None unless the seal is certified and the peaks are those of its rows.
@@ -79,12 +84,25 @@ impl Tip {
             kept.is_some_and(|kept| kept.ending_at(&row.head.body).as_ref() == Some(kept))
         };
         let whole = peaks.len() == seal.table.rows().count() && seal.table.rows().all(fits);
-        whole.then(|| Self { tree: seal.table.tree(), ledger: ledger.clone() })
+        whole.then(|| Self {
+            tree: seal.table.tree(),
+            ledger: ledger.clone(),
+            rosters: rosters.clone(),
+        })
     }
 
-    pub fn drafted(header: Header, certificate: Certificate, draft: Draft) -> Self {
+    pub fn drafted(
+        header: Header,
+        certificate: Certificate,
+        draft: Draft,
+        rosters: &Rosters,
+    ) -> Self {
         let seal = Arc::new(Seal { header, certificate, table: draft.table });
-        Self { ledger: Arc::new(Ledger { seal, peaks: draft.peaks }), tree: draft.tree }
+        Self {
+            ledger: Arc::new(Ledger { seal, peaks: draft.peaks }),
+            tree: draft.tree,
+            rosters: rosters.clone(),
+        }
     }
 
     pub fn seal(&self) -> &Arc<Seal> {
@@ -101,7 +119,7 @@ impl Tip {
 
     /// Whether the next seal may have this head. Its signature is not checked.
     pub fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
-        self.peaks_after(head, extension).is_some()
+        self.lists(head) && self.peaks_after(head, extension).is_some()
     }
 
     /// The least that proves an admitted head to a notary with this tip.
@@ -123,7 +141,7 @@ impl Tip {
         // A report that only names holders is kept whole too, so its extension must be a real one.
         let only_holders =
             || lacks_holding(self.table(), report) && extension.ending_at(&head.body).is_some();
-        holding_fits && (self.admits(head, extension) || only_holders())
+        self.lists(head) && holding_fits && (self.admits(head, extension) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
@@ -157,7 +175,9 @@ impl Tip {
                 table.insert(reheld(old, &holding.body));
             }
         }
-        Some(Draft { tree: table.tree(), table, peaks })
+        let all_listed = heads.iter().all(|(head, _)| self.lists(head))
+            && holdings.iter().all(|holding| self.lists(holding));
+        Some(Draft { tree: table.tree(), table, peaks, has_former_key: !all_listed })
     }
 
     /// The least time that an active node has closed, unless it is overdue.
@@ -170,6 +190,13 @@ impl Tip {
         let active = table.rows().filter(|row| roster.is_active(row.head.signer));
         let least = active.map(|row| row.head.body.closed).filter(|&at| at >= overdue).min();
         least.unwrap_or(overdue).min(time).max(last.horizon)
+    }
+
+    /// Whether the sealed roster has the signer as active, under the key that it claims to use.
+    fn lists<T>(&self, statement: &Signed<T>) -> bool {
+        let member = |version| self.rosters.version(version)?.member(statement.signer);
+        let both = member(self.header().next_roster_version).zip(member(statement.roster_version));
+        both.is_some_and(|(now, then)| now.standing == Standing::Active && now.key == then.key)
     }
 
     fn peaks_of(&self, node: NodeId) -> Option<&Extension> {

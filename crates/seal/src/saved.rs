@@ -112,5 +112,6 @@ fn replay(tip: &Tip, entries: &[Entry], decided: &Quorum, rosters: &Rosters) -> 
         _ => None,
     })?;
     let draft = tip.draft(&changes, header.time)?;
-    (draft.tree.root() == header.table).then(|| Tip::drafted(header.clone(), votes.clone(), draft))
+    (draft.tree.root() == header.table)
+        .then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))
 }

@@ -45,7 +45,8 @@ impl Tally {
             return Tallied::Nothing;
         }
         if Signed::verify_all(&self.unchecked, rosters).is_err() {
-            self.unchecked.retain(|vote| vote.verify(rosters).is_ok());
+            self.unchecked
+                .retain(|vote| vote.verify(rosters).is_ok() || vote.is_by_later_key(rosters));
         }
         self.genuine.append(&mut self.unchecked);
         match self.genuine.len() >= quorum {

@@ -105,7 +105,8 @@ mod tests {
     fn prevote(proposed: u64, prevoted_in: Option<u32>, objects: bool) -> bool {
         let key = SecretKey::from_seed([1; 32]);
         let (name, address) = ("r-0".into(), "host:1".into());
-        let nodes = [Member { name, key: key.public(), address, standing: Standing::Active }].into();
+        let nodes =
+            [Member { name, key: key.public(), address, standing: Standing::Active }].into();
         let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
         let rosters =
             Rosters::found(&key, Roster { version: 0, nodes, operators, program, timing }).unwrap();

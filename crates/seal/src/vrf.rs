@@ -17,10 +17,12 @@ pub(crate) fn prove(key: &SecretKey, rosters: &Rosters, version: u32) -> Option<
     Vrf.prove(&Secret::from_slice(key.seed()).ok()?, &input(rosters, version).0).ok()
 }
 
-/// The lot, if the proof is `leader`'s.
+/// The lot, if the proof is `leader`'s. Like its votes, it may be under a later key.
 pub(crate) fn open(proof: &[u8], leader: NodeId, rosters: &Rosters, version: u32) -> Option<Hash> {
-    let key = Public::from_slice(&rosters.version(version)?.member(leader)?.key.0).ok()?;
-    let output = Vrf.verify(&key, &input(rosters, version).0, proof).ok()?;
+    let (listed, input) = (rosters.version(version)?.member(leader)?.key, input(rosters, version));
+    let mut keys = [listed].into_iter().chain(rosters.later_keys(leader, version));
+    let output =
+        keys.find_map(|key| Vrf.verify(&Public::from_slice(&key.0).ok()?, &input.0, proof).ok())?;
     Some(Hash::of("lot", &output))
 }
 

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, read_key, write_key};
-use inquest_roster::{Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
+use inquest_roster::{Format, Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing};
 use inquest_rules::Program;
 use serde_json::json;
 
-use super::spread::Caller;
+use super::spread;
+use super::survey::Survey;
 use super::{Outcome, address, name, public_key};
 
 #[derive(clap::Subcommand)]
@@ -90,11 +91,13 @@ struct Draft {
 impl Edit {
     /// Pulls first, so that the new version continues the cluster's chain and not a stale copy.
     pub async fn run(self, dir: &Dir) -> Result<Outcome> {
-        let own = dir.rosters()?;
+        dir.rosters()?;
         let root = read_key(&dir.root_key_path()).context("a change takes the root key")?;
-        let caller = Caller::new(dir, own.clone())?;
-        let pulled = caller.pull(dir).await?;
-        let base = pulled.as_ref().unwrap_or(&own);
+        // Commands that are started together take turns, or they would sign one number twice.
+        let turn = std::fs::File::open(dir.root_key_path())?;
+        turn.lock()?;
+        let survey = Survey::take(dir).await?;
+        let base = &survey.rosters;
 
         let mut draft = Draft { roster: base.latest().clone(), made: None };
         self.apply(&mut draft)?;
@@ -104,22 +107,29 @@ impl Edit {
         );
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
-        let next = base.extended(&root, draft.roster)?;
+        let answering = draft.roster.active().filter(|node| survey.running.contains_key(node));
+        let is_upgraded = 2 * answering.count() > draft.roster.active().count()
+            && !survey.has_old_release(&draft.roster);
+        let format = if is_upgraded { Format::LATEST } else { base.format() };
+        let next = base.extended_in(format, &root, draft.roster)?;
 
         let mut notes = String::new();
-        if let Some((name, key)) = &draft.made {
-            notes = format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
-        }
-        dir.keep_rosters(&next)?;
+        let mut keep = || {
+            if let Some((name, key)) = &draft.made {
+                notes =
+                    format!("\nthe new key of {name} is {}", save_key(dir, name, key)?.display());
+            }
+            Ok(dir.keep_rosters(&next)?)
+        };
         let version = next.latest().version;
-        let (text, value) = match pulled {
-            Some(_) => caller.push(&next).await?.outcome()?,
-            None => (
-                format!(
-                    "signed version {version}, but no node answered; run `inquest roster push`"
-                ),
-                json!({"version": version, "adopted": 0}),
-            ),
+        let (text, value) = if survey.running.is_empty() {
+            keep()?;
+            let text = format!(
+                "signed version {version}, but no node answered; run `inquest roster push`"
+            );
+            (text, json!({"version": version, "adopted": 0}))
+        } else {
+            spread::push(survey, &next, keep).await?
         };
         Ok((text + &notes, value))
     }

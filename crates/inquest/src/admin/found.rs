@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, read_key, write_key, write_rosters};
-use inquest_roster::{Format, Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing, Timing};
+use inquest_roster::{
+    Format, Member, Operator, PublicKey, Roster, Rosters, SecretKey, Standing, Timing,
+};
 use serde_json::json;
 
 use super::Outcome;

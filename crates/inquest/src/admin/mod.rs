@@ -3,14 +3,18 @@
 mod edit;
 mod found;
 mod spread;
+mod step;
+mod survey;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use inquest_net::{Dir, read_key, write_key};
 use inquest_node::Config;
-use inquest_roster::{PublicKey, Rosters, SecretKey, Standing};
+use inquest_roster::{NodeId, PublicKey, Roster, Rosters, SecretKey, Standing};
 use serde_json::{Value, json};
+
+use self::survey::Survey;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -58,10 +62,11 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
         Command::Node { name, config } => return node(dir, name, config),
         Command::Keygen { file, show } => keygen(file, show)?,
         Command::Roster(command) => {
+            inquest_node::raise_open_file_limit();
             tokio::runtime::Runtime::new()?.block_on(roster(command, dir))?
         }
     };
-    println!("{}", if json { value.to_string() } else { text });
+    crate::exit::print(&(if json { value.to_string() } else { text } + "\n"));
     Ok(())
 }
 
@@ -103,12 +108,19 @@ async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
         RosterCommand::Show => Ok(show(&dir.rosters()?)),
         RosterCommand::Edit(edit) => edit.run(dir).await,
         RosterCommand::Push => {
-            let rosters = dir.rosters()?;
-            spread::Caller::new(dir, rosters.clone())?.push(&rosters).await?.outcome()
+            let survey = Survey::take(dir).await?;
+            let rosters = survey.rosters.clone();
+            let version = rosters.latest().version;
+            ensure!(
+                !survey.running.is_empty(),
+                "version {version} is saved here, but no node answered"
+            );
+            spread::push(survey, &rosters, || Ok(())).await
         }
         RosterCommand::Pull => {
-            let caller = spread::Caller::new(dir, dir.rosters()?)?;
-            let version = caller.pull(dir).await?.context("no node answered")?.latest().version;
+            let survey = Survey::take(dir).await?;
+            ensure!(!survey.running.is_empty(), "no node answered");
+            let version = survey.rosters.latest().version;
             Ok((format!("the roster is at version {version}"), json!({"version": version})))
         }
     }
@@ -147,6 +159,13 @@ fn show(rosters: &Rosters) -> Outcome {
         "operators": roster.operators,
     });
     (lines.join("\n"), value)
+}
+
+/// The first few.
+fn names(roster: &Roster, nodes: &[NodeId]) -> String {
+    const NAMED: usize = 8;
+    let named: Vec<_> = nodes.iter().take(NAMED).map(|&node| roster.name(node)).collect();
+    named.join(", ") + if nodes.len() > NAMED { ", ..." } else { "" }
 }
 
 fn public_key(text: &str) -> Result<PublicKey> {

@@ -1,139 +1,164 @@
-//! Roster versions to and from a running cluster.
+//! Gives roster versions to a running cluster, in steps that it can take without harm.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use inquest_net::{CallError, Client, Dir, Request, Response};
-use inquest_roster::{NodeId, Roster, Rosters};
+use anyhow::{Result, bail};
+use inquest_net::{CallError, Client, Request};
+use inquest_roster::{NodeId, Rosters};
 use serde_json::json;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::Outcome;
+use super::step::{Copies, Obstacle, Step};
+use super::survey::{Survey, call};
+use super::{Outcome, names};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How many nodes are sent the roster at first. Gossip takes it to the rest.
-const SEEDS: usize = 16;
-const GOSSIP_TIME: Duration = Duration::from_millis(500);
 /// How long a node that must stop for a new key gets to tell its peers, before they drop it.
 const HEAD_START: Duration = Duration::from_millis(300);
+/// Long enough for a node that has just been started to listen.
+const NOTARY_PATIENCE: Duration = Duration::from_secs(3);
+/// Long enough for witnesses to find an owner gone, and to copy a small log.
+const COPY_PATIENCE: Duration = Duration::from_secs(45);
+const SEAL_PATIENCE: Duration = Duration::from_secs(40);
+const POLL: Duration = Duration::from_millis(200);
 
-pub struct Caller(Client);
-
-pub struct Pushed {
-    version: u32,
-    adopted: usize,
-    /// The active nodes that are not known to have it.
-    missed: Vec<String>,
-}
-
-impl Caller {
-    pub fn new(dir: &Dir, rosters: Rosters) -> Result<Self> {
-        Ok(Self(Client::new(rosters, dir.operator_key()?)))
-    }
-
-    /// The longest chain that this folder or any notary has, saved to the folder. `None` if no
-    /// notary answers.
-    pub async fn pull(&self, dir: &Dir) -> Result<Option<Rosters>> {
-        let own = self.0.rosters();
-        let notaries = own.duties().notaries().iter().copied();
-        let versions = self.versions(notaries).await;
-        let ahead = versions.iter().filter(|(_, version)| *version > own.latest().version);
-        for &(node, version) in ahead {
-            if version > self.0.rosters().latest().version {
-                let _ = timeout(CALL_TIMEOUT, self.0.refresh_rosters(node)).await;
-            }
-        }
-        let longest = self.0.rosters();
-        if longest.supersedes(&own) {
-            dir.keep_rosters(&longest)?;
-        }
-        Ok((!versions.is_empty()).then_some(longest))
-    }
-
-    /// Calls nodes by the keys and addresses that they had before `next`.
-    pub async fn push(&self, next: &Rosters) -> Result<Pushed> {
-        let (before, roster) = (self.0.rosters(), next.latest());
-        let (notaries, adopt) = (before.duties().notaries(), Request::Adopt(next.to_json()));
-        // Nobody gossips with a node whose key or standing has changed, so it is told directly.
-        let changed =
-            before.latest().members().filter(|&(node, old)| roster.member(node) != Some(old));
-        let changed: Vec<_> = changed.map(|(node, _)| node).collect();
-        let is_rotated = |&node: &NodeId| {
-            let key_in =
-                |it: &Roster| it.member(node).filter(|_| it.is_active(node)).map(|it| it.key);
-            key_in(before.latest()).zip(key_in(roster)).is_some_and(|(old, new)| old != new)
+/// Brings the cluster to the latest of `rosters`, which has the survey's chain. `keep` is called
+/// before that version is sent anywhere, and not at all if it is refused.
+pub async fn push(
+    mut survey: Survey,
+    rosters: &Rosters,
+    keep: impl FnOnce() -> Result<()>,
+) -> Result<Outcome> {
+    let (latest, mut since) = (rosters.latest().version, Instant::now());
+    let mut reached = 0;
+    loop {
+        let whole = Step::to(latest, rosters, &survey);
+        let (copies, is_patient) = (Copies::count(&whole).await, since.elapsed() < COPY_PATIENCE);
+        let check = |step: &Step, may_await| {
+            step.check_notaries(may_await).and_then(|()| step.check_copies(&copies, is_patient))
         };
-        let (rotated, told): (Vec<_>, Vec<_>) = changed.iter().copied().partition(is_rotated);
-        let others = notaries.iter().copied().filter(|node| !changed.contains(node));
-        let seeds = others.clone().step_by(others.count().div_ceil(SEEDS).max(1));
-        let rest = async {
-            sleep(if rotated.is_empty() { Duration::ZERO } else { HEAD_START }).await;
-            self.call_each(seeds.chain(told), &adopt).await
+        let Err(obstacle) = check(&whole, true) else {
+            keep()?;
+            return take_step(&mut survey, rosters, &copies).await;
         };
-        let (mut replies, first) =
-            tokio::join!(rest, self.call_each(rotated.iter().copied(), &adopt));
-        replies.extend(first);
-
-        sleep(GOSSIP_TIME).await;
-        let took = |replies: &[(NodeId, Result<_, _>)], node| {
-            replies.iter().any(|(from, reply)| *from == node && reply.is_ok())
+        let mut parts = (survey.in_force().max(reached) + 1..latest).rev();
+        let part =
+            parts.find(|&version| check(&Step::to(version, rosters, &survey), false).is_ok());
+        let patience = match obstacle {
+            Obstacle::Copies(..) => COPY_PATIENCE + NOTARY_PATIENCE,
+            _ => NOTARY_PATIENCE,
         };
-        let versions = self.versions(roster.active().filter(|&node| !took(&replies, node))).await;
-        let (current, behind): (Vec<_>, Vec<_>) =
-            versions.into_iter().partition(|&(_, version)| version >= roster.version);
-        replies.extend(self.call_each(behind.into_iter().map(|(node, _)| node), &adopt).await);
-
-        let has_it =
-            |&node: &NodeId| took(&replies, node) || current.iter().any(|&(at, _)| at == node);
-        let (adopted, missed): (Vec<_>, Vec<_>) = roster.active().partition(has_it);
-        if let ([], Some((node, Err(error)))) = (&adopted[..], replies.first()) {
-            let (version, name) = (roster.version, roster.name(*node));
-            bail!("version {version} is saved here, but no node took it; {name}: {error}");
+        if let Some(part) = part.and_then(|version| rosters.up_to(version)) {
+            take_step(&mut survey, &part, &copies).await?;
+            (reached, since) = (part.latest().version, Instant::now());
+        } else if since.elapsed() < patience {
+            sleep(5 * POLL).await;
+        } else if matches!(obstacle, Obstacle::Incoming(_)) && whole.only_retires_the_dead() {
+            // Each retirement deals the seats anew, so those of a dead rack may have to go together.
+            keep()?;
+            let text =
+                format!("signed version {latest}, which goes out with the next change: {obstacle}");
+            return Ok((text, json!({"version": latest, "adopted": 0})));
+        } else {
+            bail!("{obstacle}. The cluster stays at version {}", survey.in_force());
         }
-        let missed = missed.into_iter().map(|node| roster.name(node)).collect();
-        Ok(Pushed { version: roster.version, adopted: adopted.len(), missed })
-    }
-
-    /// The roster version of each of `nodes` that answers.
-    async fn versions(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, u32)> {
-        let replies = self.call_each(nodes, &Request::Status).await.into_iter();
-        let versions = replies.filter_map(|reply| match reply {
-            (node, Ok(Response::Status(status))) => Some((node, status.roster_version)),
-            _ => None,
-        });
-        versions.collect()
-    }
-
-    async fn call_each(
-        &self,
-        nodes: impl Iterator<Item = NodeId>,
-        request: &Request,
-    ) -> Vec<(NodeId, Result<Response, CallError>)> {
-        let calls = nodes.map(|node| {
-            let (client, request) = (self.0.clone(), request.clone());
-            async move {
-                let reply = timeout(CALL_TIMEOUT, client.call(node, &request)).await;
-                (node, reply.unwrap_or_else(|_| Err(CallError::Unreachable("timed out".into()))))
-            }
-        });
-        calls.collect::<JoinSet<_>>().join_all().await
+        survey = survey.again().await?;
     }
 }
 
-impl Pushed {
-    pub fn outcome(self) -> Result<Outcome> {
-        const NAMED: usize = 8;
-        let Self { version, adopted, missed } = self;
-        ensure!(adopted > 0, "version {version} is saved here, but no node took it");
-        let mut text =
-            format!("{adopted} of {} nodes have version {version}", adopted + missed.len());
-        if !missed.is_empty() {
-            let more = if missed.len() > NAMED { ", ..." } else { "" };
-            let names = missed[..missed.len().min(NAMED)].join(", ");
-            text +=
-                &format!("\nnot reached: {names}{more}; a listed node gets it when it connects");
+/// Gives every running node the latest of `rosters`, and waits until those that it takes out may stop.
+async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> Result<Outcome> {
+    let (roster, version) = (rosters.latest(), rosters.latest().version);
+    let step = Step::to(version, rosters, survey);
+    let any_stops = survey.running.keys().any(|&node| step.stops(node));
+    let calls = survey.running.iter().map(|(&node, running)| {
+        let is_first = step.stops(node) || !any_stops;
+        let (client, rosters) = (running.client.clone(), rosters.clone());
+        let known = running.holdings.as_ref().map(|holdings| holdings.roster_version);
+        async move {
+            sleep(if is_first { Duration::ZERO } else { HEAD_START }).await;
+            (node, give(&client, node, known, &rosters).await)
         }
-        Ok((text, json!({"version": version, "adopted": adopted, "missed": missed})))
+    });
+    let replies = calls.collect::<JoinSet<_>>().join_all().await;
+    let took = |node: &NodeId| replies.iter().any(|(from, reply)| from == node && reply.is_ok());
+    let (adopted, missed): (Vec<_>, Vec<_>) = roster.active().partition(took);
+    let refusals = replies.iter().filter_map(|(node, reply)| Some((node, reply.as_ref().err()?)));
+    let refusals: Vec<_> = refusals.filter(|(_, it)| matches!(it, CallError::Refused(_))).collect();
+    if adopted.len() <= refusals.len() {
+        let why =
+            refusals.first().map(|&(&node, error)| format!("; {}: {error}", roster.name(node)));
+        let took = if adopted.is_empty() { "no node" } else { "too few nodes" };
+        bail!("version {version} is saved here, but {took} took it{}", why.unwrap_or_default());
     }
+
+    let in_office = survey.roster(survey.in_office());
+    let leaving: Vec<_> = in_office.active().filter(|&node| !roster.is_active(node)).collect();
+    let must_seal =
+        !leaving.is_empty() || survey.has_old_release(roster) && in_office.nodes != roster.nodes;
+    let awaited = step.awaited();
+    if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
+        bail!(
+            "{} nodes have version {version}, but it is not sealed yet; keep every node running, \
+             and run `inquest roster push`",
+            adopted.len()
+        );
+    }
+
+    let mut text =
+        format!("{} of {} nodes have version {version}", adopted.len(), roster.active().count());
+    let still_needed = if awaited.is_empty() { Vec::new() } else { leaving };
+    for (what, nodes, advice) in [
+        ("not reached", &missed, "a listed node gets it when it connects"),
+        ("on another chain", &survey.forked, "give each this roster.json and an empty data folder"),
+        ("sealing waits for", &awaited, "start them with their listed keys"),
+        ("still needed", &still_needed, "keep them running until sealing goes on"),
+        ("no running node has the log of", &copies.lacking(roster), "keep the disks that held it"),
+    ] {
+        if !nodes.is_empty() {
+            text += &format!("\n{what}: {}; {advice}", names(roster, nodes));
+        }
+    }
+    let missed: Vec<_> = missed.into_iter().map(|node| roster.name(node)).collect();
+    Ok((text, json!({"version": version, "adopted": adopted.len(), "missed": missed})))
+}
+
+/// Succeeds only if the node has then saved these very versions. It has those up to `known`, or else
+/// runs a release that takes only whole chains.
+async fn give(
+    client: &Client,
+    node: NodeId,
+    known: Option<u32>,
+    rosters: &Rosters,
+) -> Result<(), CallError> {
+    let Some(mut known) = known else {
+        return call(client, node, &Request::Adopt(rosters.to_json())).await.map(drop);
+    };
+    // The last version is sent even to a node that has its number, which refuses it if it differs.
+    known = known.min(rosters.latest().version.saturating_sub(1));
+    loop {
+        let amendments = rosters.page_after(known);
+        let reached = known + amendments.len() as u32;
+        call(client, node, &Request::Amend { known, amendments }).await?;
+        if reached == rosters.latest().version {
+            return Ok(());
+        }
+        known = reached;
+    }
+}
+
+/// Whether the notaries of the latest version sign a seal, and so no longer need the earlier ones.
+async fn is_sealed_soon(survey: &mut Survey, rosters: &Rosters) -> bool {
+    let (version, since) = (rosters.latest().version, Instant::now());
+    if rosters.supersedes(&survey.rosters) {
+        survey.rosters = rosters.clone();
+    }
+    while survey.seal.as_ref().is_none_or(|seal| seal.seal().header.roster_version < version) {
+        if since.elapsed() > SEAL_PATIENCE {
+            return false;
+        }
+        sleep(POLL).await;
+        survey.fetch_seal(version).await;
+    }
+    true
 }

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use inquest_net::{Dir, write_key, write_rosters};
-use inquest_roster::{Format, Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing};
+use inquest_roster::{
+    Format, Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing,
+};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};

@@ -1,11 +1,16 @@
-//! What a node takes from its machine: an address to listen on, a share of the memory, and idle time.
+//! What a node takes from its machine: an address to listen on, a private folder, a share of the
+//! memory, and idle time.
 
+use std::fs::Permissions;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use tokio::net::{TcpListener, TcpSocket};
+
+use crate::Config;
 
 /// Room for every node of a large fleet to connect at once.
 const LISTEN_BACKLOG: u32 = 4_096;
@@ -52,6 +57,16 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Logs are for operators, so other users of the machine may not read them. The group may still
+/// reach a socket in the data folder.
+pub(super) fn make_private(config: &Config) {
+    let has_socket = config.socket.as_ref().is_some_and(|path| path.starts_with(&config.data));
+    let mode = Permissions::from_mode(if has_socket { 0o710 } else { 0o700 });
+    if let Err(error) = std::fs::set_permissions(&config.data, mode) {
+        tracing::warn!("cannot keep other users out of {}: {error}", config.data.display());
+    }
 }
 
 /// The memory of the machine, or less if a container or a service manager has set a limit.

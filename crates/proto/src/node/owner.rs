@@ -371,6 +371,7 @@ impl Owner {
         if let Some((header, _)) = &self.seal {
             (status.seal_height, status.seal_time, status.horizon) =
                 (header.height, header.time, header.horizon);
+            status.sealed_version = header.next_roster_version;
         }
         match &self.stage {
             Stage::Resting { .. } | Stage::StandingBy { .. } => {}

@@ -81,6 +81,7 @@ impl Notary {
         if !(self.greeting.started..=self.now.steady).contains(&asked) {
             return;
         }
+        self.handover.hear(from, self.now.steady);
         self.clocks.read(from, standing.clock, asked, self.now);
         self.clocks.keep_near_median(&self.height.committee, self.now);
         if let Some(waking) = &self.waking {
@@ -129,7 +130,7 @@ impl Notary {
         }
     }
 
-    fn hello(&mut self, notary: NodeId) {
+    pub(super) fn hello(&mut self, notary: NodeId) {
         if notary != self.me() {
             let nonce = self.greeting.salt.wrapping_add(self.now.steady.0);
             let (height, locked) = (self.height.number, self.height.locked_round());

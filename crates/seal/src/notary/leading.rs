@@ -11,27 +11,6 @@ use crate::ledger::{Changes, Draft, hash_changes};
 use crate::tally::{Tallied, Tally};
 use crate::{Message, Proposal, Quorum, Report, vrf};
 
-/// The move to the notaries of a newer roster, which the present ones must seal first.
-pub(super) struct Handover {
-    /// The latest version that this notary has, and since when.
-    version: u32,
-    since: Time,
-    /// A proposal to hand over fails while a quorum lacks the version, so it is not repeated at once.
-    retry_at: Time,
-}
-
-/// Time for a new roster to reach the other notaries.
-const HANDOVER_DELAY_MS: u64 = 300;
-const HANDOVER_RETRY_MS: u64 = 3_000;
-/// A leader that has not handed over by then is given up on.
-const HANDOVER_PATIENCE_MS: u64 = 5_000;
-
-impl Handover {
-    pub fn new(now: Time) -> Self {
-        Self { version: 0, since: now, retry_at: now }
-    }
-}
-
 impl Notary {
     pub(super) fn on_forward(&mut self, from: NodeId, reports: Vec<Arc<Report>>) {
         for report in reports {
@@ -62,7 +41,6 @@ impl Notary {
     }
 
     pub(super) fn propose(&mut self) {
-        self.notice_roster();
         let now = self.now.steady;
         if self.height.round.propose_at.take_if(|at| *at <= now).is_none() {
             return;
@@ -141,13 +119,6 @@ impl Notary {
         })
     }
 
-    /// Whether a leader has had ample time to hand over, and `header` does not.
-    pub(super) fn shirks_handover(&self, header: &Header) -> bool {
-        header.round == 0
-            && header.next_roster_version < self.handover.version
-            && self.now.steady.ms_since(self.handover.since) > HANDOVER_PATIENCE_MS
-    }
-
     fn known_lot(&self, leader: NodeId) -> Option<Hash> {
         let last = self.tip.header();
         let same = (last.leader, last.roster_version) == (leader, self.height.roster_version);
@@ -161,23 +132,8 @@ impl Notary {
         forgers
     }
 
-    fn notice_roster(&mut self) {
-        let version = self.rosters.latest().version;
-        if version > self.handover.version {
-            let now = self.now.steady;
-            self.handover =
-                Handover { version, since: now, retry_at: now.plus_ms(HANDOVER_DELAY_MS) };
-        }
-    }
-
     fn compose(&mut self) -> Option<Header> {
-        let (now, round) = (self.now.steady, self.height.round.number);
-        let mut version = self.height.roster_version;
-        // After a failed round, the first duty is to get any seal out.
-        if self.handover.version > version && self.handover.retry_at <= now && round == 0 {
-            version = self.handover.version;
-            self.handover.retry_at = now.plus_ms(HANDOVER_RETRY_MS);
-        }
+        let (version, round) = (self.version_to_propose(), self.height.round.number);
         self.check_offers();
         let time = self.cluster_time().max(self.tip.header().time.plus_ms(1));
         let lot_proof = match self.known_lot(self.me()) {

@@ -112,7 +112,10 @@ impl Notary {
         };
         self.keep(header.changes, changes.clone());
         self.save(&Entry::Decided(Arc::clone(&decision)));
-        self.take_tip(Tip::drafted(header.clone(), decision.votes.clone(), draft), Some(changes));
+        self.take_tip(
+            Tip::drafted(header.clone(), decision.votes.clone(), draft, &self.rosters),
+            Some(changes),
+        );
     }
 
     pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>) {

@@ -187,7 +187,7 @@ impl Notary {
         valid
     }
 
-    /// This notary's own view: the time is off, or the leader has left something out.
+    /// This notary's own view: the time is off, or the leader has left something out or let it in.
     fn objects_to(&mut self, header: &Header, came: Time, cluster_time: Time) -> bool {
         let intervals = self.height.intervals;
         let tolerance_ms = intervals.tolerance_ms(header.round);
@@ -198,9 +198,10 @@ impl Notary {
             return true;
         }
         let told_by = came.minus_ms(intervals.propose_ms(0));
-        let leaves_out =
-            |(_, draft): &(_, Draft)| self.reports.left_out_of(&draft.table, &self.tip, told_by);
-        self.height.checked.as_ref().is_some_and(leaves_out) || self.shirks_handover(header)
+        let is_amiss = |(_, draft): &(_, Draft)| {
+            draft.has_former_key || self.reports.left_out_of(&draft.table, &self.tip, told_by)
+        };
+        self.height.checked.as_ref().is_some_and(is_amiss) || self.objects_to_handover(header)
     }
 
     fn cast(&mut self, casts: Vec<Cast>) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use inquest_check::seal::{Row, Seal};
 use inquest_log::{Extension, Head, Log, Packer, PageSet};
-use inquest_roster::{Incarnation, NodeId, Rosters, Signed, Signer, Time, encode};
+use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
 use inquest_seal::{Message, Notary, NotaryOutput, Now, Reporter, ReporterOutput, Save, Saved};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -17,6 +17,8 @@ pub type Send = (u64, NodeId, Message);
 
 pub struct Machine {
     pub node: NodeId,
+    /// What its next process signs with.
+    pub key: SecretKey,
     pub disk: Saved,
     pub lie: Option<Lie>,
     /// Only machines on one side reach each other.
@@ -33,7 +35,9 @@ pub struct Machine {
     pub usage: Usage,
     pub double_voters: BTreeSet<NodeId>,
     pub fetched: Option<u64>,
-    rosters: Rosters,
+    pub rosters: Rosters,
+    /// The version in office, by the latest seal that it has been shown.
+    sealed_version: u32,
     log: Packer,
     pages: PageSet,
     extension: Extension,
@@ -76,6 +80,7 @@ impl Machine {
     pub fn new(node: NodeId, rosters: &Rosters, log: &Packer) -> Self {
         Self {
             node,
+            key: super::key(node),
             disk: Saved::default(),
             lie: None,
             side: 0,
@@ -88,6 +93,7 @@ impl Machine {
             double_voters: BTreeSet::new(),
             fetched: None,
             rosters: rosters.clone(),
+            sealed_version: 0,
             log: log.clone(),
             pages: PageSet::new(),
             extension: log.extension(),
@@ -105,7 +111,7 @@ impl Machine {
 
     pub fn start(&mut self, now_us: u64, random: u64) {
         let incarnation = Incarnation(random.to_le_bytes());
-        let signer = Signer::new(super::key(self.node), &self.rosters, self.node, incarnation);
+        let signer = Signer::new(self.key.clone(), &self.rosters, self.node, incarnation);
         let (rosters, now) = (self.rosters.clone(), self.clocks(now_us));
         self.process = Some(Process {
             notary: Notary::new(signer.clone(), rosters.clone(), self.disk.clone(), now),
@@ -137,11 +143,22 @@ impl Machine {
 
     pub fn set_rosters(&mut self, rosters: &Rosters) {
         self.rosters = rosters.clone();
+        let listed = rosters.latest().member(self.node).map(|member| member.key);
+        self.process.take_if(|process| Some(process.signer.key.public()) != listed);
         if let Some(process) = &mut self.process {
             process.signer.follow(rosters);
             process.notary.set_rosters(rosters.clone());
             process.reporter.set_rosters(rosters.clone());
         }
+    }
+
+    /// Whether a real node with this one's knowledge would have a connection with `peer`.
+    pub fn admits(&self, peer: &Self) -> bool {
+        let (roster, sealed) = (self.rosters.latest(), self.latest().map(|seal| &seal.header));
+        let sealed = sealed.map_or(0, |header| header.next_roster_version).max(self.sealed_version);
+        roster.member(peer.node).is_some_and(|member| member.key == peer.key.public())
+            && (roster.is_active(peer.node)
+                || self.rosters.outgoing_notaries(sealed).contains(&peer.node))
     }
 
     pub fn deliver(&mut self, at_us: u64, from: NodeId, mut message: Message) {
@@ -230,7 +247,10 @@ impl Machine {
         for output in reported {
             match output {
                 ReporterOutput::Send(to, message) => sends.push((to, message)),
-                ReporterOutput::Sealed { row, .. } => row.iter().for_each(|row| self.rebase(row)),
+                ReporterOutput::Sealed { header, row } => {
+                    self.sealed_version = header.next_roster_version;
+                    row.iter().for_each(|row| self.rebase(row));
+                }
                 ReporterOutput::Seal(certified) => self.fetched = Some(certified.height()),
             }
         }

@@ -8,7 +8,7 @@ mod promises;
 
 use std::collections::BTreeMap;
 
-use inquest_roster::{Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
+use inquest_roster::{Format, Member, NodeId, Roster, Rosters, SecretKey, Standing, Time, Timing};
 use inquest_seal::Message;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -121,19 +121,24 @@ impl Fleet {
 
     /// Signs the next roster, and gives it to each machine within two seconds.
     pub fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) {
-        let mut next = self.rosters.latest().clone();
-        next.version += 1;
-        change(&mut next);
-        let known = self.machines.len();
-        self.rosters = self.rosters.extended(&root(), next).unwrap();
-        for (node, _) in self.rosters.latest().members().skip(known) {
-            self.machines.push(Machine::new(node, &self.rosters, &machine::log_of(0)));
-        }
+        self.sign_roster(change);
         let turns: Vec<u32> = self.machines.iter().map(|_| self.rng.random_range(0..4)).collect();
         for turn in 0..4 {
             let machines = self.machines.iter_mut().zip(&turns).filter(|(_, own)| **own == turn);
             machines.for_each(|(machine, _)| machine.set_rosters(&self.rosters));
             self.run(500);
+        }
+    }
+
+    /// Signs the next roster, and gives it only to the machines that it adds.
+    pub fn sign_roster(&mut self, change: impl FnOnce(&mut Roster)) {
+        let mut next = self.rosters.latest().clone();
+        next.version += 1;
+        change(&mut next);
+        let known = self.machines.len();
+        self.rosters = self.rosters.extended_in(Format::LATEST, &root(), next).unwrap();
+        for (node, _) in self.rosters.latest().members().skip(known) {
+            self.machines.push(Machine::new(node, &self.rosters, &machine::log_of(0)));
         }
     }
 
@@ -170,6 +175,7 @@ impl Fleet {
     pub fn worst_row_lag_ms(&self) -> u64 {
         let correct =
             self.machines.iter().filter(|machine| machine.is_up() && machine.lie.is_none());
+        let correct = correct.filter(|machine| self.rosters.latest().is_active(machine.node));
         let lags = correct.map(|machine| self.now().ms_since(self.promises.closed(machine.node)));
         lags.max().unwrap_or(0)
     }
@@ -196,7 +202,9 @@ impl Fleet {
     fn post(&mut self, from: usize, at_us: u64, to: NodeId, message: &Message) {
         let (sender, side) = (self.machines[from].node, self.machines[from].side);
         for index in [Some(to.index()), self.twins.get(&to).copied()].into_iter().flatten() {
-            if self.machines[index].side == side && !self.rng.random_bool(self.network.loss) {
+            let (one, other) = (&self.machines[from], &self.machines[index]);
+            let connects = sender == to || (one.admits(other) && other.admits(one));
+            if connects && other.side == side && !self.rng.random_bool(self.network.loss) {
                 let delay_ms = self.rng.random_range(self.network.delay_ms.clone());
                 let arrival_us = self.links.entry((from, index)).or_default();
                 *arrival_us = (at_us + delay_ms * 1_000).max(*arrival_us);

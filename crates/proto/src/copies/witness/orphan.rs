@@ -113,10 +113,14 @@ impl Orphan {
         let follows_seal = |row: &Row| {
             store.has(&row.head.body) && label.head.roster_version >= row.head.roster_version
         };
+        let rosters = context.cluster.rosters();
+        let is_listed = rosters.latest().is_active(owner)
+            && rosters.later_keys(owner, label.head.roster_version).is_empty();
         if self.handover_bytes < MAX_HANDOVER_BYTES
+            && is_listed
             && store.head().is_some_and(|tail| tail.body == label.previous)
             && row.is_some_and(follows_seal)
-            && block.is_signed_by(context.cluster.rosters(), owner)
+            && block.is_signed_by(rosters, owner)
             && block.outline().is_some()
             && store.append(block).inspect_err(|error| tracing::error!("{error}")).is_ok()
         {

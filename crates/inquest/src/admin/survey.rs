@@ -1,0 +1,196 @@
+//! Which nodes run, which roster version each has, and what they have sealed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use inquest_check::Certified;
+use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
+use inquest_roster::{NodeId, Roster, Rosters, SecretKey};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Versions can be long, and come in several replies.
+const PULL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How many notaries are asked for their seal. Any of them may give an old one.
+const SEAL_SOURCES: usize = 8;
+
+pub struct Survey {
+    /// The chain that the nodes were compared with.
+    pub rosters: Rosters,
+    key: SecretKey,
+    pub running: BTreeMap<NodeId, Running>,
+    /// The nodes that have another version under one of its numbers.
+    pub forked: Vec<NodeId>,
+    pub seal: Option<Certified>,
+}
+
+pub struct Running {
+    /// Knows the node by the key and address at which it answered.
+    pub client: Client,
+    pub version: u32,
+    /// None if it runs a release up to 0.2.0.
+    pub holdings: Option<Holdings>,
+}
+
+impl Survey {
+    /// First brings the folder's roster up to the longest that any node has.
+    pub async fn take(dir: &Dir) -> Result<Self> {
+        let mut survey = Self::of(dir.rosters()?, dir.operator_key()?).await?;
+        while let Some(longer) = survey.longer_chain().await {
+            dir.keep_rosters(&longer)?;
+            survey = Self::of(longer, survey.key).await?;
+        }
+        Ok(survey)
+    }
+
+    pub async fn again(&self) -> Result<Self> {
+        Self::of(self.rosters.clone(), self.key.clone()).await
+    }
+
+    /// The version whose notaries sign the next seal.
+    pub fn in_office(&self) -> u32 {
+        let sealed = self.seal.as_ref().map(|seal| seal.seal().header.next_roster_version);
+        sealed.unwrap_or_else(|| self.usual_version(self.rosters.latest()))
+    }
+
+    /// The version that the cluster goes by.
+    pub fn in_force(&self) -> u32 {
+        let in_office = self.in_office();
+        self.usual_version(self.roster(in_office)).max(in_office)
+    }
+
+    pub fn roster(&self, version: u32) -> &Roster {
+        self.rosters.version(version).unwrap_or(self.rosters.latest())
+    }
+
+    /// Whether a node that `roster` lists as active runs a release up to 0.2.0.
+    pub fn has_old_release(&self, roster: &Roster) -> bool {
+        self.running.iter().any(|(&node, it)| roster.is_active(node) && it.holdings.is_none())
+    }
+
+    /// Asks notaries of `version` for a later seal.
+    pub async fn fetch_seal(&mut self, version: u32) {
+        let duties = self.rosters.duties_at(version).unwrap_or(self.rosters.duties());
+        let notaries = duties.notaries().iter().filter(|it| self.running.contains_key(it));
+        let step = notaries.clone().count().div_ceil(SEAL_SOURCES).max(1);
+        let after = self.seal.as_ref().map(Certified::height);
+        let calls = notaries.step_by(step).map(|&node| (node, Request::Seal { after }));
+        let seals = self.call_each(calls).await.into_iter().filter_map(|reply| match reply {
+            (.., Ok(Response::Seal(Some(seal)))) => seal.certify(&self.rosters).ok(),
+            _ => None,
+        });
+        let rank = |seal: &Certified| (seal.seal().header.roster_version, seal.height());
+        self.seal = seals.chain(self.seal.clone()).max_by_key(rank);
+    }
+
+    /// Makes the calls all at once, to those of the nodes that run.
+    pub async fn call_each(
+        &self,
+        calls: impl Iterator<Item = (NodeId, Request)>,
+    ) -> Vec<(NodeId, Request, Result<Response, CallError>)> {
+        let calls = calls.filter_map(|(node, request)| {
+            let client = self.running.get(&node)?.client.clone();
+            Some(async move {
+                let reply = call(&client, node, &request).await;
+                (node, request, reply)
+            })
+        });
+        calls.collect::<JoinSet<_>>().join_all().await
+    }
+
+    /// Asks nodes that are out too: one that still runs must learn of a revocation.
+    async fn of(rosters: Rosters, key: SecretKey) -> Result<Self> {
+        let client = Client::new(rosters.clone(), key.clone());
+        let nodes = rosters.latest().members().map(|(node, _)| node);
+        let found = nodes.map(|node| find(client.clone(), key.clone(), node));
+        let found = found.collect::<JoinSet<_>>().join_all().await.into_iter().flatten();
+        let (running, forked): (BTreeMap<_, _>, _) = found.partition(|(_, running)| {
+            let both = rosters.fingerprint_at(running.version).zip(running.holdings.as_ref());
+            both.is_none_or(|(own, holdings)| own == holdings.fingerprint)
+        });
+        if forked.len() > running.len() {
+            bail!(
+                "this folder's roster.json and the cluster's have different versions under one \
+                 number, and nothing was sent; replace it with a roster.json that the cluster has \
+                 taken, run `inquest roster pull`, and make the change again"
+            );
+        }
+        let forked = forked.into_keys().collect();
+        let mut survey = Self { rosters, key, running, forked, seal: None };
+        survey.fetch_seal(survey.usual_version(survey.rosters.latest())).await;
+        Ok(survey)
+    }
+
+    /// The median among the active nodes of `roster`, which a few liars cannot move far.
+    fn usual_version(&self, roster: &Roster) -> u32 {
+        let listed = self.running.iter().filter(|&(&node, _)| roster.is_active(node));
+        let mut versions: Vec<_> = listed.map(|(_, running)| running.version).collect();
+        versions.sort_unstable();
+        let median = versions.get(versions.len().saturating_sub(1) / 2);
+        median.map_or(0, |&version| version.min(self.rosters.latest().version))
+    }
+
+    async fn longer_chain(&self) -> Option<Rosters> {
+        let own = self.rosters.latest().version;
+        let ahead = self.running.iter().filter(|(_, running)| running.version > own);
+        let mut ahead: Vec<_> = ahead.map(|(&node, it)| (node, it.client.clone())).collect();
+        // Liars may claim a version and then say nothing, so several are asked at a time.
+        while !ahead.is_empty() {
+            let some = ahead.split_off(ahead.len().saturating_sub(SEAL_SOURCES));
+            let pulls = some.into_iter().map(|(node, client)| async move {
+                timeout(PULL_TIMEOUT, client.refresh_rosters(node)).await.ok()?.ok()?
+            });
+            let mut pulls: JoinSet<_> = pulls.collect();
+            while let Some(pulled) = pulls.join_next().await {
+                if let Some(longer) =
+                    pulled.ok().flatten().filter(|it| it.supersedes(&self.rosters))
+                {
+                    return Some(longer);
+                }
+            }
+        }
+        None
+    }
+}
+
+pub async fn call(client: &Client, node: NodeId, request: &Request) -> Result<Response, CallError> {
+    let reply = timeout(CALL_TIMEOUT, client.call(node, request)).await;
+    reply.unwrap_or_else(|_| Err(CallError::Unreachable("timed out".into())))
+}
+
+/// A node that lacks the latest versions may have an earlier key or address.
+async fn find(mut client: Client, key: SecretKey, node: NodeId) -> Option<(NodeId, Running)> {
+    let all = client.rosters();
+    loop {
+        let rosters = client.rosters();
+        let member = rosters.latest().member(node)?;
+        if let Some((version, holdings)) = ask_version(&client, node).await {
+            let listed = all.version(version).unwrap_or(all.latest()).member(node);
+            // Only a thief goes on with a key that it knows to be replaced.
+            let counts =
+                [listed, all.latest().member(node)].iter().flatten().any(|it| it.key == member.key);
+            return counts.then_some((node, Running { client, version, holdings }));
+        }
+        let earlier = rosters.versions().rev().find(|roster| {
+            roster
+                .member(node)
+                .is_some_and(|it| (it.key, &it.address) != (member.key, &member.address))
+        });
+        client = Client::new(rosters.up_to(earlier?.version)?, key.clone());
+    }
+}
+
+async fn ask_version(client: &Client, node: NodeId) -> Option<(u32, Option<Holdings>)> {
+    match call(client, node, &Request::Holdings).await {
+        Ok(Response::Holdings(holdings)) => Some((holdings.roster_version, Some(holdings))),
+        Err(CallError::Refused(refusal)) if refusal == Refusal::unreadable() => {
+            match call(client, node, &Request::Status).await {
+                Ok(Response::Status(status)) => Some((status.roster_version, None)),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}

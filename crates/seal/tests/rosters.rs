@@ -1,0 +1,172 @@
+//! Sealing through changes of the roster, however they are paced.
+
+mod fleet;
+
+use std::sync::Arc;
+
+use fleet::Fleet;
+use inquest_log::Packer;
+use inquest_roster::{Incarnation, NodeId, Roster, SecretKey, Signer, Standing};
+use inquest_seal::{Message, Report};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+fn rotate(fleet: &mut Fleet, node: NodeId) {
+    let key = SecretKey::from_seed(fleet.rng.random());
+    fleet.sign_roster(|roster| roster.nodes[node.index()].key = key.public());
+    let rosters = fleet.rosters.clone();
+    fleet.machine(node).set_rosters(&rosters);
+    fleet.machine(node).key = key;
+}
+
+fn set_standing(fleet: &mut Fleet, node: NodeId, standing: Standing) {
+    fleet.sign_roster(|roster| roster.nodes[node.index()].standing = standing);
+}
+
+fn add(fleet: &mut Fleet) -> NodeId {
+    let node = NodeId(fleet.rosters.latest().nodes.len() as u16);
+    fleet.sign_roster(|roster| roster.nodes.push(fleet::member(node)));
+    node
+}
+
+/// Gives the latest roster to each machine with this chance.
+fn spread(fleet: &mut Fleet, chance: f64) {
+    for machine in &mut fleet.machines {
+        if fleet.rng.random_bool(chance) {
+            machine.set_rosters(&fleet.rosters);
+        }
+    }
+}
+
+/// The latest roster is sealed, and sealing goes on once the nodes that it leaves out are stopped.
+fn assert_settles(fleet: &mut Fleet) {
+    spread(fleet, 1.0);
+    let roster = fleet.rosters.latest().clone();
+    fleet.run_until(30_000, |it| it.promises.latest().header.roster_version == roster.version);
+    fleet.machines.iter_mut().filter(|it| !roster.is_active(it.node)).for_each(|it| it.crash());
+    fleet.run(6_000);
+    fleet.run_until(20_000, Fleet::is_healthy);
+}
+
+#[test]
+fn every_notary_can_be_thrown_out_at_once_with_two_of_them_down() {
+    for seed in 0..3 {
+        let mut fleet = Fleet::healthy(16, seed);
+        let notaries = fleet.notaries();
+        notaries[..2].iter().for_each(|&node| fleet.machine(node).crash());
+        notaries.iter().for_each(|&node| set_standing(&mut fleet, node, Standing::Quarantined));
+        assert_settles(&mut fleet);
+    }
+}
+
+#[test]
+fn every_key_can_be_replaced_while_the_fleet_is_down() {
+    for nodes in [1, 4, 9] {
+        let mut fleet = Fleet::healthy(nodes, 1);
+        (0..nodes).for_each(|node| rotate(&mut fleet, NodeId(node)));
+        spread(&mut fleet, 1.0);
+        fleet.start_all();
+        assert_settles(&mut fleet);
+    }
+}
+
+#[test]
+fn notaries_do_not_hand_over_to_nodes_that_never_started() {
+    let mut fleet = Fleet::healthy(4, 1);
+    let added = [add(&mut fleet), add(&mut fleet)];
+    spread(&mut fleet, 1.0);
+    let height = fleet.promises.height();
+    fleet.run(15_000);
+    assert_eq!(fleet.promises.latest().header.next_roster_version, 0);
+    assert!(fleet.promises.height() > height + 10);
+    added.iter().for_each(|&node| set_standing(&mut fleet, node, Standing::Retired));
+    assert_settles(&mut fleet);
+}
+
+#[test]
+fn a_stream_of_versions_does_not_put_off_the_handover() {
+    let mut fleet = Fleet::healthy(7, 1);
+    for _ in 0..40 {
+        fleet.sign_roster(|roster| roster.timing.retention_ms += 1);
+        spread(&mut fleet, 1.0);
+        fleet.run(100);
+    }
+    assert!(fleet.promises.latest().header.roster_version > 10);
+}
+
+/// Two nodes are down throughout, which is as many as seven notaries tolerate.
+#[test]
+fn random_changes_with_no_pause_between_them_never_stop_the_sealing() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut fleet = Fleet::healthy(12, seed);
+        let dead: Vec<_> = fleet.notaries().choose_multiple(&mut fleet.rng, 2).copied().collect();
+        dead.iter().for_each(|&node| fleet.machine(node).crash());
+        for _ in 0..40 {
+            let changed = change_at_random(&mut fleet);
+            if !fleet.machine(changed).is_up() && !dead.contains(&changed) {
+                let rosters = fleet.rosters.clone();
+                fleet.machine(changed).set_rosters(&rosters);
+                fleet.start(changed);
+            }
+            spread(&mut fleet, 0.7);
+            let pause_ms = *[0, 0, 0, 50, 400, 1_500].choose(&mut fleet.rng).unwrap();
+            fleet.run(pause_ms);
+        }
+        assert_settles(&mut fleet);
+    }
+}
+
+/// Returns the node that it is about.
+fn change_at_random(fleet: &mut Fleet) -> NodeId {
+    let roster = fleet.rosters.latest().clone();
+    let listed = roster.members().filter(|(_, member)| member.standing != Standing::Retired);
+    let (node, _) = listed.choose(&mut fleet.rng).unwrap();
+    let can_shrink = roster.active().count() > 7;
+    match fleet.rng.random_range(0..6) {
+        _ if !roster.is_active(node) => {
+            rotate(fleet, node);
+            set_standing(fleet, node, Standing::Active);
+        }
+        0 if can_shrink => set_standing(fleet, node, Standing::Retired),
+        1 if can_shrink => set_standing(fleet, node, Standing::Quarantined),
+        2 => return add(fleet),
+        3 => fleet.sign_roster(|it| it.nodes[node.index()].address = format!("{}:1", it.version)),
+        _ => rotate(fleet, node),
+    }
+    node
+}
+
+/// One lying notary has the key, and passes on heads that it signs with that. A rebuilt node would
+/// wait for blocks that nobody has.
+#[test]
+fn a_replaced_or_quarantined_key_adds_nothing_to_its_nodes_row() {
+    let changes: [fn(&mut Roster, usize); 2] = [
+        |roster, node| roster.nodes[node].key = SecretKey::from_seed([7; 32]).public(),
+        |roster, node| roster.nodes[node].standing = Standing::Quarantined,
+    ];
+    for change in changes {
+        let mut fleet = Fleet::healthy(12, 1);
+        let node = (0..12).map(NodeId).find(|node| !fleet.notaries().contains(node)).unwrap();
+        let thief = Signer::new(fleet::key(node), &fleet.rosters, node, Incarnation([7; 8]));
+        fleet.machine(node).crash();
+        fleet.change_roster(|roster| change(roster, node.index()));
+        fleet.run_until(10_000, |fleet| fleet.promises.latest().header.roster_version == 1);
+        let sealed = |fleet: &Fleet| fleet.promises.latest().table.row(node).unwrap().head.body;
+        let (before, height) = (sealed(&fleet), fleet.promises.height());
+
+        let liar = fleet.notaries().into_iter().find(|&it| it != fleet.leader()).unwrap();
+        let mut log = Packer::after_loss(&before);
+        for _ in 0..5 {
+            let mut extension = log.extension();
+            let block = log.close(fleet.now(), thief.incarnation, thief.roster_version);
+            extension.push(&block);
+            let report = Report { head: thief.sign(block.head), extension, holding: None };
+            let (leader, now_us) = (fleet.leader(), fleet.now().0 * 1_000);
+            fleet.machine(leader).deliver(now_us, liar, Message::Forward(vec![Arc::new(report)]));
+            fleet.run(2_000);
+        }
+        assert_eq!(sealed(&fleet), before);
+        assert!(fleet.promises.height() >= height + 8);
+    }
+}
