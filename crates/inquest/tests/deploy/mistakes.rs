@@ -65,3 +65,14 @@ fn a_node_goes_on_when_its_messages_cannot_be_written() {
     site.await_ready("r-0");
     site.put("r-0", "originate(10.4.0.0/16)");
 }
+
+#[test]
+fn a_reader_that_has_gone_causes_no_panic() {
+    let site = Site::new(1);
+    for (arguments, code) in [(["roster", "show"], 0), (["roster", "push"], 1)] {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut command = site.command(&arguments);
+        command.stdout(pipe.try_clone().unwrap()).stderr(pipe);
+        assert_eq!(command.status().unwrap().code(), Some(code));
+    }
+}

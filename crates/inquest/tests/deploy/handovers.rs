@@ -1,0 +1,133 @@
+//! Roster changes that come all at once, or while nodes are down, and those that must be refused.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::site::{Site, eventually};
+
+fn names(numbers: impl IntoIterator<Item = usize>) -> Vec<String> {
+    numbers.into_iter().map(|number| format!("r-{number}")).collect()
+}
+
+fn notaries(site: &Site) -> Vec<String> {
+    let rosters = site.dir.rosters().unwrap();
+    rosters.duties().notaries().iter().map(|&node| rosters.latest().name(node)).collect()
+}
+
+/// Signs changes as if the root key were kept where no node can be reached.
+fn sign_offline(site: &mut Site, nodes: &[String], verb: &str, changed: &[String]) {
+    nodes.iter().for_each(|name| site.kill(name));
+    for name in changed {
+        assert_eq!(site.run(&["roster", verb, name])["adopted"], 0);
+    }
+}
+
+fn assert_seals(site: &Site, name: &str) {
+    let write = site.write_request("originate(192.0.2.0/24)");
+    eventually("a sealed write", || site.call(name, &write).is_ok());
+}
+
+/// Whether the input that `write_history` gave is in a complete answer.
+fn has_history(site: &Site, at: &str) -> bool {
+    let asked = ["get", "r-0", "originate(10.4.0.0/16)", "--at", at, "--json"];
+    let output = site.command(&asked).output().unwrap();
+    let answer = serde_json::from_slice(&output.stdout).unwrap_or(Value::Null);
+    output.status.success() && answer["tuples"] == json!(["originate(10.4.0.0/16)"])
+}
+
+fn write_history(site: &Site) -> String {
+    site.put("r-0", "originate(10.4.0.0/16)");
+    site.sealed_now().to_string()
+}
+
+#[test]
+fn notaries_are_quarantined_in_a_row_while_two_others_are_down() {
+    let mut site = Site::running(10);
+    let notaries = notaries(&site);
+    let (liars, dead) = (&notaries[1..4], &notaries[5..]);
+    dead.iter().for_each(|name| site.kill(name));
+    for name in liars {
+        site.run(&["roster", "quarantine", name]);
+        site.kill(name);
+    }
+    assert_seals(&site, "r-0");
+}
+
+#[test]
+fn every_key_is_replaced_while_the_cluster_is_down() {
+    let (mut site, all) = (Site::running(4), names(0..4));
+    sign_offline(&mut site, &all, "rotate", &all);
+    for name in &all {
+        fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
+        site.start(name);
+    }
+    all.iter().for_each(|name| site.await_ready(name));
+    site.assert_nobody_is_accused();
+}
+
+#[test]
+fn a_second_node_is_not_added_while_the_first_is_needed_and_has_not_started() {
+    let mut site = Site::running(4);
+    let [first, second] = [(); 2].map(|()| site.free_address().to_string());
+    site.run(&["roster", "add", "x-1", &first]);
+    site.refuse(&["roster", "add", "x-2", &second], "start or retire x-1 first");
+    assert!(!site.dir.key_path("x-2").exists());
+    assert_eq!(site.run(&["roster", "retire", "x-1"])["version"], 2);
+    assert_seals(&site, "r-0");
+}
+
+#[test]
+fn a_node_and_its_witnesses_are_retired_together_and_its_past_stays() {
+    let (mut site, all, rack) = (Site::running(8), names(0..8), names(0..4));
+    let at = write_history(&site);
+    sign_offline(&mut site, &all, "retire", &rack);
+    all.iter().for_each(|name| site.start(name));
+    all.iter().for_each(|name| site.await_ready(name));
+    eventually("the push", || site.command(&["roster", "push"]).output().unwrap().status.success());
+    rack.iter().for_each(|name| site.kill(name));
+    assert_seals(&site, "r-4");
+    eventually("the past of r-0", || has_history(&site, &at));
+}
+
+#[test]
+fn a_dead_rack_is_retired_and_hands_over_its_logs_if_it_comes_back() {
+    let (mut site, rack) = (Site::running(14), names(0..4));
+    let at = write_history(&site);
+    rack.iter().for_each(|name| site.kill(name));
+    rack.iter().for_each(|name| drop(site.run(&["roster", "retire", name])));
+    assert_seals(&site, "r-4");
+    assert!(!has_history(&site, &at));
+
+    site.start("r-2");
+    let copy = || site.call("r-4", &inquest_net::Request::Blocks { owner: site.node("r-0"), from: 0, until: 1 });
+    eventually("a copy", || matches!(copy(), Ok(inquest_net::Response::Blocks(it)) if !it.is_empty()));
+    site.kill("r-2");
+    eventually("the past of r-0", || has_history(&site, &at));
+}
+
+#[test]
+fn a_second_version_with_one_number_is_refused() {
+    let (mut site, all) = (Site::running(4), names(0..4));
+    let first = fs::read(site.dir.roster_path()).unwrap();
+    site.kill("r-3");
+    site.run(&["roster", "hold", "7"]);
+    fs::write(site.dir.roster_path(), first).unwrap();
+    all[..3].iter().for_each(|name| site.kill(name));
+    site.start("r-3");
+    eventually("r-3", || site.status("r-3").is_some());
+    site.refuse(&["roster", "hold", "8"], "only 1 of the 4 notaries answer");
+
+    sign_offline(&mut site, &all[3..], "hold", &["8".into()]);
+    all[..3].iter().for_each(|name| site.start(name));
+    all[..3].iter().for_each(|name| eventually(name, || site.status(name).is_some()));
+    site.refuse(&["roster", "push"], "different versions under one number");
+}
+
+#[test]
+fn commands_that_are_started_together_take_turns() {
+    let site = Site::running(1);
+    let changes = ["7", "8", "9"].map(|it| site.command(&["roster", "hold", it]).spawn().unwrap());
+    assert!(changes.into_iter().all(|mut change| change.wait().unwrap().success()));
+    assert_eq!(site.status("r-0").unwrap().roster_version, 3);
+}

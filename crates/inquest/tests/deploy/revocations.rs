@@ -1,0 +1,101 @@
+//! Nothing is done for an operator who has been revoked, or has left.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use inquest_net::{CallError, Client, Request, read_key};
+use inquest_roster::SecretKey;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::site::{Site, eventually};
+
+const TUPLE: &str = "originate(10.66.0.0/16)";
+
+fn allow(site: &Site, name: &str) -> SecretKey {
+    let public = site.run(&["keygen", "other.key"])["key"].as_str().unwrap().to_owned();
+    site.run(&["roster", "allow", name, &public, "--write"]);
+    read_key(&site.path("other.key")).unwrap()
+}
+
+fn is_shut_out(site: &Site, key: &SecretKey, name: &str) -> bool {
+    let reply = site.call_as(key.clone(), name, &Request::Status);
+    matches!(reply, Err(CallError::Unreachable(why)) if why.contains("does not list this key"))
+}
+
+/// Sends a write to `r-0`, which cannot record without `r-1`. Then does `meanwhile`, and ends the call.
+fn assert_waiting_write_is_dropped(meanwhile: fn(&Site)) {
+    let mut site = Site::new(2);
+    let bob = allow(&site, "bob");
+    site.start("r-0");
+    eventually("r-0", || site.status("r-0").is_some());
+    let (client, node) = (Client::new(site.dir.rosters().unwrap(), bob), site.node("r-0"));
+    let (runtime, write) = (tokio::runtime::Runtime::new().unwrap(), site.write_request(TUPLE));
+    runtime.block_on(async {
+        let mut call = Box::pin(client.call(node, &write));
+        assert!(timeout(Duration::ZERO, &mut call).await.is_err());
+        client.call(node, &Request::Status).await.unwrap();
+        meanwhile(&site);
+        drop(call);
+        // By the reply to this, the node has read all that came before.
+        let _ = client.call(node, &Request::Status).await;
+    });
+
+    site.start("r-1");
+    site.await_ready("r-0");
+    site.put("r-0", "originate(10.1.0.0/16)");
+    let held = site.run(&["get", "r-0", "originate(_)"]);
+    assert_eq!(held["tuples"], json!(["originate(10.1.0.0/16)"]));
+}
+
+#[test]
+fn a_waiting_write_ends_with_its_call() {
+    assert_waiting_write_is_dropped(|_| {});
+}
+
+#[test]
+fn a_waiting_write_ends_with_its_operators_rights() {
+    assert_waiting_write_is_dropped(|site| drop(site.run(&["roster", "revoke", "bob"])));
+}
+
+#[test]
+fn a_node_that_cannot_save_a_revocation_obeys_it_and_saves_it_later() {
+    let site = Site::running(4);
+    let (bob, obstacle) = (allow(&site, "bob"), site.dir.data_path("r-0").join("roster.new"));
+    fs::create_dir(&obstacle).unwrap();
+    assert_eq!(site.run(&["roster", "revoke", "bob"])["missed"], json!(["r-0"]));
+    assert!(is_shut_out(&site, &bob, "r-0"));
+    fs::remove_dir(obstacle).unwrap();
+    eventually("the version", || site.status("r-0").unwrap().roster_version == 2);
+}
+
+#[test]
+fn an_older_roster_file_lets_nobody_back_in() {
+    let mut site = Site::new(1);
+    let (bob, older) = (allow(&site, "bob"), fs::read(site.dir.roster_path()).unwrap());
+    site.run(&["roster", "revoke", "bob"]);
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.kill("r-0");
+    fs::write(site.path("r-0.json"), older).unwrap();
+    site.start("r-0");
+    eventually("r-0", || site.status("r-0").is_some());
+    assert!(is_shut_out(&site, &bob, "r-0"));
+}
+
+#[test]
+fn nodes_that_are_out_and_still_run_learn_of_a_revocation() {
+    let site = Site::running(6);
+    let bob = allow(&site, "bob");
+    site.run(&["roster", "retire", "r-0"]);
+    site.run(&["roster", "quarantine", "r-3"]);
+    site.run(&["roster", "revoke", "bob"]);
+    assert!(is_shut_out(&site, &bob, "r-0") && is_shut_out(&site, &bob, "r-3"));
+}
+
+#[test]
+fn other_users_of_the_machine_cannot_read_a_data_folder() {
+    let site = Site::running(1);
+    assert_eq!(fs::metadata(site.dir.data_path("r-0")).unwrap().permissions().mode() & 0o777, 0o700);
+}
