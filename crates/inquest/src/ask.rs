@@ -201,7 +201,7 @@ async fn showing_cause<T>(
         return whole.await;
     }
     let show = |trail: &Answer| {
-        bar.suspend(|| eprintln!("{}", Screen::new(trail, TimeZone::system()).early_cause()));
+        bar.suspend(|| exit::complain(&Screen::new(trail, TimeZone::system()).early_cause()));
     };
     with_early_cause(source, &typed.question, whole, show).await
 }

@@ -33,7 +33,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let asker = Asker::open(dir)?;
     let mut query = Query::from(args.window);
     query.pin_sealed(&asker).await?;
-    query.notes(&Zoned::now()).iter().for_each(|note| eprintln!("note: {note}"));
+    query.notes(&Zoned::now()).iter().for_each(|note| exit::complain(&format!("note: {note}")));
     let mut scope = query.scope(&asker.cluster(), &Zoned::now())?;
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
         scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
@@ -65,7 +65,9 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     match (args.save, evidence.first()) {
         (Some(path), Some(first)) => std::fs::write(&path, save_evidence(first, &cluster)?)
             .with_context(|| format!("cannot write {}", path.display()))?,
-        (Some(path), None) => eprintln!("no fault, so nothing was written to {}", path.display()),
+        (Some(path), None) => {
+            exit::complain(&format!("no fault, so nothing was written to {}", path.display()))
+        }
         (None, _) => {}
     }
     asker.publish(&evidence).await;

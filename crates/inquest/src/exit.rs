@@ -60,7 +60,8 @@ pub fn with_usage(error: &clap::Error) -> ! {
 
 /// An error can quote a file or an argument, which must not steer the terminal.
 pub fn complain(text: &str) {
-    text.lines().for_each(|line| eprintln!("{}", printable(line)));
+    // `eprintln!` panics if nobody reads.
+    text.lines().for_each(|line| drop(writeln!(io::stderr(), "{}", printable(line))));
 }
 
 /// A failure does not stop the command, which may have more to save. [`printed`] reports it.

@@ -43,7 +43,7 @@ pub fn run(command: Command, json: bool) -> anyhow::Result<()> {
         let line = format!("{:8} {:width$}  {rules}", table.kind.keyword(), table.usage());
         exit::print(&format!("{}\n", line.trim_end()));
     }
-    program.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    program.warnings().iter().for_each(|warning| exit::complain(&format!("warning: {warning}")));
     Ok(())
 }
 

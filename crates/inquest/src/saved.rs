@@ -131,7 +131,7 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
         .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
     serde_json::from_value::<Verb>(json!(answer.question.verb))
         .with_context(|| format!("{name} is not about a question that inquest knows"))?;
-    eprintln!("This is what the file says. `inquest check {name}` checks it.");
+    exit::complain(&format!("This is what the file says. `inquest check {name}` checks it."));
     match (args.format, args.unfold.as_deref()) {
         (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),
         (Some(Format::Prov), _) => exit::print_json(&export::prov(&answer))?,

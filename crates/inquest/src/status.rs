@@ -57,7 +57,7 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
         std::fs::create_dir_all(folder)
             .and_then(|()| std::fs::write(&path, text))
             .with_context(|| format!("cannot write {}", path.display()))?;
-        eprintln!("saved {}", path.display());
+        exit::complain(&format!("saved {}", path.display()));
     }
     if json {
         let report = serde_json::json!({ "faults": fleet.faults, "former_faults": fleet.former_faults, "faults_complete": fleet.faults_complete });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use inquest_roster::{NodeId, Operator, PublicKey, Rosters};
+use inquest_roster::{NodeId, Operator, PublicKey, Rosters, Standing};
 
 /// The keys that may connect to a node.
 #[derive(Debug)]
@@ -12,6 +12,15 @@ pub(crate) struct Directory {
     /// The nodes that are out, and connect only to seal that. In ascending order.
     outgoing: Vec<NodeId>,
     parties: HashMap<PublicKey, Party>,
+}
+
+/// Why a node that is out may still connect.
+#[derive(Clone, Copy, Debug)]
+pub struct Former {
+    /// It is a notary, and its own removal has yet to be sealed.
+    pub is_outgoing: bool,
+    /// It may have the only copy of a log.
+    pub is_retired: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,16 +33,22 @@ impl Directory {
     /// `sealed` is the version whose notaries sign the next seal, as far as is known.
     pub fn new(rosters: Rosters, sealed: u32) -> Self {
         let (roster, outgoing) = (rosters.latest(), rosters.outgoing_notaries(sealed));
-        let listed =
-            roster.members().filter(|(it, _)| roster.is_active(*it) || outgoing.contains(it));
+        let listed = roster.members().filter(|(node, member)| {
+            member.standing != Standing::Quarantined || outgoing.contains(node)
+        });
         let nodes = listed.map(|(node, member)| (member.key, Party::Node(node)));
         let operators = roster.operators.iter();
         let operators = operators.map(|one| (one.key, Party::Operator(Arc::new(one.clone()))));
         Self { parties: nodes.chain(operators).collect(), outgoing, rosters }
     }
 
-    pub fn is_outgoing(&self, node: NodeId) -> bool {
-        self.outgoing.binary_search(&node).is_ok()
+    /// None for an active node.
+    pub fn former(&self, node: NodeId) -> Option<Former> {
+        let standing = self.rosters.latest().member(node)?.standing;
+        (standing != Standing::Active).then(|| Former {
+            is_outgoing: self.outgoing.binary_search(&node).is_ok(),
+            is_retired: standing == Standing::Retired,
+        })
     }
 
     pub fn party(&self, key: &PublicKey) -> Option<&Party> {

@@ -17,6 +17,7 @@ mod wire;
 pub use calls::{Call, Responder};
 pub use client::{CallError, Client, ClientOptions, Exchange};
 pub use dir::{Dir, DirError, read_key, read_rosters, read_text, write_key, write_rosters};
+pub use directory::Former;
 pub use mesh::{Handler, Mesh};
 pub use request::{Change, Holdings, Refusal, Request, Response, Status, Written};
 pub use wire::{Lane, MAX_MESSAGE_BYTES, Traffic};

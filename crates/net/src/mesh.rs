@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{Call, Caller};
-use crate::directory::{Directory, Party};
+use crate::directory::{Directory, Former, Party};
 use crate::outbox::Outbox;
 use crate::tls::{Acceptor, Dialer, Stream, explain};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
@@ -40,8 +40,8 @@ const IDLE: Duration = Duration::from_secs(60);
 pub trait Handler: Send + Sync + 'static {
     /// Returns whether there was room for the message.
     fn message(&self, from: NodeId, lane: Lane, message: Bytes) -> bool;
-    /// The same from a notary that is retired or quarantined, until that has been sealed.
-    fn message_of_outgoing(&self, from: NodeId, lane: Lane, message: Bytes) -> bool;
+    /// The same from a node that is no longer active.
+    fn message_of_former(&self, from: NodeId, former: Former, lane: Lane, message: Bytes) -> bool;
     fn connected(&self, peer: NodeId);
     fn call(&self, call: Call);
 }
@@ -193,7 +193,7 @@ impl Mesh {
         }
         let directory = self.0.directory.borrow().clone();
         let member = directory.rosters.latest().member(node);
-        let member = member.filter(|member| directory.party(&member.key).is_some());
+        let member = member.filter(|_| directory.former(node).is_none_or(|it| it.is_outgoing));
         let permit = self.0.dials.acquire().await;
         if peer.state.lock().connections == 0 {
             {
@@ -247,10 +247,10 @@ impl Mesh {
         let (opened, heard) = (Instant::now(), AtomicBool::new(false));
         let read = wire.read(reader, Lane::limit_between_nodes, |lane, message| {
             heard.store(true, Relaxed);
-            let is_outgoing = directory.borrow().is_outgoing(node);
-            Ok(match is_outgoing {
-                true => handler.message_of_outgoing(node, lane, message),
-                false => handler.message(node, lane, message),
+            let former = directory.borrow().former(node);
+            Ok(match former {
+                Some(former) => handler.message_of_former(node, former, lane, message),
+                None => handler.message(node, lane, message),
             })
         });
         let write = async {

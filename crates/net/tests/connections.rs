@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inquest_net::{Call, CallError, Client, Handler, Lane, Mesh, Request, Response};
+use inquest_net::{Call, CallError, Client, Former, Handler, Lane, Mesh, Request, Response};
 use inquest_roster::{
     Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing, decode,
 };
@@ -29,7 +29,7 @@ impl Handler for Echo {
         self.0.send((from, message)).is_ok()
     }
 
-    fn message_of_outgoing(&self, from: NodeId, _: Lane, _: Bytes) -> bool {
+    fn message_of_former(&self, from: NodeId, _: Former, _: Lane, _: Bytes) -> bool {
         self.0.send((from, "outgoing".into())).is_ok()
     }
 

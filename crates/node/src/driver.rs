@@ -139,6 +139,9 @@ impl Job {
     fn into_input(self, role: Role) -> Option<Input> {
         match self {
             Self::Input(input) => Some(input),
+            Self::OfRetired { from, framed } => Self::Message { from, framed }.into_input(role).filter(
+                |input| matches!(input, Input::Message { message, .. } if message.hands_over_a_log()),
+            ),
             Self::Message { from, framed } => {
                 let message: Message = crate::bounded::decode(framed.get(1..)?)?;
                 message.roles().contains(&role).then_some(Input::Message { from, message })

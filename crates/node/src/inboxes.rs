@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use inquest_check::Evidence;
-use inquest_net::{Call, Handler, Lane};
+use inquest_net::{Call, Former, Handler, Lane};
 use inquest_proto::{Input, Role};
 use inquest_roster::NodeId;
 
@@ -30,7 +30,15 @@ pub(crate) struct Inboxes {
 
 /// For a machine.
 pub(crate) enum Job {
-    Message { from: NodeId, framed: Bytes },
+    Message {
+        from: NodeId,
+        framed: Bytes,
+    },
+    /// Taken only if it [hands over a log](inquest_proto::Message::hands_over_a_log).
+    OfRetired {
+        from: NodeId,
+        framed: Bytes,
+    },
     Input(Input),
 }
 
@@ -80,9 +88,7 @@ impl Inboxes {
 
 impl Handler for Inboxes {
     fn message(&self, from: NodeId, lane: Lane, message: Bytes) -> bool {
-        // A peer's blocks and its link batches count as two senders, so that neither crowds out
-        // the other.
-        let (sender, length) = (u64::from(from.0) << 8 | lane as u64, message.len());
+        let (sender, length) = (sender(from, lane), message.len());
         if lane == Lane::Gossip {
             return self.gossip.push(sender, length, GossipJob::Heard(from, message)).is_ok();
         }
@@ -97,13 +103,20 @@ impl Handler for Inboxes {
         })
     }
 
-    fn message_of_outgoing(&self, from: NodeId, lane: Lane, message: Bytes) -> bool {
-        let is_heeded = match lane {
-            Lane::Gossip => true,
-            Lane::Seal | Lane::Bulk => addressees(&message).eq([Role::Notary]),
-            Lane::Quick => false,
-        };
-        !is_heeded || self.message(from, lane, message)
+    fn message_of_former(&self, from: NodeId, former: Former, lane: Lane, framed: Bytes) -> bool {
+        let mut roles = addressees(&framed);
+        match (lane, roles.next().filter(|_| roles.next().is_none())) {
+            (Lane::Gossip, _) => self.message(from, lane, framed),
+            (Lane::Quick, _) => true,
+            (_, Some(Role::Notary)) if former.is_outgoing => self.message(from, lane, framed),
+            (_, Some(role @ (Role::Notary | Role::Witness))) if former.is_retired => {
+                let length = framed.len();
+                self.machine(role)
+                    .push(sender(from, lane), length, Job::OfRetired { from, framed })
+                    .is_ok()
+            }
+            _ => true,
+        }
     }
 
     fn connected(&self, peer: NodeId) {
@@ -117,8 +130,13 @@ impl Handler for Inboxes {
     }
 }
 
+/// A peer's blocks and its link batches count as two senders, so that neither crowds out the other.
+fn sender(peer: NodeId, lane: Lane) -> u64 {
+    u64::from(peer.0) << 8 | lane as u64
+}
+
 /// The machines that a framed message says it is for.
-fn addressees(framed: &[u8]) -> impl Iterator<Item = Role> {
+fn addressees(framed: &[u8]) -> impl Iterator<Item = Role> + use<> {
     let bits = framed.first().copied().unwrap_or(0);
     Role::ALL.into_iter().filter(move |&role| bits & 1 << role as u8 != 0)
 }

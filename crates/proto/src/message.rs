@@ -25,6 +25,16 @@ impl Message {
         }
     }
 
+    /// Whether a retired node needs it to give up a log that no active node may have. It gets nothing
+    /// but a seal by these, and the blocks that it gives are checked against one.
+    pub fn hands_over_a_log(&self) -> bool {
+        matches!(
+            self,
+            Self::Seal(inquest_seal::Message::AskSeal { .. })
+                | Self::Copy(CopyMessage::Adopt(_) | CopyMessage::Fetched(..))
+        )
+    }
+
     /// Whether it can be large, and should not hold up links and votes.
     pub fn is_bulk(&self) -> bool {
         match self {

@@ -113,7 +113,11 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
         ("on another chain", &survey.forked, "give each this roster.json and an empty data folder"),
         ("sealing waits for", &awaited, "start them with their listed keys"),
         ("still needed", &still_needed, "keep them running until sealing goes on"),
-        ("no running node has the log of", &copies.lacking(roster), "keep the disks that held it"),
+        (
+            "no running node has the log of",
+            &copies.lacking(roster),
+            "start one that had it, even a retired one",
+        ),
     ] {
         if !nodes.is_empty() {
             text += &format!("\n{what}: {}; {advice}", names(roster, nodes));

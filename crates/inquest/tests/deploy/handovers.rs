@@ -100,8 +100,16 @@ fn a_dead_rack_is_retired_and_hands_over_its_logs_if_it_comes_back() {
     assert!(!has_history(&site, &at));
 
     site.start("r-2");
-    let copy = || site.call("r-4", &inquest_net::Request::Blocks { owner: site.node("r-0"), from: 0, until: 1 });
-    eventually("a copy", || matches!(copy(), Ok(inquest_net::Response::Blocks(it)) if !it.is_empty()));
+    let copy = || {
+        site.call(
+            "r-4",
+            &inquest_net::Request::Blocks { owner: site.node("r-0"), from: 0, until: 1 },
+        )
+    };
+    eventually(
+        "a copy",
+        || matches!(copy(), Ok(inquest_net::Response::Blocks(it)) if !it.is_empty()),
+    );
     site.kill("r-2");
     eventually("the past of r-0", || has_history(&site, &at));
 }

@@ -97,5 +97,8 @@ fn nodes_that_are_out_and_still_run_learn_of_a_revocation() {
 #[test]
 fn other_users_of_the_machine_cannot_read_a_data_folder() {
     let site = Site::running(1);
-    assert_eq!(fs::metadata(site.dir.data_path("r-0")).unwrap().permissions().mode() & 0o777, 0o700);
+    assert_eq!(
+        fs::metadata(site.dir.data_path("r-0")).unwrap().permissions().mode() & 0o777,
+        0o700
+    );
 }

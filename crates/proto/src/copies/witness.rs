@@ -99,7 +99,9 @@ impl Witness {
         out: &mut Vec<WitnessOutput>,
     ) {
         let own = self.shelf.pages(from);
-        if let Some(replica) = self.replicas.get_mut(&from) {
+        if let Some(replica) = self.replicas.get_mut(&from)
+            && self.cluster.roster().is_active(from)
+        {
             replica.owner_spoke();
         }
         let reply = match message {
