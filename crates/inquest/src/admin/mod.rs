@@ -113,7 +113,7 @@ async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
             let version = rosters.latest().version;
             ensure!(
                 !survey.running.is_empty(),
-                "version {version} is saved here, but no node answered"
+                "version {version} is saved here, but no node took it: none answered"
             );
             spread::push(survey, &rosters, || Ok(())).await
         }
