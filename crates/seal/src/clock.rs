@@ -5,7 +5,8 @@
 //!
 //! Time that has been sealed cannot be taken back. So a notary's clock is not the machine's wall
 //! clock, but slews toward it: a step on every machine at once moves the cluster's time by a tenth
-//! of the time for which it lasts. The wall clock is taken as it is only after a reboot.
+//! of the time for which it lasts. The wall clock is taken as it is only after a reboot, or once a
+//! quorum's wall clocks have stayed ahead for a minute.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +28,10 @@ pub(crate) struct Clocks {
     /// When `own` was last slewed, on the steady clock.
     slewed: Time,
     others: BTreeMap<NodeId, Reading>,
+    /// When this notary next says that its wall clock has stepped ahead, if it stays there.
+    tell_step_at: Option<Time>,
+    /// The wall clocks that are said to have stayed ahead, this notary's included.
+    steps: BTreeMap<NodeId, Reading>,
 }
 
 /// What a clock said, and the steady time then.
@@ -44,6 +49,14 @@ const SLEW_PERIOD_MS: u64 = 10;
 const MAX_OFFSET_MS: u64 = 1_000;
 /// No leader can date a seal this far ahead of a correct clock.
 const MAX_SEAL_LEAD_MS: u64 = 10_000;
+/// How long a wall clock must stay ahead. Slewing makes up a step of 6 s in that time.
+const HOLD_MS: u64 = 60_000;
+/// The same for a step that is found at a start, and so has stood for some time already.
+const HOLD_AT_START_MS: u64 = 20_000;
+/// A step is told this often, and counts for three times as long.
+const TELL_STEP_MS: u64 = 2_000;
+/// A smaller step is left to slewing.
+const MIN_STEP_MS: u64 = 3_000;
 /// An outage of this length is believed, however short the retention.
 const MIN_OUTAGE_LIMIT_MS: u64 = 14 * 86_400_000;
 
@@ -56,7 +69,13 @@ impl Clocks {
             Some(sealed) if now.wall < sealed || now.wall.ms_since(sealed) > limit_ms => sealed,
             _ => now.wall,
         };
-        Self { own: Reading { clock, at: now.steady }, slewed: now.steady, others: BTreeMap::new() }
+        Self {
+            own: Reading { clock, at: now.steady },
+            slewed: now.steady,
+            others: BTreeMap::new(),
+            tell_step_at: Some(now.steady.plus_ms(HOLD_AT_START_MS)),
+            steps: BTreeMap::new(),
+        }
     }
 
     /// Takes what an earlier run's clock would read by now. No clock that has been stepped ahead since
@@ -74,6 +93,34 @@ impl Clocks {
         let step_ms = now.steady.ms_since(self.slewed) / SLEW_PERIOD_MS;
         self.slewed = self.slewed.plus_ms(step_ms * SLEW_PERIOD_MS);
         self.set(within(now.wall, self.own(now), step_ms), now);
+        let is_ahead = now.wall.ms_since(self.own(now)) > MIN_STEP_MS;
+        self.tell_step_at =
+            is_ahead.then(|| self.tell_step_at.unwrap_or(now.steady.plus_ms(HOLD_MS)));
+    }
+
+    /// The wall clock, whenever it is time to say that it has stayed ahead.
+    pub fn held_step(&mut self, now: Now) -> Option<Time> {
+        let at = self.tell_step_at.as_mut().filter(|at| **at <= now.steady)?;
+        *at = now.steady.plus_ms(TELL_STEP_MS);
+        Some(now.wall)
+    }
+
+    /// Follows the steps as far as a quorum has gone, so liars and a minority of wrong clocks
+    /// cannot. Returns whether it did, and then all readings are old.
+    pub fn hear_step(&mut self, from: NodeId, wall: Time, committee: &Committee, now: Now) -> bool {
+        self.steps.insert(from, Reading { clock: wall, at: now.steady });
+        self.steps.retain(|&notary, step| {
+            committee.seats(notary) && now.steady.ms_since(step.at) <= 3 * TELL_STEP_MS
+        });
+        let mut walls: Vec<_> = self.steps.values().map(|step| step.advanced_to(now)).collect();
+        walls.sort_unstable_by(|a, b| b.cmp(a));
+        let agreed = walls.get(committee.quorum - 1);
+        let Some(&wall) = agreed.filter(|it| it.ms_since(self.own(now)) > MIN_STEP_MS) else {
+            return false;
+        };
+        self.set(wall, now);
+        self.others.clear();
+        true
     }
 
     pub fn read(&mut self, notary: NodeId, clock: Time, asked: Time, now: Now) {

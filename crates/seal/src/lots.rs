@@ -19,4 +19,14 @@ impl Lots {
         let index = self.draw().checked_rem(nodes.len() as u64)?;
         Some(nodes[index as usize])
     }
+
+    /// That many different ones, or all, in the order of the draw.
+    pub fn some(&mut self, nodes: &[NodeId], count: usize) -> Vec<NodeId> {
+        let mut drawn = Vec::new();
+        while drawn.len() < count.min(nodes.len()) {
+            let node = self.pick(nodes).filter(|node| !drawn.contains(node));
+            drawn.extend(node);
+        }
+        drawn
+    }
 }

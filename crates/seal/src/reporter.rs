@@ -10,6 +10,7 @@ use inquest_roster::{NodeId, Rosters, Signed, Signer, Time};
 use crate::intervals::Intervals;
 use crate::ledger::MAX_HOLDERS;
 use crate::lots::Lots;
+use crate::rollback::is_vouched;
 use crate::{Holding, Message, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to many for a
@@ -29,6 +30,8 @@ pub struct Reporter {
     height: u64,
     time: Time,
     row: Option<Row>,
+    /// The time of the latest seal that an earlier run saw.
+    floor: Time,
     /// When to give up on the notaries that were asked for the next excerpt.
     ask_by: Time,
     /// Whether the next excerpt is wanted at once, because the row is not known to be moving.
@@ -77,6 +80,7 @@ impl Reporter {
             height: 0,
             time: Time(0),
             row: None,
+            floor: Time(0),
             ask_by: Time(0),
             anxious: true,
             newest: None,
@@ -131,9 +135,10 @@ impl Reporter {
         self.heard.extend(self.carriers.iter().filter(|&&carrier| carrier == from));
         match message {
             Message::Row(excerpt) if self.informants.contains(&from) => {
-                self.excerpt(now, from, &excerpt, out)
+                self.excerpt(now, from, excerpt, out)
             }
             Message::Seal(seal) if self.rosters.duties().is_notary(from) => self.seal(seal, out),
+            Message::Floor(time) if from == self.signer.node => self.floor = time,
             _ => {}
         }
         self.tick(now, out);
@@ -176,13 +181,7 @@ impl Reporter {
     }
 
     fn draw(&mut self, count: usize) -> Vec<NodeId> {
-        let all = self.rosters.duties().notaries();
-        let mut drawn = Vec::new();
-        while drawn.len() < count.min(all.len()) {
-            let notary = self.lots.pick(all).filter(|notary| !drawn.contains(notary));
-            drawn.extend(notary);
-        }
-        drawn
+        self.lots.some(self.rosters.duties().notaries(), count)
     }
 
     fn ask(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
@@ -217,17 +216,15 @@ impl Reporter {
         &mut self,
         now: Time,
         from: NodeId,
-        excerpt: &Excerpt,
+        excerpt: Arc<Excerpt>,
         out: &mut Vec<ReporterOutput>,
     ) {
         let Header { height, time, .. } = excerpt.header;
-        if excerpt.node != self.signer.node || (time, height) <= (self.time, self.height) {
+        let is_news = (time, height) > (self.time, self.height) && time >= self.floor;
+        if excerpt.node != self.signer.node || !is_news || !is_vouched(&excerpt, &self.rosters) {
             return;
         }
-        let vouched = excerpt.certificate.has_correct_signer(&excerpt.header, &self.rosters);
-        if !vouched || excerpt.verify(&self.rosters).is_err() {
-            return;
-        }
+        out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));
         (self.height, self.time, self.row) = (height, time, excerpt.row.clone());
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),

@@ -1,4 +1,4 @@
-//! What a notary keeps on disk: its latest seal, and its part in the next one.
+//! What a notary keeps on disk: its latest seal, its part in the next one, and what its node has seen.
 //!
 //! The base holds a seal. The journal holds what happened since, and is folded into a new base once
 //! it is a few times as large, so storage stays within a small multiple of one seal. Votes are not
@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use inquest_check::seal::Excerpt;
 use inquest_roster::{Rosters, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::Quorum;
 use crate::ledger::{Ledger, Tip, hash_changes};
+use crate::skip::{Proposed, Skip};
+use crate::{Quorum, Rollback};
 
 /// What a notary has saved: the last [`Save::Base`], and each [`Save::Append`] since.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +36,20 @@ pub(crate) enum Entry {
     Changes(Bytes),
     Locked(Arc<Quorum>),
     Decided(Arc<Quorum>),
+    /// Only in a base, whose other entries belong to the height after this seal.
+    Skipped(Arc<Excerpt>),
+    /// These two hold at every height.
+    Seen(Arc<Excerpt>),
+    Rollback(Arc<Rollback>),
+}
+
+pub(crate) struct Loaded {
+    pub tip: Tip,
+    pub skip: Option<Skip>,
+    /// Those of the height after the tip.
+    pub entries: Vec<Entry>,
+    /// Those that hold at every height.
+    pub remembered: Vec<Entry>,
 }
 
 /// Counts bytes, to know when a new base is due.
@@ -48,34 +64,55 @@ const MIN_JOURNAL_BYTES: usize = 256 << 10;
 const JOURNAL_BASES: usize = 4;
 
 impl Saved {
-    /// The latest seal, and the entries of the height after it. What does not check is left out:
-    /// a notary never relies on its disk alone.
-    pub(crate) fn load(&self, rosters: &Rosters) -> (Tip, Vec<Entry>) {
-        let genesis = Tip::genesis(rosters);
-        let base = self.base.as_ref().and_then(|base| {
-            let (ledger, entries) = decode::<(Arc<Ledger>, Vec<Entry>)>(base).ok()?;
-            let tip = if ledger == genesis.ledger {
-                Tip::genesis(rosters)
-            } else {
-                Tip::checked(ledger, rosters)?
-            };
-            Some((tip, entries))
-        });
-        let (mut tip, mut entries) = base.unwrap_or((genesis, Vec::new()));
+    /// What does not check is left out: a notary never relies on its disk alone.
+    pub(crate) fn load(&self, rosters: &Rosters) -> Loaded {
+        let base = self.base.as_ref().and_then(|base| decode::<(_, Vec<Entry>)>(base).ok());
+        let (ledger, in_base) = base.unzip();
+        let tip = ledger.and_then(|ledger| Tip::checked_or_genesis(ledger, rosters));
+        let is_sound = tip.is_some();
+        let (tip, (skip, entries, remembered)) =
+            (tip.unwrap_or_else(|| Tip::genesis(rosters)), Default::default());
+        let mut loaded = Loaded { tip, skip, entries, remembered };
+        for entry in in_base.unwrap_or_default() {
+            loaded.take(entry, is_sound, rosters);
+        }
         for (height, entry) in
             self.appended.iter().filter_map(|bytes| decode::<(u64, _)>(bytes).ok())
         {
-            match entry {
-                _ if height != tip.header().height + 1 => {}
-                Entry::Decided(decided) => {
-                    if let Some(next) = replay(&tip, &entries, &decided, rosters) {
-                        (tip, entries) = (next, Vec::new());
-                    }
-                }
-                entry => entries.push(entry),
-            }
+            loaded.take(entry, height == loaded.tip.header().height + 1, rosters);
         }
-        (tip, entries)
+        loaded
+    }
+}
+
+impl Loaded {
+    fn take(&mut self, entry: Entry, follows_tip: bool, rosters: &Rosters) {
+        match entry {
+            Entry::Seen(_) | Entry::Rollback(_) => self.remembered.push(entry),
+            _ if !follows_tip => {}
+            Entry::Skipped(to) if rosters.version(to.header.next_roster_version).is_some() => {
+                let base = self.tip.ledger.clone();
+                (self.tip, self.skip) =
+                    (self.tip.skipped_to(&to, rosters), Some(Skip { base, to }));
+            }
+            Entry::Decided(decided) => {
+                if let Some(next) = self.replay(&decided, rosters) {
+                    (self.tip, self.skip, self.entries) = (next, None, Vec::new());
+                }
+            }
+            entry => self.entries.push(entry),
+        }
+    }
+
+    fn replay(&self, Quorum { header, votes }: &Quorum, rosters: &Rosters) -> Option<Tip> {
+        rosters.version(header.next_roster_version)?;
+        let proposed = self.entries.iter().find_map(|entry| match entry {
+            Entry::Changes(it) if hash_changes(it) == header.changes => Proposed::decode(it),
+            _ => None,
+        })?;
+        let draft = proposed.draft((&self.tip, self.skip.as_ref()), header.time, rosters)?;
+        (draft.tree.root() == header.table)
+            .then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))
     }
 }
 
@@ -102,16 +139,4 @@ impl Journal {
         (self.base_bytes, self.appended_bytes) = (bytes.len(), 0);
         Save::Base(bytes)
     }
-}
-
-fn replay(tip: &Tip, entries: &[Entry], decided: &Quorum, rosters: &Rosters) -> Option<Tip> {
-    let Quorum { header, votes } = decided;
-    rosters.version(header.next_roster_version)?;
-    let changes = entries.iter().find_map(|entry| match entry {
-        Entry::Changes(bytes) if hash_changes(bytes) == header.changes => decode(bytes).ok(),
-        _ => None,
-    })?;
-    let draft = tip.draft(&changes, header.time)?;
-    (draft.tree.root() == header.table)
-        .then(|| Tip::drafted(header.clone(), votes.clone(), draft, rosters))
 }

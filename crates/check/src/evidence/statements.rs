@@ -46,7 +46,7 @@ pub struct LostSpan {
 impl LostSpan {
     pub(super) fn finding(&self) -> Finding {
         let statement = format!("its log lacks writes from {} to {}", self.from, self.until);
-        Finding::loss("went on without writes, and has restored those that still held", [statement])
+        Finding::loss("went on without writes that it may have confirmed", [statement])
     }
 }
 

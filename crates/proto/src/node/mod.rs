@@ -12,6 +12,7 @@ mod boot;
 mod life;
 mod notary;
 mod owner;
+mod rollbacks;
 mod witness;
 
 use std::io;
@@ -68,8 +69,13 @@ impl Node {
         let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
         let audits =
             Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
-        let notary =
-            NotaryMachine::new(credentials(), data.subfolder("notary")?, tuning.aside, boot);
+        let notary = NotaryMachine::new(
+            credentials(),
+            data.subfolder("notary")?,
+            shelf.log(me)?,
+            tuning.aside,
+            boot,
+        );
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),
             witness: Conducted::boxed(Role::Witness, witness, &conduct),

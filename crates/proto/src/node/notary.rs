@@ -6,18 +6,19 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use inquest_check::{Evidence, Seal};
 use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved};
-use inquest_store::{Folder, Journal};
+use inquest_store::{Folder, Journal, LogStore};
 
 use super::boot::{Anchor, Boot};
+use super::rollbacks::Losses;
 use super::{Credentials, RETRY_MS};
 use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
 use crate::{Aside, Input, Machine, Message, Now, Output};
 
 const BASE_FILE: &str = "base";
 const JOURNAL_FILE: &str = "votes";
+/// A notary without a seal says this soon, and then this often, for whom it waits.
+const COMPLAIN_MS: [u64; 2] = [5_000, 60_000];
 const MAX_POLL_MS: u64 = 50;
-/// A wall clock that is further ahead than this at a start is worth a warning.
-const NOTABLE_STEP_MS: u64 = 60_000;
 
 pub(super) struct NotaryMachine {
     credentials: Credentials,
@@ -33,6 +34,9 @@ pub(super) struct NotaryMachine {
     announced: Time,
     /// Whether a save has failed since the last seal.
     failing: bool,
+    losses: Losses,
+    /// When to say next for whom a notary without a seal waits.
+    complain_at: Option<Time>,
 }
 
 struct Running {
@@ -55,7 +59,13 @@ struct Writing {
 }
 
 impl NotaryMachine {
-    pub fn new(credentials: Credentials, folder: Folder, aside: Aside, boot: Boot) -> Self {
+    pub fn new(
+        credentials: Credentials,
+        folder: Folder,
+        own_log: LogStore,
+        aside: Aside,
+        boot: Boot,
+    ) -> Self {
         Self {
             credentials,
             folder,
@@ -66,6 +76,8 @@ impl NotaryMachine {
             start_at: Time(0),
             announced: Time(0),
             failing: false,
+            losses: Losses::new(own_log),
+            complain_at: None,
         }
     }
 
@@ -97,6 +109,23 @@ impl NotaryMachine {
         out.extend(said.sends.into_iter().map(send));
         let accuse = |votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))));
         out.extend(said.double_votes.into_iter().map(accuse));
+        let cluster = self.credentials.cluster.clone();
+        for span in self.losses.take(now.steady, running.notary.rollbacks(), cluster.rosters()) {
+            let admission = Evidence::LostSpan(self.credentials.fresh_signer().sign(span));
+            out.push(Output::Evidence(Box::new(admission)));
+        }
+        if *self.complain_at.get_or_insert(now.steady.plus_ms(COMPLAIN_MS[0])) <= now.steady {
+            self.complain_at = Some(now.steady.plus_ms(COMPLAIN_MS[1]));
+            let awaited = running.notary.awaited().into_iter();
+            let names: Vec<_> = awaited.map(|notary| cluster.roster().name(notary)).collect();
+            if !names.is_empty() {
+                tracing::warn!(
+                    "this notary has no seal, and waits for {}, which may have one; start them, or \
+                     retire them if they are gone",
+                    names.join(", ")
+                );
+            }
+        }
         if let Some(seal) = running.notary.latest().filter(|it| it.header.time > self.announced) {
             (self.announced, self.failing) = (seal.header.time, false);
             if seal.header.height.is_multiple_of(DRAW_EVERY) {
@@ -121,14 +150,6 @@ impl NotaryMachine {
         let anchor = Anchor::load(&self.folder)?;
         if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
             notary.continue_clock(clock);
-            if now.wall.ms_since(clock) > NOTABLE_STEP_MS && self.anchor.is_none() {
-                tracing::warn!(
-                    "the wall clock has jumped to {}; the notary goes on from {clock}. If the wall clock \
-                     is right, stop all notaries, delete {}/clock at each, and start them",
-                    now.wall,
-                    self.folder.path().display()
-                );
-            }
         }
         let files = Files { folder: self.folder.clone(), journal, anchor };
         Ok(Running { notary, files: Some(files), writing: None })

@@ -60,6 +60,18 @@ impl Notary {
         }
     }
 
+    pub(super) fn tell_step(&mut self) {
+        if let Some(wall) = self.clocks.held_step(self.now).filter(|_| self.is_seated()) {
+            self.broadcast(&Message::Stepped(wall));
+        }
+    }
+
+    pub(super) fn on_stepped(&mut self, from: NodeId, wall: Time) {
+        if self.clocks.hear_step(from, wall, &self.height.committee, self.now) {
+            self.doubt_clocks();
+        }
+    }
+
     pub(super) fn on_hello(&mut self, from: NodeId, nonce: u64, theirs: (u64, Option<u32>)) {
         let height = &self.height;
         let standing = Standing {
@@ -71,6 +83,7 @@ impl Notary {
             lock: height.lock.clone().filter(|_| theirs < (height.number, height.locked_round())),
         };
         self.send(from, Message::Standing(Box::new(standing)));
+        self.tell_rollbacks(from, false);
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
             self.hello(from);
         }

@@ -99,7 +99,7 @@ impl Height {
                 Entry::Locked(lock) if Some(lock.votes.round) > self.locked_round() => {
                     self.lock = Some(lock);
                 }
-                Entry::Locked(_) | Entry::Decided(_) => {}
+                _ => {}
             }
         }
         // A notary wishes for one round more than a quorum has.
@@ -139,9 +139,11 @@ impl Height {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let fetches = self.fetches.values().map(|&(at, _)| at);
-        let Round { propose_at, judge_at, .. } = self.round;
-        fetches.chain(propose_at).chain(judge_at).min()
+        self.round.propose_at.into_iter().chain(self.round.judge_at).min()
+    }
+
+    pub fn fetch_deadline(&self) -> Option<Time> {
+        self.fetches.values().map(|&(at, _)| at).min()
     }
 }
 

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use inquest_check::seal::{Header, Vote};
-use inquest_roster::{Hash, NodeId, Signed, Time, encode};
+use inquest_roster::{Hash, NodeId, Signed, Time};
 
 use super::Notary;
 use crate::ledger::{Changes, Draft, hash_changes};
+use crate::skip::Proposed;
 use crate::tally::{Tallied, Tally};
 use crate::{Message, Proposal, Quorum, Report, vrf};
 
@@ -140,8 +140,11 @@ impl Notary {
             Some(_) => Vec::new(),
             None => vrf::prove(&self.signer.key, &self.rosters, self.height.roster_version)?,
         };
-        let changes = self.offers.changes(&self.tip, lot_proof);
-        let encoded = Bytes::from(encode(&changes));
+        let changes = match self.skip {
+            None => self.offers.changes(&self.tip, lot_proof),
+            Some(_) => Changes { lot_proof, ..Changes::default() },
+        };
+        let encoded = Proposed::encode(&changes, self.skip.as_ref());
         let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
         let header = self.header_for(&draft, (hash, &changes), time, version, round)?;
         self.height.round.changes = Some((hash, encoded));

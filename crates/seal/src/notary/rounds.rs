@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inquest_check::seal::{Header, Phase};
-use inquest_roster::{NodeId, Time, decode};
+use inquest_roster::{NodeId, Time};
 
 use super::Notary;
 use super::height::{Height, Round};
 use crate::ledger::Tip;
 use crate::saved::Entry;
+use crate::skip::{Proposed, Skip};
 use crate::{Item, Message};
 
 impl Notary {
@@ -103,7 +104,7 @@ impl Notary {
         };
         let draft = match self.height.checked.take() {
             Some((checked, draft)) if checked == header.hash() => Some(draft),
-            _ => decode(&changes).ok().and_then(|changes| self.tip.draft(&changes, header.time)),
+            _ => Proposed::decode(&changes).and_then(|it| self.draft(&it, header.time)),
         };
         let Some(draft) = draft.filter(|draft| draft.tree.root() == header.table) else {
             // Only a damaged table of our own leads here. Another notary's seal replaces it.
@@ -112,18 +113,18 @@ impl Notary {
         };
         self.keep(header.changes, changes.clone());
         self.save(&Entry::Decided(Arc::clone(&decision)));
-        self.take_tip(
-            Tip::drafted(header.clone(), decision.votes.clone(), draft, &self.rosters),
-            Some(changes),
-        );
+        let tip = Tip::drafted(header.clone(), decision.votes.clone(), draft, &self.rosters);
+        self.note_skipped(&tip);
+        self.take_tip(tip, Some(changes), None);
     }
 
-    pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>) {
+    pub(super) fn take_tip(&mut self, tip: Tip, changes: Option<Bytes>, skip: Option<Skip>) {
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
         let followed = changes.is_some();
         let before = std::mem::replace(&mut self.tip, tip);
-        (self.tip_changes, self.current) = (changes, true);
+        (self.tip_changes, self.skip, self.current) = (changes, skip, true);
+        self.forget_shown();
         self.clocks.observe_seal(self.tip.header().time, self.now);
         self.ahead.clear();
         let next = self.height.number.saturating_add(1);

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use inquest_check::seal::Excerpt;
 use inquest_roster::NodeId;
 
 use super::Notary;
@@ -32,16 +31,18 @@ impl Notary {
     }
 
     pub(super) fn on_ask_row(&mut self, from: NodeId, node: NodeId, after: u64) {
-        if self.current && self.is_seated() && self.tip.header().height > after {
+        self.tell_rollbacks(from, after == 0);
+        if after > self.height.number && self.is_seated() && self.shown().is_none() {
+            self.ask_seen(from);
+        }
+        self.serve_row(from, node, after);
+    }
+
+    fn serve_row(&mut self, from: NodeId, node: NodeId, after: u64) {
+        let is_sound = self.current && self.skip.is_none() && !self.holds_back();
+        if is_sound && self.is_seated() && self.tip.header().height > after {
             self.row_asks.remove(&from);
-            let excerpt = Excerpt {
-                header: self.tip.header().clone(),
-                certificate: self.tip.seal().certificate.clone(),
-                node,
-                row: self.tip.table().row(node).cloned(),
-                path: self.tip.tree.path(node),
-            };
-            self.send(from, Message::Row(Arc::new(excerpt)));
+            self.send(from, Message::Row(self.tip.excerpt(node)));
         } else {
             self.row_asks.insert(from, (node, after));
         }
@@ -72,7 +73,7 @@ impl Notary {
     /// The tip has moved. Reports have been going to `leader`.
     pub(super) fn sealed(&mut self, leader: NodeId) {
         for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
-            self.on_ask_row(from, node, after);
+            self.serve_row(from, node, after);
         }
         let overlooked = self.reports.sealed(&self.tip, self.height.intervals, self.now.steady);
         for (node, report) in self.reports.take_premature() {

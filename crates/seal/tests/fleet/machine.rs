@@ -7,7 +7,9 @@ use std::sync::Arc;
 use inquest_check::seal::{Row, Seal};
 use inquest_log::{Extension, Head, Log, Packer, PageSet};
 use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
-use inquest_seal::{Message, Notary, NotaryOutput, Now, Reporter, ReporterOutput, Save, Saved};
+use inquest_seal::{
+    Message, Notary, NotaryOutput, Now, Reporter, ReporterOutput, Rollback, Save, Saved,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Lie;
@@ -32,6 +34,8 @@ pub struct Machine {
     pub closes_early_ms: u64,
     /// The node that this one names as its first witness.
     pub witness: NodeId,
+    /// Whether the promises are checked against it.
+    pub is_watched: bool,
     pub usage: Usage,
     pub double_voters: BTreeSet<NodeId>,
     pub fetched: Option<u64>,
@@ -89,6 +93,7 @@ impl Machine {
             stuck: false,
             closes_early_ms: 0,
             witness: NodeId(0),
+            is_watched: true,
             usage: Usage::default(),
             double_voters: BTreeSet::new(),
             fetched: None,
@@ -107,6 +112,10 @@ impl Machine {
 
     pub fn latest(&self) -> Option<&Arc<Seal>> {
         self.process.as_ref()?.notary.latest()
+    }
+
+    pub fn rollbacks(&self) -> &[Arc<Rollback>] {
+        self.process.as_ref().map_or(&[], |process| process.notary.rollbacks())
     }
 
     pub fn start(&mut self, now_us: u64, random: u64) {

@@ -110,6 +110,10 @@ impl Fleet {
         }
     }
 
+    pub fn set_clocks(&mut self, error_ms: i64) {
+        self.machines.iter_mut().for_each(|machine| machine.clock_error_ms = error_ms);
+    }
+
     /// Runs a second notary on the same key. On two sides of a cut, the pair proposes and votes twice.
     pub fn add_twin(&mut self, node: NodeId) {
         self.machine(node).lie = Some(Lie::Twin);
@@ -212,6 +216,11 @@ impl Fleet {
             }
         }
     }
+}
+
+/// `SEAL_SEEDS=1000` runs that many seeds of each random test.
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("SEAL_SEEDS").map_or(usual, |count| count.parse().unwrap())
 }
 
 pub fn key(node: NodeId) -> SecretKey {

@@ -15,6 +15,9 @@ pub struct Promises {
     pub proposers: Vec<NodeId>,
     /// By height: the seal, and when a notary first sent anything after having it.
     pub seals: BTreeMap<u64, (Arc<Seal>, Time)>,
+    /// Whether a test has taken the last tables from every notary, so that rows may start again from
+    /// an earlier one.
+    pub rows_may_go_back: bool,
     votes: BTreeMap<(NodeId, u64, u32, Phase), Hash>,
 }
 
@@ -37,7 +40,7 @@ impl Promises {
     }
 
     pub fn observe(&mut self, machine: &Machine, sends: &[Send]) {
-        if let Some(seal) = machine.latest() {
+        if let Some(seal) = machine.latest().filter(|_| machine.is_watched) {
             self.one_seal_for_each_height(
                 seal,
                 sends.first().map(|(at_us, ..)| Time(at_us / 1_000)),
@@ -73,17 +76,23 @@ impl Promises {
             return assert_eq!(known.header, seal.header, "a fork");
         }
         if let Some((_, (earlier, _))) = self.seals.range(..height).last() {
-            nothing_goes_back(earlier, seal);
+            no_time_goes_back(earlier, seal);
+            if !self.rows_may_go_back {
+                no_row_goes_back(earlier, seal);
+            }
         }
         self.seals.insert(height, (seal.clone(), at.unwrap_or(seal.header.time)));
     }
 }
 
-fn nothing_goes_back(earlier: &Seal, later: &Seal) {
+fn no_time_goes_back(earlier: &Seal, later: &Seal) {
     assert!(earlier.header.time < later.header.time);
     assert!(earlier.header.horizon <= later.header.horizon);
     assert!(later.header.horizon <= later.header.time);
     assert!(later.table.rows().all(|row| row.head.body.events != super::lie::FORGED));
+}
+
+fn no_row_goes_back(earlier: &Seal, later: &Seal) {
     for old in earlier.table.rows() {
         let new = later.table.row(old.head.signer).expect("a row stays");
         assert!(new.head == old.head || new.head.body.blocks > old.head.body.blocks);

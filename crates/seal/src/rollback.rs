@@ -1,0 +1,70 @@
+//! Proof that the notaries have gone on from an earlier seal than their last.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
+use inquest_roster::{Rosters, Time};
+use serde::{Deserialize, Serialize};
+
+/// How many rollbacks a node remembers.
+const MAX_KEPT: usize = 4;
+
+/// Two certified seals that no one history has, shown by one node's rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollback {
+    /// From the history that was given up.
+    pub lost: Arc<Excerpt>,
+    pub later: Arc<Excerpt>,
+}
+
+/// The latest rollbacks, each with the last of its lost seals that is known.
+#[derive(Default)]
+pub(crate) struct Rollbacks(Vec<Arc<Rollback>>);
+
+impl Rollback {
+    /// None if the later seal can be of the same history. Signatures are not checked.
+    pub fn between(lost: &Arc<Excerpt>, later: &Arc<Excerpt>) -> Option<Self> {
+        let blocks = |excerpt: &Excerpt| excerpt.row.as_ref().map(|row| row.head.body.blocks);
+        let goes_back = later.header.height <= lost.header.height || blocks(later) < blocks(lost);
+        (lost.node == later.node && lost.header.time < later.header.time && goes_back)
+            .then(|| Self { lost: lost.clone(), later: later.clone() })
+    }
+
+    pub(crate) fn is_genuine(&self, rosters: &Rosters) -> bool {
+        Self::between(&self.lost, &self.later).is_some()
+            && is_vouched(&self.lost, rosters)
+            && is_vouched(&self.later, rosters)
+    }
+
+    /// Whether `other` is about the same rollback, and shows no later seal to be lost.
+    fn covers(&self, other: &Self) -> bool {
+        let kept = self.later.row.as_ref().map_or(Time(0), |row| row.head.body.closed);
+        let lost = self.lost.header.time;
+        (kept.min(lost)..=lost).contains(&other.lost.header.time)
+    }
+}
+
+impl Rollbacks {
+    pub fn all(&self) -> &[Arc<Rollback>] {
+        &self.0
+    }
+
+    pub fn wants(&self, new: &Rollback) -> bool {
+        let later = self.0.iter().filter(|kept| kept.lost.header.time > new.lost.header.time);
+        later.count() < MAX_KEPT && !self.0.iter().any(|kept| kept.covers(new))
+    }
+
+    pub fn add(&mut self, new: Arc<Rollback>) {
+        self.0.retain(|kept| !new.covers(kept));
+        self.0.push(new);
+        self.0.sort_by_key(|kept| Reverse(kept.lost.header.time));
+        self.0.truncate(MAX_KEPT);
+    }
+}
+
+/// Whether it is certified, and not by liars alone.
+pub(crate) fn is_vouched(excerpt: &Excerpt, rosters: &Rosters) -> bool {
+    excerpt.certificate.has_correct_signer(&excerpt.header, rosters)
+        && excerpt.verify(rosters).is_ok()
+}
