@@ -22,5 +22,5 @@ pub use inquest_seal::Now;
 pub use link::{Envelope, LinkMessage, MAX_STANDING_BYTES};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
-pub use node::{Boot, Config, Node};
+pub use node::{Boot, Config, KEY_REPLACED, Node};
 pub use recorder::{Aside, Tuning};

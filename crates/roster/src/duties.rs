@@ -19,8 +19,8 @@ pub struct Duties {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Seat {
-    ring_index: usize,
-    host: usize,
+    ring_index: u16,
+    host: u16,
     active: bool,
 }
 
@@ -30,13 +30,13 @@ impl Duties {
         let mut hosts = BTreeMap::new();
         let mut dealt = Vec::new();
         for (node, member) in roster.members() {
-            let next_host = hosts.len();
+            let next_host = hosts.len() as u16;
             let (host, rank) = hosts.entry(member.host()).or_insert((next_host, 0));
             dealt.push((*rank, *host, node));
             *rank += 1;
         }
         dealt.sort_unstable();
-        for (ring_index, &(_, host, node)) in dealt.iter().enumerate() {
+        for (&(_, host, node), ring_index) in dealt.iter().zip(0..=u16::MAX) {
             seats[node.index()] = Seat { ring_index, host, active: roster.is_active(node) };
         }
 
@@ -75,7 +75,7 @@ impl Duties {
     /// the owner's own host come last.
     pub fn witness_line(&self, owner: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         self.seats.get(owner.index()).into_iter().flat_map(move |own| {
-            let (before, after) = self.ring.split_at(own.ring_index);
+            let (before, after) = self.ring.split_at(own.ring_index.into());
             let others = after[1..].iter().chain(before).copied();
             let active = others.filter(move |node| self.seats[node.index()].active);
             let at_home = move |node: &NodeId| self.seats[node.index()].host == own.host;

@@ -86,6 +86,9 @@ impl Node {
     }
 }
 
+/// A file in the data folder: the roster version that replaced the node's key while it recorded.
+pub const KEY_REPLACED: &str = "key-replaced";
+
 struct Credentials {
     me: NodeId,
     key: SecretKey,

@@ -187,6 +187,10 @@ impl Owner {
             Stage::Resting { .. } => {
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
+                let replaced = self.data.load(super::KEY_REPLACED)?;
+                recovery.lost_key_at(
+                    replaced.and_then(|it| inquest_roster::decode(&it).ok()).unwrap_or(0),
+                );
                 if let Some((header, row)) = &self.seal {
                     recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
                 }
