@@ -137,6 +137,11 @@ impl Index {
         self.base.weight() + self.layers.iter().map(|layer| layer.rows.weight()).sum::<usize>()
     }
 
+    /// The part of that which has come since the last snapshot.
+    pub fn weight_since_epoch(&self) -> usize {
+        self.weight() - self.base.weight()
+    }
+
     /// The merged run of the block just closed, with the position that it starts from.
     pub fn merged(&self) -> Option<(Position, &Tape)> {
         self.layers.last().filter(|top| top.blocks > 1).map(|top| (top.from, &top.rows))
@@ -165,8 +170,14 @@ impl Index {
     pub fn snapshot<T>(&mut self, end: Position, read: impl FnOnce(&Tape) -> T) -> T {
         let run = flatten(take(&mut self.base), take(&mut self.layers));
         let result = read(&run);
-        (self.epoch, self.age, self.base) = (end, 0, run.without_tombstones());
+        self.start_epoch(end, run);
         result
+    }
+
+    /// Starts a new epoch at `end`, with what [`Self::flattened`] gave.
+    pub fn start_epoch(&mut self, end: Position, run: Tape) {
+        self.layers.clear();
+        (self.epoch, self.age, self.base) = (end, 0, run.without_tombstones());
     }
 
     /// In place of `push` and `close`: takes the last row of each key in a block.

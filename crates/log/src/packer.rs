@@ -20,9 +20,16 @@ const DEFAULT_SNAPSHOT_FLOOR: u64 = 1 << 18;
 const SNAPSHOT_CEILING: u64 = 1 << 23;
 const MAX_EPOCH_MS: u64 = 6 * MAX_QUIET_MS;
 const MAX_QUIET_MS: u64 = 3_600_000;
+/// The most that a block's trees may take, packed. Witnesses take a little more.
+pub const MAX_PACKED_BYTES: usize = 240 << 20;
+/// A snapshot that did not fit is tried again after this many blocks with records.
+const RETRY_BLOCKS: u64 = 64;
 
 /// The writing end of a log. Its pages depend only on the records and on the calls to `close`, so
-/// a resumed packer goes on exactly as the first would have.
+/// a resumed packer goes on exactly as the first would have, unless blocks come near their limit.
+///
+/// A block that is too large can never be copied. So a snapshot that does not fit is put off, and a
+/// merged run that does not fit goes in the next block.
 #[derive(Clone, Debug)]
 pub struct Packer {
     head: Head,
@@ -36,6 +43,22 @@ pub struct Packer {
     /// When the last block with records closed.
     active: Time,
     snapshot_floor: u64,
+    limit: usize,
+    loads: Loads,
+    /// Where the merged run starts that the last block had no room for.
+    owed_merge: Option<Position>,
+    /// The age from which a snapshot may be tried.
+    retry_age: u64,
+}
+
+/// By [`PageWriter::load`]. After a restart they are estimates, on the high side.
+#[derive(Clone, Copy, Debug, Default)]
+struct Loads {
+    /// Of the last snapshot, and of the records and own runs since.
+    snapshot: usize,
+    since: usize,
+    /// Of the copies of the snapshot that the last block had or tried.
+    copies: Option<usize>,
 }
 
 impl Default for Packer {
@@ -60,8 +83,13 @@ impl Packer {
         let index = Index::resume(put_body, log, head.end, each)?;
         let mut packer = Self::at(head, peaks_of(head, log.pages)?, index);
         if let Some(last) = head.end.checked_sub(1) {
-            packer.active = log.block_at(last)?.closed;
+            let block = log.locate(last)?;
+            packer.active = block.info.closed;
+            let merged = packer.index.merged().filter(|_| matches!(block.digest, Digest::None));
+            packer.owed_merge = merged.map(|(from, _)| from);
         }
+        let since = packer.index.weight_since_epoch();
+        packer.loads = Loads { snapshot: packer.index.weight() - since, since, copies: None };
         Ok(packer)
     }
 
@@ -75,6 +103,16 @@ impl Packer {
     /// Sets the fewest records that make a snapshot due. Tests want few.
     pub fn with_snapshot_floor(self, records: u64) -> Self {
         Self { snapshot_floor: records, ..self }
+    }
+
+    /// In place of [`MAX_PACKED_BYTES`], which is too much for a test.
+    pub fn with_limit(self, bytes: usize) -> Self {
+        Self { limit: bytes, ..self }
+    }
+
+    /// The packed bytes of the live records, if the last block had a snapshot or tried one.
+    pub fn copied_bytes(&self) -> Option<usize> {
+        self.loads.copies
     }
 
     /// As of the last closed block.
@@ -95,7 +133,8 @@ impl Packer {
     /// Whether `close` would write a snapshot, or sort and merge more than this many `rows`.
     pub fn is_slow_to_close(&self, closed: Time, rows: usize) -> bool {
         let records = (self.next - self.head.end) as usize;
-        records > 0 && (records + self.index.rows_to_merge() > rows || self.snapshot_is_due(closed))
+        let is_large = records + self.index.rows_to_merge() > rows || self.owed_merge.is_some();
+        records > 0 && (is_large || self.snapshot_is_due(closed))
     }
 
     /// An extension based at `head()`, to push later blocks on.
@@ -154,6 +193,10 @@ impl Packer {
             events: head.events,
             active: head.closed,
             snapshot_floor: DEFAULT_SNAPSHOT_FLOOR,
+            limit: MAX_PACKED_BYTES,
+            loads: Loads::default(),
+            owed_merge: None,
+            retry_age: 0,
         }
     }
 
@@ -175,35 +218,73 @@ impl Packer {
     }
 
     fn contents(&mut self, closed: Time) -> Option<Contents> {
+        self.loads.copies = None;
         let records = self.chunks.finish(&mut self.out)?;
         let own = self.out.run(self.index.close(self.head.end, closed).iter());
         let epoch = self.index.epoch;
-        let digest = if self.snapshot_is_due(closed) {
-            self.index.snapshot(self.next, |run| write_snapshot(run, &mut self.out))
-        } else if let Some((from, rows)) = self.index.merged() {
-            Digest::Merged { from, run: self.out.run(rows.iter()) }
-        } else {
-            Digest::None
-        };
+        self.loads.since += self.out.load(0);
+        let snapshot = self.snapshot_is_due(closed).then(|| self.snapshot()).flatten();
+        let digest = snapshot.unwrap_or_else(|| self.merge());
         self.active = closed;
         Some(Contents { epoch, records, own, digest })
+    }
+
+    /// None if it does not fit in this block.
+    fn snapshot(&mut self) -> Option<Digest> {
+        let (used, pages) = (self.out.load(0), self.out.pages.len());
+        // Lookups could not pass the runs of many more blocks.
+        let is_forced = self.index.age >= 2 * MAX_AGE;
+        let digest =
+            if is_forced || used + 2 * (self.loads.snapshot + self.loads.since) <= self.limit {
+                self.index
+                    .snapshot(self.next, |run| write_snapshot(run, &mut self.out, &mut self.loads))
+            } else if used > self.limit / 4 {
+                return None;
+            } else {
+                let run = self.index.flattened();
+                let digest =
+                    self.out.within(self.limit, |out| write_snapshot(&run, out, &mut self.loads));
+                self.retry_age = self.index.age + RETRY_BLOCKS;
+                let digest = digest?;
+                self.index.start_epoch(self.next, run);
+                digest
+            };
+        (self.loads.snapshot, self.loads.since) = (self.out.load(pages), 0);
+        (self.owed_merge, self.retry_age) = (None, 0);
+        Some(digest)
+    }
+
+    fn merge(&mut self) -> Digest {
+        if let Some(from) = self.owed_merge.take() {
+            let all = self.index.flattened();
+            let run = self.out.run(all.iter().filter(|row| row.position >= from));
+            return Digest::Merged { from, run };
+        }
+        let Some((from, rows)) = self.index.merged() else { return Digest::None };
+        let run = self.out.within(self.limit, |out| out.run(rows.iter()));
+        self.owed_merge = run.is_none().then_some(from);
+        run.map_or(Digest::None, |run| Digest::Merged { from, run })
     }
 
     fn snapshot_is_due(&self, closed: Time) -> bool {
         let live = self.index.live_at_epoch() as u64;
         let volume = (RECORDS_PER_LIVE_KEY * live).min(SNAPSHOT_CEILING.max(live));
-        self.next - self.index.epoch >= volume.max(self.snapshot_floor)
+        let is_due = self.next - self.index.epoch >= volume.max(self.snapshot_floor)
             || self.index.age >= MAX_AGE
             || closed.ms_since(self.index.since) >= MAX_EPOCH_MS
+            // Tombstones take room in the next snapshot.
+            || self.loads.since > self.limit / 4;
+        is_due && self.index.age >= self.retry_age.min(2 * MAX_AGE)
     }
 }
 
-fn write_snapshot(run: &Tape, out: &mut PageWriter) -> Digest {
-    let mut tree = ChunkTree::new(Kind::Copies);
+fn write_snapshot(run: &Tape, out: &mut PageWriter, loads: &mut Loads) -> Digest {
+    let (mut tree, first) = (ChunkTree::new(Kind::Copies), out.pages.len());
     for row in run.live_by_position() {
         tree.push(&Row { key: &unfiled(row.key), ..row }.record(), 0, out);
     }
     let copies = tree.finish(out);
+    loads.copies = Some(out.load(first));
     Digest::Snapshot { run: out.run(run.iter()), copies }
 }
 

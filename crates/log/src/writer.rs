@@ -37,6 +37,25 @@ impl PageWriter {
         Some(Run { spaces, top: tree.finish(self)? })
     }
 
+    /// What the pages from `first` on count for against the limit on a block, of which it may
+    /// unpack to twice as much.
+    pub fn load(&self, first: usize) -> usize {
+        let pages = self.pages[first..].iter();
+        let packed: usize = pages.clone().map(|page| page.bytes.len()).sum();
+        packed.max(pages.map(Packed::content_bytes).sum::<usize>() / 2)
+    }
+
+    /// Keeps the pages that `write` adds only if the block then has a load of at most `limit`.
+    pub fn within<T>(&mut self, limit: usize, write: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let (next, pages) = (self.next, self.pages.len());
+        let written = Some(write(self)).filter(|_| self.load(0) <= limit);
+        if written.is_none() {
+            self.next = next;
+            self.pages.truncate(pages);
+        }
+        written
+    }
+
     fn page(&mut self, content: &[u8]) -> Link {
         let id = self.store(content);
         Link { index: id.index, piece: 0, hash: hash_of(id, content) }

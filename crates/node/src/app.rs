@@ -79,9 +79,10 @@ impl App {
         self.gauges.footprint()
     }
 
-    /// Waits until the node records.
+    /// Waits until the node records, or has halted and takes only drops.
     pub async fn recording(&self) {
-        let _ = self.board().status.subscribe().wait_for(|now| now.phase == Phase::Recording).await;
+        let takes_writes = |phase| matches!(phase, Phase::Recording | Phase::Halted);
+        let _ = self.board().status.subscribe().wait_for(|now| takes_writes(now.phase)).await;
     }
 
     /// Queues `changes`, to be logged in order, each as a step. Waits only while the queue is full,

@@ -76,6 +76,7 @@ fn own_log(board: &Board, page: &mut Page) {
         "The most that stands from one peer",
         status.most_standing_bytes,
     );
+    page.add("state_percent", "How close the state is to its limit", status.state_percent);
     page.add("link_resets_total", "Links reset, retracting their beliefs", counters.resets);
     page.add("rejected_batches_total", "Batches no correct peer sends", counters.batches_rejected);
     page.add("journal_syncs_total", "Syncs of the journal", counters.journal_syncs);

@@ -44,6 +44,8 @@ pub enum Refusal {
     Busy,
     #[error("a write holds at most {MAX_WRITE_TUPLES} tuples")]
     TooLarge,
+    #[error("the node takes only drops while it waits for {0}")]
+    Halted(String),
 }
 
 /// A tuple that appeared, changed or went away.
@@ -91,12 +93,12 @@ pub struct Status {
     pub incoming_links: usize,
     /// Messages that wait for an acknowledgement.
     pub unacknowledged: usize,
-    /// What stands from the peer that has most, to compare with [`MAX_STANDING_BYTES`].
-    ///
-    /// [`MAX_STANDING_BYTES`]: crate::MAX_STANDING_BYTES
+    /// What stands from the peer that has most.
     pub most_standing_bytes: usize,
     /// Roughly the memory of the engine.
     pub state_bytes: usize,
+    /// How close the state is to what the node could snapshot and retract.
+    pub state_percent: usize,
     pub counters: Counters,
 }
 
@@ -111,6 +113,8 @@ pub enum Phase {
     Recording,
     /// Holding still until the disk has room for what was recorded last.
     Stalled,
+    /// Holding still, and taking only drops, until a reset fits.
+    Halted,
 }
 
 /// Totals since the process started.

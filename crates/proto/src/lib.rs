@@ -19,7 +19,7 @@ pub use app::{Author, Change, Counters, MAX_WRITE_TUPLES, Outcome, Phase, Refusa
 pub use auditor::Auditor;
 pub use conduct::{Conduct, Honest, Invention, Scene, Step};
 pub use inquest_seal::Now;
-pub use link::{Envelope, LinkMessage, MAX_STANDING_BYTES};
+pub use link::{Envelope, LinkMessage};
 pub use machine::{Input, Machine, NEVER, Output, Role};
 pub use message::Message;
 pub use node::{Boot, Config, KEY_REPLACED, Node};

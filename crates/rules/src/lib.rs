@@ -26,7 +26,7 @@ mod tuple;
 mod value;
 mod warnings;
 
-pub use engine::{Engine, PREFETCHED_KEYS, Refused};
+pub use engine::{Budget, Engine, PREFETCHED_KEYS, Refused};
 pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::{Claim, Lookup, View};
 use inquest_log::{BlockInfo, Entry, Findings, IndexAudit, Opened, Read, Record, Unread};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
+use inquest_rules::{Budget, Cause, Engine, Event, Kind, PREFETCHED_KEYS, Program};
 
 use super::Prover;
 use super::diagnose::{self, Departure};
@@ -180,7 +180,7 @@ impl Steps {
         let (engine, out) = (&mut self.engine, &mut self.expected);
         out.clear();
         let pending = engine.pending();
-        engine.limit(self.max_bytes);
+        engine.limit(Budget::of(self.max_bytes));
         match &opener.entry {
             Entry::Event { event, .. } => run(engine, at, event, out),
             Entry::Reset { peer, .. } => engine.reset(at + 1, *peer, at, out),
@@ -244,7 +244,7 @@ impl Steps {
         self.expected.clear();
         self.expected.shrink_to(MAX_UNDONE_KEYS);
         if self.engine.has_pending() {
-            self.engine.limit(self.max_bytes);
+            self.engine.limit(Budget::of(self.max_bytes));
             self.engine.flush(end, &mut self.expected);
             if self.engine.is_over_budget() {
                 return Err(Unread::TooLarge);

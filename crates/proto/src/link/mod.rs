@@ -23,9 +23,6 @@ pub const MAX_BATCH_MESSAGES: usize = 2_048;
 pub const MAX_BATCH_BYTES: usize = 256 << 10;
 /// The most messages on their way to one peer.
 pub const WINDOW_MESSAGES: usize = 4 * MAX_BATCH_MESSAGES;
-/// The most that one peer may keep standing, by [`inquest_rules::Engine::weight_of_beliefs`]: about
-/// four million adverts.
-pub const MAX_STANDING_BYTES: usize = 256 << 20;
 /// The most renewals in one message, and that a receiver keeps for one link.
 pub(crate) const MAX_RENEWALS: usize = 30;
 

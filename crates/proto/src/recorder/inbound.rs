@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use inquest_log::{Batch, Commitment, Entry, ResetReason};
 use inquest_roster::{NodeId, Signed, Time};
-use inquest_rules::Refused;
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{Envelope, Fit, LinkMessage, MAX_RENEWALS, check_batch, heartbeat_ms};
@@ -15,7 +14,7 @@ use crate::{Message, Output};
 const MAX_DRAG_MS: u64 = 1_000;
 /// A batch dated further ahead than this comes from no correct node.
 const MAX_AHEAD_MS: u64 = 10_000;
-/// A peer that kept too much standing is ignored for this many hold times.
+/// A peer that has added too much is ignored for this many hold times.
 const BARRED_HOLDS: u64 = 10;
 
 impl Recorder {
@@ -26,7 +25,8 @@ impl Recorder {
         message: LinkMessage,
         out: &mut Vec<Output>,
     ) {
-        if !self.scribe.cluster.roster().is_active(from) || self.is_stalled() {
+        if !self.scribe.cluster.roster().is_active(from) || self.is_stalled() || self.halt.is_some()
+        {
             return;
         }
         self.wake(now);
@@ -61,8 +61,11 @@ impl Recorder {
     }
 
     /// Moves log time up to `time`, logging on the way a renewal or a reset for each hold time that
-    /// runs out.
+    /// runs out. It stops short if the node [halts](super::shedding).
     pub(super) fn advance(&mut self, time: Time) {
+        if self.halt.is_some() {
+            return self.scribe.date(self.scribe.time);
+        }
         let time = time.max(self.scribe.time).max(self.scribe.closed.plus_ms(1));
         if self.next_expiry <= time {
             let hold_ms = self.hold_ms();
@@ -78,13 +81,14 @@ impl Recorder {
                 if self.scribe.is_overrun {
                     break;
                 }
-                self.scribe.date(expiry);
                 match self.links.get_mut(&peer).and_then(|link| link.receiver.renew(expiry)) {
                     Some(renewal) => {
                         expiries.insert((renewal.body.time.plus_ms(hold_ms), peer));
+                        self.scribe.date(expiry);
                         self.scribe.append(Entry::Batch(Box::new(renewal)));
                     }
-                    None => self.reset(peer, ResetReason::Silent),
+                    None if self.expire(peer, expiry) => {}
+                    None => return,
                 }
             }
             self.next_expiry = expiries.first().map_or(NEVER, |&(at, _)| at);
@@ -92,30 +96,25 @@ impl Recorder {
         self.scribe.date(time);
     }
 
-    /// Ends the session from `peer`, if there is one.
-    pub(super) fn reset(&mut self, peer: NodeId, reason: ResetReason) {
-        if !self.scribe.is_overrun && self.try_reset(peer, reason).is_err() {
-            self.shed_for_reset(peer, reason);
-        }
-    }
-
-    /// The same, unless the rules would derive too much from it.
-    pub(super) fn try_reset(&mut self, peer: NodeId, reason: ResetReason) -> Result<(), Refused> {
+    /// Ends the session from `peer`, if there is one. False if that does not fit: its beliefs then
+    /// stand until their hold time runs out.
+    pub(super) fn reset(&mut self, peer: NodeId, reason: ResetReason) -> bool {
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.receiver.cursor().is_some())
         else {
-            return Ok(());
+            return true;
         };
         let had_beliefs = self.scribe.engine.has_beliefs(peer);
-        self.scribe.reset(peer, reason)?;
+        if self.halt.is_some() || self.scribe.reset(peer, reason).is_err() {
+            return false;
+        }
         link.receiver.reset();
-        link.grown_bytes = 0;
         self.counters.resets += 1;
         if had_beliefs {
             let peer = self.scribe.cluster.roster().name(peer);
             tracing::info!(?reason, "the link from {peer} is reset");
         }
         self.want(Time(0));
-        Ok(())
+        true
     }
 
     /// Takes the batches whose time has come, up to the date `latest`. Says whether there were any.
@@ -139,34 +138,33 @@ impl Recorder {
         self.want(now.steady.plus_ms(dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS))));
     }
 
-    /// Whether it was logged. If the rules would give too much, its sender is barred instead.
+    /// Whether it was logged. If there is no room for it, the peer that is to blame is barred.
     pub(super) fn log_batch(&mut self, now: Moment, batch: &Batch) -> bool {
         if self.scribe.is_overrun {
             return false;
         }
-        let (from, before) = (batch.commitment.signer, self.scribe.engine.weight());
-        if self.scribe.receive(batch).is_err() {
-            self.bar(now, from, "the rules would derive too much from its messages");
-            return false;
+        let is_logged = self.scribe.receive(batch).is_ok();
+        self.bar_offender(now);
+        self.counters.messages_received += if is_logged { batch.messages.len() as u64 } else { 0 };
+        is_logged
+    }
+
+    pub(super) fn bar_offender(&mut self, now: Moment) {
+        if let Some(peer) = self.scribe.offender.take() {
+            self.bar(now, peer);
         }
-        self.counters.messages_received += batch.messages.len() as u64;
-        self.charge_growth(from, before);
-        if let Some(peer) = self.crowding_peer() {
-            self.bar(now, peer, "its messages have nearly filled the node's state");
-        }
-        true
     }
 
     /// Ignores `peer` for a while. That is like a cut link: its hold time runs out, and nobody is
     /// convicted of anything.
-    fn bar(&mut self, now: Moment, peer: NodeId, why: &str) {
+    fn bar(&mut self, now: Moment, peer: NodeId) {
         let until = now.steady.plus_ms(self.hold_ms().saturating_mul(BARRED_HOLDS));
         let link = self.links.entry(peer).or_default();
         if link.barred_until <= now.steady {
             link.barred_until = until;
             tracing::error!(
                 peer = self.scribe.cluster.roster().name(peer),
-                "{why}; cutting the link"
+                "the rules would derive too much from its messages; cutting the link"
             );
         }
     }
@@ -245,12 +243,15 @@ impl Recorder {
         let said = batch.commitment.body;
         self.keep_time(now);
         self.advance(said.time);
+        if self.halt.is_some() {
+            return;
+        }
         let expiry = said.time.plus_ms(self.hold_ms());
         let timing = self.timing();
         let ack_at = now.steady.plus_ms(if is_blocked { 0 } else { heartbeat_ms(&timing) / 5 });
 
-        let is_barred = self.is_barred(now, from, &batch);
         let link = self.links.entry(from).or_default();
+        let is_barred = now.steady < link.barred_until;
         link.fan_in = fan_in;
         let acknowledges = said
             .received
@@ -259,12 +260,15 @@ impl Recorder {
         let sendable = link.sender.deadline(0).filter(|_| acknowledges);
         let fit = link.receiver.fit(&batch.commitment).filter(|_| !is_barred);
         let (signed, count) = (batch.commitment.clone(), batch.messages.len());
-        let fits = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
+        let mut fits = matches!(fit, Some(Fit::Continues | Fit::Starts | Fit::Replaces))
             && expiry > self.scribe.time;
-        if fits {
-            if fit == Some(Fit::Replaces) {
-                self.reset(from, ResetReason::Reopened);
+        if fits && fit == Some(Fit::Replaces) && !self.reset(from, ResetReason::Reopened) {
+            fits = false;
+            if !self.scribe.is_block_crowded() {
+                self.bar(now, from);
             }
+        }
+        if fits {
             self.scribe.seam(|conduct, scene, _| conduct.accept(scene, &mut batch));
         }
 
@@ -292,21 +296,6 @@ impl Recorder {
         let has_effects = self.scribe.engine.has_pending() || !self.scribe.changes.is_empty();
         let reasons = [ack_due, sendable, has_effects.then_some(now.steady)];
         self.want(reasons.into_iter().flatten().min().unwrap_or(NEVER));
-    }
-
-    /// Whether `from` is being ignored. It is from now on if it keeps too much standing.
-    fn is_barred(&mut self, now: Moment, from: NodeId, batch: &Batch) -> bool {
-        let (limit, link) = (self.limits.standing_bytes, self.links.entry(from).or_default());
-        if now.steady >= link.barred_until && batch.messages.iter().any(|it| it.present) {
-            let bytes = self.scribe.engine.weight_of_beliefs(from);
-            if bytes > limit {
-                self.bar(now, from, &format!("too much stands: {bytes} bytes, of {limit} at most"));
-            } else if bytes > limit / 2 && !std::mem::replace(&mut link.was_reported, true) {
-                let peer = self.scribe.cluster.roster().name(from);
-                tracing::warn!(peer, bytes, limit, "much stands from one peer");
-            }
-        }
-        now.steady < self.links[&from].barred_until
     }
 
     fn say_holding(&self, to: NodeId, serial: u64, out: &mut Vec<Output>) {

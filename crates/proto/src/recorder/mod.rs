@@ -11,6 +11,7 @@
 //! - A block never splits a step or a batch, ends with no send pending, and has one program.
 //! - A span lists exactly the log's sends to that peer, and an acknowledgement is true of the log.
 
+mod admission;
 mod catch_up;
 mod ended;
 mod full_disk;
@@ -21,6 +22,7 @@ mod rate_limit;
 mod renewals;
 mod restore;
 mod resume;
+mod room;
 mod scribe;
 mod shedding;
 #[cfg(test)]
@@ -32,10 +34,10 @@ use std::io;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
-use inquest_log::{Block, Encoded, Entry, Head, ResetReason};
+use inquest_log::{Block, Encoded, Entry, Head, MAX_PACKED_BYTES, ResetReason};
 use inquest_roster::{NodeId, Signer, Time, Timing};
 
-use crate::link::{MAX_STANDING_BYTES, Receiver, Sender};
+use crate::link::{Receiver, Sender};
 use crate::{Conduct, Counters, Invention, NEVER, Output, Phase, Status, Step};
 use catch_up::CatchUp;
 use full_disk::FullDisk;
@@ -44,6 +46,7 @@ use rate_limit::TickLimit;
 use renewals::Timeline;
 pub(crate) use restore::Past;
 use scribe::Scribe;
+use shedding::Halt;
 use writes::Writes;
 
 /// The least time between two blocks, when a write waits to be confirmed.
@@ -94,6 +97,8 @@ pub struct Tuning {
     pub reserve_bytes: usize,
     /// What the node's own state may take, with the step that is adding to it.
     pub state_bytes: usize,
+    /// What a block may take, packed.
+    pub block_bytes: usize,
 }
 
 /// Starts no thread, so that one seed gives one run.
@@ -106,6 +111,7 @@ impl Default for Tuning {
             replay_bytes: 1 << 30,
             reserve_bytes: 16 << 20,
             state_bytes: 1 << 31,
+            block_bytes: MAX_PACKED_BYTES,
         }
     }
 }
@@ -145,6 +151,9 @@ pub(crate) struct Recorder {
     next_poll: Option<Time>,
     /// Set between the two halves of a heavy tick: when the second is due.
     breath_until: Option<Time>,
+    halt: Option<Halt>,
+    /// The latest date of a commitment of this incarnation.
+    latest_signed: Time,
     limits: Limits,
     counters: Counters,
 }
@@ -153,16 +162,11 @@ pub(crate) struct Recorder {
 #[derive(Clone, Copy)]
 struct Limits {
     heavy_work: usize,
-    standing_bytes: usize,
 }
 
-impl Limits {
-    /// Taking a belief back costs several times its weight, and a reset does so in one step.
-    fn of(tuning: &Tuning) -> Self {
-        Self {
-            heavy_work: HEAVY_WORK,
-            standing_bytes: MAX_STANDING_BYTES.min(tuning.state_bytes / 8),
-        }
+impl Default for Limits {
+    fn default() -> Self {
+        Self { heavy_work: HEAVY_WORK }
     }
 }
 
@@ -172,26 +176,27 @@ struct Link {
     receiver: Receiver,
     /// The peer's own word on how many peers send to it.
     fan_in: u16,
-    /// The peer kept too much standing, and its spans are ignored until then.
+    /// The peer has added too much, and its spans are ignored until then.
     barred_until: Time,
     /// When the peer may next ask for renewals.
     renew_at: Time,
-    /// Whether the operator has been told that it comes close.
-    was_reported: bool,
-    /// What its batches have added to a state that was over half full.
-    grown_bytes: usize,
 }
 
 impl Recorder {
     /// When [`Recorder::tick`] is next due, on the steady clock.
     pub fn next_deadline(&self) -> Time {
+        if let Some(halt) = self.halt.as_ref().filter(|_| !self.is_stalled()) {
+            let is_due = self.hurried || halt.is_worth_a_try || self.scribe.is_overrun;
+            return if is_due { Time(0) } else { NEVER };
+        }
         if self.catch_up.is_waiting {
             return self.full_disk.retry_at().unwrap_or(self.catch_up.next_poll);
         }
         if let Some(until) = self.breath_until {
             return until;
         }
-        if self.hurried || self.scribe.owed() >= MAX_TICK_RECORDS {
+        if self.hurried || self.scribe.owed() >= MAX_TICK_RECORDS || self.scribe.is_block_crowded()
+        {
             return Time(0);
         }
         let close = self.next_poll.unwrap_or(self.next_close);
@@ -222,6 +227,9 @@ impl Recorder {
     ) -> io::Result<()> {
         self.counters.ticks += 1;
         self.keep_time(now);
+        if self.halt.is_some() {
+            return self.work_halted(now, storage, out);
+        }
         // A block ends with a flush, and a node that waits for renewals logs no send.
         if !self.scribe.engine.has_pending() {
             self.follow_roster(now, storage)?;
@@ -242,6 +250,9 @@ impl Recorder {
             return Ok(());
         }
         self.unpark(now, NEVER, out);
+        if self.halt.is_some() {
+            return self.work_halted(now, storage, out);
+        }
         self.invent(now);
         self.review_sessions(now);
         self.flush(now, false);
@@ -266,6 +277,7 @@ impl Recorder {
     }
 
     fn end_block(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        self.check_halt()?;
         let time = self.scribe.time;
         let wants_record = self.scribe.packer.here().is_some_and(|it| it.wants_record(time));
         self.flush(now, wants_record);
@@ -305,6 +317,10 @@ impl Recorder {
         let weights = self.links.keys().map(|&peer| self.scribe.engine.weight_of_beliefs(peer));
         status.most_standing_bytes = weights.max().unwrap_or(0);
         (status.state_bytes, status.counters) = (self.scribe.engine.weight(), self.counters);
+        status.state_percent = (100.0 * self.scribe.fullness()) as usize;
+        if let Some(awaited) = self.halted_for() {
+            (status.phase, status.waiting_for) = (Phase::Halted, Some(awaited));
+        }
         if let Some(error) = self.full_disk.error() {
             (status.phase, status.waiting_for) =
                 (Phase::Stalled, Some(format!("the disk: {error}")));
@@ -313,6 +329,9 @@ impl Recorder {
 
     /// Makes every record durable, in the journal or in a block. No send is pending.
     fn save(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        if self.scribe.is_block_crowded() {
+            return self.close_crowded(now, storage);
+        }
         if self.scribe.unsynced.len() < self.scribe.inline_records / 2 {
             self.scribe.packer.recall(&self.scribe.unsynced);
         }
@@ -322,6 +341,23 @@ impl Recorder {
             None if now.steady >= self.next_close => self.start_closing(now, storage)?,
             _ => {}
         }
+        self.journal(storage)
+    }
+
+    /// A block that is large may have no room for its snapshot or merged run. A small one follows.
+    fn close_crowded(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
+        let is_large = self.scribe.block_bytes() > self.scribe.room.block_bytes() / 5;
+        self.close(now, storage)?;
+        if is_large {
+            self.advance(self.scribe.time);
+            self.flush(now, true);
+            self.close(now, storage)?;
+        }
+        Ok(())
+    }
+
+    /// The packer has been fed.
+    fn journal(&mut self, storage: &mut dyn Storage) -> io::Result<()> {
         if !self.scribe.unsynced.is_empty() {
             storage.journal(&self.scribe.unsynced)?;
             self.scribe.unsynced.clear();
@@ -347,6 +383,7 @@ impl Recorder {
     /// Stores the block that was being packed, if it is ready. No send is pending.
     fn store_packed(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         if let Some((block, after)) = self.scribe.packer.take_block()? {
+            self.scribe.measure(self.scribe.packer.copied_bytes());
             self.store(block, after, storage)?;
         }
         let is_closing = self.scribe.packer.is_closing();

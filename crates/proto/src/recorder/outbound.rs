@@ -136,6 +136,7 @@ impl Recorder {
     ) -> (Post<'a>, &'a mut BTreeMap<NodeId, Link>) {
         let fan_in = u16::try_from(self.fan_in()).unwrap_or(u16::MAX);
         let time = self.next_send_date(now);
+        self.latest_signed = self.latest_signed.max(time);
         let Self { scribe, counters, links, .. } = self;
         (Post { scribe, counters, now: now.steady, time, fan_in, out }, links)
     }

@@ -45,6 +45,8 @@ struct WorkQueue {
     tasks: VecDeque<Task>,
     backlog_bytes: usize,
     closed: Option<Block>,
+    /// See [`Packer::copied_bytes`].
+    copied_bytes: Option<usize>,
     failed: bool,
 }
 
@@ -140,6 +142,11 @@ impl Packing {
         Ok(block.and_then(|block| Some((block, self.after.take()?))))
     }
 
+    /// See [`Packer::copied_bytes`]. For the block that was taken last.
+    pub fn copied_bytes(&self) -> Option<usize> {
+        self.away.queue.lock().copied_bytes
+    }
+
     pub fn wait_until_idle(&self) -> io::Result<()> {
         self.wait(|queue| self.here.is_some() || queue.idle.is_some())
     }
@@ -189,7 +196,8 @@ impl Shift {
                 }
                 Task::Close(closed, incarnation, version) => {
                     let block = packer.close(closed, incarnation, version);
-                    self.away.queue.lock().closed = Some(block);
+                    let mut queue = self.away.queue.lock();
+                    (queue.closed, queue.copied_bytes) = (Some(block), packer.copied_bytes());
                 }
             }
             self.away.changed.notify_all();

@@ -83,7 +83,6 @@ impl Recorder {
             }
             _ => None,
         };
-        let limits = Limits::of(&identity.tuning);
         let mut recorder = Self {
             scribe: Scribe::new(identity, state.engine, packer, version),
             links: state.links,
@@ -101,7 +100,9 @@ impl Recorder {
             close_deferred: false,
             next_poll: None,
             breath_until: None,
-            limits,
+            halt: None,
+            latest_signed: Time(0),
+            limits: Limits::default(),
             counters: Counters::default(),
         };
         match past {
@@ -136,6 +137,7 @@ impl Recorder {
                 return Err(Unread::Malformed("the journal does not continue the log"));
             }
             self.scribe.packer.push(record, self.scribe.conduct.indexed(record));
+            self.scribe.count(record);
             self.scribe.date(record.time);
         }
         Ok(())

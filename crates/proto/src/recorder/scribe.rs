@@ -6,17 +6,17 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_log::{Batch, Block, Encoded, Entry, Note, Packer, Record, ResetReason};
 use inquest_roster::{NodeId, Position, Signer, Time};
-use inquest_rules::{Engine, Event, PREFETCHED_KEYS, Refused, TableId};
+use inquest_rules::{Budget, Engine, Event, PREFETCHED_KEYS, Refused, TableId};
 
+use super::admission::Spent;
 use super::packing::Packing;
+use super::room::{Room, Source};
 use crate::{Change, Conduct, Scene, Step};
 
 /// Room for more events than this is kept only while flushes need it.
 const KEPT_EVENTS: usize = 8_192;
-/// The most that one input or one batch may take: about 8 million events, or a few seconds.
-const MAX_STEP_BYTES: usize = 1 << 31;
-/// The same for a step that only takes something back, or that the node may not refuse.
-const MAX_NEEDED_STEP_BYTES: usize = MAX_STEP_BYTES.saturating_mul(4);
+/// A record that is not an event takes at most about this much of a block.
+const OTHER_RECORD_BYTES: usize = 160;
 
 pub(super) struct Scribe {
     pub cluster: Arc<Cluster>,
@@ -37,8 +37,13 @@ pub(super) struct Scribe {
     step: Position,
     events: Vec<Event>,
     watched: u128,
-    /// See [`Tuning::state_bytes`](super::Tuning::state_bytes).
-    pub state_bytes: usize,
+    pub room: Room,
+    /// What the open block's records take, by the engine's estimate.
+    pub logged_bytes: usize,
+    /// The engine's estimate of a snapshot in the block that was closed last.
+    closed_state_bytes: usize,
+    /// The peer that must be cut off, if the last step has shown one.
+    pub offender: Option<NodeId>,
     /// Whether a step that may not be refused has gone past its budget. Nothing more may be saved.
     pub is_overrun: bool,
 }
@@ -63,7 +68,10 @@ impl Scribe {
             Some(records) => packer.with_snapshot_floor(records),
             None => packer,
         };
-        let closed = packer.head().closed;
+        let (closed, packer) = (packer.head().closed, packer.with_limit(tuning.block_bytes));
+        let nodes = (0..=u16::MAX).map(NodeId).take(cluster.roster().nodes.len());
+        let peers: Vec<_> = nodes.filter(|&peer| engine.has_beliefs(peer)).collect();
+        let room = Room::new(tuning.state_bytes, tuning.block_bytes, &engine, &peers);
         Self {
             cluster,
             signer,
@@ -79,7 +87,10 @@ impl Scribe {
             changes: Vec::new(),
             events: Vec::new(),
             watched: 0,
-            state_bytes: tuning.state_bytes,
+            room,
+            logged_bytes: 0,
+            closed_state_bytes: 0,
+            offender: None,
             is_overrun: false,
         }
     }
@@ -108,22 +119,27 @@ impl Scribe {
     }
 
     /// Runs an input or a choice and logs its events, with the note on the first.
-    pub fn run(&mut self, step: &Step, note: Option<Box<Note>>) -> Result<(), Refused> {
+    pub fn run(
+        &mut self,
+        step: &Step,
+        note: Option<Box<Note>>,
+        spent: &mut Spent,
+    ) -> Result<(), Refused> {
         let adds =
             matches!(step, Step::Input { present: true, .. } | Step::Choice { present: true, .. });
-        self.engine.begin(self.budget(adds));
+        let attempt = self.begin(Some(Source::Application), adds, *spent);
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
-        self.end_attempt()?;
+        self.admit(attempt, &events, spent)?;
         self.log_events(events, note, |_| {});
         result
     }
 
     /// Logs a batch and all its effects, or else nothing. A part would be a lie.
     pub fn receive(&mut self, batch: &Batch) -> Result<(), Refused> {
-        if !batch.messages.is_empty() {
-            self.engine.begin(self.budget(batch.messages.iter().any(|message| message.present)));
-        }
+        let source = Some(Source::Peer(batch.commitment.signer));
+        let adds = batch.messages.iter().any(|message| message.present);
+        let attempt = batch.messages.first().map(|_| self.begin(source, adds, Spent::default()));
         let (mut all, mut events) = (std::mem::take(&mut self.events), Vec::new());
         for messages in batch.messages.chunks(PREFETCHED_KEYS) {
             self.engine.expect(messages.iter().map(|message| &message.tuple));
@@ -134,7 +150,7 @@ impl Scribe {
                 all.append(&mut events);
             }
         }
-        self.end_attempt()?;
+        attempt.map_or(Ok(()), |attempt| self.admit(attempt, &all, &mut Spent::default()))?;
         self.append(Entry::Batch(Box::new(batch.commitment.clone())));
         self.log_events(all, None, |_| {});
         Ok(())
@@ -142,11 +158,13 @@ impl Scribe {
 
     /// Logs a reset and all its effects, or else nothing.
     pub fn reset(&mut self, peer: NodeId, reason: ResetReason) -> Result<(), Refused> {
-        self.engine.begin(self.budget(false));
+        let attempt = self.begin(None, false, Spent::default());
         let (position, mut events) = (self.position() + 1, std::mem::take(&mut self.events));
         let (scene, step) = (&Scene { position, ..*scene!(self) }, &Step::Reset { peer });
         let _ = self.conduct.step(scene, &mut self.engine, position, step, &mut events);
-        self.end_attempt()?;
+        self.admit(attempt, &events, &mut Spent::default())?;
+        self.room.acquit(peer);
+        self.room.recount_beliefs(&self.engine);
         self.append(Entry::Reset { peer, reason });
         self.log_events(events, None, |_| {});
         Ok(())
@@ -161,13 +179,15 @@ impl Scribe {
     pub fn apply_with(&mut self, step: &Step, logged: impl FnMut(&Record)) {
         // A flush gives no more than the steps before it have paid for.
         let is_flush = matches!(step, Step::Flush);
-        self.engine.limit(if is_flush { usize::MAX } else { self.budget(false) });
+        self.engine.limit(if is_flush { Budget::UNLIMITED } else { self.budget(false) });
+        let stored_bytes = self.engine.stored_bytes();
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         if !self.is_overrun {
             let _ = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
-            self.is_overrun = self.engine.is_over_budget();
+            let grows = !is_flush && self.engine.stored_bytes() > stored_bytes;
+            self.is_overrun = self.engine.is_over_budget() || (grows && self.fullness() > 1.0);
         }
-        self.engine.limit(usize::MAX);
+        self.engine.limit(Budget::UNLIMITED);
         let count = events.len();
         if !self.is_overrun {
             self.log_events(events, None, logged);
@@ -181,23 +201,6 @@ impl Scribe {
     pub fn check(&self) -> io::Result<()> {
         let text = "the rules derive more from a reset or an upgrade than the node can hold";
         if self.is_overrun { Err(io::Error::new(io::ErrorKind::OutOfMemory, text)) } else { Ok(()) }
-    }
-
-    fn budget(&self, adds: bool) -> usize {
-        match adds {
-            _ if self.is_overrun => 0,
-            true => MAX_STEP_BYTES.min(self.state_bytes.saturating_sub(self.engine.weight())),
-            false => MAX_NEEDED_STEP_BYTES.min(self.state_bytes),
-        }
-    }
-
-    fn end_attempt(&mut self) -> Result<(), Refused> {
-        if self.engine.is_over_budget() {
-            self.engine.roll_back();
-            return Err(Refused::OverBudget);
-        }
-        self.engine.commit();
-        Ok(())
     }
 
     fn log_events(
@@ -238,25 +241,49 @@ impl Scribe {
         self.conduct.record(scene!(self), record);
         let indexed = self.conduct.indexes(scene!(self), record);
         self.packer.push(record, indexed);
+        self.count(record);
         self.unsynced.push(record);
         if self.unsynced.len() == self.inline_records {
             self.packer.send_away();
         }
     }
 
-    /// The caller has flushed, and has logged every reset that is due by `self.time`.
-    pub fn close(&mut self) -> Block {
+    /// Charges the open block with a record.
+    pub fn count(&mut self, record: &Record) {
+        self.logged_bytes += match &record.entry {
+            Entry::Event { event, note } => {
+                event.logged_bytes() + note.as_ref().map_or(0, |it| it.who.len() + it.why.len())
+            }
+            _ => OTHER_RECORD_BYTES,
+        };
+    }
+
+    /// Learns from the block that has just been packed.
+    pub fn measure(&mut self, copied_bytes: Option<usize>) {
+        copied_bytes.inspect(|&bytes| self.room.measure(bytes, self.closed_state_bytes));
+    }
+
+    fn end_block(&mut self) {
         self.date(self.time);
         self.closed = self.time;
+        (self.logged_bytes, self.closed_state_bytes) = (0, self.engine.stored_bytes());
+        self.room.rescale(&self.engine);
+    }
+
+    /// The caller has flushed, and has logged every reset that is due by `self.time`.
+    pub fn close(&mut self) -> Block {
+        self.end_block();
         self.unsynced.clear();
         let packer = self.packer.here().expect("the caller has taken back the last block");
-        packer.close(self.closed, self.signer.incarnation, self.version)
+        let block = packer.close(self.closed, self.signer.incarnation, self.version);
+        let copied_bytes = packer.copied_bytes();
+        self.measure(copied_bytes);
+        block
     }
 
     /// As `close`, but the block comes later, from [`Packing::take_block`].
     pub fn close_aside(&mut self) {
-        self.date(self.time);
-        self.closed = self.time;
+        self.end_block();
         self.packer.close_aside(self.closed, self.signer.incarnation, self.version);
     }
 }

@@ -1,50 +1,123 @@
-//! What a node does when its peers make its rules derive more than it can hold.
+//! What a node does when a peer's hold time runs out, and the reset does not fit.
 //!
-//! A reset cannot be refused, yet the rules may derive too much from it: through a negated message,
-//! or because a peer has built up more than one step can take back. The node then drops what its
-//! other peers told it, which they will send again. It never drops an input: if the reset still does
-//! not fit, it stops recording.
+//! [Admission](super::admission) makes that rare, but cannot rule it out, and an earlier release did
+//! not try. The node then drops what its other peers told it, which they will send again. It never
+//! drops an input. If the reset still does not fit, it *halts*: log time stands still before the
+//! expiry, and the node takes only writes that drop, until they have made room.
+
+use std::io;
 
 use inquest_log::ResetReason;
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 
-use super::Recorder;
+use super::{Moment, Recorder, Storage};
+use crate::Output;
 
 /// Each step that turns out too large takes seconds.
 const MAX_REFUSED_STEPS: usize = 2;
 
+pub(super) struct Halt {
+    peer: NodeId,
+    expiry: Time,
+    /// Whether the reset may fit now.
+    pub is_worth_a_try: bool,
+}
+
 impl Recorder {
-    /// The reset of the link from `peer` has been refused. Afterwards it is logged, or else nothing
-    /// more is saved.
-    pub(super) fn shed_for_reset(&mut self, peer: NodeId, reason: ResetReason) {
-        let name = self.scribe.cluster.roster().name(peer).to_owned();
-        tracing::error!("the rules derive too much from a reset of the link from {name}; shedding");
-        let mut refusals = 0;
-        for other in self.links.keys().copied().filter(|&it| it != peer).collect::<Vec<_>>() {
-            if refusals < MAX_REFUSED_STEPS && self.scribe.engine.has_beliefs(other) {
-                refusals += usize::from(self.try_reset(other, ResetReason::Restarted).is_err());
-            }
+    /// Logs the reset that is due at `expiry`, or else halts. Says whether it was logged.
+    pub(super) fn expire(&mut self, peer: NodeId, expiry: Time) -> bool {
+        if self.reset_at(peer, expiry) {
+            return true;
         }
-        self.scribe.is_overrun = self.try_reset(peer, reason).is_err();
+        let is_worth_a_try = self.scribe.is_block_crowded() && self.scribe.time < expiry;
+        if !is_worth_a_try && self.shed_for(peer, expiry) {
+            return true;
+        }
+        self.halt = Some(Halt { peer, expiry, is_worth_a_try });
+        // It has told its peers that no send will be dated that early. A new incarnation has not.
+        self.scribe.is_overrun |= self.latest_signed > self.scribe.time;
+        if let Some(awaited) = self.halted_for().filter(|_| !is_worth_a_try) {
+            tracing::error!("not recording; waiting for {awaited}");
+        }
+        false
     }
 
-    /// The peer that has done most to fill the state, once that is nearly full. Others would be
-    /// refused for want of the room that it has taken.
-    pub(super) fn crowding_peer(&self) -> Option<NodeId> {
-        let is_nearly_full = self.scribe.engine.weight() > self.scribe.state_bytes / 4 * 3;
-        let links = is_nearly_full.then_some(&self.links)?.iter();
-        let (&peer, link) = links.max_by_key(|(_, link)| link.grown_bytes)?;
-        (link.grown_bytes > 0).then_some(peer)
+    pub(super) fn halted_for(&self) -> Option<String> {
+        let peer = self.scribe.cluster.roster().name(self.halt.as_ref()?.peer);
+        Some(format!(
+            "an operator: the rules derive too much from a reset of the link from {peer}; drop \
+             inputs that they join, or change the rules"
+        ))
     }
 
-    /// Charges `peer` with what the state has gained since it weighed `before`. A route outlasts
-    /// the peer that brought it, so this drifts, and is kept only while the state is over half full.
-    pub(super) fn charge_growth(&mut self, peer: NodeId, before: usize) {
-        let (weight, half) = (self.scribe.engine.weight(), self.scribe.state_bytes / 2);
-        let link = self.links.entry(peer).or_default();
-        link.grown_bytes = match weight > half {
-            true => (link.grown_bytes + weight).saturating_sub(before.max(half)),
-            false => 0,
-        };
+    /// Fails if no record could follow a block that is closed now.
+    pub(super) fn check_halt(&self) -> io::Result<()> {
+        match self.halt.as_ref().filter(|halt| self.scribe.time >= halt.expiry) {
+            Some(_) => Err(io::Error::new(io::ErrorKind::OutOfMemory, "a reset does not fit")),
+            None => Ok(()),
+        }
+    }
+
+    /// The tick of a halted node. Each block uses up a millisecond of the little time that is left,
+    /// so it closes one only if that may help.
+    pub(super) fn work_halted(
+        &mut self,
+        now: Moment,
+        storage: &mut dyn Storage,
+        out: &mut Vec<Output>,
+    ) -> io::Result<()> {
+        self.catch_up.is_waiting = false;
+        self.take_deferred_writes(now);
+        let rosters = self.scribe.cluster.rosters();
+        let running = rosters.version(self.scribe.version).map(|roster| &roster.program);
+        let has_new_rules = running != Some(&rosters.latest().program);
+        if has_new_rules {
+            self.follow_roster(now, storage)?;
+        } else if self.scribe.is_block_crowded() {
+            self.close(now, storage)?;
+        }
+        self.flush(now, false);
+        self.scribe.check()?;
+        self.scribe.packer.feed(&self.scribe.unsynced)?;
+        self.store_packed(now, storage)?;
+        self.journal(storage)?;
+        self.hurried = false;
+        self.report(now, out);
+        if self.halt.take_if(|halt| halt.is_worth_a_try || has_new_rules).is_some() {
+            self.next_expiry = Time(0);
+            self.advance(now.clock);
+            self.hurried = true;
+        }
+        Ok(())
+    }
+
+    /// Log time stays where it is unless the reset fits.
+    fn reset_at(&mut self, peer: NodeId, expiry: Time) -> bool {
+        self.scribe.date(self.scribe.time);
+        let before = self.scribe.time;
+        self.scribe.date(expiry);
+        let fits = self.reset(peer, ResetReason::Silent);
+        if !fits {
+            self.scribe.time = before;
+        }
+        fits
+    }
+
+    /// Resets other links, first only the heaviest, until the one from `peer` can be reset.
+    fn shed_for(&mut self, peer: NodeId, expiry: Time) -> bool {
+        let engine = &self.scribe.engine;
+        let others = self.links.keys().copied().filter(|&it| it != peer && engine.has_beliefs(it));
+        let mut others: Vec<_> = others.collect();
+        others.sort_by_key(|&other| std::cmp::Reverse(engine.weight_of_beliefs(other)));
+        let mut refusals = 0;
+        <[_; 2]>::from(others.split_at(others.len().min(1))).into_iter().any(|group| {
+            let position = self.scribe.position();
+            for &other in group {
+                if refusals < MAX_REFUSED_STEPS {
+                    refusals += usize::from(!self.reset(other, ResetReason::Restarted));
+                }
+            }
+            self.scribe.position() > position && self.reset_at(peer, expiry)
+        })
     }
 }

@@ -8,6 +8,7 @@ use inquest_log::{Head, Note};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Engine, Facts, Kind, Refused, TableId, Tuple};
 
+use super::admission::Spent;
 use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
 use crate::link::Strain;
 use crate::salvage::unmarked;
@@ -33,15 +34,19 @@ pub(super) struct Writes {
     /// Whether most peers lag.
     strained: bool,
     resting: bool,
+    /// While a client's write is being logged.
+    spent: Option<Spent>,
     written: restoring::Written,
 }
 
 impl Recorder {
     pub fn has_room(&self) -> bool {
-        !self.writes.resting
-            && !self.catch_up.is_waiting
-            && self.scribe.owed() < MAX_TICK_RECORDS
-            && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
+        self.halt.is_some() && !self.hurried
+            || !self.writes.resting
+                && !self.scribe.is_block_crowded()
+                && !self.catch_up.is_waiting
+                && self.scribe.owed() < MAX_TICK_RECORDS
+                && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
     }
 
     pub fn write(&mut self, now: Moment, write: Write) -> Result<(), Refusal> {
@@ -52,6 +57,12 @@ impl Recorder {
             return Err(Refusal::Busy);
         }
         self.keep_time(now);
+        if let Some(awaited) = self.halted_for()
+            && write.tuples.iter().any(|&(_, present)| present)
+        {
+            return Err(Refusal::Halted(awaited));
+        }
+        self.hurried |= self.halt.is_some();
         match self.catch_up.is_waiting {
             true => self.writes.deferred.push(write),
             false => self.log_write(now, write),
@@ -67,11 +78,17 @@ impl Recorder {
 
     fn log_write(&mut self, now: Moment, Write { id, tuples, author, urgent }: Write) {
         let note = author.map(note_of);
-        let mut refused = Vec::new();
+        let (mut refused, start) = (Vec::new(), self.scribe.engine.stored_bytes());
+        self.writes.spent = Some(Spent::default());
         for (index, (tuple, present)) in tuples.iter().enumerate() {
             if let Err(reason) = self.give_for_client(tuple, *present, note.clone()) {
                 refused.push((index, reason.to_string()));
             }
+            self.bar_offender(now);
+        }
+        self.writes.spent = None;
+        if let Some(halt) = &mut self.halt {
+            halt.is_worth_a_try |= self.scribe.engine.stored_bytes() < start;
         }
         let time = self.scribe.time;
         self.writes
@@ -115,7 +132,7 @@ impl Recorder {
             Some(table) if table.kind == Kind::Choice => Step::Choice { tuple, present },
             _ => Step::Input { tuple, present },
         };
-        self.scribe.run(&step, note)
+        self.scribe.run(&step, note, self.writes.spent.as_mut().unwrap_or(&mut Spent::default()))
     }
 
     /// Tells the application what has just become durable.

@@ -16,11 +16,22 @@ use crate::RuleId;
 /// A budget allows joins to visit one row for this many of its bytes.
 const BYTES_PER_VISIT: usize = 8;
 
-/// What is left of a budget. Once either part is spent, no rows are left.
+/// What steps may take. Once any part is spent, no visits are left.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Bytes, for their events and for the keys that wait to be evaluated or sent.
+    pub memory: usize,
+    /// Rows that joins may visit.
+    pub visits: usize,
+    /// Bytes of a block, by [`Event::logged_bytes`](crate::Event::logged_bytes), with their sends.
+    pub logged: usize,
+}
+
+/// A point in an attempt to go back to.
 #[derive(Clone, Copy)]
-pub(super) struct Meter {
-    bytes: usize,
-    rows: usize,
+pub(super) struct Savepoint {
+    sends: Extent,
+    changes: usize,
 }
 
 /// What each key held before each change since [`Engine::begin`].
@@ -42,11 +53,15 @@ struct Before {
 }
 
 impl Engine {
-    /// From now on, steps may take about `bytes` in all, for their events and for the keys that wait
-    /// to be evaluated or sent. One that goes past that stops short, with events that are wrong. The
-    /// engine is then of no use, unless it can [roll back](Self::roll_back).
-    pub fn limit(&mut self, bytes: usize) {
-        self.state.scratch.meter = Meter::of(bytes);
+    /// From now on, steps may take `budget` in all. One that goes past that stops short, with events
+    /// that are wrong. The engine is then of no use, unless it can [roll back](Self::roll_back).
+    pub fn limit(&mut self, budget: Budget) {
+        self.state.scratch.meter = budget;
+    }
+
+    /// What is left of it.
+    pub fn budget(&self) -> Budget {
+        self.state.scratch.meter
     }
 
     pub fn is_over_budget(&self) -> bool {
@@ -54,9 +69,10 @@ impl Engine {
     }
 
     /// Starts inputs, choices or receives that can be taken back, up to [`Self::commit`].
-    pub fn begin(&mut self, bytes: usize) {
+    pub fn begin(&mut self, budget: Budget) {
         self.tidy();
-        self.limit(bytes);
+        self.limit(budget);
+        self.note_joins();
         self.state.undo.sends = Some(self.marks[SENDS].extent());
     }
 
@@ -67,15 +83,26 @@ impl Engine {
         *sends = None;
         release(changes);
         release(words);
-        self.limit(usize::MAX);
+        self.limit(Budget::UNLIMITED);
     }
 
     /// Goes back to the state at [`Self::begin`], and lifts the limit.
     pub fn roll_back(&mut self) {
-        let (Undo { sends, changes, words }, store) = (&mut self.state.undo, &mut self.state.store);
-        self.marks[SENDS].truncate(sends.expect("an attempt has begun"));
+        let sends = self.state.undo.sends.expect("an attempt has begun");
+        self.undo_to(Savepoint { sends, changes: 0 });
+        self.commit();
+    }
+
+    pub(super) fn savepoint(&self) -> Savepoint {
+        assert!(self.state.undo.is_open(), "an attempt has begun");
+        Savepoint { sends: self.marks[SENDS].extent(), changes: self.state.undo.changes.len() }
+    }
+
+    pub(super) fn undo_to(&mut self, savepoint: Savepoint) {
+        let (Undo { changes, words, .. }, store) = (&mut self.state.undo, &mut self.state.store);
+        self.marks[SENDS].truncate(savepoint.sends);
         let (mut fact, mut end) = (Fact::default(), words.len());
-        for before in changes.iter().rev() {
+        for before in changes.drain(savepoint.changes..).rev() {
             let shape = *store.rows(before.space).shape();
             let (stem, old) = words[before.start..end].split_at(shape.stem());
             end = before.start;
@@ -90,32 +117,35 @@ impl Engine {
             let place = store.rows(before.space).place_of(fact.row());
             store.set(before.space, place, before.stood.then(|| fact.row()), origin);
         }
-        self.commit();
+        words.truncate(end);
     }
 }
 
-impl Meter {
-    pub fn of(bytes: usize) -> Self {
-        Self { bytes, rows: bytes / BYTES_PER_VISIT }
+impl Budget {
+    pub const UNLIMITED: Self = Self::of(usize::MAX);
+
+    /// So many bytes of memory, and the visits that go with them.
+    pub const fn of(memory: usize) -> Self {
+        Self { memory, visits: memory / BYTES_PER_VISIT, logged: usize::MAX }
     }
 
     #[inline(always)]
-    pub fn is_spent(&self) -> bool {
-        self.rows == 0
+    pub(super) fn is_spent(&self) -> bool {
+        self.visits == 0
     }
 
     /// Whether one more row may be visited.
     #[inline(always)]
-    pub fn visit(&mut self) -> bool {
-        self.rows = self.rows.saturating_sub(1);
-        self.rows > 0
+    pub(super) fn visit(&mut self) -> bool {
+        self.visits = self.visits.saturating_sub(1);
+        self.visits > 0
     }
 
     #[inline(always)]
-    pub fn take(&mut self, bytes: usize) {
-        match self.bytes.checked_sub(bytes) {
-            Some(left) => self.bytes = left,
-            None => self.rows = 0,
+    pub(super) fn take(&mut self, memory: usize, logged: usize) {
+        match self.memory.checked_sub(memory).zip(self.logged.checked_sub(logged)) {
+            Some(left) => (self.memory, self.logged) = left,
+            None => self.visits = 0,
         }
     }
 }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use inquest_roster::{NodeId, Position};
 use smallvec::SmallVec;
 
-use super::budget::Meter;
+use super::budget::Budget;
 use super::code::{Op, RuleCode};
 use super::fact::Row;
 use super::lookup::{Lookup, Register, Registers, Way};
@@ -26,7 +26,7 @@ const MAX_REMEMBERED_GROUPS: usize = 4096;
 
 /// Memory that outlasts one run. Within the budget, it never affects a result.
 pub(super) struct Scratch {
-    pub meter: Meter,
+    pub meter: Budget,
     pub registers: Registers,
     /// The record of each plain atom.
     pub matched: [Position; MAX_LITERALS],
@@ -47,7 +47,7 @@ pub(super) struct Machine<'a> {
 impl Scratch {
     pub fn new(me: NodeId) -> Box<Self> {
         let (matched, suspects) = Default::default();
-        let meter = Meter::of(usize::MAX);
+        let meter = Budget::UNLIMITED;
         let mut scratch = Box::new(Self { meter, registers: [0; _], matched, suspects });
         scratch.registers[usize::from(ME)] = from_node(me.0);
         scratch

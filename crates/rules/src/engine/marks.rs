@@ -4,6 +4,7 @@ use inquest_roster::NodeId;
 
 use super::fact::same;
 use super::origin::Origin;
+use super::size::PendingSizes;
 use super::values::Values;
 use super::word::{Word, lead};
 use crate::RuleId;
@@ -17,6 +18,8 @@ pub(super) struct Marks {
     pub words: Vec<Word>,
     /// Whether the state has changed behind the marks' back, so that what they saw may not hold.
     pub is_stale: bool,
+    /// Kept for the sends alone.
+    pub sizes: PendingSizes,
     /// Those that have marks. A table of the node's own counts as peer 0.
     peers: Vec<u16>,
     /// How many marks each peer has.
@@ -59,6 +62,7 @@ pub(super) struct Extent {
     marks: usize,
     stems: usize,
     words: usize,
+    sizes: PendingSizes,
 }
 
 /// A derivation of a known key: its rule and the length of its support, its values, its support.
@@ -166,7 +170,8 @@ impl Marks {
 
     #[inline]
     pub fn extent(&self) -> Extent {
-        Extent { marks: self.marks.len(), stems: self.stems.len(), words: self.words.len() }
+        let (marks, stems, words) = (self.marks.len(), self.stems.len(), self.words.len());
+        Extent { marks, stems, words, sizes: self.sizes }
     }
 
     /// Forgets the marks that were added since `extent`.
@@ -177,6 +182,7 @@ impl Marks {
         self.peers.retain(|&peer| self.counts[usize::from(peer)] > 0);
         self.stems.truncate(extent.stems);
         self.words.truncate(extent.words);
+        self.sizes = extent.sizes;
         if let Some(last) = self.stems.last_mut() {
             last.marks = self.marks.len() as u32 - last.first_mark;
         }
@@ -243,7 +249,7 @@ impl Marks {
         release(&mut self.marks);
         release(&mut self.stems);
         release(&mut self.words);
-        self.is_stale = false;
+        (self.is_stale, self.sizes) = (false, PendingSizes::default());
     }
 }
 

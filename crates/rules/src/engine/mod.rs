@@ -5,7 +5,7 @@
 //! rows     fact, family, space      all rows with one stem in one run of words; index, slots, store
 //! plans    code, lookup, machine    rules as operations on registers
 //! a step   spread, marks, step      the keys that a change bears on, evaluated in order; trigger
-//! limits   budget                   what steps may take, and taking them back
+//! limits   budget                   what steps may take, and taking them back; size, rehearsal
 //! ```
 
 mod budget;
@@ -20,7 +20,9 @@ mod machine;
 mod marks;
 mod origin;
 mod peers;
+mod rehearsal;
 mod restore;
+mod size;
 mod slots;
 mod space;
 mod spread;
@@ -35,10 +37,12 @@ use std::sync::Arc;
 
 use inquest_roster::{NodeId, Position};
 
+pub use self::budget::Budget;
 use self::code::{Code, SENDS};
 use self::fact::Fact;
 use self::family::Place;
 use self::marks::Marks;
+use self::rehearsal::Join;
 use self::step::{State, Step};
 use self::store::Store;
 use self::values::Values;
@@ -58,6 +62,7 @@ pub struct Engine {
     state: State,
     /// By level.
     marks: Vec<Marks>,
+    joins: Vec<Join>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,6 +81,15 @@ pub enum Refused {
          tables which share no variable"
     )]
     OverBudget,
+    #[error("the node's state is at its limit; drop inputs that it no longer needs")]
+    Full,
+    #[error(
+        "with this, the rules would derive more than the node can hold once a peer falls silent; \
+         look for a rule that joins a message with tables which share no variable"
+    )]
+    Irretractable,
+    #[error("earlier tuples of this write took all the work that one may; give it in another")]
+    WriteSpent,
 }
 
 impl Engine {
@@ -215,7 +229,8 @@ impl Engine {
         let mut store = Store::new(&program);
         let code = Code::new(&program, &mut store, &mut values);
         let marks = (0..=program.strata.len()).map(|_| Marks::default()).collect();
-        Self { program, code, state: State::new(me, store, values), marks }
+        let joins = Join::all(&program, &code);
+        Self { program, code, state: State::new(me, store, values), marks, joins }
     }
 
     /// Reads a tuple into `fact`, and finds its key. `None` unless it is valid and of that kind.
@@ -267,7 +282,7 @@ impl Engine {
 
     #[inline]
     fn step<'a>(&'a mut self, at: Position, out: &'a mut Vec<Event>) -> Step<'a> {
-        let Self { program, code, state, marks } = self;
+        let Self { program, code, state, marks, .. } = self;
         Step { program, code, state, marks, out, next: at }
     }
 

@@ -15,8 +15,21 @@ use crate::{Cause, Event, Table};
 impl Engine {
     /// Retracts every belief from `peer`, in key order, because of the record at `reset`.
     pub fn reset(&mut self, at: Position, peer: NodeId, reset: Position, out: &mut Vec<Event>) {
+        self.reset_tables(at, peer, reset, u128::MAX, out);
+    }
+
+    /// The same for some message tables, one bit each.
+    pub(super) fn reset_tables(
+        &mut self,
+        at: Position,
+        peer: NodeId,
+        reset: Position,
+        tables: u128,
+        out: &mut Vec<Event>,
+    ) {
         let mut step = self.step(at, out);
-        for space in step.program.messages().map(Table::space) {
+        let spaces = step.program.messages().map(Table::space);
+        for space in spaces.filter(|space| tables >> (space / 2) & 1 == 1) {
             let State { store, values, .. } = &mut *step.state;
             let buckets =
                 in_key_order(store.buckets_of(space, peer.0), store.rows(space).family, values);

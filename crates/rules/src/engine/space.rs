@@ -20,7 +20,7 @@ pub(super) struct Space {
     pub member: Member,
     was_scanned: bool,
     pub shape: Shape,
-    /// By peer, in a message table.
+    /// By peer. A table of the node's own counts as peer 0.
     shares: Vec<Share>,
     /// The buckets in which it has rows.
     stems: usize,
@@ -70,6 +70,10 @@ impl Space {
         let space_and_peer = 3;
         let weight = |share: &Share| share.bytes + (space_and_peer + ROW_BYTES) * share.rows;
         self.shares.get(peer.index()).map_or(0, weight)
+    }
+
+    pub fn rows_of(&self, peer: NodeId) -> usize {
+        self.shares.get(peer.index()).map_or(0, |share| share.rows)
     }
 
     /// The buckets with a message to or from `peer`.
@@ -151,7 +155,7 @@ impl Space {
         let (place, is_first) = family.add(self.member, place, row.stem);
         self.rows += 1;
         self.stems += usize::from(is_first);
-        if self.shape.is_message() {
+        if self.shape.is_message() || !self.shape.is_derived() {
             let peer = usize::from(row.peer());
             if self.shares.len() <= peer {
                 self.shares.resize(peer + 1, Share::default());

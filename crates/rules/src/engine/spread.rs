@@ -5,6 +5,7 @@ use super::fact::Row;
 use super::machine::Machine;
 use super::marks::{Derived, Mark, Marks, NO_RULE, Seen};
 use super::origin::Origin;
+use super::size::{PendingSizes, Size};
 use super::word::{Word, to_node};
 use crate::rule::Role;
 
@@ -114,7 +115,41 @@ fn push(machine: &mut Machine, rule: &RuleCode, phase: Phase, mark: Mark, marks:
     };
     let peer = rule.peer.map_or(0, |register| to_node(machine.get(register)));
     marks.push(rule.space, machine.all(&rule.stem), Mark { seen, peer, ..mark });
-    machine.scratch.meter.take(marks.bytes() - bytes);
+    let logged = match rule.level {
+        SENDS => size_send(machine, rule, phase, peer, &mut marks.sizes),
+        _ => 0,
+    };
+    machine.scratch.meter.take(marks.bytes() - bytes, logged);
+}
+
+/// Charges a send when it is marked, because a flush cannot be refused. Gives what it adds to a block.
+#[inline]
+fn size_send(
+    machine: &Machine,
+    rule: &RuleCode,
+    phase: Phase,
+    peer: u16,
+    sizes: &mut PendingSizes,
+) -> usize {
+    let (rows, stem) = (machine.store.rows(rule.space), machine.all(&rule.stem));
+    let size = Size::of(rows.shape(), stem.clone(), machine.all(&rule.values));
+    let logged = match (phase, rows.at(rows.find(stem.clone(), peer))) {
+        (Phase::Before, None) => 0,
+        (Phase::Before, Some(_)) => size.retracted(),
+        (Phase::After, None) => {
+            (sizes.growth, sizes.new_keys) = (sizes.growth + size.stored(), sizes.new_keys + 1);
+            size.given(rule.atoms)
+        }
+        (Phase::After, Some(held)) if machine.rank_origin(rule, rows.origin(held)).is_eq() => 0,
+        // The end of what it replaces has paid for the key.
+        (Phase::After, Some(held)) => {
+            let old = Size::of(rows.shape(), stem, rows.shape().values_of(held).iter().copied());
+            sizes.growth += size.stored().saturating_sub(old.stored());
+            size.given(rule.atoms) - size.retracted()
+        }
+    };
+    sizes.logged += logged;
+    logged
 }
 
 /// Appends a solution as a [`Derived`], with the plain atoms' records as its support.

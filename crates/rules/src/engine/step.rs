@@ -18,6 +18,7 @@ use super::family::Place;
 use super::machine::{Machine, Scratch};
 use super::marks::{Derived, Mark, Marks, Seen, Stem, release};
 use super::origin::Origin;
+use super::size::Size;
 use super::spread::{Marker, Phase, write_solution};
 use super::store::Store;
 use super::trigger::Changes;
@@ -30,7 +31,7 @@ const MIN_PREFETCHED_STEMS: usize = 4;
 /// The buckets of so many stems fit in a core's own cache.
 const CACHED_STEMS: usize = 512;
 /// An event, its row, and what it takes to undo it.
-const EVENT_BYTES: usize = size_of::<Event>() + 64;
+pub(super) const EVENT_BYTES: usize = size_of::<Event>() + 64;
 
 /// Everything of an engine but its program and its marks.
 pub(super) struct State {
@@ -90,8 +91,13 @@ impl Step<'_> {
         fact.set_position(self.next);
         self.next = self.next.saturating_add(1);
         self.state.undo.note(&self.state.store, space, place, fact.row());
-        let support = origin.map_or(0, |origin| size_of_val(origin.support));
-        self.state.scratch.meter.take(EVENT_BYTES + 2 * support);
+        let support = origin.map_or(&[][..], |origin| origin.support);
+        let shape = self.state.store.rows(space).shape();
+        let values = if present { shape.values_of(fact.row()) } else { &[] };
+        let size = Size::of(shape, fact.row().stem.iter().copied(), values.iter().copied());
+        let logged = if present { size.given(support.len()) } else { size.retracted() };
+        let memory = EVENT_BYTES + size.in_memory() + 2 * size_of_val(support);
+        self.state.scratch.meter.take(memory, logged);
         let (uses, new) = (self.code.uses(space), present.then(|| fact.row()));
         if uses.readers.is_empty() {
             return self.state.store.set(space, place, new, origin);

@@ -12,6 +12,7 @@ use super::family::{Family, Place, touch};
 use super::index::Index;
 use super::layout::lay_out;
 use super::origin::Origin;
+use super::size::{Size, Totals};
 use super::slots::NONE;
 use super::space::{Rows, Space};
 use super::values::Values;
@@ -24,6 +25,7 @@ pub(super) struct Store {
     families: Vec<Family>,
     /// The tables with rows that rules can read, one bit each.
     pub filled: u128,
+    pub totals: Totals,
     /// Stems on their way into the cache: the family, and the hash or, later, the bucket.
     coming: Vec<(u8, u32)>,
 }
@@ -31,7 +33,7 @@ pub(super) struct Store {
 impl Store {
     pub fn new(program: &Program) -> Self {
         let (spaces, families) = lay_out(program);
-        Self { spaces, families, filled: 0, coming: Vec::new() }
+        Self { spaces, families, filled: 0, totals: Totals::default(), coming: Vec::new() }
     }
 
     pub fn spaces(&self) -> impl Iterator<Item = Rows<'_>> {
@@ -85,6 +87,11 @@ impl Store {
         let space = &mut self.spaces[usize::from(number) - 2];
         let (family, was_empty) =
             (&mut self.families[usize::from(space.member.family)], space.len() == 0);
+        let shape = &space.shape;
+        let size = |row: Row| {
+            Size::of(shape, row.stem.iter().copied(), shape.values_of(row).iter().copied())
+        };
+        self.totals.change(shape, Rows { space, family }.at(place).map(size), row.map(size));
         match row {
             Some(row) => space.put(family, place, row, origin),
             None => space.remove(family, place),

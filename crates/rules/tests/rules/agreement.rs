@@ -136,7 +136,7 @@ impl Trial {
 
     /// Only one of the two engines makes the attempt, so later steps show any trace of it.
     fn try_and_take_back(&mut self, here: Position) {
-        self.rebuilt.begin(self.rng.random_range(0..4_000));
+        self.rebuilt.begin(inquest_rules::Budget::of(self.rng.random_range(0..4_000)));
         let mut out = Vec::new();
         for _ in 0..4 {
             let (table, present) = (self.rng.random_range(0..6), self.rng.random_bool(0.65));

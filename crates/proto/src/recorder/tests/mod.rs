@@ -2,6 +2,7 @@
 
 mod absences;
 mod accuser;
+mod capacity;
 mod forger;
 mod links;
 mod padding;

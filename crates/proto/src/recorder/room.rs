@@ -1,0 +1,118 @@
+//! How full a node's state is, and who has filled it.
+//!
+//! A state is full when a snapshot of it, or the step that retracts it, would no longer fit in a
+//! block or in memory. Whoever has added most may fill seven eighths. The rest is kept for the others.
+
+use std::collections::BTreeMap;
+
+use inquest_roster::NodeId;
+use inquest_rules::Engine;
+
+/// How full the heaviest source may make the state.
+pub(super) const CROWDED: f64 = 7.0 / 8.0;
+/// After a restart, a peer is taken to have added at most this many times its own messages.
+const MAX_AMPLIFICATION: f64 = 64.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    Application,
+    Peer(NodeId),
+}
+
+pub(super) struct Room {
+    /// See [`Tuning::state_bytes`](super::Tuning::state_bytes).
+    pub memory: usize,
+    /// See [`Tuning::block_bytes`](super::Tuning::block_bytes).
+    block: usize,
+    /// How many times the engine's estimate the last snapshot took, if more. Notes can cause that.
+    density: f64,
+    /// Of the peer that has most.
+    beliefs: usize,
+    /// What each source's steps have added to the fullness. A route outlasts the peer that brought
+    /// it, so these drift, and are scaled to the truth at each block.
+    shares: BTreeMap<Source, f64>,
+}
+
+impl Room {
+    /// The log does not say who added what, so a restored state is split by the tuples that each gave.
+    pub fn new(memory: usize, block: usize, engine: &Engine, peers: &[NodeId]) -> Self {
+        let mut room = Self { memory, block, density: 1.0, beliefs: 0, shares: BTreeMap::new() };
+        peers.iter().for_each(|&peer| room.count_beliefs(engine, peer));
+        let given = |&peer: &NodeId| engine.weight_of_beliefs(peer) as f64;
+        let all = peers.iter().map(given).sum::<f64>() + engine.weight_of_inputs() as f64;
+        let state = (engine.weight() + engine.stored_bytes()) as f64;
+        let fullness = room.fullness(engine);
+        let scale = fullness / all.max(state / MAX_AMPLIFICATION).max(1.0);
+        room.shares.extend(peers.iter().map(|peer| (Source::Peer(*peer), scale * given(peer))));
+        let rest = fullness - room.shares.values().sum::<f64>();
+        room.shares.insert(Source::Application, rest);
+        room
+    }
+
+    /// The most that a block's records may take, by the engine's estimate.
+    pub fn block_bytes(&self) -> usize {
+        self.block / 15 * 14
+    }
+
+    /// 1 if it is full.
+    pub fn fullness(&self, engine: &Engine) -> f64 {
+        let stored = engine.stored_bytes() as f64 * self.density / (self.block / 5 * 4) as f64;
+        stored.max((engine.weight() + self.retraction_bytes(engine)) as f64 / self.memory as f64)
+    }
+
+    /// The most memory that a reset takes to retract.
+    pub fn retraction_bytes(&self, engine: &Engine) -> usize {
+        engine.retraction_bytes(self.beliefs)
+    }
+
+    /// `peer` has sent more.
+    pub fn count_beliefs(&mut self, engine: &Engine, peer: NodeId) {
+        self.beliefs = self.beliefs.max(engine.count_beliefs(peer));
+    }
+
+    pub fn recount_beliefs(&mut self, engine: &Engine) {
+        let counts = self.peers().map(|peer| engine.count_beliefs(peer));
+        self.beliefs = counts.max().unwrap_or(0);
+    }
+
+    /// Those that may have beliefs.
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+        self.shares.keys().filter_map(|source| source.peer())
+    }
+
+    pub fn charge(&mut self, source: Source, growth: f64) {
+        let share = self.shares.entry(source).or_default();
+        *share = (*share + growth).max(0.0);
+    }
+
+    pub fn acquit(&mut self, peer: NodeId) {
+        self.shares.remove(&Source::Peer(peer));
+    }
+
+    /// Who would have added most, of those that `counts` allows, if `source` added `growth`.
+    pub fn heaviest(&self, source: Source, growth: f64, counts: fn(&Source) -> bool) -> Source {
+        let own = self.shares.get(&source).unwrap_or(&0.0) + growth;
+        let all = self.shares.iter().map(|(&other, &share)| (other, share)).chain([(source, own)]);
+        let most = all.filter(|(it, _)| counts(it)).max_by(|a, b| a.1.total_cmp(&b.1));
+        most.map_or(source, |(heaviest, _)| heaviest)
+    }
+
+    pub fn rescale(&mut self, engine: &Engine) {
+        self.recount_beliefs(engine);
+        let scale = self.fullness(engine) / self.shares.values().sum::<f64>().max(f64::EPSILON);
+        self.shares.values_mut().for_each(|share| *share *= scale);
+    }
+
+    /// A snapshot's records took `copied` bytes, when the engine put all of it at `stored`. The
+    /// index takes at most half of that estimate.
+    pub fn measure(&mut self, copied: usize, stored: usize) {
+        let ratio = (copied + stored / 2) as f64 / stored.max(1) as f64;
+        self.density = if copied > self.block / 16 { ratio.max(1.0) } else { 1.0 };
+    }
+}
+
+impl Source {
+    pub fn peer(self) -> Option<NodeId> {
+        if let Self::Peer(peer) = self { Some(peer) } else { None }
+    }
+}

@@ -1,0 +1,219 @@
+//! Nodes that are given more than they could snapshot or retract, at a small scale.
+
+use std::ops::Range;
+
+use inquest_roster::{NodeId, Time};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::wire::{Wire, originations, route};
+use crate::Author;
+
+const BLOCK_BYTES: usize = 1 << 20;
+/// What witnesses take, at that scale.
+const COPIED_BYTES: usize = BLOCK_BYTES / 240 * 250;
+
+const RULES: &str = "input link(peer: node -> cost: int).
+    input go(). input slot(n: int). input name(a: text). input note(n: int -> a: text, b: text).
+    input offer(a: text). message item(peer: node, a: text). message thanks(peer: node, a: text).
+    derived entry(a: text, n: int). derived held(peer: node, a: text).
+    rule fill: entry(A, N) :- go(), slot(N), name(A).
+    rule offers: item(N, A) :- offer(A), link(N, _).
+    rule holds: held(N, A) :- item(N, A).
+    rule accepts: thanks(N, A) :- held(N, A).";
+
+fn text(seed: u64) -> String {
+    Alphanumeric.sample_string(&mut ChaCha8Rng::seed_from_u64(seed), 250)
+}
+
+fn texts(table: &str, seeds: Range<u64>) -> impl Iterator<Item = String> {
+    seeds.map(move |seed| format!("{table}(\"{}\")", text(seed)))
+}
+
+fn notes(numbers: Range<u64>) -> impl Iterator<Item = String> {
+    numbers.map(|n| format!("note({n}, \"{}\", \"{}\")", text(2 * n), text(2 * n + 1)))
+}
+
+fn has_note(wire: &Wire, number: u64) -> bool {
+    wire.holds(1, &format!("note({number})"))
+}
+
+fn shrink_blocks(wire: &mut Wire, index: usize) {
+    wire.block_bytes = BLOCK_BYTES;
+    wire.restart(index);
+    wire.ends[index].disk.largest_block = 0;
+    wire.run(2_000);
+}
+
+fn small(nodes: usize) -> Wire {
+    let mut wire = Wire::with_rules(nodes, 0, RULES);
+    wire.run(100);
+    shrink_blocks(&mut wire, 1);
+    wire
+}
+
+fn is_barred(wire: &Wire, at: usize, peer: u16) -> bool {
+    wire.ends[at].recorder.links.get(&NodeId(peer)).is_some_and(|it| it.barred_until > Time(0))
+}
+
+/// `r-1` still records, witnesses could take each of its blocks, and no replay finds fault.
+fn assert_copyable(wire: &mut Wire) {
+    let blocks = wire.ends[1].recorder.head().blocks;
+    wire.run(3_000);
+    assert!(wire.ends[1].recorder.head().blocks > blocks + 1);
+    let largest = wire.ends[1].disk.largest_block;
+    assert!(largest <= COPIED_BYTES, "a block has {largest} bytes");
+    wire.audit();
+}
+
+fn takes_a_snapshot(wire: &mut Wire) -> bool {
+    let first = wire.ends[1].recorder.head().blocks;
+    for _ in 0..80 {
+        wire.write(1, (0..200).map(|cost| format!("link(r-0, {cost})")), true);
+        wire.run(1_000);
+    }
+    wire.view(1, |view| {
+        (first..view.head.body.blocks).any(|number| view.log.block(number).unwrap().has_snapshot)
+    })
+}
+
+#[test]
+fn one_input_is_taken_just_under_the_limit_and_refused_just_over_it() {
+    // An entry counts 2 * 253 bytes and a name 2 * 252, of 7/8 * 4/5 of a block.
+    for (names, fits) in [(130, true), (134, false)] {
+        let mut wire = small(2);
+        wire.write(1, (0..10).map(|n| format!("slot({n})")).chain(texts("name", 0..names)), true);
+        wire.run(2_000);
+        wire.put(1, "go()");
+        wire.run(2_000);
+        assert_eq!((wire.holds(1, "go()"), wire.ends[1].refusals.is_empty()), (fits, fits));
+        wire.write(1, ["go()".to_owned()], false);
+        assert!(!wire.holds(1, "go()"));
+        assert_copyable(&mut wire);
+    }
+}
+
+#[test]
+fn inputs_are_refused_before_their_snapshot_outgrows_a_block_and_a_drop_makes_room() {
+    let mut wire = small(2);
+    for start in (0..4_000).step_by(100) {
+        wire.write(1, notes(start..start + 100), true);
+        wire.run(500);
+    }
+    assert!(has_note(&wire, 1_000) && !has_note(&wire, 1_600));
+    assert!(wire.ends[1].refusals.iter().all(|it| it.contains("state is at its limit")));
+    assert!(takes_a_snapshot(&mut wire));
+    wire.write(1, notes(0..400), false);
+    wire.write(1, notes(5_000..5_050), true);
+    assert!(has_note(&wire, 5_049));
+    assert_copyable(&mut wire);
+}
+
+#[test]
+fn long_reasons_count_once_a_snapshot_has_measured_them() {
+    let mut wire = small(2);
+    for n in 0..3_000 {
+        let why = (0..4).map(|part| text(4 * n + part)).collect();
+        let author = Some(Author { who: "ops".into(), why });
+        wire.try_write(1, [format!("slot({n})")], true, author).unwrap();
+        wire.run(10);
+    }
+    assert!(wire.holds(1, "slot(500)") && !wire.holds(1, "slot(2999)"));
+    assert!(takes_a_snapshot(&mut wire));
+    assert_copyable(&mut wire);
+}
+
+#[test]
+fn a_peer_cannot_give_more_than_its_reset_can_take_back() {
+    let mut wire = small(3);
+    wire.write(2, texts("offer", 0..1), true);
+    for start in (1..3_000).step_by(50) {
+        wire.write(0, texts("offer", start..start + 50), true);
+        wire.run(200);
+    }
+    assert!(is_barred(&wire, 1, 0) && !is_barred(&wire, 1, 2));
+    wire.kill(0);
+    wire.run(8_000);
+    assert!(wire.ends[1].recorder.scribe.engine.live_keys() < 10);
+    assert_copyable(&mut wire);
+}
+
+#[test]
+fn a_reset_of_a_full_table_of_random_routes_fits_in_a_block() {
+    for is_long in [false, true] {
+        let (mut wire, mut rng) = (Wire::line(3, 0), ChaCha8Rng::seed_from_u64(0));
+        wire.run(100);
+        shrink_blocks(&mut wire, 1);
+        for _ in 0..100 {
+            let mut prefix = || match is_long {
+                true => format!("{}/128", std::net::Ipv6Addr::from(rng.random::<u128>())),
+                false => format!("{}/32", std::net::Ipv4Addr::from(rng.random::<u32>())),
+            };
+            wire.write(0, (0..200).map(|_| format!("originate({})", prefix())), true);
+            wire.run(100);
+        }
+        wire.run(8_000);
+        assert!(is_barred(&wire, 1, 0) && !wire.resets(1).is_empty());
+        println!("largest {}", wire.ends[1].disk.largest_block);
+        assert_copyable(&mut wire);
+    }
+}
+
+#[test]
+fn a_state_that_is_too_large_to_snapshot_is_still_logged_and_takes_drops() {
+    let mut wire = Wire::with_rules(2, 0, RULES);
+    wire.write(1, notes(0..4_000), true);
+    wire.run(2_000);
+    shrink_blocks(&mut wire, 1);
+    for _ in 0..4 {
+        assert!(!takes_a_snapshot(&mut wire));
+    }
+    wire.put(1, "slot(0)");
+    assert!(!wire.holds(1, "slot(0)"));
+    wire.write(1, notes(0..3_000), false);
+    assert!(takes_a_snapshot(&mut wire));
+    assert_copyable(&mut wire);
+}
+
+/// A node with 1 GB of memory, at a 256th of its size.
+#[test]
+fn a_peer_that_fills_the_memory_is_cut_off_alone_and_leaves_room_for_inputs() {
+    let mut wire = Wire::line(3, 0);
+    wire.ends[1].recorder.scribe.room.memory = 2 << 20;
+    wire.write(2, originations(60_000..60_001), true);
+    wire.run(3_000);
+    let mut given = 1;
+    while wire.ends[1].recorder.scribe.fullness() < 0.86 {
+        wire.write(0, originations(given..given + 10), true);
+        wire.run(60);
+        given += 10;
+    }
+    assert!(!is_barred(&wire, 1, 0));
+    wire.write(2, originations(60_001..60_201), true);
+    wire.run(2_000);
+    wire.write(1, originations(61_000..61_001), true);
+    wire.run(10_000);
+    assert_eq!([60_000, 60_200, 61_000].map(|number| wire.holds(1, &route(number))), [true; 3]);
+    assert!(is_barred(&wire, 1, 0) && !is_barred(&wire, 1, 2) && !wire.holds(1, &route(1)));
+
+    wire.write(0, originations(2..given), false);
+    wire.run(70_000);
+    assert!(wire.holds(2, &route(1)));
+    assert_eq!(wire.resets(1).len(), 1);
+    wire.audit();
+}
+
+#[test]
+fn inputs_that_fill_the_state_leave_room_for_peers_through_a_restart() {
+    let mut wire = small(2);
+    wire.write(0, texts("offer", 0..1), true);
+    for start in (0..2_000).step_by(100) {
+        wire.write(1, notes(start..start + 100), true);
+        wire.run(500);
+    }
+    wire.restart(1);
+    wire.write(0, texts("offer", 1..30), true);
+    wire.run(3_000);
+    assert!(!is_barred(&wire, 1, 0) && wire.holds(1, &format!("held(r-0, \"{}\")", text(29))));
+}
