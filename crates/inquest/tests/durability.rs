@@ -80,6 +80,7 @@ fn writes_survive_damage_to_all_copies_but_that_of_a_late_witness() {
 fn writes_survive_a_new_key_before_the_late_witness_returns() {
     let cluster = rolled_back(3, |cluster| (0..3).for_each(|node| restore(cluster, node)));
     cluster.run(&["roster", "rotate", "r-0"]).ok();
+    cluster.await_exit("r-0");
     start(&cluster, [3, 0].into_iter());
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
@@ -104,7 +105,7 @@ fn rolled_back(late: usize, mishap: impl Fn(&Cluster)) -> Cluster {
     (4..NODES).for_each(|node| restore(&cluster, node));
     mishap(&cluster);
     start(&cluster, (0..NODES).filter(|&node| node != late));
-    await_waiting(&cluster, &format!("its witnesses r-{late}"));
+    await_waiting(&cluster, "r-0", &format!("its witnesses r-{late}"));
     cluster
 }
 
@@ -131,10 +132,10 @@ fn a_crash_with_unsealed_writes_and_a_late_witness_is_no_loss() {
     drop(log_writes(&cluster, &WRITES[1..]));
     (0..4).for_each(|node| cluster.kill(&name(node)));
     start(&cluster, (0..NODES).filter(|&node| node != 3));
-    await_waiting(&cluster, "its witnesses r-3");
+    await_waiting(&cluster, "r-0", "its witnesses r-3");
     start(&cluster, 3..4);
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
-    await_witnesses(&cluster, &["r-1", "r-2", "r-3"]);
+    await_witnesses(&cluster, 0);
     assert_eq!(json!(cluster.faults()), json!([]));
 }
 
@@ -167,7 +168,7 @@ fn a_wiped_node_waits(absence: Duration) {
     sleep(absence);
     await_log(&cluster, "r-0", "r-1, r-2, r-3, which may hold its whole log");
     start(&cluster, 1..3);
-    await_waiting(&cluster, "its witnesses r-3");
+    await_waiting(&cluster, "r-0", "its witnesses r-3");
     cluster.run(&["roster", "retire", "r-3"]).ok();
     cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
     let refusal = cluster.run(&["accept-loss", "r-0", "--why", "too late"]).exits(2);
@@ -204,7 +205,7 @@ fn the_loss_of_a_whole_log_is_a_gap_in_each_question_that_covers_it() {
         fs::remove_dir_all(blocks_of_r0(&cluster, node).parent().unwrap()).unwrap();
     }
     start(&cluster, 0..4);
-    await_waiting(&cluster, "an operator");
+    await_waiting(&cluster, "r-0", "an operator");
     let accepted = cluster.run(&["accept-loss", "r-0", "--why", "every disk failed"]);
     confirm(&cluster, "r-0", WRITES[1]);
     cluster.await_tuples("r-0", "originate(_)", &[WRITES[1]]);
@@ -222,7 +223,7 @@ fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
         flip(&file, position_of_a_write(&file));
     }
     start(&cluster, 0..4);
-    await_waiting(&cluster, "an operator");
+    await_waiting(&cluster, "r-0", "an operator");
     cluster.run(&["accept-loss", "r-0", "--why", "one block is gone"]).ok();
     // The word is durable by the time that the command returns.
     cluster.kill("r-0");
@@ -263,7 +264,7 @@ fn an_operator_gives_up_unsealed_writes_and_the_node_keeps_its_other_inputs() {
     (0..4).for_each(|node| cluster.kill(&name(node)));
     restore(&cluster, 0);
     start(&cluster, (4..NODES).chain([0]));
-    await_waiting(&cluster, "its witnesses r-1, r-2, r-3, which may hold");
+    await_waiting(&cluster, "r-0", "its witnesses r-1, r-2, r-3, which may hold");
     let accepted = cluster.run(&["accept-loss", "r-0", "--why", "their rack burnt"]);
     confirm(&cluster, "r-0", WRITES[1]);
     cluster.await_tuples("r-0", "originate(_)", &WRITES[..2]);
@@ -299,6 +300,44 @@ fn put_says_what_became_of_each_tuple() {
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
+/// No input allows the choice any more, so it could not be logged again.
+#[test]
+fn an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_notaries() {
+    let rules = "input budget(job: text).\nchoice run(job: text).\nallow funded: run(Job) :- budget(Job).\n";
+    let mut cluster = Cluster::empty();
+    let rules = cluster.file("case.rules", inquest_rules::STANDARD.to_owned() + rules);
+    cluster.run(&["lab", "up", "--nodes", "16", "--program", &rules]).ok();
+    cluster.end_turn();
+    ["budget(sky)", "run(sky)"].iter().for_each(|tuple| confirm(&cluster, "r-1", tuple));
+    eventually(|| cluster.run(&["drop", "r-1", "budget(sky)"]).tried());
+    await_witnesses(&cluster, 1);
+    (1..5).for_each(|node| cluster.kill(&name(node)));
+    start(&cluster, 1..2);
+    await_waiting(&cluster, "r-1", "which may hold");
+    let during = cluster.ask(&["status"]).json()["horizon"].as_str().unwrap().to_owned();
+    cluster.run(&["accept-loss", "r-1", "--why", "their rack burnt"]).ok();
+    cluster.await_tuples("r-1", "run(_)", &["run(sky)"]);
+    let await_gap = |question: &[&str]| {
+        eventually(|| {
+            let ran = cluster.ask(&[question, &["--at", &during]].concat());
+            let is_gap = ran.code == 3 && ran.stdout.contains("it lacked writes from");
+            is_gap.then_some(()).ok_or(ran.to_string())
+        });
+    };
+    await_gap(&["get", "r-1", "budget(_)"]);
+    await_gap(&["find", "budget(sky)"]);
+
+    start(&cluster, 2..5);
+    confirm(&cluster, "r-2", SEALED);
+    cluster.run(&["roster", "rotate", "r-1"]).ok();
+    cluster.await_exit("r-1");
+    start(&cluster, 1..2);
+    confirm(&cluster, "r-1", SEALED);
+    await_gap(&["get", "r-1", "budget(_)"]);
+    [0, 2, 4, 6, 9, 11, 13].iter().for_each(|&node| cluster.kill(&name(node)));
+    await_gap(&["get", "r-1", "budget(_)"]);
+}
+
 /// `WRITES[1]` has been put since the loss.
 fn assert_loss_shows(cluster: &Cluster, lost: &str, reason: &str) {
     let history = ["history", "r-0", "originate(_)", "--from", "-1h"];
@@ -332,7 +371,7 @@ fn with_a_sealed_write(nodes: usize) -> Cluster {
     assert_eq!(cluster.witnesses("r-0"), ["r-1", "r-2", "r-3"]);
     confirm(&cluster, "r-0", SEALED);
     cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
-    await_witnesses(&cluster, &["r-1", "r-2", "r-3"]);
+    await_witnesses(&cluster, 0);
     cluster
 }
 
@@ -352,23 +391,24 @@ fn log_writes(cluster: &Cluster, tuples: &[&str]) -> impl Iterator<Item = String
     replies
 }
 
-/// Until the seal names these as the holders of the log of r-0.
+/// Until the seal names the next three nodes as the holders of this one's log.
 #[track_caller]
-fn await_witnesses(cluster: &Cluster, witnesses: &[&str]) {
+fn await_witnesses(cluster: &Cluster, node: usize) {
+    let witnesses = [1, 2, 3].map(|step| name(node + step));
     eventually(|| {
         let status = cluster.ask(&["status"]).stdout;
         let parsed = serde_json::from_str::<Value>(&status).unwrap_or_default();
-        (parsed["nodes"][0]["witnesses"] == json!(witnesses)).then_some(()).ok_or(status)
+        (parsed["nodes"][node]["witnesses"] == json!(witnesses)).then_some(()).ok_or(status)
     });
 }
 
-/// Until `status` says that r-0 waits for this.
+/// Until `status` says that the node waits for this.
 #[track_caller]
-fn await_waiting(cluster: &Cluster, awaited: &str) {
+fn await_waiting(cluster: &Cluster, node: &str, awaited: &str) {
     eventually(|| {
         let status = cluster.ask(&["status"]).stdout;
         let parsed = serde_json::from_str::<Value>(&status).unwrap_or_default();
-        parsed["waiting"]["r-0"].to_string().contains(awaited).then_some(()).ok_or(status)
+        parsed["waiting"][node].to_string().contains(awaited).then_some(()).ok_or(status)
     });
 }
 

@@ -26,7 +26,8 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// A span in which a node lacked writes is a gap in each answer about that node and time.
+    /// A span in which a node lacked writes is a gap in each answer about that time, and about that
+    /// node or the whole fleet.
     fn admit_lost_spans(&mut self) {
         let (scope, asked) = (self.question.scope, self.question.subject.about().0);
         let mut owners = None;
@@ -34,7 +35,7 @@ impl<'w> Graph<'w> {
             let Some(LostSpan { from, until }) = loss.evidence().lost_span() else { continue };
             let node = loss.fault().node;
             if (from < scope.to && scope.from <= until)
-                && (asked == Some(node)
+                && (asked.is_none_or(|asked| asked == node)
                     || owners.get_or_insert_with(|| self.owners()).contains(&node))
             {
                 self.admit_fault(loss.fault().clone(), loss.evidence(), None);

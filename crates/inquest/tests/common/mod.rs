@@ -170,6 +170,10 @@ impl Cluster {
     /// Returns once the process has let go of its files.
     pub fn kill(&self, node: &str) {
         self.signal(node, Signal::KILL);
+        self.await_exit(node);
+    }
+
+    pub fn await_exit(&self, node: &str) {
         std::fs::File::open(Dir::new(self.dir()).pid_path(node)).unwrap().lock_shared().unwrap();
     }
 

@@ -8,6 +8,7 @@ use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
+use super::lost_spans::LostSpans;
 use crate::copies::{Conclusion, Copied, CopyMessage, Outbox, Replicator, Resume};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::salvage::{Memory, Salvage, carry_past_oversize, remnants};
@@ -22,6 +23,7 @@ pub(super) struct Life {
     pub recorder: Recorder,
     pub keeper: Keeper,
     pub salvage: Salvage,
+    lost_spans: LostSpans,
     store: LogStore,
     /// How many blocks must be sealed before the node may record. Zero once they are.
     unannounced: u64,
@@ -79,7 +81,10 @@ impl Life {
             }
             Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };
-        let mut recorder = Recorder::restore(identity, past, now).map_err(io::Error::other)?;
+        let (mut recorder, unlogged) =
+            Recorder::restore(identity, past, now).map_err(io::Error::other)?;
+        let mut lost_spans = LostSpans::load(data)?;
+        unlogged.into_iter().try_for_each(|span| lost_spans.add(span))?;
         carry_past_oversize(&store, &resume.head, &mut recorder);
         recorder.close(now, &mut keeper)?;
         let unannounced = recorder.head().blocks;
@@ -87,6 +92,7 @@ impl Life {
             recorder,
             keeper,
             salvage,
+            lost_spans,
             store: store.clone(),
             unannounced,
             reported: (0, 0),
@@ -171,8 +177,8 @@ impl Life {
         {
             self.salvage.memory.sync()?;
             self.recorder.confirm(&saved, out);
-            let admit = |span| Box::new(Evidence::LostSpan(self.keeper.signer.sign(span)));
-            out.extend(self.salvage.admissions(&saved).map(admit).map(Output::Evidence));
+            self.salvage.admissions(&saved).try_for_each(|span| self.lost_spans.add(span))?;
+            self.lost_spans.publish(&self.keeper.signer, out);
         }
         let Some(copied) = self.keeper.replicator.copied() else { return Ok(None) };
         let earlier = self.last_head_under(admitted, sealed, &copied.head);

@@ -10,6 +10,7 @@
 
 mod boot;
 mod life;
+mod lost_spans;
 mod notary;
 mod owner;
 mod rollbacks;

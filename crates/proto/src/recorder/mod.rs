@@ -75,6 +75,7 @@ pub(crate) trait Storage {
 }
 
 /// Who writes the log, and how.
+#[derive(Clone)]
 pub(crate) struct Identity {
     pub cluster: Arc<Cluster>,
     pub signer: Signer,

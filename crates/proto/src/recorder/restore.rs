@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::mpsc::{Receiver, channel};
 
+use inquest_check::LostSpan;
 use inquest_log::{Entry, Head, Log, Packer, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
@@ -46,7 +47,29 @@ const BATCH_RECORDS: usize = 1 << 15;
 
 impl Recorder {
     /// Resumes or resets every link. The caller then [closes](Recorder::close) the incarnation's first block.
-    pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<Self> {
+    ///
+    /// Also gives the span of a loss that the caller must admit, since the log does not. A choice outlives
+    /// its causes, but cannot be logged again without them. So a node that has one keeps its state.
+    pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<(Self, Option<LostSpan>)> {
+        let intact = match &past {
+            Past::Cut { log, journal, .. } => Some((*log, journal.clone())),
+            _ => None,
+        };
+        let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
+        if let Some((log, journal)) = intact.filter(|_| !refused.is_empty()) {
+            let (recorder, _) = Self::rebuild(identity, Past::Kept { log, journal }, now)?;
+            let from = log.head().closed;
+            return Ok((recorder, Some(LostSpan { from, until: now.clock.max(from) })));
+        }
+        for choice in refused {
+            let choice = identity.cluster.latest_program().show(&choice, identity.cluster.roster());
+            tracing::error!("{choice} is lost with the log, since no input allows it any more");
+        }
+        Ok((recorder, None))
+    }
+
+    /// Also gives what could not be given again after a loss.
+    fn rebuild(identity: Identity, past: Past, now: Moment) -> Read<(Self, Vec<Tuple>)> {
         let latest = identity.cluster.roster().version;
         let version = match &past {
             Past::Cut { log, .. } => version_after(log, &[])?,
@@ -105,30 +128,38 @@ impl Recorder {
             limits: Limits::default(),
             counters: Counters::default(),
         };
-        match past {
+        let refused = match past {
             Past::Kept { log, journal } => {
                 recorder.repack(&journal)?;
                 if let Err(unread) = recorder.recall_ended_sessions(log) {
                     tracing::debug!("cannot look up the latest resets: {unread}");
                 }
+                Vec::new()
             }
-            Past::Cut { operator, .. } => recorder.admit_loss(now, &inputs, operator),
-            Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, &remnants, operator),
-        }
+            Past::Cut { operator, .. } => recorder.admit_loss(now, inputs, operator),
+            Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, remnants, operator),
+        };
         assert!(recorder.scribe.time >= recorder.head().closed, "log time never goes back");
         // Nothing goes on until this block is closed, so packing it aside would only add work.
         let inline_records = replace(&mut recorder.scribe.inline_records, usize::MAX);
         recorder.resume_links(now, &state.opened, recent);
         recorder.scribe.inline_records = inline_records;
-        Ok(recorder)
+        Ok((recorder, refused))
     }
 
-    fn admit_loss(&mut self, now: Moment, given: &[Tuple], operator: Author) {
+    /// Gives those that the rules refuse, in whatever order.
+    fn admit_loss(&mut self, now: Moment, mut given: Vec<Tuple>, operator: Author) -> Vec<Tuple> {
         self.scribe.date(now.clock);
         self.scribe.append(Entry::Lost);
         let note = Some(note_of(operator));
-        // A choice is refused if it rested on a belief, as it would be taken back by the reset.
-        given.iter().for_each(|tuple| drop(self.give(tuple, true, note.clone())));
+        // What allows a choice may have been changed since, and so come after it.
+        loop {
+            let before = given.len();
+            given.retain(|tuple| self.give(tuple, true, note.clone()).is_err());
+            if given.len() == before {
+                return given;
+            }
+        }
     }
 
     fn repack(&mut self, journal: &[Record]) -> Read<()> {
