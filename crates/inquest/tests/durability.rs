@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -334,8 +334,12 @@ fn an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_no
     start(&cluster, 1..2);
     confirm(&cluster, "r-1", SEALED);
     await_gap(&["get", "r-1", "budget(_)"]);
+
+    // A gateway goes on answering from its last seal.
+    let (_gateway, url) = serve(&cluster);
+    eventually(|| cluster.run(&["get", "r-5", "budget(_)", "--gateway", &url]).tried());
     [0, 2, 4, 6, 9, 11, 13].iter().for_each(|&node| cluster.kill(&name(node)));
-    await_gap(&["get", "r-1", "budget(_)"]);
+    await_gap(&["get", "r-1", "budget(_)", "--gateway", &url]);
 }
 
 /// `WRITES[1]` has been put since the loss.
@@ -434,6 +438,15 @@ fn log_padding(
         written += 200;
     }
     written
+}
+
+/// A gateway, and its address.
+fn serve(cluster: &Cluster) -> (Process, String) {
+    let mut serve = common::command(cluster.dir());
+    serve.args(["serve", "--listen", "127.0.0.1:0", "--json"]).stdout(Stdio::piped());
+    let (mut process, mut line) = (Process(serve.spawn().unwrap()), String::new());
+    BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    (process, serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned())
 }
 
 struct Process(Child);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, Evidence};
+use inquest_check::{Certified, Cluster, Evidence, LostSpan};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
@@ -77,6 +77,8 @@ pub enum Input {
     WantSeal,
     /// From the owner machine, for the witness.
     Seal(Certified),
+    /// From the notary, for the owner: seals are proven lost, and the node's log has nothing of their time.
+    RolledBack(LostSpan),
     /// From the witness, for the auditor.
     Grown(Grown),
 }
@@ -87,7 +89,7 @@ impl Input {
         match self {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
-            Self::AcceptLoss(_) => &[Role::Owner],
+            Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
             Self::Seal(_) => &[Role::Witness],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use inquest_check::{Certified, Claim, Cluster, Evidence, FaultKind};
 use inquest_log::{Batch, Log};
+use inquest_proto::copies::CopyMessage;
 use inquest_proto::{
     Boot, Config, Honest, Input, LinkMessage, Machine, Message, Node, Now, Outcome, Output, Phase,
     Role, Status, Tuning, Write,
@@ -39,6 +40,8 @@ struct Site {
     paused: Option<usize>,
     /// Nothing that this one says about seals arrives.
     unheard: Option<usize>,
+    /// This one tells a starting owner that it has no copy.
+    hides_copy: Option<usize>,
     write_every_ms: u64,
 }
 
@@ -130,6 +133,31 @@ fn a_twin_waits_for_witnesses_that_are_beyond_a_partition() {
     }
 }
 
+/// The original is cut off with one witness, which hides what it alone was given until the node has gone
+/// on. Neither a lost disk nor restarted witnesses may make the node take that for confirmed.
+#[test]
+fn writes_that_were_never_confirmed_do_not_come_back() {
+    let mut site = Site::running(0);
+    (site.apart, site.hides_copy) = (vec![0, 1], Some(1));
+    site.run(100);
+    let cut_at = site.sent;
+    site.run(2_000);
+    site.processes.remove(&0);
+    let unconfirmed: Vec<_> = site.written.range(cut_at..).map(|(_, it)| it.clone()).collect();
+    site.apart.clear();
+    for _ in 0..2 {
+        (1..=3).for_each(|witness| site.start(witness, &site.disks[&witness].clone()));
+        site.start(NODES, &MemoryDisk::new(0));
+        site.write_every_ms = 500;
+        site.run(20_000);
+    }
+    assert!(site.processes[&1].0.shelf.pages(NodeId(0)).unwrap().count_aside() > 0);
+    site.assert_one_goes_on_with_all_that_was_confirmed();
+    let logged = site.sealed_tuples(NODES);
+    assert!(unconfirmed.iter().all(|tuple| !logged.contains(tuple)));
+    assert!(site.evidence.iter().all(|it| it.lost_span().is_none()));
+}
+
 impl Site {
     fn new(seed: u64) -> Self {
         let member = |index| Member {
@@ -157,6 +185,7 @@ impl Site {
             apart: Vec::new(),
             paused: None,
             unheard: None,
+            hides_copy: None,
             write_every_ms: 300,
         }
     }
@@ -253,13 +282,17 @@ impl Site {
     }
 
     /// Both twins hear all that others send to their node.
-    fn send(&mut self, index: usize, to: NodeId, message: Message) {
+    fn send(&mut self, index: usize, to: NodeId, mut message: Message) {
         let from = node_of(index);
         if let (NodeId(0), Message::Link(LinkMessage::Batch(envelope))) = (from, &message) {
             self.batches.push(envelope.batch.clone());
         }
         if self.unheard == Some(index) && matches!(message, Message::Seal(_)) {
             return;
+        }
+        if let Message::Copy(CopyMessage::Tail(tail) | CopyMessage::Claimed(_, tail)) = &mut message
+        {
+            tail.take_if(|_| self.hides_copy == Some(index));
         }
         let hears = |&other: &usize| node_of(other) == to && (to != from || other == index);
         let side = |index: &usize| self.apart.contains(index);

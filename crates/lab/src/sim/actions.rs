@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_net::Change;
 use inquest_proto::{Input, Role};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Roster};
 use inquest_store::MemoryDisk;
 use rand::Rng;
 
@@ -49,9 +49,6 @@ impl World {
             Action::RemoveReserve(node) => self.host(node).reserve_bytes = 0,
             Action::StartTwin(node) => self.start_twin(node),
             Action::StopTwin(node) => self.stop_twin(node),
-            Action::LastCopy { owner, keeper } => {
-                self.history.last_copy = Some((owner, keeper, now))
-            }
             Action::StepEveryClock(skew_ms) => {
                 self.hosts.iter_mut().for_each(|host| host.shared_skew_ms = skew_ms)
             }
@@ -139,9 +136,14 @@ impl World {
     }
 
     pub fn add_rules(&mut self, rules: &str) {
+        self.amend(|roster| roster.program += rules);
+    }
+
+    /// Hands every node the next roster version, each in its own time.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Roster)) {
         let mut next = self.cluster.roster().clone();
         next.version += 1;
-        next.program += rules;
+        change(&mut next);
         let rosters =
             self.cluster.rosters().extended(&root_key(), next).expect("the roster is valid");
         self.cluster = Arc::new(Cluster::new(rosters).expect("the new rule parses"));

@@ -25,8 +25,6 @@ pub(super) struct History {
     pub forks: BTreeSet<u64>,
     /// Nodes whose disk was wiped, rolled back or damaged.
     pub damaged: BTreeSet<NodeId>,
-    /// A node that went on without confirmed writes, the one witness that had them, and when.
-    pub last_copy: Option<(NodeId, NodeId, Time)>,
     /// Progress that should have been made, and was not.
     pub stalls: Vec<String>,
     /// If they are wanted: the latest message of each kind, encoded after its sender and receiver.

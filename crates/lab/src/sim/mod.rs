@@ -9,6 +9,8 @@ mod asking;
 mod convergence;
 mod history;
 mod host;
+#[cfg(test)]
+mod losses;
 mod luck;
 mod network;
 mod past;

@@ -8,7 +8,6 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-pub(super) use self::unsealed::BACKUP_AGE_MS;
 use super::network::Weather;
 use crate::cluster::node_id;
 use crate::scheduler::Job;
@@ -55,11 +54,6 @@ pub(super) enum Action {
     StartTwin(NodeId),
     /// Kills that one, and wakes the first.
     StopTwin(NodeId),
-    /// Only this witness has the writes that the owner has lately confirmed.
-    LastCopy {
-        owner: NodeId,
-        keeper: NodeId,
-    },
     StepClock(NodeId, i64),
     /// Sets the error that all wall clocks share.
     StepEveryClock(i64),

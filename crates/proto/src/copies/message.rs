@@ -1,7 +1,7 @@
 //! What owners and witnesses say to each other.
 
 use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId};
-use inquest_roster::{Incarnation, NodeId, Signed};
+use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,6 @@ pub const MAX_COPIED_BYTES: usize = 250 << 20;
 pub(crate) fn is_oversize(block: &SignedBlock) -> bool {
     block.packed_bytes() > MAX_COPIED_BYTES || block.content_bytes() > MAX_CONTENT_BYTES
 }
-
-/// The most incarnations that [`CopyMessage::Unbroken`] lists.
-pub(super) const MAX_FOLLOWED: usize = 4;
 
 /// Messages to send, and to whom.
 pub type Outbox = Vec<(NodeId, CopyMessage)>;
@@ -58,9 +55,6 @@ pub enum CopyMessage {
     Vouched(Span),
     /// For the node's [`Audits`](super::Audits).
     Audit(AuditMessage),
-    /// "I have run without a restart since I caught up with these incarnations, so my disk has not
-    /// been rolled back." Goes before `Claimed`.
-    Unbroken(Vec<Incarnation>),
     /// "I keep a block that ends in this head, and your log may lack it." Not answered.
     Stray(Signed<Head>),
 }
@@ -116,7 +110,7 @@ impl CopyMessage {
     pub fn is_for_owner(&self) -> bool {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
-            Self::Claimed(..) | Self::Unbroken(_) | Self::Stray(_) => true,
+            Self::Claimed(..) | Self::Stray(_) => true,
             Self::Fetched(fetch, _) => fetch.recovering,
             _ => false,
         }

@@ -106,12 +106,7 @@ impl Witness {
         }
         let reply = match message {
             CopyMessage::AskTail => Some(CopyMessage::Tail(own.and_then(|log| log.head()))),
-            CopyMessage::Claim(blocks) => {
-                let followed = self.replicas.get(&from).map(Replica::followed);
-                let unbroken = followed.filter(|it| !it.is_empty()).map(CopyMessage::Unbroken);
-                out.extend(unbroken.map(|message| WitnessOutput::Send(from, message)));
-                self.claim(now, from, blocks)
-            }
+            CopyMessage::Claim(blocks) => self.claim(now, from, blocks),
             CopyMessage::Challenge(page) => {
                 let sample = own
                     .filter(|_| self.reader(from, now).has_credit(now))

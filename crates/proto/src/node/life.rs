@@ -9,9 +9,9 @@ use inquest_roster::{NodeId, Signed, Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
 use super::lost_spans::LostSpans;
-use crate::copies::{Conclusion, Copied, CopyMessage, Outbox, Replicator, Resume};
+use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::salvage::{Memory, Salvage, carry_past_oversize, remnants};
+use crate::salvage::{Salvage, carry_past_oversize, remnants};
 use crate::{Author, NEVER, Output, Phase, Status};
 
 /// One is in use. The other takes over when records outlast the block that was being packed.
@@ -31,8 +31,6 @@ pub(super) struct Life {
     reported: (u64, u64),
     /// How many blocks have had their writes confirmed.
     confirmed: u64,
-    /// Until it is reached.
-    conclusion: Option<Conclusion>,
 }
 
 /// The journal, the store and the witnesses.
@@ -66,7 +64,7 @@ impl Life {
         let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
-        let salvage = Salvage::new(rosters.clone(), store.clone(), Memory::open(data)?);
+        let salvage = Salvage::new(rosters.clone(), store.clone());
         let mut replicator = Replicator::new(rosters, store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
@@ -97,7 +95,6 @@ impl Life {
             unannounced,
             reported: (0, 0),
             confirmed: 0,
-            conclusion: None,
         })
     }
 
@@ -114,31 +111,12 @@ impl Life {
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage) {
         let Keeper { replicator, signer, outbox, .. } = &mut self.keeper;
         match message {
-            CopyMessage::Unbroken(followed) => {
-                let mut conclusion = self.conclusion.take();
-                conclusion.iter_mut().for_each(|it| it.hear(from, &followed));
-                self.conclude(conclusion);
-            }
             CopyMessage::Stray(_) if self.unannounced > 0 => {}
             CopyMessage::Stray(_) | CopyMessage::Fetched(..) => {
                 self.salvage.receive(now, from, message, signer)
             }
             _ => replicator.receive(now, from, message, outbox),
         }
-    }
-
-    pub fn conclude(&mut self, conclusion: Option<Conclusion>) {
-        match conclusion.as_ref().and_then(Conclusion::reached) {
-            Some((incarnation, blocks)) => self.salvage.memory.close(incarnation, blocks),
-            None => self.conclusion = conclusion,
-        }
-    }
-
-    /// Notes, if the disk allows, that this incarnation confirms nothing more.
-    pub fn end(&mut self) {
-        let confirmed = self.keeper.replicator.saved().map_or(0, |head| head.blocks);
-        self.salvage.memory.close(self.keeper.signer.incarnation, confirmed);
-        let _ = self.salvage.memory.sync();
     }
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
@@ -175,7 +153,6 @@ impl Life {
         if let Some(saved) = self.keeper.replicator.saved().copied()
             && replace(&mut self.confirmed, saved.blocks) != saved.blocks
         {
-            self.salvage.memory.sync()?;
             self.recorder.confirm(&saved, out);
             self.salvage.admissions(&saved).try_for_each(|span| self.lost_spans.add(span))?;
             self.lost_spans.publish(&self.keeper.signer, out);

@@ -113,6 +113,7 @@ impl NotaryMachine {
         for span in self.losses.take(now.steady, running.notary.rollbacks(), cluster.rosters()) {
             let admission = Evidence::LostSpan(self.credentials.fresh_signer().sign(span));
             out.push(Output::Evidence(Box::new(admission)));
+            out.push(Output::Local(Input::RolledBack(span)));
         }
         if *self.complain_at.get_or_insert(now.steady.plus_ms(COMPLAIN_MS[0])) <= now.steady {
             self.complain_at = Some(now.steady.plus_ms(COMPLAIN_MS[1]));

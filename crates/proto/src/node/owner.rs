@@ -7,6 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
+use inquest_check::LostSpan;
 use inquest_check::seal::{Header, Row};
 use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
@@ -41,6 +42,8 @@ pub(super) struct Owner {
     stage: Stage,
     /// The latest seal that the node has heard of, and its row there if it has one.
     seal: Option<(Header, Option<Row>)>,
+    /// See [`Input::RolledBack`].
+    rolled_back: Vec<LostSpan>,
     /// Watches that wait for recording to start.
     watches: Vec<(u64, Vec<TableId>)>,
     /// Why the last incarnation ended, until the next one records.
@@ -126,6 +129,7 @@ impl Owner {
             reporter,
             stage: Stage::Resting { until: Time(0) },
             seal: None,
+            rolled_back: Vec::new(),
             watches: Vec::new(),
             trouble: None,
             acceptance: None,
@@ -158,6 +162,12 @@ impl Owner {
                 }
             }
             Input::AcceptLoss(operator) => self.accept_loss(operator),
+            Input::RolledBack(span) => {
+                self.rolled_back.push(span);
+                if let Stage::Writing(life) = &mut self.stage {
+                    life.salvage.allow(span);
+                }
+            }
             Input::Watch { id, tables } => self.watches.push((id, tables)),
             Input::Cluster(cluster) => {
                 self.reporter.set_rosters(cluster.rosters().clone());
@@ -234,7 +244,6 @@ impl Owner {
         if let Stage::CatchingUp(recovery) = &self.stage
             && let Some(resume) = recovery.finish()
         {
-            let conclusion = recovery.conclusion();
             let (signer, cluster) =
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
             let (conduct, tuning) = (self.conduct.clone(), self.tuning);
@@ -242,7 +251,7 @@ impl Owner {
             let (store, operator) = (self.store.clone(), self.acceptance.take());
             let mut life =
                 Life::begin(identity, &self.data, store, &resume, operator, self.moment(now))?;
-            life.conclude(conclusion);
+            self.rolled_back.iter().for_each(|&span| life.salvage.allow(span));
             self.stage = Stage::Writing(Box::new(life));
             if let Some((header, row)) = self.seal.clone() {
                 self.sealed(now, header.time, row.as_ref(), out);
@@ -337,9 +346,6 @@ impl Owner {
                 recorder.unconfirmed().map(|id| Output::Written { id, outcome: Outcome::Unknown }),
             );
             out.push(Output::Interrupted);
-        }
-        if let Stage::Writing(life) = &mut self.stage {
-            life.end();
         }
         (self.stage, self.trouble) =
             (Stage::Resting { until: now.steady.plus_ms(RETRY_MS) }, Some(reason));

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_check::LostSpan;
 use inquest_log::{Entry, Head, Log, Records, UnchangedReader};
 use inquest_roster::{Hash, Incarnation, NodeId, Rosters, Signed, Time};
 use inquest_rules::Cause;
 use inquest_store::{LogStore, SignedBlock};
 
+use super::Stranded;
 use super::verdict::LastWrites;
-use super::{Memory, Stranded};
 use crate::copies::{CopyMessage, Fetch, Outbox};
 
 /// A question is repeated after this long, and then after twice as long each time.
@@ -32,7 +33,6 @@ pub(super) struct Branch {
     pub roots: Vec<Hash>,
     pub incarnations: BTreeSet<Incarnation>,
     writes: LastWrites,
-    pub had_writes: bool,
     next_ask: Time,
     timeouts: u32,
 }
@@ -41,7 +41,7 @@ pub(super) struct Branch {
 pub(super) struct Own<'a> {
     pub rosters: &'a Rosters,
     pub store: &'a LogStore,
-    pub memory: &'a Memory,
+    pub spans: &'a [LostSpan],
     pub settled: &'a BTreeMap<Hash, Head>,
 }
 
@@ -52,6 +52,10 @@ pub(super) fn is_abandoned(store: &LogStore, head: &Head) -> Option<bool> {
         return Some(true);
     }
     Some(store.label(number)?.head.body.root != head.root)
+}
+
+pub(super) fn is_within(spans: &[LostSpan], head: &Head) -> bool {
+    spans.iter().any(|span| span.from < head.closed && head.closed <= span.until)
 }
 
 /// Whoever holds a replaced key can sign any branch with it.
@@ -74,7 +78,6 @@ impl Branch {
             roots: Vec::new(),
             incarnations: BTreeSet::new(),
             writes: LastWrites::default(),
-            had_writes: false,
             next_ask: now,
             timeouts: 0,
         }
@@ -98,7 +101,6 @@ impl Branch {
     pub fn take_writes(&mut self) -> Vec<Stranded> {
         let mut writes = std::mem::take(&mut self.writes).in_order();
         writes.reverse();
-        self.had_writes = !writes.is_empty();
         writes
     }
 
@@ -128,7 +130,7 @@ impl Branch {
             is_under_present_key(own.rosters, owner, &block.label.head).then(|| writes_in(block))?
         };
         for (block, writes) in fetch.verified(own.rosters, blocks, read) {
-            if !own.memory.is_unconfirmed(&block.label.head) {
+            if is_within(own.spans, block.head()) {
                 self.writes.add_earlier(writes);
             }
             self.roots.push(block.head().root);

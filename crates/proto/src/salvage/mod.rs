@@ -1,19 +1,19 @@
-//! Takes back the writes in blocks that the log has gone on without.
+//! Takes back writes that were confirmed under seals which the notaries have lost.
 //!
-//! A node that starts beside two rolled-back witnesses cannot tell the third from a silent liar, so
-//! it goes on. When a keeper later shows blocks that the node once signed and its log lacks, the node
-//! gives the last write of each key in them again, unless that key has been written since.
+//! A starting node hears the witnesses that its row names. After a restore of the fleet from a backup,
+//! that row may be from before the only sound copy's keeper became a witness. When that keeper later
+//! shows blocks that the node once signed and its log lacks, the node gives the last write of each key
+//! in them again, unless that key has been written since.
 //!
 //! | a keeper might | why it cannot |
 //! |---|---|
 //! | make up a write | Each block must bear the node's signature, under the key that it has now. |
 //! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
 //! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
-//! | bring in one that was never confirmed | Not where that is [known](Memory::close). Otherwise its client was told that it may survive. |
+//! | bring in one that was never confirmed | Only blocks from the time of a [proven rollback](Salvage::allow) are taken. |
 
 mod admissions;
 mod branch;
-mod memory;
 mod remnants;
 mod unchanged;
 mod verdict;
@@ -29,7 +29,6 @@ use crate::copies::{CopyMessage, Outbox};
 use crate::recorder::{Moment, Recorder};
 use admissions::Admissions;
 use branch::Branch;
-pub(crate) use memory::Memory;
 pub(crate) use remnants::{carry_past_oversize, remnants};
 pub(crate) use unchanged::RELOG_MS;
 use unchanged::UnchangedWrites;
@@ -46,7 +45,8 @@ const MAX_BROKEN: usize = 64;
 pub(crate) struct Salvage {
     rosters: Rosters,
     store: LogStore,
-    pub memory: Memory,
+    /// The only times from which blocks are taken.
+    spans: Vec<LostSpan>,
     /// At most one from each keeper, so that a slow one holds up only its own.
     branches: BTreeMap<NodeId, Branch>,
     restoring: Option<Restoring>,
@@ -71,11 +71,11 @@ struct Restoring {
 }
 
 impl Salvage {
-    pub fn new(rosters: Rosters, store: LogStore, memory: Memory) -> Self {
+    pub fn new(rosters: Rosters, store: LogStore) -> Self {
         Self {
             rosters,
             store,
-            memory,
+            spans: Vec::new(),
             branches: BTreeMap::new(),
             restoring: None,
             settled: BTreeMap::new(),
@@ -83,6 +83,11 @@ impl Salvage {
             unadmitted: Admissions::default(),
             next_poll: Time(0),
         }
+    }
+
+    /// The notaries have lost seals of this time, and the log has no block of it.
+    pub fn allow(&mut self, span: LostSpan) {
+        self.spans.push(span);
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
@@ -95,9 +100,9 @@ impl Salvage {
                 self.branches.insert(from, Branch::new(head.body, now));
             }
             CopyMessage::Fetched(fetch, blocks) => {
-                let Self { rosters, store, memory, settled, .. } = self;
+                let Self { rosters, store, spans, settled, .. } = self;
                 if let Some(branch) = self.branches.get_mut(&from) {
-                    let own = branch::Own { rosters, store, memory, settled };
+                    let own = branch::Own { rosters, store, spans, settled };
                     branch.fetched(now, fetch, blocks, &own);
                 }
             }
@@ -138,6 +143,7 @@ impl Salvage {
     fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
         let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
         head.incarnation != signer.incarnation
+            && branch::is_within(&self.spans, &head.body)
             && !self.branches.contains_key(&keeper)
             && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
             && !self.settled.contains_key(&head.body.root)
@@ -169,7 +175,6 @@ impl Salvage {
         let pages = self.store.in_passing();
         let log = || inquest_log::Log::new(&head, &pages);
         let Some(since) = Since::read(log(), &work.branch)? else {
-            work.branch.had_writes = false;
             work.writes.clear();
             return Ok(());
         };
@@ -194,22 +199,11 @@ impl Salvage {
             tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
             let until = now.clock.max(branch.end.closed);
             self.unadmitted.add(now.clock, LostSpan { from, until });
-        } else if branch.had_writes && branch.fork.is_some() {
-            self.unadmitted.add(now.clock, LostSpan { from, until: self.resumed_after(&branch) });
         }
         match (branch.fork, branch.rest(now.steady)) {
             (Some(fork), _) => self.settled.extend(branch.roots.iter().map(|&root| (root, fork))),
             (None, Some(rest)) => drop(self.branches.insert(keeper, rest)),
             (None, None) => self.broken.entry(keeper).or_default().push(branch.end.root),
         }
-    }
-
-    /// When the log first closed a block after the end of the branch.
-    fn resumed_after(&self, branch: &Branch) -> Time {
-        let (pages, ended) = (self.store.in_passing(), branch.end.closed);
-        let next = |tail: Signed<Head>| {
-            inquest_log::Log::new(&tail.body, &pages).block_by_time(ended).ok()
-        };
-        self.store.head().and_then(next).map_or(ended, |block| block.closed)
     }
 }

@@ -185,3 +185,35 @@ fn a_wiped_node_starts_no_new_log_while_a_witness_shows_an_old_one() {
     fleet.run(30_000);
     assert_eq!(fleet.nodes[0].resumed, None);
 }
+
+#[test]
+fn a_witness_that_keeps_denying_the_tail_that_it_shows_is_passed_over() {
+    let mut fleet = running(8, 0);
+    fleet.meddler = Box::new(|from, to, message| match message {
+        CopyMessage::Fetched(fetch, _) if from.0 == 2 => {
+            Some((from, to, CopyMessage::Fetched(fetch, Vec::new())))
+        }
+        _ if from.0 == 0 && to.0 != 2 && message.is_bulk() => None,
+        _ => Some((from, to, message)),
+    });
+    fleet.run(1_000);
+    fleet.restart_on(0, MemoryDisk::new(0));
+    fleet.run(10_000);
+    assert_eq!(fleet.nodes[0].resumed, None);
+    fleet.run_until(10_000, |fleet| fleet.nodes[0].resumed.is_some_and(|it| !it.lost));
+}
+
+/// The backup is from before a roster change, which the late witness has yet to pass on.
+#[test]
+fn a_tail_under_an_unknown_roster_version_is_not_taken_for_none() {
+    let mut fleet = after([Mishap::Restored, Mishap::Restored, Mishap::Restored, Mishap::None]);
+    fleet.meddler = Box::new(|from, to, mut message| {
+        if let CopyMessage::Tail(Some(tail)) | CopyMessage::Claimed(_, Some(tail)) = &mut message {
+            tail.roster_version = u32::from(from.0 == 3);
+        }
+        Some((from, to, message))
+    });
+    fleet.run(10_000);
+    fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+    assert_comes_back(&mut fleet, 10_000);
+}

@@ -1,4 +1,4 @@
-//! Faults of several steps, each aimed at writes that are confirmed or logged, and not yet sealed.
+//! Faults of several steps, each aimed at writes that are logged, and not yet sealed.
 
 use inquest_roster::{COPIES, NodeId};
 use rand::Rng;
@@ -9,10 +9,8 @@ use crate::cluster::node_id;
 
 /// Long enough for the reports that are on their way to be sealed.
 const SETTLE_MS: u64 = 2_000;
-/// Long enough for a write to be confirmed.
+/// Long enough for a write to be copied.
 const WRITE_MS: u64 = 1_300;
-/// How long before the nodes of [`Action::LastCopy`] stop, their backup is taken.
-pub(in crate::sim) const BACKUP_AGE_MS: u64 = WRITE_MS;
 /// One is longer than a starting node could be expected to wait, and one shorter.
 const ABSENCES_MS: [u64; 3] = [700, 8_000, 35_000];
 
@@ -51,9 +49,9 @@ impl Draft<'_> {
     }
 
     /// The node and two witnesses go back to one backup, and the third is late. Meanwhile a client
-    /// takes back one of the missing writes, which changes nothing yet.
+    /// takes back one of the missing writes.
     fn one_backup(&mut self, node: usize, time: u64) {
-        let (mut restored, stopped) = self.confirm_beyond_seal(node, time);
+        let (mut restored, stopped) = self.copy_beyond_seal(node, time);
         let late = restored.swap_remove(self.rng.random_range(0..COPIES));
         restored.iter().for_each(|&witness| self.at(time + SETTLE_MS, Action::Backup(witness)));
         let taken_back = format!("evict(taken_back, t{time})");
@@ -68,12 +66,11 @@ impl Draft<'_> {
         let returns = stopped + *ABSENCES_MS.choose(self.rng).expect("not empty");
         self.at(returns, Action::Start(late));
         self.at(returns + 5 * SETTLE_MS, Action::Mend);
-        self.at(stopped, Action::LastCopy { owner: node_id(node), keeper: late });
     }
 
     /// The node and its witnesses stop. It comes back first, perhaps on a disk that lacks writes.
     fn late_witnesses(&mut self, node: usize, time: u64) {
-        let (witnesses, stopped) = self.confirm_beyond_seal(node, time);
+        let (witnesses, stopped) = self.copy_beyond_seal(node, time);
         let mishaps = [Stop::Wipe, Stop::Restore, Stop::DamageLastBlock];
         let mishap = *mishaps.choose(self.rng).expect("not empty");
         let stop = if std::mem::take(&mut self.may_lose_data) { mishap } else { Stop::Kill };
@@ -90,7 +87,7 @@ impl Draft<'_> {
     /// The original has its witnesses, and then a twin on an older copy has everyone else. The two
     /// run in turn, which neither can tell from running at once.
     fn twin_beyond_partition(&mut self, node: usize, time: u64) {
-        let (mut side, begins) = self.confirm_beyond_seal(node, time);
+        let (mut side, begins) = self.copy_beyond_seal(node, time);
         side.truncate(self.rng.random_range(1..=COPIES));
         let ends = begins + *ABSENCES_MS.choose(self.rng).expect("not empty");
         self.at(begins, Action::StartTwin(node_id(node)));
@@ -142,16 +139,16 @@ impl Draft<'_> {
         }
     }
 
-    /// Cuts the node off with its witnesses, backs it up, and has it confirm a write. Gives the
+    /// Cuts the node off with its witnesses, backs it up, and has them copy a write. Gives the
     /// witnesses, and the time when that is done.
-    fn confirm_beyond_seal(&mut self, node: usize, time: u64) -> (Vec<NodeId>, u64) {
+    fn copy_beyond_seal(&mut self, node: usize, time: u64) -> (Vec<NodeId>, u64) {
         let nodes = self.plan.topology.names.len();
         let side: Vec<_> = (0..=COPIES).map(|step| node_id((node + step) % nodes)).collect();
         let witnesses = side[1..].to_vec();
         self.at(time, Action::Cut { side, one_way: false });
         self.at(time + SETTLE_MS, Action::Backup(node_id(node)));
         self.risky_write(node, time + SETTLE_MS + 1);
-        (witnesses, time + SETTLE_MS + BACKUP_AGE_MS)
+        (witnesses, time + SETTLE_MS + WRITE_MS)
     }
 
     /// A write that nothing else makes or takes back.

@@ -1,31 +1,32 @@
 //! What a client was told is saved survives anything, and what a node committed to survives all
 //! but the loss of its disk.
 
+use inquest_check::Certified;
 use inquest_log::{Batch, Entry, Record};
 use inquest_net::Change;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::Kind;
 
 use super::Case;
-use crate::sim::plan::BACKUP_AGE_MS;
-
-/// How far from the true time a record may be dated.
-const CLOCK_LEAD_MS: u64 = 1_500;
 
 pub(super) fn check(case: &Case) -> Vec<String> {
     let (world, mut broken) = (case.world, Vec::new());
     for (node, time, changes) in
         world.history.confirmed.iter().filter(|(node, ..)| !world.is_liar(*node))
     {
-        let is_sealed = case.seal.row(*node).is_some_and(|row| row.head.body.closed >= *time);
-        let is_kept = |change| {
-            was_logged(case, *node, *time, change) || was_restored(case, *node, *time, change)
-        };
-        if changes.iter().any(|change| was_overturned(case, *node, *time, change)) {
-            broken.push(format!("r-{} restored a write over one of {time}", node.0));
+        let is_sealed_in =
+            |seal: &Certified| seal.row(*node).is_some_and(|row| row.head.body.closed >= *time);
+        if !world.history.latest_seal().is_some_and(is_sealed_in) {
+            broken.push(format!("r-{} confirmed a write of {time} that is not sealed", node.0));
         }
-        if is_sealed && !changes.iter().all(is_kept) {
+        let is_kept = |change| was_logged(case, *node, *time, change);
+        if is_sealed_in(case.seal) && !changes.iter().all(is_kept) {
             broken.push(format!("r-{} lost a write that it confirmed at {time}", node.0));
+        }
+    }
+    for node in world.correct_nodes() {
+        // No run loses a seal, so whatever is restored was never confirmed.
+        if case.truth.logs[node.index()].records.iter().any(is_restored) {
+            broken.push(format!("r-{} restored a write that it had not confirmed", node.0));
         }
     }
     for Batch { commitment, messages } in &world.history.batches {
@@ -55,30 +56,6 @@ fn was_logged(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
         || versions(case, node, change).any(|record| record.time == time && gives(record, change))
 }
 
-/// A write that only a late witness had must hold in the end, unless its key was written again. A
-/// choice may no longer be allowed, and a liar's copy is no sound one.
-fn was_restored(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
-    let (history, program) = (&case.world.history, case.world.cluster.latest_program());
-    let Some((owner, keeper, lost)) = history.last_copy else { return false };
-    let is_rewritten = history.confirmed.iter().any(|(writer, later, changes)| {
-        (*writer == node && *later >= time)
-            && changes.iter().any(|it| it.tuple.key() == change.tuple.key() && it != change)
-    });
-    let last = versions(case, node, change).next_back();
-    let holds = last.map_or(!change.present, |record| {
-        gives(record, change) || (record.time > time && first_given(record).is_none())
-    });
-    let is_choice = program.table(change.tuple.table()).is_some_and(|it| it.kind == Kind::Choice);
-    let since_backup = lost.minus_ms(BACKUP_AGE_MS + CLOCK_LEAD_MS)..=lost.plus_ms(CLOCK_LEAD_MS);
-    (owner == node && since_backup.contains(&time))
-        && (holds || is_rewritten || is_choice || case.world.is_liar(keeper))
-}
-
-fn was_overturned(case: &Case, node: NodeId, time: Time, change: &Change) -> bool {
-    let is_older = |record: &Record| first_given(record).is_some_and(|given| given < time);
-    versions(case, node, change).any(|it| it.time > time && is_older(it) && !gives(it, change))
-}
-
 fn versions<'a>(
     case: &'a Case,
     node: NodeId,
@@ -95,8 +72,6 @@ fn gives(record: &Record, change: &Change) -> bool {
     })
 }
 
-/// The time in a restored write's note.
-fn first_given(record: &Record) -> Option<Time> {
-    let Entry::Event { note: Some(note), .. } = &record.entry else { return None };
-    Time::parse(note.why.strip_suffix(']')?.rsplit_once("first given at ")?.1)
+fn is_restored(record: &Record) -> bool {
+    matches!(&record.entry, Entry::Event { note: Some(note), .. } if note.why.contains("first given at"))
 }

@@ -1,0 +1,247 @@
+//! Faults that leave a confirmed write one sound copy, or take its node away.
+//!
+//! They roll back notaries and change the roster, which the judges of a usual run do not allow for.
+//! So each is judged here: every confirmed write is in the sealed log, and nobody is called a liar.
+
+use inquest_check::FaultKind;
+use inquest_net::Change;
+use inquest_roster::{COPIES, NodeId, Standing};
+use inquest_store::SEGMENT_BLOCKS;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::plan::{Action, Plan, Stop};
+use super::setup;
+use super::truth::sealed_records;
+use super::world::World;
+use crate::cluster::node_id;
+use crate::seeded;
+use crate::topology::Topology;
+
+/// Any four neighbours leave a quorum of the notaries.
+const NODES: usize = 16;
+const RECOVERY_MS: u64 = 60_000;
+
+type Fault = fn(&mut Trial);
+
+struct Trial {
+    world: World,
+    owner: NodeId,
+    /// How many confirmed writes are too old to be in the log still.
+    expired: usize,
+    /// Drops of confirmed writes, which a restored write must not undo.
+    dropped: Vec<String>,
+}
+
+/// `INQUEST_LOSSES=100..200` runs other seeds than the usual few.
+#[test]
+fn no_confirmed_write_is_lost_while_it_has_one_sound_copy() {
+    let seeds = std::env::var("INQUEST_LOSSES").unwrap_or("0..3".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| Trial::new(seed).suffer_all());
+}
+
+#[test]
+fn nor_in_a_log_whose_first_blocks_have_expired() {
+    let mut trial = Trial::new(3);
+    trial.age();
+    trial.suffer_all();
+}
+
+impl Trial {
+    fn new(seed: u64) -> Self {
+        println!("seed {seed}");
+        let names = (0..NODES).map(|index| format!("r-{index}")).collect();
+        let topology = Topology { names, links: Vec::new() };
+        let mut world =
+            setup::world(seed, &Plan { topology, skews: Vec::new(), timeline: Vec::new() });
+        let owner = node_id(seeded(seed, "owner", 0).random_range(0..NODES));
+        world.host(owner).snapshot_floor = Some(64);
+        let mut trial = Self { world, owner, expired: 0, dropped: Vec::new() };
+        trial.recover();
+        trial
+    }
+
+    fn suffer_all(&mut self) {
+        let mut faults: [(&str, Fault); 3] = [
+            ("a backup of all but a witness", Self::restore_all_but_a_witness),
+            ("a backup of all but a spare", Self::restore_all_but_a_spare),
+            ("two lying witnesses", Self::lose_the_disk_beside_two_liars),
+        ];
+        faults.shuffle(&mut self.world.rng);
+        for (name, fault) in faults {
+            println!("{name}");
+            fault(self);
+            self.recover();
+            self.assert_nothing_is_lost();
+        }
+        self.retire_while_overdue();
+        self.assert_nothing_is_lost();
+    }
+
+    fn restore_all_but_a_witness(&mut self) {
+        let late = self.witnesses()[self.world.rng.random_range(0..COPIES)];
+        self.back_up_all();
+        self.confirm_writes();
+        self.restore_all_but(late);
+    }
+
+    /// The restored seal does not name the spare, so the node goes on before that is back.
+    fn restore_all_but_a_spare(&mut self) {
+        let usual = self.witnesses();
+        self.back_up_all();
+        self.world.act(Action::Stop(usual[0], Stop::Kill));
+        self.run(6_000);
+        let spare = self.witnesses().into_iter().find(|node| !usual.contains(node)).unwrap();
+        let missing = self.confirm_writes().swap_remove(0);
+        self.restore_all_but(spare);
+        self.give(&missing, false);
+        self.await_confirmation();
+        self.dropped.push(missing);
+    }
+
+    /// They show their copies from before the writes, and the third witness is paused.
+    fn lose_the_disk_beside_two_liars(&mut self) {
+        let mut witnesses = self.witnesses();
+        witnesses.shuffle(&mut self.world.rng);
+        self.back_up_all();
+        self.confirm_writes();
+        self.write_while_cut_off();
+        self.world.act(Action::Pause(witnesses[2], 15_000));
+        self.world.act(Action::Stop(self.owner, Stop::Wipe));
+        witnesses[..2].iter().for_each(|&liar| self.world.act(Action::Stop(liar, Stop::Restore)));
+        self.world.heal();
+    }
+
+    fn retire_while_overdue(&mut self) {
+        self.confirm_writes();
+        self.write_while_cut_off();
+        let owner = self.owner.index();
+        self.world.amend(|roster| roster.nodes[owner].standing = Standing::Retired);
+        self.run(8_000);
+        self.world.act(Action::Mend);
+        self.run(8_000);
+    }
+
+    /// Until every copy of the log has lost its first file.
+    fn age(&mut self) {
+        self.world.amend(|it| (it.timing.retention_ms, it.timing.lookback_ms) = (10_000, 5_000));
+        let (owner, mut keepers) = (self.owner, self.witnesses());
+        keepers.push(owner);
+        for present in (0..SEGMENT_BLOCKS + 500).map(|number| number % 2 == 0) {
+            self.give("evict(old, t)", present);
+            self.run(45);
+        }
+        self.run(80_000);
+        // A start makes a node look at the seal.
+        keepers.iter().for_each(|&node| self.world.act(Action::Stop(node, Stop::Kill)));
+        self.recover();
+        for keeper in keepers {
+            let copy = self.world.host(keeper).process.as_ref().unwrap().node.shelf.pages(owner);
+            assert_eq!(copy.unwrap().first(), Some(SEGMENT_BLOCKS));
+        }
+        self.expired = self.world.history.confirmed.len();
+    }
+
+    fn back_up_all(&mut self) {
+        self.world.nodes().for_each(|node| self.world.act(Action::Backup(node)));
+    }
+
+    /// The late node stays down for a while.
+    fn restore_all_but(&mut self, late: NodeId) {
+        self.world.act(Action::Stop(late, Stop::PowerLoss));
+        let others = || (0..NODES).map(node_id).filter(|&node| node != late);
+        others().for_each(|node| self.world.act(Action::Stop(node, Stop::Restore)));
+        self.run(1_000);
+        self.world.history.seals.clear();
+        others().for_each(|node| self.world.start(node));
+        let absence_ms = self.world.rng.random_range(8_000..25_000);
+        self.run(absence_ms);
+    }
+
+    /// With its witnesses, which copy the writes.
+    fn write_while_cut_off(&mut self) {
+        let side = self.witnesses().into_iter().chain([self.owner]).collect();
+        self.world.act(Action::Cut { side, one_way: false });
+        self.run(2_000);
+        self.write();
+        self.run(2_000);
+    }
+
+    fn confirm_writes(&mut self) -> Vec<String> {
+        let confirm = |_| {
+            let tuple = self.write();
+            self.await_confirmation();
+            tuple
+        };
+        (0..4).map(confirm).collect()
+    }
+
+    fn write(&mut self) -> String {
+        let tuple = format!("evict(kept, t{})", self.world.now.0);
+        self.give(&tuple, true);
+        tuple
+    }
+
+    fn give(&mut self, text: &str, present: bool) {
+        let tuple = self.change(text, present);
+        self.world.host(self.owner).application.write(vec![tuple], true);
+        self.world.wake_application(self.owner);
+    }
+
+    fn change(&self, text: &str, present: bool) -> Change {
+        let (program, roster) = (self.world.cluster.latest_program(), self.world.cluster.roster());
+        Change { tuple: program.parse_key(text, roster).unwrap(), present }
+    }
+
+    #[track_caller]
+    fn await_confirmation(&mut self) {
+        let wanted = self.world.history.confirmed.len() + 1;
+        self.wait(|world| world.history.confirmed.len() >= wanted);
+    }
+
+    /// Ends every fault, and lets the owner get back to its usual witnesses.
+    fn recover(&mut self) {
+        self.world.heal();
+        self.wait(|world| world.nodes().all(|node| world.is_recording(node)));
+        self.run(25_000);
+    }
+
+    #[track_caller]
+    fn wait(&mut self, done: impl Fn(&World) -> bool) {
+        let is_done = self.world.run_while_waiting(RECOVERY_MS, done);
+        let processes =
+            self.world.hosts.iter().filter_map(|it| Some((it.me, it.process.as_ref()?)));
+        let waits: Vec<_> = processes
+            .filter_map(|(node, it)| Some((node, it.status.waiting_for.as_ref()?)))
+            .collect();
+        assert!(is_done, "{waits:?}");
+    }
+
+    fn run(&mut self, ms: u64) {
+        self.world.run_until(self.world.now.plus_ms(ms));
+    }
+
+    fn witnesses(&self) -> Vec<NodeId> {
+        self.world.history.latest_seal().unwrap().row(self.owner).unwrap().holders.clone()
+    }
+
+    #[track_caller]
+    fn assert_nothing_is_lost(&self) {
+        let history = &self.world.history;
+        let records = sealed_records(&self.world, history.latest_seal().unwrap(), self.owner);
+        let stands = |change: &Change| {
+            let mut events = records.iter().filter_map(|record| record.entry.event());
+            events.rfind(|it| it.tuple.key() == change.tuple.key()).is_some_and(|it| it.present)
+        };
+        let dropped: Vec<_> =
+            self.dropped.iter().map(|text| self.change(text, false).tuple).collect();
+        for (_, time, changes) in &history.confirmed[self.expired..] {
+            let is_right = |change: &Change| stands(change) != dropped.contains(&change.tuple);
+            assert!(changes.iter().all(is_right), "the write of {time} is lost");
+        }
+        let faults =
+            history.published.iter().filter_map(|(.., it)| it.verify(&self.world.cluster).ok());
+        assert_eq!(faults.filter(|fault| fault.kind == FaultKind::Lied).count(), 0);
+    }
+}
