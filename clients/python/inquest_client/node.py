@@ -30,7 +30,7 @@ class Ticket:
         return _wait(self._logged, timeout)
 
     def confirmed(self, timeout: float | None = None) -> Logged:
-        """Waits until witnesses hold the batch. In a partition that is after it heals."""
+        """Waits until the batch is copied and sealed. In a partition that is after it heals."""
         _wait(self._confirmed, timeout)
         return self.logged()
 
