@@ -202,7 +202,9 @@ impl Replicator {
                 self.candidates[rank].answered(now);
                 self.enlist_and_release(now, out);
             }
-            CopyMessage::Decline => self.candidates[rank].declined(now),
+            CopyMessage::Decline => {
+                self.brake.declined(self.candidates[rank].declined(now));
+            }
             CopyMessage::Sample(packed) => {
                 let page = packed.and_then(|packed| Page::unpack(&packed).ok());
                 let genuine =
@@ -306,8 +308,8 @@ impl Replicator {
             if returns {
                 candidate.enlist(now, self.head.blocks);
             } else if fits && spares_from.is_some_and(|from| rank >= from) {
+                self.brake.enlisted_spare(candidate.has_copy(now));
                 candidate.enlist(now, self.head.blocks);
-                self.brake.enlisted_spare();
                 spares_from = self.spares_from(now);
             } else if surplus && !self.promise.names(candidate.node) {
                 candidate.release(now);

@@ -8,12 +8,14 @@ use inquest_roster::NodeId;
 
 use crate::{Fleet, running};
 
-/// The most nodes that store some of one log, its owner among them.
+/// The nodes that store some of a log, its owner among them.
+fn copies(fleet: &Fleet, owner: u16) -> impl Iterator<Item = u16> {
+    let stores = move |&node: &u16| fleet.store(node, owner).is_some_and(|it| it.head().is_some());
+    (0..fleet.nodes.len() as u16).filter(stores)
+}
+
 fn most_copies(fleet: &Fleet) -> usize {
-    let nodes = 0..fleet.nodes.len() as u16;
-    let stores = |keeper, owner| fleet.store(keeper, owner).is_some_and(|it| it.head().is_some());
-    let copies = |owner| nodes.clone().filter(|&keeper| stores(keeper, owner)).count();
-    nodes.clone().map(copies).max().unwrap()
+    (0..fleet.nodes.len() as u16).map(|owner| copies(fleet, owner).count()).max().unwrap()
 }
 
 /// Runs until nobody is late, and says how long that took.
@@ -58,17 +60,52 @@ fn a_fleet_whose_disks_were_all_full_goes_on_with_the_copies_that_it_had() {
 }
 
 #[test]
-fn disks_that_fill_and_empty_one_after_another_leave_at_most_six_copies() {
+fn disks_that_fill_and_empty_one_after_another_leave_six_copies_unless_three_are_full() {
     let mut fleet = running(24, 0);
+    // Three copies that cannot grow, three that do, and the owner's.
+    let is_within_budget = |fleet: &Fleet| {
+        (0..24).all(|owner| {
+            let filled = copies(fleet, owner).filter(|&it| it != owner && (1..8).contains(&it));
+            copies(fleet, owner).count() <= 6 + usize::from(filled.count() >= 3)
+        })
+    };
     for is_full in [true, false] {
         for node in 1..8 {
             fleet.nodes[node].disk.set_full(is_full);
             fleet.run(3_000);
         }
         fleet.run(if is_full { 30_000 } else { 0 });
-        assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
+        assert!(is_within_budget(&fleet), "{} copies of one log", most_copies(&fleet));
     }
-    assert_recovers(&mut fleet, 15_000, 6);
+    assert_recovers(&mut fleet, 15_000, 7);
+    assert!(is_within_budget(&fleet));
+    fleet.run_until(400_000, |fleet| most_copies(fleet) == 4);
+}
+
+#[test]
+fn an_owner_gets_past_witnesses_that_stay_full_though_much_of_the_fleet_is() {
+    for (nodes, full) in [(10, 3), (30, 18)] {
+        let mut fleet = running(nodes, 0);
+        (1..=full).for_each(|node| fleet.nodes[node].disk.set_full(true));
+        fleet.run_until(10_000, |fleet| fleet.holders(0).iter().all(|&it| it > full as u16));
+        fleet.run(30_000);
+        assert!(fleet.is_current(0));
+        assert_eq!(copies(&fleet, 0).count(), 7, "the three that are full, and three spares");
+
+        (1..=full).for_each(|node| fleet.nodes[node].disk.set_full(false));
+        fleet.run_until(15_000, |fleet| (0..nodes.into()).all(|node| fleet.is_current(node)));
+        fleet.run_until(400_000, |fleet| most_copies(fleet) == 4);
+    }
+}
+
+#[test]
+fn an_owner_gets_past_spares_that_have_filled_up_too() {
+    let mut fleet = running(14, 0);
+    for node in 1..=6 {
+        fleet.nodes[node].disk.set_full(true);
+        fleet.run(3_000);
+    }
+    fleet.run_until(70_000, |fleet| fleet.is_current(0) && fleet.holders(0) == [7, 8, 9]);
 }
 
 #[test]
