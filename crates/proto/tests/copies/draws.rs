@@ -80,6 +80,21 @@ fn any_one_correct_witness_proves_a_lie_at_once() {
 }
 
 #[test]
+fn a_witness_that_was_away_proves_a_lie_from_before_the_last_snapshot() {
+    let mut fleet = running(8, 0);
+    fleet.looks_away = (0..8).filter(|&node| node != 1).collect();
+    fleet.run(5_000);
+    fleet.kill(1);
+    lie(&mut fleet, 0);
+    for _ in 0..100 {
+        fleet.nodes[0].extra.push(Entry::Flush);
+        fleet.run(200);
+    }
+    fleet.start(1);
+    fleet.run_until(10_000, |fleet| accused(fleet) == [0]);
+}
+
+#[test]
 fn a_later_witness_replays_while_the_first_are_away() {
     let mut fleet = running(8, 0);
     [1, 2].into_iter().for_each(|node| fleet.kill(node));

@@ -3,6 +3,8 @@
 //! When the states of all replays outgrow their memory, one is dropped and rests. It then starts
 //! again from a snapshot, and makes up the blocks that it has missed.
 
+use std::mem::replace;
+use std::ops::Range;
 use std::sync::Weak;
 
 use inquest_check::{Cluster, Evidence};
@@ -15,6 +17,9 @@ use crate::auditor::Auditor;
 
 /// How far the owner may get past a gap in the copy before the replay jumps over it.
 const MAX_WAIT_BLOCKS: u64 = 256;
+/// How far back a new replay starts, if the copy reaches that far. This node may have been away, or
+/// have stopped before it had replayed all that it stored.
+const LOOK_BACK_BLOCKS: u64 = 128;
 /// The state of a replay is dropped once its copy has not grown for this long.
 const IDLE_MS: u64 = 30_000;
 /// How long a replay waits after its state has been dropped for want of memory.
@@ -37,6 +42,10 @@ pub(super) struct LiveReplay {
     grown: Grown,
     heard: Time,
     next: u64,
+    /// The recent blocks before the first one that was replayed.
+    skipped: Range<u64>,
+    /// Where the whole part of the copy began when those were last looked for.
+    whole_from: u64,
     /// The head that ends with the block last replayed.
     last: Option<Head>,
     rests_until: Option<Time>,
@@ -57,10 +66,13 @@ impl Grown {
 
 impl LiveReplay {
     pub fn new(store: LogStore, grown: Grown, max_bytes: usize, now: Time) -> Self {
+        let blocks = store.head().map_or(0, |head| head.body.blocks);
         Self {
             auditor: Auditor::new(grown.owner).with_limit(max_bytes),
             store,
             next: grown.start(),
+            skipped: blocks.saturating_sub(LOOK_BACK_BLOCKS)..grown.start(),
+            whole_from: u64::MAX,
             grown,
             heard: now,
             last: None,
@@ -77,6 +89,11 @@ impl LiveReplay {
             && self.next.saturating_add(MAX_WAIT_BLOCKS) < grown.start();
         if rolled_back || stuck {
             self.next = grown.start();
+        }
+        if replace(&mut self.whole_from, self.store.whole_from()) > self.whole_from
+            && let Some(start) = self.skipped.clone().find(|&number| self.can_start_at(number))
+        {
+            (self.next, self.skipped.end) = (start, start);
         }
         (self.grown, self.heard) = (grown, now);
     }
@@ -164,6 +181,17 @@ impl LiveReplay {
         if self.needs_repair && self.waiting_blocks() < MAX_WAIT_BLOCKS {
             self.next = number;
         }
+    }
+
+    /// Whether the copy has the block, and all since the snapshot before it.
+    fn can_start_at(&self, number: u64) -> bool {
+        let Some(head) = self.store.head().filter(|_| number >= self.whole_from) else {
+            return false;
+        };
+        let pages = self.store.in_passing();
+        let log = Log::new(&head.body, &pages);
+        let snapshot = log.block(number).and_then(|it| log.snapshot_before(it.positions.start));
+        snapshot.is_ok_and(|it| it.block.map_or(it.next_block, |it| it.number) >= self.whole_from)
     }
 
     fn stored_blocks(&self) -> u64 {
