@@ -44,6 +44,9 @@ pub enum LinkMessage {
     Resume { predecessor: Predecessor, incarnation: Incarnation },
     /// Where that incarnation may go on from, if it may.
     Resumable { incarnation: Incarnation, held: Option<Cursor> },
+    /// "You have filled most of my state. With more than `messages` standing, I or a node `hops`
+    /// further on must cut a link."
+    Allowance { messages: u64, hops: u8 },
 }
 
 /// The incarnation before a restart, and how much of its log the node still has.

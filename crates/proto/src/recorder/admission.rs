@@ -143,10 +143,13 @@ impl Scribe {
     /// For a step that has made the state grow. Names the peer that must give way, if one must.
     fn check_room(&mut self, source: Source, attempt: &Attempt) -> Result<(), Refused> {
         let fullness = self.fullness();
-        if fullness <= CROWDED {
+        let (growth, is_full) = (fullness - attempt.fullness, fullness > 1.0);
+        if attempt.adds && self.exceeds_allowance(source, growth) {
+            self.offender = source.peer();
+            return Err(Refused::PeerFull);
+        } else if fullness <= CROWDED {
             return Ok(());
         }
-        let (growth, is_full) = (fullness - attempt.fullness, fullness > 1.0);
         let heaviest = self.room.heaviest(source, growth, |_| true);
         self.offender = match (heaviest, source) {
             // Inputs are never given up, so in the end a peer must go.

@@ -50,6 +50,9 @@ impl Recorder {
                 let message = Message::Link(LinkMessage::Resumable { incarnation, held });
                 out.push(Output::Send { to: from, message });
             }
+            LinkMessage::Allowance { messages, hops } => {
+                self.take_allowance(now, from, messages, hops)
+            }
             LinkMessage::Resumable { incarnation, held } => {
                 let is_current = incarnation == self.scribe.signer.incarnation;
                 if let Some(link) = self.links.get_mut(&from).filter(|_| is_current) {

@@ -12,6 +12,7 @@
 //! - A span lists exactly the log's sends to that peer, and an acknowledgement is true of the log.
 
 mod admission;
+mod allowance;
 mod catch_up;
 mod ended;
 mod full_disk;
@@ -155,6 +156,7 @@ pub(crate) struct Recorder {
     halt: Option<Halt>,
     /// The latest date of a commitment of this incarnation.
     latest_signed: Time,
+    next_allowance: Time,
     limits: Limits,
     counters: Counters,
 }
@@ -265,6 +267,7 @@ impl Recorder {
         self.tick_limit.spend(now.steady, self.timing().tick_ms);
         (self.wanted, self.hurried) = (NEVER, false);
         self.send(now, out);
+        self.tell_allowance(now, out);
         self.report(now, out);
         self.want_at_log_time(now, self.next_expiry);
         Ok(())

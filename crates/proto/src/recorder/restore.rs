@@ -125,6 +125,7 @@ impl Recorder {
             breath_until: None,
             halt: None,
             latest_signed: Time(0),
+            next_allowance: Time(0),
             limits: Limits::default(),
             counters: Counters::default(),
         };

@@ -85,13 +85,17 @@ impl Room {
         *share = (*share + growth).max(0.0);
     }
 
+    pub fn share(&self, source: Source) -> f64 {
+        self.shares.get(&source).copied().unwrap_or(0.0)
+    }
+
     pub fn acquit(&mut self, peer: NodeId) {
         self.shares.remove(&Source::Peer(peer));
     }
 
     /// Who would have added most, of those that `counts` allows, if `source` added `growth`.
     pub fn heaviest(&self, source: Source, growth: f64, counts: fn(&Source) -> bool) -> Source {
-        let own = self.shares.get(&source).unwrap_or(&0.0) + growth;
+        let own = self.share(source) + growth;
         let all = self.shares.iter().map(|(&other, &share)| (other, share)).chain([(source, own)]);
         let most = all.filter(|(it, _)| counts(it)).max_by(|a, b| a.1.total_cmp(&b.1));
         most.map_or(source, |(heaviest, _)| heaviest)

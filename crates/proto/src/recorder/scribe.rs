@@ -1,5 +1,6 @@
 //! Turns steps into records, and records into blocks.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use inquest_roster::{NodeId, Position, Signer, Time};
 use inquest_rules::{Budget, Engine, Event, PREFETCHED_KEYS, Refused, TableId};
 
 use super::admission::Spent;
+use super::allowance::Allowance;
 use super::packing::Packing;
 use super::room::{Room, Source};
 use crate::{Change, Conduct, Scene, Step};
@@ -38,6 +40,8 @@ pub(super) struct Scribe {
     events: Vec<Event>,
     watched: u128,
     pub room: Room,
+    /// What peers have said that they have room for.
+    pub allowances: BTreeMap<NodeId, Allowance>,
     /// What the open block's records take, by the engine's estimate.
     pub logged_bytes: usize,
     /// The engine's estimate of a snapshot in the block that was closed last.
@@ -88,6 +92,7 @@ impl Scribe {
             events: Vec::new(),
             watched: 0,
             room,
+            allowances: BTreeMap::new(),
             logged_bytes: 0,
             closed_state_bytes: 0,
             offender: None,

@@ -83,6 +83,8 @@ pub enum Refused {
     OverBudget,
     #[error("the node's state is at its limit; drop inputs that it no longer needs")]
     Full,
+    #[error("a peer has no room for more messages; drop inputs that it no longer needs")]
+    PeerFull,
     #[error(
         "with this, the rules would derive more than the node can hold once a peer falls silent; \
          look for a rule that joins a message with tables which share no variable"

@@ -128,7 +128,16 @@ impl Engine {
     }
 
     pub fn count_beliefs(&self, peer: NodeId) -> usize {
-        let count = |table: &Table| self.state.store.space(table.space()).rows_of(peer);
+        self.count_messages(peer, Table::space)
+    }
+
+    /// As of the last flush.
+    pub fn count_sends(&self, peer: NodeId) -> usize {
+        self.count_messages(peer, Table::head_space)
+    }
+
+    fn count_messages(&self, peer: NodeId, space: fn(&Table) -> u8) -> usize {
+        let count = |table: &Table| self.state.store.space(space(table)).rows_of(peer);
         self.program.messages().map(count).sum()
     }
 }

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::wire::{Wire, originations, route};
-use crate::Author;
+use crate::{Author, LinkMessage};
 
 const BLOCK_BYTES: usize = 1 << 20;
 /// What witnesses take, at that scale.
@@ -155,7 +155,6 @@ fn a_reset_of_a_full_table_of_random_routes_fits_in_a_block() {
         }
         wire.run(8_000);
         assert!(is_barred(&wire, 1, 0) && !wire.resets(1).is_empty());
-        println!("largest {}", wire.ends[1].disk.largest_block);
         assert_copyable(&mut wire);
     }
 }
@@ -216,4 +215,73 @@ fn inputs_that_fill_the_state_leave_room_for_peers_through_a_restart() {
     wire.write(0, texts("offer", 1..30), true);
     wire.run(3_000);
     assert!(!is_barred(&wire, 1, 0) && wire.holds(1, &format!("held(r-0, \"{}\")", text(29))));
+}
+
+/// `r-0` floods a line whose later nodes have prefixes of their own, and so less room for it.
+fn flood(origin_bytes: usize) -> Wire {
+    let mut wire = Wire::line(5, 0);
+    wire.run(100);
+    (1..5).for_each(|index| shrink_blocks(&mut wire, index));
+    wire.block_bytes = origin_bytes;
+    wire.restart(0);
+    wire.put(3, "link(r-1, 9)");
+    for index in 1..5 {
+        wire.write(index, originations(100_000 * index as u32..100_000 * index as u32 + 300), true);
+    }
+    for start in (0..20_000).step_by(100) {
+        wire.write(0, originations(start..start + 100), true);
+        wire.run(100);
+    }
+    wire.run(10_000);
+    for (at, peer) in (1..5).flat_map(|at| (1..5).map(move |peer| (at, peer))) {
+        assert!(!is_barred(&wire, at, peer), "r-{at} has cut off r-{peer}");
+        assert!(wire.holds(at, &route(100_000 * u32::from(peer))));
+    }
+    wire
+}
+
+#[test]
+fn a_flood_that_correct_nodes_pass_on_is_cut_off_at_its_origin() {
+    // With that much room, it takes no notice of an allowance.
+    let wire = flood(usize::MAX);
+    assert!(is_barred(&wire, 1, 0) && !wire.holds(4, &route(0)));
+    wire.audit();
+}
+
+#[test]
+fn a_correct_origin_refuses_what_later_nodes_have_no_room_for() {
+    let wire = flood(BLOCK_BYTES);
+    assert!(!is_barred(&wire, 1, 0) && wire.holds(4, &route(5_000)));
+    assert!(wire.ends[0].refusals[0].contains("a peer has no room"));
+}
+
+#[test]
+fn a_false_allowance_stops_no_light_source() {
+    let mut wire = Wire::line(3, 0);
+    wire.run(100);
+    shrink_blocks(&mut wire, 1);
+    for start in (0..2_000).step_by(100) {
+        let (now, lie) = (wire.moment(1), LinkMessage::Allowance { messages: 0, hops: 0 });
+        wire.ends[1].recorder.receive(now, NodeId(2), lie, &mut Vec::new());
+        wire.write(0, originations(start..start + 100), true);
+        wire.write(1, originations(100_000 + start..100_100 + start), true);
+        wire.run(100);
+    }
+    assert!(wire.holds(2, &route(1_999)) && wire.holds(2, &route(101_999)));
+}
+
+#[test]
+fn a_false_allowance_does_not_cut_off_a_large_table_that_changes_little() {
+    let mut wire = Wire::line(3, 0);
+    wire.run(100);
+    shrink_blocks(&mut wire, 1);
+    wire.write(0, originations(0..10_000), true);
+    wire.run(10_000);
+    for start in (10_000..11_000).step_by(100) {
+        let (now, lie) = (wire.moment(1), LinkMessage::Allowance { messages: 0, hops: 0 });
+        wire.ends[1].recorder.receive(now, NodeId(2), lie, &mut Vec::new());
+        wire.write(0, originations(start..start + 100), true);
+        wire.run(300);
+    }
+    assert!(wire.ends[1].recorder.scribe.fullness() > 0.5 && wire.holds(2, &route(10_999)));
 }
