@@ -93,7 +93,9 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     }
 
     let in_office = survey.roster(survey.in_office());
-    let leaving: Vec<_> = in_office.active().filter(|&node| !roster.is_active(node)).collect();
+    let pending = || rosters.versions().skip(in_office.version as usize);
+    let out = roster.members().map(|(node, _)| node).filter(|&node| !roster.is_active(node));
+    let leaving: Vec<_> = out.filter(|&node| pending().any(|it| it.is_active(node))).collect();
     let must_seal =
         !leaving.is_empty() || survey.has_old_release(roster) && in_office.nodes != roster.nodes;
     let awaited = step.awaited();

@@ -108,6 +108,15 @@ impl<'a> Step<'a> {
             let named = if others.is_empty() { &self.joining } else { &others };
             return Err(Obstacle::Incoming(names(new, named)));
         }
+        // The command does not wait for a seal that waits for a start, so those that leave must not
+        // be needed for it.
+        let (awaited, stays) = (self.awaited(), |&&it: &&_| self.runs(it) && new.is_active(it));
+        if !self.leaving.is_empty()
+            && !awaited.is_empty()
+            && office.notaries().iter().filter(stays).count() < office.quorum()
+        {
+            return Err(Obstacle::Outgoing(office.quorum(), names(new, &awaited)));
+        }
         Ok(())
     }
 
@@ -129,12 +138,17 @@ impl<'a> Step<'a> {
         Ok(())
     }
 
-    /// The new notaries without which there is no quorum: those that are down or get another key.
+    /// The notaries, present or new, without which there is no quorum: those that are down or get
+    /// another key.
     pub fn awaited(&self) -> Vec<NodeId> {
-        let [_, next] = self.duties;
-        let stays_up = |&node: &NodeId| self.runs(node) && !self.stops(node);
-        let absent: Vec<_> = next.notaries().iter().copied().filter(|it| !stays_up(it)).collect();
-        if next.notaries().len() - absent.len() < next.quorum() { absent } else { Vec::new() }
+        let stays_up = |node: NodeId| self.runs(node) && !self.stops(node);
+        let absent = self.duties.into_iter().flat_map(|duties| {
+            let absent: Vec<_> =
+                duties.notaries().iter().copied().filter(|&it| !stays_up(it)).collect();
+            let is_short = duties.notaries().len() - absent.len() < duties.quorum();
+            absent.into_iter().filter(move |_| is_short)
+        });
+        absent.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Whether the node stops for a new key when it is given the version.

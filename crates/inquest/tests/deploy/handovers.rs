@@ -66,6 +66,27 @@ fn every_key_is_replaced_while_the_cluster_is_down() {
     site.assert_nobody_is_accused();
 }
 
+/// With `r-4` down, the quarantine takes the vote of `r-3`, which stops for its new key.
+#[test]
+fn a_push_stops_short_of_a_change_that_needs_a_node_which_it_stops() {
+    let (mut site, all) = (Site::running(5), names(0..5));
+    sign_offline(&mut site, &all, "rotate", &all[3..4]);
+    sign_offline(&mut site, &[], "quarantine", &all[3..4]);
+    fs::rename(site.dir.key_path("r-3"), site.path("new.key")).unwrap();
+    fs::copy(site.path("keys/r-3.key.old0"), site.dir.key_path("r-3")).unwrap();
+    all[..4].iter().for_each(|name| site.start(name));
+    all[..4].iter().for_each(|name| eventually(name, || !site.page(name, "/ready").is_empty()));
+    site.refuse(&["roster", "push"], "start r-3, r-4. The cluster stays at version 1");
+
+    site.await_exit("r-3");
+    fs::rename(site.path("new.key"), site.dir.key_path("r-3")).unwrap();
+    site.start("r-3");
+    eventually("r-3", || site.status("r-3").is_some());
+    site.run(&["roster", "push"]);
+    site.kill("r-3");
+    site.sealed_now();
+}
+
 #[test]
 fn a_second_node_is_not_added_while_the_first_is_needed_and_has_not_started() {
     let mut site = Site::running(4);
