@@ -52,7 +52,8 @@ pub struct Answer {
     /// time, short of the lookback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub searched_from: Option<String>,
-    /// Set if the list of changes was held against the node's peers only from this time on.
+    /// Set if the list of changes, an old condition or the reach of an old event was held against
+    /// the node's peers only from this time on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checked_from: Option<String>,
     /// `get` and `find`: what was held.

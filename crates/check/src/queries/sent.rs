@@ -62,8 +62,8 @@ impl Sent {
             // What it has taken back since may have been acknowledged meanwhile.
             let recent =
                 view.search_start(time.minus_ms(RECENT_MS).min(closed), time.min(closed))?;
-            sent.behind = !view.live(pattern, now)?.is_empty()
-                || !versions(view, pattern, recent..now, MAX_LATER)?.0.is_empty();
+            let (later, cut) = versions(view, pattern, recent..now, MAX_LATER)?;
+            sent.behind = cut || !later.is_empty() || !view.indexed(pattern, now)?.is_empty();
             let open =
                 pattern.peer().map(|peer| view.log.version(&LinkKey::Outgoing.of(peer), now));
             let open = open.transpose()?.flatten().filter(|open| open.position >= recent);

@@ -176,9 +176,11 @@ impl<'w> Graph<'w> {
             head.map_or(forged, |head| head.closed >= receive.record.time && sent_at >= head.end);
         if let Some(error) = logged.err().filter(|_| !is_past_end) {
             let source = Task::Query(LogQuery::Source(Box::new(received.clone())));
-            match self.peek(peer, &source) {
+            let step = Task::Query(LogQuery::step(sent_at));
+            let found = [&source, &step].map(|task| self.peek(peer, task));
+            match found.into_iter().flatten().find(|found| matches!(found, Finding::Lost(_))) {
                 Some(Finding::Lost(loss)) => self.gap(peer, under, &loss.describe(), false),
-                _ => self.unread(peer, Task::Query(LogQuery::step(sent_at)), error, under),
+                _ => self.unread(peer, step, error, under),
             }
         }
         let batch = receipt.map_err(|trust| self.vertices[at].trust.lower_to(trust)).ok()?.0;
@@ -227,6 +229,9 @@ impl<'w> Graph<'w> {
                 }
             }
         }
+        if self.vertices[at].live == Some(false) {
+            self.follow_repeat(at, node, step);
+        }
         let Some((peer, arrival)) = step.arrival(node) else { return };
         // A liar can address a node that the roster lacks. No later roster makes that arrive.
         let is_member = self.cluster.roster().member(peer).is_some();
@@ -247,6 +252,21 @@ impl<'w> Graph<'w> {
         if let Some(next) = next {
             self.vertices[next].trigger = under;
         }
+    }
+
+    /// After a reset, a session can start again from its beginning, so one send has two receives.
+    fn follow_repeat(&mut self, at: usize, node: NodeId, receive: &Step) -> Option<()> {
+        let (send, message) = (self.vertices[at].trigger?, Box::new(message_in(&receive.record)?));
+        let later = LogQuery::Arrival { message, time: receive.record.time.plus_ms(1) };
+        let &Finding::Position(Some(position)) = self.query(node, later, Some(send))? else {
+            return None;
+        };
+        if position > receive.record.position {
+            let repeat = self.record(node, position, Some(send))?;
+            self.vertices[send].next.push(repeat);
+            self.vertices[repeat].trigger = Some(send);
+        }
+        Some(())
     }
 }
 

@@ -18,6 +18,8 @@ pub(super) struct Links {
     /// Commitments wait here to be verified together, which is much cheaper than each alone.
     unverified: Vec<(Position, Signed<Commitment>)>,
     hold_ms: u64,
+    /// Of the block that is being read.
+    roster_version: u32,
     /// No peer whose beliefs stand runs out before this.
     first_expiry: Time,
     /// The batch whose receives are being logged.
@@ -49,7 +51,7 @@ impl Links {
 
     pub fn start_block(&mut self, view: &View, block: &BlockInfo) {
         self.hold_ms = view.cluster.longest_hold_ms(block.roster_version);
-        self.first_expiry = Time(0);
+        (self.first_expiry, self.roster_version) = (Time(0), block.roster_version);
     }
 
     /// Takes the record that opens a step.
@@ -71,8 +73,9 @@ impl Links {
         }
         self.end_batch(prover);
         if let Entry::Batch(commitment) = &opener.entry {
-            let genuine =
-                commitment.body.to == prover.view.node() && commitment.body.time <= opener.time;
+            let genuine = commitment.body.to == prover.view.node()
+                && commitment.body.time <= opener.time
+                && commitment.roster_version <= self.roster_version;
             let Some(span) = commitment.body.sent.filter(|_| genuine) else {
                 prover.try_claims([Claim::BadBatch { position }]);
                 self.batch = commitment.body.sent.map(|span| (position, commitment.signer, span));

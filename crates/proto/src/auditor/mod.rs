@@ -160,7 +160,17 @@ impl Auditor {
         };
         self.is_outgrown = matches!(replay, Err(Unread::TooLarge));
         let mut replay = replay?;
+        // The block before may have expired.
+        let is_downgrade = block.info.origin < block.info.positions.start
+            && block.info.roster_version < view.cluster.roster().version
+            && view
+                .log
+                .block(block.info.number.saturating_sub(1))
+                .is_ok_and(|it| it.roster_version > block.info.roster_version);
         let mut prover = Prover::new(view, self, found);
+        if is_downgrade {
+            prover.try_claims([Claim::Downgraded { block: block.info.number }]);
+        }
         let (outcome, unread) = (replay.block(block, &mut prover), prover.unread);
         self.is_outgrown = outcome == Err(Unread::TooLarge) && !replay.is_astray();
         outcome.and(unread.map_or(Ok(()), Err))?;

@@ -61,6 +61,29 @@ fn a_made_up_roster_version_is_no_hiding_place() {
     });
 }
 
+#[test]
+fn a_log_that_goes_back_to_an_older_roster_is_proven_false() {
+    let mut wire = Wire::line(2, 0);
+    wire.amend(|_| {});
+    wire.amend(|_| {});
+    wire.view(0, |honest| {
+        for (versions, offences) in [([1, 2], &[][..]), ([2, 1], &["downgraded"])] {
+            let (mut packer, mut pages) = (Packer::new(), PageSet::new());
+            for (position, roster_version) in (0..).zip(versions) {
+                let (time, entry) = (Time(1 + position), Entry::Upgrade { roster_version });
+                packer.push(&Record { position, time, step: position, entry });
+                pages.extend(packer.close(time, Incarnation::default(), roster_version).pages);
+            }
+            let (cluster, node) = (honest.cluster, honest.node());
+            let signer = Signer::new(key(0), cluster.rosters(), node, Incarnation::default());
+            let found =
+                Auditor::new(node).read_block(cluster, &signer.sign(packer.head()), &pages, 1);
+            let proven = found.unwrap().into_iter().map(|it| it.verify(cluster).unwrap().offence);
+            assert_eq!(Vec::from_iter(proven), offences);
+        }
+    });
+}
+
 /// Packs and signs the log up to one block, which it alters. Gives the offence that is proven.
 fn audit_forgery(honest: &View, blocks: &[Opened], rng: &mut ChaCha8Rng) -> &'static str {
     let places = blocks.iter().flat_map(|block| (0..block.records.len()).map(move |i| (block, i)));

@@ -1,0 +1,100 @@
+//! What a node logged as sent, held against what its receivers hold.
+
+use inquest_check::Subject;
+use inquest_check::answer::{Kind, Status};
+use inquest_log::{Entry, Message};
+
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
+
+const ORIGINATE: &str = "originate(10.0.0.0/8)";
+const OFFER: &str = "advert(to r-1, 10.0.0.0/8)";
+
+/// `r-0` logs an offer to `r-1`, and signs what `alter` makes of it.
+fn equivocation(alter: impl Fn(&Stage, &mut Vec<Message>)) -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, ORIGINATE);
+    stage.flush(0);
+    let mut queue = std::mem::take(&mut stage.nodes[0].outgoing[1].as_mut().unwrap().1);
+    alter(&stage, &mut queue);
+    stage.nodes[0].outgoing[1].as_mut().unwrap().1 = queue;
+    stage.deliver(0, 1);
+    stage.wait(1);
+    stage
+}
+
+fn dearer(stage: &Stage, queue: &mut [Message]) {
+    queue[0].tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 7, [r-0])"));
+}
+
+#[test]
+fn a_send_that_was_altered_or_kept_back_is_faulty_at_its_sender() {
+    for stage in
+        [equivocation(|it, queue| dearer(it, queue)), equivocation(|_, queue| queue.clear())]
+    {
+        let answer = stage.why(0, OFFER);
+        assert_eq!(answer.root_status(), Status::Faulty);
+        assert_eq!(answer.named(), ["r-0 sent-otherwise"]);
+        let history = Subject::History { node: id(0), pattern: stage.pattern(OFFER) };
+        assert_eq!(stage.ask(history).named(), ["r-0 sent-otherwise"]);
+    }
+    assert!(equivocation(|_, _| {}).why(0, OFFER).is_clean());
+}
+
+#[test]
+fn a_send_whose_receiver_is_out_of_reach_is_not_verified() {
+    let mut stage = equivocation(|it, queue| dearer(it, queue));
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(1)).then_some(reply));
+    let effects = Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGINATE)) };
+    for answer in [stage.why(0, OFFER), stage.ask(effects)] {
+        assert!(!answer.complete);
+        assert_eq!(answer.vertex(0, Kind::Send).status, Status::Unverified);
+    }
+}
+
+#[test]
+fn the_effects_of_a_liar_have_a_message_about_a_key_that_it_never_logged() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    stage.open(0, 1);
+    let sent_at = stage.log(0, Entry::Flush);
+    let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 0, [r-0])"));
+    stage.nodes[0].outgoing[1].as_mut().unwrap().1.push(Message { tuple, present: true, sent_at });
+    stage.wait(2);
+    let answer = stage.ask(Subject::Effects { node: id(0), pattern: None });
+    assert_eq!(answer.named(), ["r-0 sent-otherwise"]);
+    let downstream = format!("r-2@{}", stage.held(2, ROUTE));
+    assert!(answer.tainted.unwrap().contains(&downstream));
+}
+
+/// Two offers arrive, the link is reset, and the same batch arrives again.
+fn session_taken_twice() -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, ORIGINATE);
+    stage.put(0, "originate(11.0.0.0/8)");
+    let batch = stage.tell(0, 1);
+    stage.accept(1, &batch);
+    stage.close(100);
+    stage.reset(1, 0);
+    stage.close(100);
+    stage.accept(1, &batch);
+    stage.wait(1);
+    stage
+}
+
+#[test]
+fn a_session_that_starts_again_after_its_reset_is_in_order() {
+    let stage = session_taken_twice();
+    let mut question =
+        stage.question(Subject::History { node: id(1), pattern: stage.pattern("route(_)") });
+    question.scope.from = question.scope.to.minus_ms(2_000);
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean() && answer.change_count == 6, "{answer:#?}");
+}
+
+#[test]
+fn the_effects_of_a_send_have_both_of_its_receives() {
+    let stage = session_taken_twice();
+    let answer =
+        stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGINATE)) });
+    let route = format!("r-1@{}", stage.held(1, ROUTE));
+    assert!(answer.is_clean() && answer.vertices.iter().any(|it| it.id == route), "{answer:#?}");
+}
