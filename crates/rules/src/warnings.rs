@@ -28,8 +28,8 @@ impl Program {
                 |probe: &&Probe| probe.atom.is_message && !probe.atom.names_its_peer(probe.given);
             warnings.extend(joins.chain(others).filter(from_anyone).map(|probe| {
                 format!(
-                    "rule `{}` takes `{}` from any node, so a question cannot ask all who could \
-                     have sent it; join the sender with a table of this node's own",
+                    "rule `{}` takes `{}` from any node, so a question must read every \
+                     node's log; join the sender with a table of this node's own",
                     rule.name,
                     self.table_at(probe.atom.space).name,
                 )

@@ -32,21 +32,25 @@ impl<'w> Graph<'w> {
         from: Time,
     ) {
         for pattern in patterns {
-            let prefixes = match pattern.keys_only().address() {
-                true => self.prefixes_in_use(node, pattern, from),
-                false => vec![pattern],
-            };
-            for keys in prefixes {
-                let trust = self.verify_span(node, keys, from, self.question.scope.to, None);
-                self.doubt_question(node, trust);
-            }
+            self.verify_pattern(node, pattern, from, self.question.scope.to);
+        }
+    }
+
+    /// The same for one pattern, between two times.
+    pub fn verify_pattern(&mut self, node: NodeId, pattern: &Pattern, from: Time, to: Time) {
+        let prefixes = match pattern.keys_only().address() {
+            true => self.prefixes_in_use(node, LogQuery::interval(pattern, from, to)),
+            false => vec![pattern],
+        };
+        for keys in prefixes {
+            let trust = self.verify_span(node, keys, from, to, None);
+            self.doubt_question(node, trust);
         }
     }
 
     /// Those prefixes of an address that the node, or a peer that it hears from, had anything of.
     /// Both ends of every link agree that the others never existed.
-    fn prefixes_in_use(&mut self, node: NodeId, address: &Pattern, from: Time) -> Vec<&'w Pattern> {
-        let query = LogQuery::interval(address, from, self.question.scope.to);
+    fn prefixes_in_use(&mut self, node: NodeId, query: LogQuery) -> Vec<&'w Pattern> {
         let Some(Finding::Covering(covering)) = self.query(node, query, None) else {
             return Vec::new();
         };

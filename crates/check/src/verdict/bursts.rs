@@ -40,6 +40,13 @@ impl<'w> Graph<'w> {
             self.starts.extend(&ends);
             self.trails.burst_ends.push(ends);
         }
+        // Where its own prefix has no value, a burst shows the address's next longest match.
+        for burst in bursts.latest.iter().filter(|_| pattern.address()) {
+            let cutoff = self.question.scope.cutoff();
+            for time in [burst.from, burst.to].into_iter().dedup().filter(|&time| time > cutoff) {
+                self.verify_pattern(node, pattern, time, time);
+            }
+        }
         for span in &bursts.listed {
             let trust = self.verify_span(node, &span.keys, span.from, span.to, None);
             self.doubt_question(node, trust);
