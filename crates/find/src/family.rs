@@ -65,9 +65,8 @@ impl Members {
             let is_met = family.tables.contains(&table.id);
             if is_met && is_absent {
                 let mut state = view.facts(before);
-                for it in
-                    program.furthest_obstacles(view.node(), &pattern.outgoing(), &mut state)?
-                {
+                let ways = program.ways(view.node(), &pattern.outgoing(), &mut state)?;
+                for it in ways.into_iter().flat_map(|way| way.obstacles) {
                     if let Obstacle::Missing(lacking) = it {
                         absences.push(LogQuery::Absence(Box::new(lacking)));
                     }

@@ -31,7 +31,7 @@ pub use evaluate::Facts;
 pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
-pub use obstacles::Obstacle;
+pub use obstacles::{Obstacle, Way};
 pub use pattern::Pattern;
 pub use program::{Invalid, Program};
 pub use shortfall::Shortfall;

@@ -1,10 +1,12 @@
 //! Why the rules give no tuple that matches a pattern: one level of a why-not answer.
 
 mod furthest;
+mod ways;
 
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Position};
 
+pub use self::ways::Way;
 use crate::evaluate::Reader;
 use crate::expr::{Env, Slots};
 use crate::plan::{Goal, Plan, Probe, Start, Step};
@@ -19,8 +21,11 @@ pub enum Obstacle {
     /// A rule needs a tuple that matches, and there is none.
     Missing(Pattern),
     /// The same for an input or a choice, where the rule has the thing that it would pass on. Only
-    /// [`Program::furthest_obstacles`] tells this from `Missing`.
+    /// [`Program::ways`] tells this from `Missing`.
     Unmet(Pattern),
+    /// A count wants more tuples that match than there are. Only [`Program::ways`] gives this, for
+    /// a table that no rule writes.
+    TooFew(Pattern),
     /// The rule needs the record `by` to be absent.
     Blocked { rule: RuleId, by: Position },
     /// The rule's condition `text` is false of the records `on`.
@@ -32,18 +37,8 @@ pub enum Obstacle {
     Owed(Derivation),
 }
 
-/// A way of deriving a tuple that failed in a rule's body.
-struct Branch {
-    obstacle: Obstacle,
-    rule: RuleId,
-    /// The variables that the question gives.
-    bound: Slots,
-    /// The records that it had matched.
-    on: Support,
-}
-
 impl Program {
-    /// Why no matching tuple holds at one instant: an obstacle for each way of deriving one.
+    /// Why no matching tuple holds at one instant: the first obstacle of each way of deriving one.
     ///
     /// Where a count is too low, they include what keeps more tuples from being counted.
     ///
@@ -55,35 +50,13 @@ impl Program {
         pattern: &Pattern,
         facts: &mut F,
     ) -> Result<Vec<Obstacle>, F::Error> {
-        self.collect(me, pattern, facts, false)
-    }
-
-    /// As [`Self::obstacles`], but for an explanation: without the ways that were never in
-    /// question, and with [`Obstacle::Unmet`]. It may read more.
-    pub fn furthest_obstacles<F: Facts>(
-        &self,
-        me: NodeId,
-        pattern: &Pattern,
-        facts: &mut F,
-    ) -> Result<Vec<Obstacle>, F::Error> {
-        self.collect(me, pattern, facts, true)
-    }
-
-    fn collect<F: Facts>(
-        &self,
-        me: NodeId,
-        pattern: &Pattern,
-        facts: &mut F,
-        furthest: bool,
-    ) -> Result<Vec<Obstacle>, F::Error> {
         let reader = Reader::new(self, facts);
         let (mut obstacles, mut short) = (Vec::new(), Vec::new());
-        let search = |pattern: &Pattern, into: &mut Vec<_>, short: &mut _| {
-            let mut branches = self.search(me, pattern, &reader, into, short);
-            if furthest {
-                self.keep_furthest(me, pattern, &reader, &mut branches);
+        let search = |pattern: &Pattern, into: &mut Vec<_>, short: &mut Vec<_>| {
+            for way in self.search(me, pattern, &reader, false) {
+                into.extend(way.obstacles);
+                short.extend(way.short);
             }
-            into.extend(branches.into_iter().map(|branch| branch.obstacle));
         };
         search(pattern, &mut obstacles, &mut short);
         let mut searched = HashSet::default();
@@ -102,19 +75,17 @@ impl Program {
         reader.finish(obstacles)
     }
 
-    /// The branches that fail. Adds to `into` why the others give nothing that is held, and to
-    /// `short` what a count found too few of.
+    /// The ways that give nothing that is held. Unless it `goes_on`, each stops at its first obstacle.
     fn search<F: Facts>(
         &self,
         me: NodeId,
         pattern: &Pattern,
         reader: &Reader<F>,
-        into: &mut Vec<Obstacle>,
-        short: &mut Vec<Pattern>,
-    ) -> Vec<Branch> {
+        goes_on: bool,
+    ) -> Vec<Way> {
         let Some(table) = self.table_of(pattern) else { return Vec::new() };
         let mut scratch = Scratch::default();
-        let (mut blamed, mut candidates, mut is_allowed) = (Vec::new(), Vec::new(), false);
+        let (mut failed, mut candidates, mut allowed) = (Vec::new(), Vec::new(), None);
         for rule in self.writers_of(pattern.space()) {
             let mut solver = Solver::new(rule, me, reader, &mut scratch);
             let env = &mut solver.scratch.env;
@@ -123,27 +94,45 @@ impl Program {
             };
             for (index, plan) in plans(rule, bound).iter().enumerate() {
                 solver.search(plan, &mut |solver, outcome| match outcome {
-                    Outcome::Solved if table.kind == Kind::Choice => is_allowed = true,
-                    Outcome::Solved if index == 0 => candidates.push(solver.derivation()),
+                    Outcome::Solved if table.kind == Kind::Choice => {
+                        allowed = Some(Way::new(rule.id, bound, solver.partial_support()));
+                    }
+                    Outcome::Solved if index == 0 => candidates.push((solver.derivation(), bound)),
                     Outcome::Failed(step) if index == 0 || is_near_miss(solver, step) => {
-                        let (rule, on) = (rule.id, solver.partial_support());
-                        let branch = |obstacle| Branch { obstacle, rule, bound, on: on.clone() };
-                        blamed.extend(self.blame(solver, step).into_iter().map(branch));
-                        let counts = short_counts(solver, plan, step);
-                        short.extend(
-                            counts.into_iter().map(|rows| self.wanted(rows, &solver.scratch.env)),
-                        );
+                        let mut way = Way::new(rule.id, bound, solver.partial_support());
+                        self.note_failure(solver, plan, step, &mut way);
+                        if goes_on {
+                            self.go_on(solver, plan, step, &mut way);
+                        }
+                        failed.push(way);
                     }
                     _ => {}
                 });
             }
         }
-        if is_allowed {
-            short.clear();
-            return Vec::new();
+        if let Some(allowed) = allowed {
+            return vec![allowed];
         }
-        into.extend(candidates.into_iter().filter_map(|it| self.unheld(me, pattern, it, reader)));
-        blamed
+        let unheld = candidates.into_iter().filter_map(|(candidate, bound)| {
+            let way = Way::new(candidate.rule, bound, candidate.support.clone());
+            Some(Way { obstacles: vec![self.unheld(me, pattern, candidate, reader)?], ..way })
+        });
+        unheld.chain(failed).collect()
+    }
+
+    fn note_failure<S: Source>(
+        &self,
+        solver: &mut Solver<S>,
+        plan: &[Step],
+        step: &Step,
+        way: &mut Way,
+    ) {
+        way.obstacles.extend(self.blame(solver, step));
+        // The other checks can be run again only if none was left out.
+        if !way.is_partial {
+            let counts = short_counts(solver, plan, step);
+            way.short.extend(counts.into_iter().map(|rows| self.wanted(rows, &solver.scratch.env)));
+        }
     }
 
     pub(crate) fn wanted(&self, probe: &Probe, env: &Env) -> Pattern {
@@ -230,7 +219,7 @@ fn short_counts<'a, S: Source>(
     plan: &[Step],
     failed: &Step,
 ) -> Vec<&'a Probe> {
-    let end = plan.iter().position(|step| std::ptr::eq(step, failed)).map_or(0, |at| at + 1);
+    let end = end_of(plan, failed);
     let filters = &solver.rule.body.filters;
     let check = |step: &Step| match *step {
         Step::Filter { filter, binds } => Some((&filters[filter].check, binds)),
@@ -257,6 +246,11 @@ fn short_counts<'a, S: Source>(
         short.extend(is_short.then_some(rows));
     }
     short
+}
+
+/// How many steps of a plan lead up to one of them, and include it.
+fn end_of(plan: &[Step], last: &Step) -> usize {
+    plan.iter().position(|step| std::ptr::eq(step, last)).map_or(0, |at| at + 1)
 }
 
 fn is_near_miss<S: Source>(solver: &Solver<S>, step: &Step) -> bool {

@@ -178,7 +178,7 @@ impl<'a, S: Source> Solver<'a, S> {
     }
 
     /// How many records the filter cites, if it passes.
-    fn run(&mut self, check: &Check, binds: bool) -> Option<usize> {
+    pub fn run(&mut self, check: &Check, binds: bool) -> Option<usize> {
         match check {
             Check::Let { .. } | Check::Test { .. } => {
                 check.computes(&mut self.scratch.env, binds).then_some(0)

@@ -2,48 +2,63 @@
 //!
 //! These are plain reads of a node's index. `verdict::absences` has them checked.
 
-mod alike;
+mod history;
+mod holding;
 mod outset;
 mod sweep;
+mod ways;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use inquest_log::{Reach, Read, Record, Unread};
+use inquest_log::{LinkKey, Reach, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Roster, Time};
-use inquest_rules::{Kind, Pattern, Tuple};
+use inquest_rules::{Cause, Kind, Pattern};
 
+use self::history::{History, replaced_by, row_of};
+pub(crate) use self::holding::Holding;
 pub use self::outset::WhyNotQuery;
-pub(crate) use self::outset::{Outset, WhyNotFinding, can_flood};
-use self::sweep::Sweep;
+pub(crate) use self::outset::{Fate, Outset, WhyNotFinding};
+use self::sweep::{Instant, Sweep};
+pub(crate) use self::ways::{Contest, Hindrance, Way};
 use super::changes::{
-    SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, recent_versions, under_prefix,
+    SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, under_prefix,
 };
 use super::effects::all_versions;
+use super::state::held_before;
 use super::{LogQuery, TrailQuery};
 use crate::{Scope, View};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Absence {
-    pub pattern: Pattern,
     /// Every matching record that stood at some time in the window, oldest first.
     pub held: Vec<Record>,
+    /// Those that still stood at its end.
+    pub standing: Vec<Record>,
     pub ever_absent: bool,
     /// Whether it is the application's to give, as an input or a choice.
     pub is_given: bool,
-    /// For such a tuple, the record that held its key with another value at the window's end.
-    pub rival: Option<Position>,
+    /// For such a tuple, the record that held its key with another value at the window's end, and
+    /// whether the key had matched before.
+    pub rival: Option<(Position, bool)>,
     /// For a belief, each peer that could have sent it, with the send as that peer has it.
     pub senders: Vec<(NodeId, Pattern)>,
+    /// The peer that it names, if the roster excluded that at the window's end.
+    pub excluded: Option<NodeId>,
+    /// The record with which it went, if that was in a reset and no session has opened since.
+    pub reset: Option<(NodeId, Position)>,
     /// For a send: it was withdrawn, and the receiver had not acknowledged that by the window.
     pub is_unacknowledged: bool,
-    pub hindrances: Vec<Hindrance>,
-    /// How many more tuples are missing in the same way as one of `hindrances`.
-    pub alike: usize,
-    /// Inputs that were taken back at or before this time may be missing from `hindrances`.
+    /// The sends of other nodes that the standing ones rest on.
+    pub rests_on: Vec<(NodeId, Pattern)>,
+    /// What the rules lacked at some time in the window, and the records that blocked them.
+    pub missing: BTreeSet<Pattern>,
+    pub blockers: BTreeSet<Position>,
+    /// How it could come about at the end of the window.
+    pub ways: Vec<Way>,
+    /// What changed at or before this time may be missing from all of this.
     pub unsearched: Option<Time>,
-    /// False if all of this follows from the node's own inputs and choices, and from the absences
-    /// that it names.
+    /// False if all of this follows from the node's own inputs and choices, and from `missing`.
     pub needs_replay: bool,
 }
 
@@ -51,74 +66,120 @@ pub(crate) struct Absence {
 #[derive(Debug)]
 pub(crate) struct Removal {
     pub position: Option<Position>,
+    /// Whether it would be a match again if that were undone. An earlier attempt at a task, which
+    /// the rules no longer allow, would not.
+    pub took_a_match: bool,
     /// Set if none was found, and the search stopped at this time, short of the lookback.
     pub unsearched: Option<Time>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Hindrance {
-    Blocked {
-        by: Position,
-    },
-    Outranked {
-        by: Position,
-        decided_by: String,
-    },
-    /// The rules gave a send, and the tick had not ended yet.
-    Pending,
-    Missing {
-        pattern: Pattern,
-        /// It is an input or a choice, and the rule had the thing that it would have passed on.
-        is_unmet: bool,
-    },
-    /// An input that a rule would have ranged over, had it not been taken back.
-    Retracted(Pattern),
-    Condition {
-        text: String,
-        /// What it held back, unless that was an input.
-        on: Option<Tuple>,
-    },
-}
-
 impl Absence {
+    /// Up to this many missing tuples, other than messages, are always followed.
+    pub const FEW: usize = 16;
+
     pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
         let in_blocks = match quiet_blocks(view, scope, pattern)? {
-            Some(blocks) => Sweep::new(view, scope, pattern, Vec::new()).if_quiet(blocks)?,
+            Some(blocks) => {
+                let absence = Sweep::new(view, scope, pattern, Vec::new()).if_quiet(blocks.clone())?;
+                absence.map(|absence| (absence, blocks.end))
+            }
             None => None,
         };
-        let mut absence = match in_blocks {
-            Some(absence) => absence,
+        let (mut absence, end) = match in_blocks {
+            Some(found) => found,
             None => {
                 let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
                 let held = held_during(view, pattern, window.clone())?;
-                Sweep::new(view, scope, pattern, held).across(window)?
+                (Sweep::new(view, scope, pattern, held).across(window.clone())?, window.end)
             }
         };
-        absence.senders = senders(view, scope, pattern)?;
-        absence.is_unacknowledged =
-            absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
+        if !absence.held.is_empty() {
+            absence.standing = held_before(view, pattern, end)?;
+        }
+        if pattern.is_outgoing() {
+            absence.is_unacknowledged =
+                absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
+            absence.rests_on = absence.sends_under(view, pattern, end)?;
+        } else if pattern.is_message() {
+            absence.senders = senders(view, scope, pattern)?;
+            let roster = roster_at(view, scope.to)?;
+            let is_excluded = |&it: &NodeId| roster.member(it).is_some() && !roster.is_active(it);
+            absence.excluded = pattern.peer().filter(is_excluded);
+            absence.find_reset(view, scope, pattern, end)?;
+        } else if absence.is_given && absence.standing.is_empty() {
+            absence.find_rival(view, scope, pattern, end)?;
+        }
         Ok(absence)
     }
 
-    pub(super) fn follow_ups(&self, node: NodeId, scope: &Scope) -> Vec<(NodeId, LogQuery)> {
+    /// A send lags the state, so it rests on what gives it now, if anything does.
+    fn sends_under(&self, view: &View, sends: &Pattern, end: Position) -> Read<Vec<(NodeId, Pattern)>> {
+        let Some(send) = self.standing.first() else { return Ok(Vec::new()) };
+        let owed = view.program_at(end - 1)?.evaluate(view.node(), sends, &mut view.facts(end))?;
+        let key = row_of(send).map(|(_, tuple)| tuple.key_only());
+        match owed.iter().find(|owed| Some(owed.tuple.key_only()) == key) {
+            Some(owed) => holding::sends_under(view, &owed.support, end),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    fn find_rival(&mut self, view: &View, scope: &Scope, pattern: &Pattern, end: Position) -> Read<()> {
+        if pattern.is_exact()
+            && pattern.keys_only() != *pattern
+            && let Some(rival) = view.indexed(pattern, end)?.pop()
+        {
+            let mut history = History::new(view, scope, end);
+            self.rival = Some((rival.position, !history.last_matches(pattern)?.is_empty()));
+            self.unsearched = self.unsearched.max(history.unsearched);
+        }
+        Ok(())
+    }
+
+    fn find_reset(&mut self, view: &View, scope: &Scope, belief: &Pattern, end: Position) -> Read<()> {
+        let is_linked = |peer| Ok(view.log.version(&LinkKey::Incoming.of(peer), end)?.is_some());
+        if !self.standing.is_empty() || belief.peer().map(is_linked).transpose()? == Some(true) {
+            return Ok(());
+        }
+        // Most links that have no session never had one.
+        let snapshots = if self.excluded.is_some() { SNAPSHOTS_FOR_ONE } else { SNAPSHOTS_FOR_ALL };
+        let mut history = History::new(view, scope, end);
+        let last = history.last(belief, snapshots)?.map(|it| view.cause(it.position)).transpose()?;
+        self.unsearched = self.unsearched.max(history.unsearched);
+        if let Some(last) = last
+            && let Some(event) = last.entry.event()
+            && matches!(event.cause, Cause::Reset { .. })
+            && !is_linked(event.tuple.peer())?
+        {
+            self.reset = Some((event.tuple.peer(), last.position));
+        }
+        Ok(())
+    }
+
+    /// Whether it lacks so many tuples that the verdict may not follow them all.
+    pub fn is_wide(&self) -> bool {
+        self.missing.iter().filter(|it| !it.is_message()).nth(Self::FEW).is_some()
+    }
+
+    pub(super) fn follow_ups(
+        &self,
+        node: NodeId,
+        pattern: &Pattern,
+        scope: &Scope,
+    ) -> Vec<(NodeId, LogQuery)> {
         if !self.ever_absent {
             return Vec::new();
         }
         let absence = |pattern: &Pattern| LogQuery::Absence(Box::new(pattern.clone()));
         let mut own = Vec::new();
-        own.extend(self.is_given.then(|| LogQuery::Removal(Box::new(self.pattern.clone()))));
-        own.extend(
-            self.needs_replay.then(|| LogQuery::interval(&self.pattern, scope.from, scope.to)),
-        );
-        for hindrance in &self.hindrances {
-            match hindrance {
-                Hindrance::Missing { pattern, .. } | Hindrance::Retracted(pattern) => {
-                    own.push(absence(pattern));
+        own.extend(self.is_given.then(|| LogQuery::Removal(Box::new(pattern.clone()))));
+        own.extend(self.needs_replay.then(|| LogQuery::interval(pattern, scope.from, scope.to)));
+        own.extend(self.blockers.iter().copied().map(LogQuery::step));
+        if !self.is_wide() {
+            own.extend(self.missing.iter().map(absence));
+            for hindrance in self.ways.iter().flat_map(|way| &way.hindrances) {
+                if let Hindrance::Missing { pattern, .. } = hindrance {
+                    own.extend((!self.missing.contains(pattern)).then(|| absence(pattern)));
                 }
-                Hindrance::Blocked { by } | Hindrance::Outranked { by, .. } => {
-                    own.extend(trail(*by));
-                }
-                Hindrance::Pending | Hindrance::Condition { .. } => {}
             }
         }
         let senders = self.senders.iter().map(|(peer, sent)| (*peer, absence(sent)));
@@ -207,9 +268,21 @@ pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Rem
     };
     // Every node that an absence reaches is asked about the inputs that it lacked.
     let snapshots = if is_given(view, pattern) { SNAPSHOTS_FOR_ALL } else { SNAPSHOTS_FOR_ONE };
-    let (mut last, unsearched) = recent_versions(view, pattern, end, 1, snapshots)?;
-    let position = last.pop().filter(|last| !last.live).map(|last| last.position);
-    Ok(Removal { position, unsearched })
+    let mut history = History::new(view, scope, end);
+    let (last, unsearched) = (history.last(pattern, snapshots)?, history.unsearched);
+    let Some(last) = last.filter(|last| !last.live) else {
+        return Ok(Removal { position: None, took_a_match: false, unsearched });
+    };
+    let before = replaced_by(view, &last)?.as_ref().and_then(row_of);
+    let before = before.map(|(_, tuple)| tuple).filter(|tuple| pattern.matches(tuple));
+    let program = view.cluster.latest_program();
+    let is_choice = program.table(pattern.table()).is_some_and(|it| it.kind == Kind::Choice);
+    let mut took_a_match = before.is_some();
+    if let Some(choice) = before.filter(|_| is_choice).and_then(|it| program.pattern_of(&it)) {
+        let mut state = Instant::new(view, scope, view.position_after(scope.to)?)?;
+        took_a_match = state.program.obstacles(view.node(), &choice, &mut state)?.is_empty();
+    }
+    Ok(Removal { position: Some(last.position), took_a_match, unsearched })
 }
 
 fn held_during(view: &View, pattern: &Pattern, window: Range<Position>) -> Read<Vec<Record>> {

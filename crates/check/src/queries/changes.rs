@@ -258,7 +258,7 @@ pub(super) fn recent_versions(
     Ok((found.versions, unsearched(view, found.cut_at)?))
 }
 
-fn unsearched(view: &View, cut_at: Option<Position>) -> Read<Option<Time>> {
+pub(super) fn unsearched(view: &View, cut_at: Option<Position>) -> Read<Option<Time>> {
     cut_at.map(|cut| Ok(view.log.block_at(cut - 1)?.closed)).transpose()
 }
 
@@ -324,7 +324,7 @@ pub(super) fn under_prefix(
 }
 
 /// Whether a version that [`under_prefix`] gave is one of the pattern's.
-fn belongs(pattern: &Pattern, version: &Version) -> bool {
+pub(super) fn belongs(pattern: &Pattern, version: &Version) -> bool {
     address::is_in_key(pattern) || pattern.matches_key(&version.key)
 }
 

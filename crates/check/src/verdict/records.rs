@@ -41,7 +41,7 @@ impl<'w> Graph<'w> {
             }
             return self.follow_effects(at, node, step);
         }
-        let surveyed = self.vertices[at].surveyed.filter(|_| !self.why_not.follows_every_cause);
+        let surveyed = self.vertices[at].surveyed;
         if let Some(causes) = surveyed.and_then(|surveyed| surveyed.causes.as_ref()) {
             return self.follow_causes(at, causes);
         }
@@ -83,8 +83,7 @@ impl<'w> Graph<'w> {
     }
 
     fn local_causes(&self, log: NodeId, step: &Step) -> Causes {
-        let positions =
-            if self.why_not.follows_every_cause { step.causes() } else { step.local_causes() };
+        let positions = step.local_causes();
         let starts_with_trigger = positions.first().copied() == step.trigger();
         Causes { log, positions: positions.into_iter().collect(), starts_with_trigger }
     }

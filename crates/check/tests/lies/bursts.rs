@@ -245,7 +245,6 @@ fn a_withdrawal_that_could_not_be_delivered_is_found_behind_the_reset() {
 
 #[test]
 fn withdrawals_are_found_behind_resets_in_a_row_whose_links_came_back() {
-    // In a smaller fleet, a why-not lists the absence at every node.
     let mut stage = Stage::of(40, inquest_rules::STANDARD, &LINE);
     stage.put(0, ORIGIN);
     stage.wait(7);
@@ -263,10 +262,10 @@ fn withdrawals_are_found_behind_resets_in_a_row_whose_links_came_back() {
 
     let resets = [("r-2", Kind::Reset, "reset(r-1)"), ("r-1", Kind::Reset, "reset(r-0)")];
     let all = [resets[0], resets[1], ("r-0", Kind::Retract, ORIGIN)];
-    for answer in [burst(&stage, 3, ROUTE), stage.why_not(3, ROUTE)] {
+    // The resets ended the route, and no longer keep it away.
+    for (answer, all) in [(burst(&stage, 3, ROUTE), &all[..]), (stage.why_not(3, ROUTE), &all[2..])] {
         assert_eq!(causes(&answer), all);
-        let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent);
-        assert!(answer.is_clean() && absences.count() <= 1, "{answer:#?}");
+        assert!(answer.is_clean(), "{answer:#?}");
     }
 }
 

@@ -21,13 +21,23 @@ fn withdrawn(snapshots: usize) -> (Stage, Time) {
 
 #[test]
 fn why_not_finds_a_recent_withdrawal_and_does_not_deny_an_old_one() {
-    let recent = withdrawn(20).0.why_not(1, ROUTE);
-    assert_eq!((recent.outcome, recent.searched_from), (Some(Outcome::Withdrawn), None));
+    let recent = withdrawn(2).0.why_not(1, ROUTE);
+    assert_eq!(recent.outcome, Some(Outcome::Withdrawn));
+
+    // The other nodes' inputs are not searched as far back as the tuple that is asked about.
+    let (stage, gone) = withdrawn(20);
+    let older = stage.why_not(1, ROUTE);
+    assert_eq!((older.outcome, &older.root_causes), (recent.outcome, &recent.root_causes));
+    assert!(older.searched_from > Some(gone.to_string()));
 
     let (mut stage, gone) = withdrawn(40);
     let old = stage.why_not(1, ROUTE);
     assert!(old.is_clean() && old.searched_from > Some(gone.to_string()));
     assert_eq!(old.outcome, Some(Outcome::NotOriginated));
+
+    let mut wide = stage.question(Subject::WhyNot { node: id(1), pattern: stage.pattern(ROUTE) });
+    wide.scope.from = gone;
+    assert_eq!(stage.walk(wide).1.answer.root_causes, recent.root_causes);
 
     stage.lookback_ms = 2_000;
     let whole = stage.why_not(1, ROUTE);

@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 
-use super::{Branch, Obstacle};
+use super::{Obstacle, Way};
 use crate::evaluate::Reader;
 use crate::expr::{Env, Slots};
 use crate::rule::{Role, Rule};
@@ -39,17 +39,23 @@ impl Program {
         me: NodeId,
         pattern: &Pattern,
         reader: &Reader<F>,
-        branches: &mut Vec<Branch>,
+        ways: &mut Vec<Way>,
     ) {
-        if branches.iter().any(|branch| branch.rule != branches[0].rule) {
-            self.drop_turned_away(me, pattern, reader, branches);
+        if ways.iter().any(|way| way.rule != ways[0].rule) {
+            self.drop_turned_away(me, pattern, reader, ways);
         }
-        for branch in branches {
-            if let Obstacle::Missing(missing) = &branch.obstacle
-                && matches!(self.table_at(missing.space()).kind, Kind::Input | Kind::Choice)
-                && self.has_subject(me, pattern, reader, branch)
-            {
-                branch.obstacle = Obstacle::Unmet(missing.clone());
+        for way in ways {
+            let is_given = |missing: &Pattern| {
+                matches!(self.table_at(missing.space()).kind, Kind::Input | Kind::Choice)
+            };
+            if way.missing().any(is_given) && self.has_subject(me, pattern, reader, way) {
+                for obstacle in &mut way.obstacles {
+                    if let Obstacle::Missing(missing) = obstacle
+                        && is_given(missing)
+                    {
+                        *obstacle = Obstacle::Unmet(missing.clone());
+                    }
+                }
             }
         }
     }
@@ -62,57 +68,56 @@ impl Program {
         me: NodeId,
         pattern: &Pattern,
         reader: &Reader<F>,
-        branches: &mut Vec<Branch>,
+        ways: &mut Vec<Way>,
     ) {
-        let is_from_me =
-            |it: &Branch| matches!(&it.obstacle, Obstacle::Missing(it) if it.peer() == Some(me));
-        if !branches.iter().all(is_from_me) {
-            branches.retain(|branch| !is_from_me(branch));
+        let is_from_me = |way: &Way| way.missing().any(|it| it.peer() == Some(me));
+        if !ways.iter().all(is_from_me) {
+            ways.retain(|way| !is_from_me(way));
         }
         let mut refused: HashMap<RuleId, Vec<Position>> = HashMap::default();
-        for branch in branches.iter() {
-            refused.entry(branch.rule).or_insert_with(|| {
-                let atoms = self.atoms(me, pattern, branch).map(|(_, wanted)| wanted);
+        for way in ways.iter() {
+            refused.entry(way.rule).or_insert_with(|| {
+                let atoms = self.atoms(me, pattern, way).map(|(_, wanted)| wanted);
                 let with_values = atoms.filter(|wanted| wanted.keys_only() != *wanted);
                 let lacking = with_values.filter(|wanted| reader.list(wanted.clone()).is_empty());
                 let others = lacking.flat_map(|wanted| reader.list(wanted.keys_only()).to_vec());
                 others.map(|(position, _)| position).collect()
             });
         }
-        let went_on = branches.iter().filter(|branch| refused[&branch.rule].is_empty());
-        let taken: HashSet<_> = went_on.flat_map(|branch| branch.on.iter().copied()).collect();
+        let went_on = ways.iter().filter(|way| refused[&way.rule].is_empty());
+        let taken: HashSet<_> = went_on.flat_map(|way| way.on.iter().copied()).collect();
         refused.retain(|_, others| others.iter().any(|other| taken.contains(other)));
-        branches.retain(|branch| !refused.contains_key(&branch.rule));
+        ways.retain(|way| !refused.contains_key(&way.rule));
     }
 
-    /// Whether a branch's rule has a tuple about the pattern's subject, in whichever atom.
+    /// Whether a way's rule has a tuple about the pattern's subject, in whichever atom.
     fn has_subject<F: Facts>(
         &self,
         me: NodeId,
         pattern: &Pattern,
         reader: &Reader<F>,
-        branch: &Branch,
+        way: &Way,
     ) -> bool {
-        let Some(rule) = self.rule(branch.rule) else { return false };
-        let (subject, peer) = subject_and_peer(rule, self.table_at(pattern.space()), branch.bound);
+        let Some(rule) = self.rule(way.rule) else { return false };
+        let (subject, peer) = subject_and_peer(rule, self.table_at(pattern.space()), way.bound);
         let is_about = |slots| if subject == 0 { slots & peer == 0 } else { slots & subject != 0 };
-        let mut about = self.atoms(me, pattern, branch).filter(|&(slots, _)| is_about(slots));
+        let mut about = self.atoms(me, pattern, way).filter(|&(slots, _)| is_about(slots));
         about.any(|(_, wanted)| !reader.list(wanted).is_empty())
     }
 
-    /// The plain atoms of a branch's rule: their variables, and as much as the question gives.
+    /// The plain atoms of a way's rule: their variables, and as much as the question gives.
     fn atoms(
         &self,
         me: NodeId,
         pattern: &Pattern,
-        branch: &Branch,
+        way: &Way,
     ) -> impl Iterator<Item = (Slots, Pattern)> {
-        let (rule, mut env) = (&self.rules[usize::from(branch.rule.0)], Env::default());
+        let (rule, mut env) = (&self.rules[usize::from(way.rule.0)], Env::default());
         env.start(me, &rule.body.constants);
         rule.head.assume(pattern.given(), rule.body.known, &mut env);
         rule.body.atoms.iter().map(move |atom| {
             let table = self.table_at(atom.space);
-            (atom.slots(), atom.pattern(table, atom.given(branch.bound), &env))
+            (atom.slots(), atom.pattern(table, atom.given(way.bound), &env))
         })
     }
 }

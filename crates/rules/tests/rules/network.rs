@@ -113,7 +113,7 @@ impl Network {
         let Ok(obstacles) = self.program.obstacles(*me, &pattern, engine);
         let show = |tuple: &Tuple| self.program.show(tuple, &self.roster);
         let describe = |obstacle: &Obstacle| match obstacle {
-            Obstacle::Missing(it) | Obstacle::Unmet(it) => {
+            Obstacle::Missing(it) | Obstacle::Unmet(it) | Obstacle::TooFew(it) => {
                 format!("missing {}", self.program.show_pattern(it, &self.roster))
             }
             Obstacle::Blocked { by, .. } => {

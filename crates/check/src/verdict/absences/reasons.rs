@@ -1,61 +1,73 @@
 //! Which of a why-not's obstacles are its causes, and so what its outcome is.
 //!
 //! Most of what a why-not meets is absent for no reason worth telling: every node but one never
-//! originated a prefix. So obstacles have ranks, and only those of the best rank are causes.
+//! originated a prefix. The causes are those of the cheapest cures, and of any other short cure that
+//! shares nothing with them. So a change that alone keeps the tuple away is always among them.
 
+use std::cmp::Reverse;
+
+use foldhash::HashSet;
 use inquest_rules::{Pattern, Type, Value};
 use itertools::Itertools;
 
+use super::cures::{Cures, Goal, Leaf, Search, Toll, Way};
 use crate::Subject;
 use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
 use crate::verdict::trust::is_self_reported;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A cure of this many changes is shown beside a shorter one. A link is cut at both ends.
+const SHORT_CURE: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(in crate::verdict) enum Reason {
-    /// The thing existed, and got no further than here.
-    Stopped(Outcome),
-    /// An absent input that alone kept a rule from passing the thing on.
-    Unmet {
-        was_held: bool,
-    },
-    /// The record that ended the last match. The vertex `by` set that off, and still stands.
-    Ended {
-        outcome: Outcome,
-        by: Option<usize>,
-    },
-    /// The same, but what set it off has been undone.
-    Undone,
+    /// The tuple came, or went, after all.
+    Happened,
+    /// The record that ended the last match. It is shown, and is no cause by itself.
+    Ended,
+    /// An input or a choice that forbids it, or that has another value than is needed.
+    Blocked,
+    /// An input that took the place of the value that is needed.
+    Replaced,
     /// The retraction of an input or a choice that is needed.
     Withdrawn,
+    /// A reset that dropped a message that its sender still stands by.
+    Reset,
+    /// The same, where the sender cannot say.
+    Unheard,
+    /// The absence of a message from a node that the roster excludes.
+    Excluded,
+    /// A message, or the absence of one that waits for the end of a tick.
+    InFlight,
+    /// The absence of what a liar owed.
+    KeptBack,
     NotChosen,
-    /// An input or a choice that holds up a tuple.
+    /// An input or a choice that holds up a tuple, or the retraction of one that would end it.
     Holds,
     /// An absence for which a rule's condition was false.
     Condition,
     /// An input at a node that nothing leads to.
     Unreachable,
+    /// The absence of an input that the question is about, such as an origin.
     NeverGiven,
+    /// That of one that would only let the thing pass, such as a link.
+    NeverWired,
 }
 
-/// Best first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Stopped,
-    /// What ended it, where nothing else can have repaired that.
-    Ended,
-    Unmet,
-    Lacking,
-    /// What ended it, although a retry may have made up for that since.
-    EndedOnce,
-    Condition,
-    Unreachable,
-    /// From here on, it is the reason only if nothing was hidden.
-    Undone,
-    NoSubject,
-    NoSource,
-    /// An input that names a node, such as a link, and that was never given.
-    NoPath,
+impl Reason {
+    pub(super) fn outcome(self) -> Outcome {
+        match self {
+            Self::Happened => Outcome::Happened,
+            Self::Blocked | Self::Excluded | Self::Condition | Self::NeverWired => Outcome::Filtered,
+            Self::Ended | Self::Replaced | Self::Withdrawn => Outcome::Withdrawn,
+            Self::Reset | Self::Unheard | Self::InFlight => Outcome::SentNotReceived,
+            Self::KeptBack => Outcome::NeverSent,
+            Self::NotChosen => Outcome::NotChosen,
+            Self::Holds => Outcome::NeverRetracted,
+            Self::Unreachable => Outcome::Unreachable,
+            Self::NeverGiven => Outcome::NeverOriginated,
+        }
+    }
 }
 
 impl Graph<'_> {
@@ -63,56 +75,39 @@ impl Graph<'_> {
         if !matches!(self.question.subject, Subject::WhyNot { .. } | Subject::WhyStill { .. }) {
             return None;
         }
+        let is_verified = |at: usize| self.vertices[at].trust == Trust::Verified;
         let is_trusted = |&(outcome, at): &(Outcome, usize)| {
-            matches!(outcome, Outcome::NeverSent | Outcome::Happened)
-                || self.vertices[at].trust == Trust::Verified
+            matches!(outcome, Outcome::NeverSent | Outcome::Happened) || is_verified(at)
         };
-        // With no obstacle at all, what a rule needs was never there at one time.
-        let otherwise = if self.is_doubted() { Outcome::Unknown } else { Outcome::Filtered };
-        Some(self.reasons().into_iter().find(is_trusted).map_or(otherwise, |(outcome, _)| outcome))
+        let settled = self.why_not.settled.zip(self.root);
+        let found = settled.into_iter().chain(self.reasons()).find(is_trusted);
+        // With no cause at all, no rule can give or end such a tuple.
+        let otherwise = match self.question.subject {
+            _ if self.is_doubted() => Outcome::Unknown,
+            Subject::WhyStill { .. } => Outcome::NeverRetracted,
+            _ => Outcome::Filtered,
+        };
+        Some(found.map_or(otherwise, |(outcome, _)| outcome))
     }
 
     /// The vertices that are the reasons for the absence, the most direct first.
     pub(in crate::verdict) fn reasons(&self) -> Vec<(Outcome, usize)> {
-        let subject = self.subject();
-        let endings = self.obstacles.iter().filter_map(|(reason, _)| match reason {
-            Reason::Ended { by, .. } => *by,
-            _ => None,
-        });
-        let endings: Vec<_> = endings.collect();
-        let ranked = self.obstacles.iter().filter_map(|&(reason, at)| {
-            let (rank, outcome) = self.rank(reason, at, &endings, &subject)?;
-            let is_aside = match reason {
-                Reason::Withdrawn | Reason::Holds => !self.mentions(at, &subject),
-                Reason::Ended { by: Some(by), .. } => !self.mentions(by, &subject),
-                _ => reason == Reason::NotChosen,
-            };
-            let order = (rank, !endings.contains(&at), is_aside, reason == Reason::NotChosen);
-            Some((order, reason, outcome, at))
-        });
-        let ranked: Vec<_> = ranked.sorted_by_key(|&(order, ..)| order).collect();
-        let best = ranked.first().map(|&((rank, ..), ..)| rank);
-        if best >= Some(Rank::Undone) && self.is_doubted() {
+        let reasons = self.why_not.reasons.iter();
+        // That nobody gave it is the reason only if nothing was hidden.
+        if reasons.clone().any(|(reason, ..)| *reason == Reason::NeverGiven) && self.is_doubted() {
             return Vec::new();
         }
-        // Beside a filter, what ended the last match counts only if it is still what is lacking.
-        let is_shown =
-            |rank, reason| Some(rank) == best || (rank, reason) == (Rank::Ended, Reason::Withdrawn);
-        let shown = ranked.into_iter().filter(|&((rank, ..), reason, ..)| is_shown(rank, reason));
-        // One absent key is one cause, whichever values were wanted of it.
-        let key = |&(_, at): &(Outcome, usize)| match &self.vertices[at].id {
-            Id::Absent(node, pattern) => Id::Absent(*node, Box::new(pattern.keys_only())),
-            other => other.clone(),
+        let qualified = |outcome| match outcome {
+            Outcome::NeverOriginated if self.unsearched.is_some() => Outcome::NotOriginated,
+            outcome => outcome,
         };
-        shown.map(|(.., outcome, at)| (outcome, at)).unique_by(key).collect()
+        reasons.map(|&(_, outcome, at)| (qualified(outcome), at)).collect()
     }
 
     /// The absences under which a gap or a fault may hide a cause. A route that is explained by one
     /// way to its origin does not need all of the others.
     pub(in crate::verdict) fn open_absences(&self) -> Vec<usize> {
-        let program = self.cluster.latest_program();
-        let is_recursive = self.asked_about().is_none_or(|it| program.is_recursive(it.table()));
-        let is_open = !is_recursive || self.outcome() == Some(Outcome::Unknown);
+        let is_open = !self.is_recursive() || self.outcome() == Some(Outcome::Unknown);
         let is_absence = |&at: &usize| matches!(self.vertices[at].body, Body::Absence);
         (0..self.vertices.len()).filter(|_| is_open).filter(is_absence).collect()
     }
@@ -121,75 +116,143 @@ impl Graph<'_> {
     /// links to the question is still a lead.
     pub(in crate::verdict) fn keep_as_leads(&mut self, connected: &[bool]) {
         let is_lead = |&at: &usize| {
-            let is_given = self.step_at(at).is_some_and(|it| is_self_reported(&it.record.entry));
-            is_given && !connected[at] && self.vertices[at].trust == Trust::Verified
+            let is_cause = match self.step_at(at) {
+                Some(step) => is_self_reported(&step.record.entry),
+                None => matches!(self.vertices[at].id, Id::Absent(..)),
+            };
+            is_cause && !connected[at] && self.vertices[at].trust == Trust::Verified
         };
-        let trails = self.reasons().into_iter().filter_map(|(_, at)| self.trails.from.get(&at));
-        let sound = trails.filter(|trail| self.first_doubt(trail).is_none());
-        let leads: Vec<_> = sound.flatten().copied().filter(is_lead).collect();
+        let leads: Vec<_> = self.reasons().into_iter().map(|(_, at)| at).filter(is_lead).collect();
         self.trails.leads.extend(leads);
     }
 
-    /// Call this once the absent inputs are expanded, and so have their retractions.
-    pub(super) fn settle_unmet(&mut self) {
-        for index in 0..self.obstacles.len() {
-            let (Reason::Unmet { .. }, at) = self.obstacles[index] else { continue };
-            if let Some(&retraction) = self.vertices[at].next.first() {
-                self.obstacles[index] = (Reason::Stopped(Outcome::Withdrawn), retraction);
+    /// Picks the causes. Call this once all absences are expanded.
+    pub(super) fn find_reasons(&mut self, root: usize) {
+        let subject = self.subject();
+        let mut ways = self.ways_to_win();
+        ways.append(&mut self.why_not.ways);
+        ways.iter_mut().for_each(|way| self.weigh(way, &subject));
+        let (search, mut spent) = (Search::new(&ways), HashSet::default());
+        let (mut first, mut leaves, mut is_gone): (Option<Cures>, Vec<_>, _) = (None, Vec::new(), false);
+        while let Some(cures) = search.cheapest(Goal::Vertex(root), &spent) {
+            let (cost, causes) = (cures.cost, self.causes_among(&cures.leaves, &subject));
+            let first = first.get_or_insert(Cures { leaves: Vec::new(), ..cures });
+            // A silent neighbour is no reason to lack what nobody has any more.
+            if cost.above(Toll::Unheard) != first.cost.above(Toll::Unheard)
+                || (is_gone && cost.of(Toll::Unheard) > 0)
+            {
+                break;
             }
+            spent.extend(causes.iter().map(|&(.., at)| at));
+            is_gone |= cost.of(Toll::Source) > 0;
+            let is_last = causes.is_empty()
+                || cost.above(Toll::Condition).iter().any(|&count| count > 0)
+                || (self.is_about_staying() && cost.of(Toll::Change) == 0);
+            leaves.extend(causes.into_iter().filter(|_| cures.size <= first.size.max(SHORT_CURE)));
+            if is_last {
+                break;
+            }
+        }
+        let has_lost = ways.iter().filter(|way| way.goal == Goal::Vertex(root)).any(|way| {
+            matches!(way.needs[..], [(Goal::Selection(_), _)]) && way.leaves.is_empty()
+        });
+        // One absent key is one cause, whichever values were wanted of it.
+        let key = |&(.., at): &Leaf| match &self.vertices[at].id {
+            Id::Absent(node, pattern) => Id::Absent(*node, Box::new(pattern.keys_only())),
+            other => other.clone(),
+        };
+        let with_outcome = |(reason, outcome, at): Leaf| {
+            let outcome = match reason {
+                Reason::KeptBack => Outcome::NeverSent,
+                Reason::InFlight if outcome.is_none() => Outcome::SentNotReceived,
+                _ if has_lost => Outcome::LostSelection,
+                _ if self.is_about_staying() => Outcome::NeverRetracted,
+                _ => outcome.unwrap_or(reason.outcome()),
+            };
+            (reason, outcome, at)
+        };
+        self.why_not.reasons = leaves.into_iter().unique_by(key).map(with_outcome).collect();
+    }
+
+    /// Adds the cost of a way's leaves to its own.
+    fn weigh(&self, way: &mut Way, subject: &[Value]) {
+        if way.goal.vertex().is_some_and(|at| self.is_rival_of_root(at)) {
+            way.cost.add(Toll::Condition);
+        }
+        for (reason, at) in &mut way.leaves {
+            let is_source = self.root == Some(*at) || self.mentions(*at, subject);
+            let input = self.pattern_of(*at);
+            let is_unmet = self.why_not.unmet.contains(at);
+            let names_a_node = input.and_then(|it| self.cluster.latest_program().table(it.table()));
+            let names_a_node = names_a_node.is_some_and(|it| it.columns.iter().any(|it| it.ty == Type::Node));
+            if *reason == Reason::NeverGiven && (is_unmet || (names_a_node && !is_source)) {
+                *reason = Reason::NeverWired;
+            }
+            let tolls: &[_] = match *reason {
+                Reason::NeverGiven => &[Toll::Invention],
+                // Without the input, nothing says what else its rule would lack.
+                Reason::NeverWired if !is_unmet && input.is_some_and(|it| !it.is_exact()) => {
+                    &[Toll::Invention, Toll::Invention]
+                }
+                Reason::Excluded if self.is_recursive() => &[Toll::Invention, Toll::Invention],
+                Reason::Excluded | Reason::Unheard => &[Toll::Unheard],
+                Reason::Condition => &[Toll::Condition],
+                Reason::Withdrawn if is_source => &[Toll::Change, Toll::Source],
+                Reason::InFlight | Reason::NotChosen => &[Toll::Wait],
+                Reason::KeptBack if self.is_about_staying() => &[Toll::Wait],
+                _ => &[Toll::Change],
+            };
+            tolls.iter().for_each(|&toll| way.cost.add(toll));
         }
     }
 
-    /// Whether an input's vertex is about the thing that was asked for, as an origin is and a link
-    /// is not.
-    pub(super) fn is_on_subject(&self, at: usize) -> bool {
-        self.root == Some(at) || self.mentions(at, &self.subject())
+    /// A key has one value at a time, so the one that was asked for cannot rest on another.
+    fn is_rival_of_root(&self, at: usize) -> bool {
+        let (Id::Absent(node, pattern), Some(root)) = (&self.vertices[at].id, self.root) else {
+            return false;
+        };
+        matches!(&self.vertices[root].id, Id::Absent(asker, asked) if at != root
+            && asker == node
+            && asked.is_exact()
+            && asked.keys_only() == pattern.keys_only())
     }
 
-    fn rank(
-        &self,
-        reason: Reason,
-        at: usize,
-        endings: &[usize],
-        subject: &[Value],
-    ) -> Option<(Rank, Outcome)> {
-        let not_given =
-            self.unsearched.map_or(Outcome::NeverOriginated, |_| Outcome::NotOriginated);
-        let program = self.cluster.latest_program();
-        Some(match reason {
-            Reason::Stopped(outcome) => (Rank::Stopped, outcome),
-            Reason::Unmet { was_held: true } => return None,
-            Reason::Unmet { was_held: false } => (Rank::Unmet, Outcome::Filtered),
-            Reason::Ended { outcome, by } => {
-                let is_final = by.is_some() && program.is_recursive(self.asked_about()?.table());
-                (if is_final { Rank::Ended } else { Rank::EndedOnce }, outcome)
-            }
-            Reason::Undone => (Rank::Undone, Outcome::Withdrawn),
-            Reason::Withdrawn if endings.contains(&at) => (Rank::Ended, Outcome::Withdrawn),
-            Reason::Withdrawn => (Rank::Lacking, Outcome::Withdrawn),
-            Reason::NotChosen => (Rank::Lacking, Outcome::NotChosen),
-            Reason::Holds => (Rank::Lacking, Outcome::NeverRetracted),
-            Reason::Condition => (Rank::Condition, Outcome::Filtered),
-            Reason::Unreachable => (Rank::Unreachable, Outcome::Unreachable),
-            Reason::NeverGiven if self.root == Some(at) || self.mentions(at, subject) => {
-                (Rank::NoSubject, not_given)
-            }
-            Reason::NeverGiven => {
-                let Id::Absent(_, input) = &self.vertices[at].id else { return None };
-                match program.table(input.table())?.columns.iter().any(|it| it.ty == Type::Node) {
-                    true => (Rank::NoPath, Outcome::Filtered),
-                    false => (Rank::NoSource, not_given),
-                }
-            }
-        })
+    /// The leaves of some cures in the order in which they are shown. A task that is merely running
+    /// is no cause beside one that cannot.
+    fn causes_among(&self, leaves: &[Leaf], subject: &[Value]) -> Vec<Leaf> {
+        let is_passing = |reason| matches!(reason, Reason::NotChosen | Reason::InFlight | Reason::KeptBack);
+        let is_stuck = leaves.iter().any(|&(reason, ..)| !is_passing(reason));
+        let order = |&(reason, outcome, at): &Leaf| {
+            let rank = match reason {
+                Reason::NeverGiven => 0,
+                Reason::Withdrawn if outcome.is_none() && self.mentions(at, subject) => 1,
+                Reason::Holds if self.is_about_staying() && self.mentions(at, subject) => 1,
+                Reason::NeverWired | Reason::Condition => 3,
+                Reason::InFlight => 4,
+                Reason::NotChosen => 5,
+                _ => 2,
+            };
+            // Of what holds up a rival, the newest is the likeliest to be the mistake.
+            (rank, Reverse(self.step_at(at).filter(|_| outcome.is_some()).map(|it| it.record.time)))
+        };
+        let shown = leaves.iter().filter(|(reason, ..)| !is_stuck || *reason != Reason::NotChosen);
+        shown.copied().sorted_by_cached_key(order).collect()
+    }
+
+    fn is_about_staying(&self) -> bool {
+        matches!(self.question.subject, Subject::WhyStill { .. })
+    }
+
+    fn is_recursive(&self) -> bool {
+        self.why_not.outset.is_none_or(|outset| outset.is_recursive) && !self.is_about_staying()
     }
 
     fn is_doubted(&self) -> bool {
         !self.gaps.is_empty() || self.vertices.iter().any(|it| it.trust != Trust::Verified)
     }
 
-    fn asked_about(&self) -> Option<&Pattern> {
-        match &self.vertices[self.root?].id {
+    fn pattern_of(&self, at: usize) -> Option<&Pattern> {
+        match &self.vertices[at].id {
             Id::Absent(_, pattern) | Id::Still(_, pattern) => Some(pattern),
             _ => None,
         }
@@ -198,9 +261,12 @@ impl Graph<'_> {
     /// The values in the key that was asked about, such as a prefix or a job. A node is one only if
     /// nothing else is, and a message's peer never is.
     fn subject(&self) -> Vec<Value> {
-        let Some(asked) = self.asked_about() else { return Vec::new() };
-        let values = self.cluster.latest_program().pattern_values(&asked.keys_only()).into_iter();
-        let values = values.skip(usize::from(asked.is_message())).flatten();
+        let Some(asked) = self.root.and_then(|root| self.pattern_of(root)) else { return Vec::new() };
+        let address = self.why_not.outset.and_then(|outset| outset.address.as_ref());
+        let values = address.unwrap_or(asked).covering().into_iter().flat_map(|asked| {
+            let values = self.cluster.latest_program().pattern_values(&asked.keys_only());
+            values.into_iter().skip(usize::from(asked.is_message())).flatten()
+        });
         let (nodes, things): (Vec<_>, Vec<_>) = values.partition(|it| it.ty() == Type::Node);
         if things.is_empty() { nodes } else { things }
     }

@@ -3,25 +3,32 @@
 use inquest_roster::NodeId;
 use inquest_rules::{Kind, Pattern};
 
-use super::{MAX_IN_FLIGHT, Reason};
+use super::Reason;
+use super::cures::{Goal, Toll, Way};
+use crate::WhyNotQuery;
 use crate::answer::Outcome;
-use crate::verdict::graph::{Body, Graph, Id, Trust};
+use crate::queries::{Holding, WhyNotFinding};
+use crate::verdict::graph::{Body, Graph, Id};
 use crate::view::message_in;
 
-impl Graph<'_> {
-    pub(in crate::verdict) fn start_still(
-        &mut self,
-        node: NodeId,
-        pattern: &Pattern,
-    ) -> Option<()> {
-        let state = self.state(node, pattern, None)?;
-        if let Some(removal) = &state.removal {
-            return self.happened(node, removal.position);
+impl<'w> Graph<'w> {
+    pub(in crate::verdict) fn start_still(&mut self, node: NodeId, asked: &'w Pattern) -> Option<()> {
+        let went = self.why_not_query(node, WhyNotQuery::Went(Box::new(asked.clone())), None);
+        let (pattern, _) = self.resolve(node, asked)?;
+        let holding = self.holding(node, pattern, None);
+        self.verify_patterns(node, asked.address().then_some(asked), self.question.scope.from);
+        if let WhyNotFinding::Went(Some(position)) = went? {
+            self.happened(node, *position);
+            return self.question_state(node, pattern);
         }
-        let root = self.add(Id::Still(node, Box::new(pattern.clone())), Body::Absence, None);
-        self.root = Some(root);
-        let never_held = (Reason::Stopped(Outcome::NeverHeld), root);
-        self.obstacles.extend(state.held.is_empty().then_some(never_held));
+        let keys = Box::new(pattern.clone());
+        if holding?.held.is_empty() {
+            let root = self.add(Id::Absent(node, keys), Body::Absence, None);
+            (self.root, self.why_not.settled) = (Some(root), Some(Outcome::NeverHeld));
+            self.verify_absence(root, pattern, true);
+        } else {
+            self.root = Some(self.add(Id::Still(node, keys), Body::Absence, None));
+        }
         Some(())
     }
 
@@ -30,35 +37,81 @@ impl Graph<'_> {
         let scope = self.question.scope;
         let from = if self.root == Some(at) { scope.from } else { scope.to };
         let trust = self.verify_span(node, pattern, from, scope.to, Some(at));
-        if pattern.is_outgoing() && matches!(trust, Trust::Faulty(_)) {
-            self.obstacles.push((Reason::Stopped(Outcome::NeverSent), at));
-        }
         self.vertices[at].trust.lower_to(trust);
-        let Some(state) = self.state(node, pattern, Some(at)) else { return };
-        for support in &state.supports {
-            self.still_cause(at, node, support);
+        let Some(holding) = self.holding(node, pattern, Some(at)) else {
+            return self.why_not.ways.push(Way::to(at).at_a_cost(Toll::Unknown));
+        };
+        if holding.is_due_to_go {
+            let mut way = Way::to(at);
+            self.vertices[at].note = self.owed(at, &mut way);
+            self.why_not.ways.push(way);
         }
-        for record in state.held.iter().take(MAX_IN_FLIGHT) {
+        for support in &holding.supports {
+            self.held_up_by(at, node, support);
+        }
+        for negated in &holding.negated {
+            self.held_up_by_absence(at, node, negated);
+        }
+        for record in &holding.held {
             let Some(event) = record.entry.event() else { continue };
-            let program = self.cluster.latest_program();
-            if matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice)) {
-                self.blame(at, record.position, Reason::Holds);
+            if self.is_given(pattern) {
+                let mut way = Way::to(at);
+                self.blame(at, record.position, Reason::Holds, &mut way);
+                self.why_not.ways.push(way);
             } else if message_in(record).is_some()
                 && self.cluster.roster().member(event.tuple.peer()).is_some()
-                && let Some(belief) = program.pattern_of_key(event.tuple.key())
+                && let Some(belief) = self.cluster.latest_program().pattern_of_key(event.tuple.key())
             {
-                self.still_cause(at, event.tuple.peer(), &belief.mirrored(node));
+                self.held_up_by(at, event.tuple.peer(), &belief.mirrored(node));
             }
         }
     }
 
-    fn still_cause(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        let Some(state) = self.state(node, pattern, Some(at)) else { return };
-        if !state.held.is_empty() {
-            self.deeper(at, Id::Still(node, Box::new(pattern.clone())));
-        } else if let Some(withdrawal) = &state.removal {
-            let leaf = self.in_flight(at, node, withdrawal);
-            self.obstacles.extend(leaf.map(|at| (Reason::Stopped(Outcome::SentNotReceived), at)));
+    pub(super) fn still_vertex(&mut self, at: usize, node: NodeId, keys: &Pattern) -> usize {
+        self.deeper(at, Id::Still(node, Box::new(keys.clone())))
+    }
+
+    pub(super) fn holding(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        under: Option<usize>,
+    ) -> Option<&'w Holding> {
+        match self.why_not_query(node, WhyNotQuery::Holding(Box::new(keys.clone())), under)? {
+            WhyNotFinding::Holding(holding) => Some(holding),
+            _ => None,
         }
+    }
+
+    fn held_up_by(&mut self, at: usize, node: NodeId, keys: &Pattern) {
+        let mut way = Way::to(at);
+        match self.holding(node, keys, Some(at)) {
+            Some(holding) if !holding.held.is_empty() => {
+                way.needs.push((Goal::Vertex(self.still_vertex(at, node, keys)), None));
+            }
+            Some(Holding { withdrawal: Some(withdrawal), .. }) => {
+                let Some(leaf) = self.in_flight(at, node, withdrawal) else { return };
+                way.leaves.push((Reason::InFlight, leaf));
+            }
+            _ => way.cost.add(Toll::Unknown),
+        }
+        self.why_not.ways.push(way);
+    }
+
+    /// An input that nobody ever gave, such as a filter, is not worth a vertex.
+    fn held_up_by_absence(&mut self, at: usize, node: NodeId, negated: &Pattern) {
+        let mut way = Way::to(at);
+        if self.is_given(negated) {
+            let removal = self.removal(node, negated, at).filter(|removal| removal.took_a_match);
+            let Some(retraction) = removal.and_then(|removal| removal.position) else { return };
+            self.blame(at, retraction, Reason::Holds, &mut way);
+        } else if self.lacked(at, node, negated, &mut way).is_none() {
+            way.cost.add(Toll::Unknown);
+        }
+        self.why_not.ways.push(way);
+    }
+
+    fn is_given(&self, pattern: &Pattern) -> bool {
+        matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice))
     }
 }

@@ -76,7 +76,8 @@ fn a_shuffle_with_a_failed_disk_is_not_the_fleet_times_the_tasks() {
             found.sort();
             assert!(answer.is_clean() && answer.outcome == Some(Outcome::Filtered));
             assert_eq!(found, ["r-13 Input disk_failed()", "r-7 Input disk_failed()"]);
-            assert!(answer.vertices.len() < 600, "{text}: {}", answer.vertices.len());
+            // Each of 60 reduces lacks the outputs of 6 maps.
+            assert!(answer.vertices.len() < 6 * 60 * 6, "{text}: {}", answer.vertices.len());
         }
     }
 }
@@ -93,7 +94,7 @@ fn a_long_chain_does_not_take_a_round_trip_a_hop() {
         assert!(
             matches!(&causes(&answer)[..], [only] if only.starts_with("r-1 Absent finish(j, t0"))
         );
-        assert!(answer.vertices.len() < 8 * tasks.len(), "{text}: {}", answer.vertices.len());
+        assert!(answer.vertices.len() < 13 * tasks.len(), "{text}: {}", answer.vertices.len());
         assert!(answer.stats.round_trips < 25, "{text}: {}", answer.stats.round_trips);
     }
 }

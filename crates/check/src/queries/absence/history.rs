@@ -1,0 +1,130 @@
+//! What stood before: the earlier values of a key, and the inputs that were taken back.
+
+use std::collections::BTreeMap;
+
+use inquest_log::{Reach, Read, Record, Unread, Version};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Pattern, Tuple};
+
+use crate::queries::PAUSE_MS;
+use crate::queries::changes::{
+    MAX_VERSIONS, SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched,
+};
+use crate::{Scope, View};
+
+/// How many changes of one key are read.
+const MAX_CHANGES: usize = 4096;
+
+pub(super) type Row = (Position, Tuple);
+
+/// Searches back from the end of a window: all of that, and a number of snapshots before it.
+#[derive(Clone)]
+pub(super) struct History<'a> {
+    view: &'a View<'a>,
+    scope: &'a Scope,
+    end: Position,
+    /// The latest time at which a search stopped short of the lookback.
+    pub unsearched: Option<Time>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(view: &'a View<'a>, scope: &'a Scope, end: Position) -> Self {
+        Self { view, scope, end, unsearched: None }
+    }
+
+    /// The last change to any of some keys.
+    pub fn last(&mut self, keys: &Pattern, snapshots: usize) -> Read<Option<Version>> {
+        // Where a column is open in the middle of the key, the index also gives other keys.
+        for limit in [1, MAX_VERSIONS] {
+            let found = self.newest(keys, self.end, limit, Reach { only_last: true, snapshots, ..Reach::ALL })?;
+            let is_all = found.len() < limit;
+            let last = found.into_iter().rfind(|change| belongs(keys, change));
+            if last.is_some() || is_all {
+                return Ok(last);
+            }
+        }
+        Err(Unread::TooLarge)
+    }
+
+    /// The first thing that `visit` makes of the changes to one key or address, newest first.
+    pub fn find<T>(
+        &mut self,
+        keys: &Pattern,
+        mut visit: impl FnMut(&Version) -> Read<Option<T>>,
+    ) -> Read<Option<T>> {
+        let (mut until, reach) = (self.end, Reach { snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL });
+        for limit in [1, 16, 256, MAX_CHANGES] {
+            let unsearched = self.unsearched;
+            let changes = self.newest(keys, until, limit, reach)?;
+            for change in changes.iter().rev() {
+                if let Some(result) = visit(change)? {
+                    self.unsearched = unsearched;
+                    return Ok(Some(result));
+                }
+                until = change.position;
+            }
+            if changes.len() < limit {
+                return Ok(None);
+            }
+        }
+        self.unsearched = self.unsearched.max(Some(self.view.log.record(until)?.time));
+        Ok(None)
+    }
+
+    /// The last record that matched a pattern with a whole key, and the change that ended it. If that
+    /// lasted only a moment, as while a node tries dead paths, also the last one that lasted longer.
+    pub fn last_matches(&mut self, pattern: &Pattern) -> Read<Vec<(Record, Position)>> {
+        let (view, mut found) = (self.view, Vec::new());
+        let matches = |it: &Record| row_of(it).is_some_and(|(_, tuple)| pattern.matches(&tuple));
+        self.find(pattern, |change| {
+            let Some(record) = replaced_by(view, change)?.filter(matches) else { return Ok(None) };
+            let has_lasted = view.cause(change.position)?.time.ms_since(record.time) >= PAUSE_MS;
+            found.extend((has_lasted || found.is_empty()).then_some((record, change.position)));
+            Ok(has_lasted.then_some(()))
+        })?;
+        Ok(found)
+    }
+
+    /// The inputs that match and have been taken back, as they last were.
+    pub fn retracted(&mut self, inputs: &Pattern) -> Read<Vec<Row>> {
+        let reach = Reach { only_last: true, snapshots: SNAPSHOTS_FOR_ALL, ..Reach::ALL };
+        let changes = self.newest(inputs, self.end, MAX_VERSIONS, reach)?;
+        if changes.len() >= MAX_VERSIONS {
+            return Err(Unread::TooLarge);
+        }
+        let last: BTreeMap<_, _> = changes.iter().map(|change| (&change.key, change)).collect();
+        let mut rows = Vec::new();
+        for change in last.into_values().filter(|change| !change.live && belongs(inputs, change)) {
+            rows.extend(replaced_by(self.view, change)?.as_ref().and_then(row_of));
+        }
+        Ok(rows)
+    }
+
+    /// The newest changes under a prefix before `end`, oldest first.
+    fn newest(&mut self, keys: &Pattern, end: Position, limit: usize, reach: Reach) -> Read<Vec<Version>> {
+        let view = self.view;
+        let start = match self.scope.is_instant() {
+            true => end,
+            false => view.block_by_time(self.scope.from)?.start.max(view.floor).min(end),
+        };
+        let whole = Reach { snapshots: Reach::ALL.snapshots, ..reach };
+        let within = under_prefix(view, keys, start..end, limit, whole)?.versions;
+        if within.len() >= limit {
+            return Ok(within);
+        }
+        let before = under_prefix(view, keys, view.floor..start, limit - within.len(), reach)?;
+        self.unsearched = self.unsearched.max(unsearched(view, before.cut_at)?);
+        Ok([before.versions, within].concat())
+    }
+}
+
+/// The record that stood under a key just before a change to it.
+pub(super) fn replaced_by(view: &View, change: &Version) -> Read<Option<Record>> {
+    let before = view.log.version(&change.key, change.position)?;
+    before.map(|before| view.cause(before.position)).transpose()
+}
+
+pub(super) fn row_of(record: &Record) -> Option<Row> {
+    let event = record.entry.event().filter(|event| event.present)?;
+    Some((record.position, event.tuple.clone()))
+}

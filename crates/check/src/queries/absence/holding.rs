@@ -1,0 +1,116 @@
+//! Why a tuple stood at the end of a window, one level down.
+
+use std::collections::BTreeSet;
+
+use inquest_log::{Read, Record, Unread};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Cause, Derivation, Pattern};
+use itertools::Itertools;
+
+use super::super::changes::{MAX_VERSIONS, longest_match, versions};
+use super::super::state::held_before;
+use crate::view::message_in;
+use crate::{Scope, View};
+
+#[derive(Debug, Default)]
+pub(crate) struct Holding {
+    /// In key order.
+    pub held: Vec<Record>,
+    /// The keys that these rest on.
+    pub supports: Vec<Pattern>,
+    /// What their rules need to be absent.
+    pub negated: Vec<Pattern>,
+    /// One of them is a send that the rules no longer give.
+    pub is_due_to_go: bool,
+    /// For a send that does not stand, its withdrawal.
+    pub withdrawal: Option<Record>,
+}
+
+impl Holding {
+    pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
+        let end = view.position_after(scope.to)?;
+        let Some(last) = end.checked_sub(1) else { return Ok(Self::default()) };
+        let (program, held) = (view.program_at(last)?, held_before(view, pattern, end)?);
+        let mut holding = Self::default();
+        for event in held.iter().filter_map(|record| record.entry.event()) {
+            let Cause::Rule { rule, support, .. } = &event.cause else { continue };
+            let mut derivation =
+                Derivation { tuple: event.tuple.clone(), rule: *rule, support: support.clone() };
+            // A send lags the state, so it rests on what gives it now, if anything does.
+            if event.tuple.is_outgoing()
+                && let Some(key) = program.pattern_of_key(event.tuple.key())
+            {
+                let owed = program.evaluate(view.node(), &key, &mut view.facts(end))?;
+                let owed = owed.into_iter().next().filter(|owed| pattern.matches(&owed.tuple));
+                holding.is_due_to_go |= owed.is_none();
+                let Some(owed) = owed else { continue };
+                derivation = owed;
+            }
+            holding.supports.extend(keys_of(view, &derivation.support, end)?);
+            holding.negated.extend(program.negated_by(view.node(), &derivation, &mut view.facts(end))?);
+        }
+        if let Some(key) = pattern.exact_key().filter(|_| held.is_empty() && pattern.is_outgoing()) {
+            let last = view.log.last_change(key, end, view.floor.min(end))?;
+            holding.withdrawal = last.map(|last| view.cause(last.position)).transpose()?;
+        }
+        holding.supports = holding.supports.into_iter().unique().collect();
+        Ok(Self { held, ..holding })
+    }
+}
+
+/// The keys of those records that come before `end`.
+pub(super) fn keys_of(view: &View, records: &[Position], end: Position) -> Read<Vec<Pattern>> {
+    let (program, mut keys) = (view.cluster.latest_program(), Vec::new());
+    for &position in records.iter().filter(|&&position| position < end) {
+        let key = view.cause(position)?.entry.key();
+        keys.extend(key.and_then(|(key, _)| program.pattern_of_key(&key)));
+    }
+    Ok(keys)
+}
+
+/// The sends of other nodes that some records rest on, as their senders have them. A choice outlives
+/// what it rested on.
+pub(super) fn sends_under(
+    view: &View,
+    records: &[Position],
+    end: Position,
+) -> Read<Vec<(NodeId, Pattern)>> {
+    let (mut queue, mut sends) = (keys_of(view, records, end)?, BTreeSet::new());
+    let mut seen = BTreeSet::new();
+    while let Some(key) = queue.pop() {
+        if !seen.insert(key.clone()) {
+            continue;
+        }
+        for record in held_before(view, &key, end)? {
+            if let Some(message) = message_in(&record) {
+                sends.insert((message.tuple.peer(), key.mirrored(view.node())));
+            } else if let Some(Cause::Rule { support, .. }) = record.entry.event().map(|it| &it.cause) {
+                queue.extend(keys_of(view, support, end)?);
+            }
+        }
+    }
+    Ok(sends.into_iter().collect())
+}
+
+/// The last record of the window that took a match away. A new value that matches too takes nothing
+/// away, and nor does a longer prefix of an address.
+pub(super) fn last_to_go(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Position>> {
+    let window = view.position_after(scope.from.minus_ms(1))?..view.position_after(scope.to)?;
+    let (changes, is_cut) = versions(view, pattern, window, MAX_VERSIONS)?;
+    let (program, has_values) = (view.cluster.latest_program(), pattern.keys_only() != *pattern);
+    for change in changes.iter().rev().filter(|change| has_values || !change.live) {
+        let matches_before = |position| {
+            let (in_force, key) = match pattern.address() {
+                true => longest_match(view, pattern, position)?.map(|it| (it.clone(), it)).unzip(),
+                false => (Some(pattern.clone()), program.pattern_of_key(&change.key)),
+            };
+            let Some((in_force, key)) = in_force.zip(key) else { return Read::Ok(false) };
+            let held = held_before(view, &key, position)?;
+            Ok(held.iter().filter_map(|it| it.entry.event()).any(|it| in_force.matches(&it.tuple)))
+        };
+        if matches_before(change.position)? && !matches_before(change.position + 1)? {
+            return Ok(Some(change.position));
+        }
+    }
+    if is_cut { Err(Unread::TooLarge) } else { Ok(None) }
+}

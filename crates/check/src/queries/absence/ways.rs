@@ -1,0 +1,362 @@
+//! The ways in which a tuple could come about at the end of a window, and what stops each.
+//!
+//! The rules name what is missing, but not a row that is no longer there to range over, nor the
+//! value that would pass a condition or win a selection. The log has those. So the rules are also run
+//! on the state with some earlier tuples put back, and then these are what is missing.
+
+use std::collections::BTreeSet;
+
+use inquest_log::{Read, Record, Unread};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{self as rules, Cause, Derivation, Facts, Kind, Obstacle, Pattern, Tuple};
+use itertools::Itertools;
+
+use super::history::{History, Row, replaced_by, row_of};
+use super::holding::{keys_of, sends_under};
+use super::sweep::Instant;
+use super::{is_given, roster_at};
+use crate::{Scope, View};
+
+/// The tuple appears once all of these are lifted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Way {
+    pub hindrances: Vec<Hindrance>,
+    /// Or else one with another value does.
+    pub is_guess: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Hindrance {
+    /// By an input or a choice.
+    Blocked {
+        by: Position,
+    },
+    /// By a tuple that has causes of its own.
+    BlockedBy(Pattern),
+    Outranked(Box<Contest>),
+    /// The rules give it. A correct node sends it at the end of the tick.
+    Owed {
+        /// The sends of other nodes that it would rest on.
+        rests_on: Vec<(NodeId, Pattern)>,
+    },
+    Missing {
+        pattern: Pattern,
+        /// It is an input or a choice, and the rule had the thing that it would have passed on.
+        is_unmet: bool,
+    },
+    Condition {
+        text: String,
+        /// What it held back, unless that was an input.
+        on: Option<Tuple>,
+    },
+}
+
+/// A selection that a match lost.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Contest {
+    /// The key that the winner holds.
+    pub winner: Pattern,
+    /// The keys that the loser rests on.
+    pub loser: Vec<Pattern>,
+    pub decided_by: String,
+    /// Since when the key has had a value that wins. What the winner gained later decided nothing.
+    pub since: Option<Time>,
+    /// The node fell back on that value, so it won by no change of its own.
+    pub is_fallback: bool,
+    pub has_ever_won: bool,
+}
+
+pub(super) struct Ways<'a, 'i> {
+    view: &'a View<'a>,
+    scope: &'a Scope,
+    pattern: &'a Pattern,
+    state: &'i mut Instant<'a>,
+    pub history: History<'a>,
+    /// The change that ended the last match, if that was looked for.
+    ending: Option<Position>,
+    found: Vec<Way>,
+}
+
+/// A change of the state that is only supposed.
+#[derive(Clone, Copy)]
+enum Supposition<'r> {
+    /// These stand, in place of whatever has their keys.
+    Restored(&'r [Row]),
+    /// Any one of these stands, so a rule can range over them, but does not count them.
+    AnyOf(&'r [Row]),
+    Without(Position),
+}
+
+struct Supposed<'a, 'i>(&'i mut Instant<'a>, Supposition<'i>);
+
+impl<'a, 'i> Ways<'a, 'i> {
+    pub fn new(
+        view: &'a View<'a>,
+        scope: &'a Scope,
+        pattern: &'a Pattern,
+        state: &'i mut Instant<'a>,
+    ) -> Self {
+        let history = History::new(view, scope, state.before);
+        Self { view, scope, pattern, state, history, ending: None, found: Vec::new() }
+    }
+
+    /// `present` are the ways that the rules have just named for this state.
+    pub fn complete(&mut self, mut present: Vec<rules::Way>) -> Read<Vec<Way>> {
+        let program = self.state.program;
+        let is_range_of_inputs = |keys: &&Pattern| {
+            !keys.is_exact() && program.table(keys.table()).is_some_and(|it| it.kind == Kind::Input)
+        };
+        let ranges: BTreeSet<_> = self.state.read.iter().filter(is_range_of_inputs).cloned().collect();
+        let mut is_explained = false;
+        if present.iter().any(|way| way.is_guess || turns_on_values(way)) {
+            is_explained = self.as_it_was()?;
+            self.with_one_change(&present, is_explained)?;
+        }
+        let mut gone = Vec::new();
+        for inputs in &ranges {
+            gone.extend(self.history.retracted(inputs)?);
+        }
+        let is_range_of_gone =
+            |it: &Pattern| !it.is_exact() && gone.iter().any(|(_, row)| it.matches(row));
+        present.retain(|way| !way.missing().any(is_range_of_gone));
+        if !gone.is_empty() {
+            let restored = self.suppose(Supposition::AnyOf(&gone))?.into_iter();
+            present.extend(restored.filter(|way| gone.iter().any(|row| way.on.contains(&row.0))));
+        }
+        for way in present.iter().filter(|way| !(is_explained && way.is_guess)) {
+            let inputs = gone.iter().filter(|row| way.on.contains(&row.0));
+            let inputs = inputs.filter_map(|(_, row)| program.pattern_of_key(row.key()));
+            self.add(way, inputs.collect(), &gone)?;
+        }
+        Ok(std::mem::take(&mut self.found).into_iter().unique().collect())
+    }
+
+    /// Adds the ways in which the last matches came about. Returns whether the rules still have one.
+    fn as_it_was(&mut self) -> Read<bool> {
+        let last = self.pattern.is_exact().then(|| self.history.last_matches(self.pattern));
+        let (last, mut is_explained) = (last.transpose()?.unwrap_or_default(), false);
+        self.ending = last.first().map(|&(_, ending)| ending);
+        for (record, _) in last.iter().rev() {
+            let first = self.found.len();
+            let has_way = self.restore(record)?;
+            self.found[first..].iter_mut().for_each(|way| way.is_guess = is_explained);
+            is_explained |= has_way;
+        }
+        Ok(is_explained)
+    }
+
+    fn restore(&mut self, record: &Record) -> Read<bool> {
+        let Some(Cause::Rule { support, .. }) = record.entry.event().map(|it| &it.cause) else {
+            return Ok(false);
+        };
+        let mut rows = Vec::new();
+        for &position in support.iter().filter(|&&position| position < record.position) {
+            rows.extend(row_of(&self.view.cause(position)?));
+        }
+        let mut ways = self.suppose(Supposition::Restored(&rows))?;
+        ways.retain(|way| {
+            let is_open = |it: &Obstacle| {
+                matches!(it, Obstacle::Owed(_) | Obstacle::Outranked { .. } | Obstacle::Blocked { .. })
+            };
+            way.obstacles.iter().all(is_open) && rows.first().is_none_or(|it| way.on.contains(&it.0))
+        });
+        for way in &ways {
+            let (used, mut lacking) = (BTreeSet::from_iter(&way.on), Vec::new());
+            for (_, row) in rows.iter().filter(|row| used.contains(&row.0)) {
+                let Some(exact) = self.state.program.pattern_of(row) else { continue };
+                lacking.extend(self.state.matching(&exact)?.is_empty().then_some(exact));
+            }
+            if !lacking.is_empty() {
+                self.add(way, lacking, &[])?;
+            }
+        }
+        Ok(!ways.is_empty())
+    }
+
+    /// Adds a way for each tuple that would pass or win with an earlier value, and for each that is
+    /// one too many for a count.
+    fn with_one_change(&mut self, ways: &[rules::Way], is_explained: bool) -> Read<()> {
+        let is_lost = |way: &rules::Way| matches!(way.obstacles[..], [Obstacle::Outranked { .. }]);
+        let is_close = |way: &&rules::Way| {
+            is_lost(way) || (turns_on_values(way) && !is_explained && way.missing().next().is_none())
+        };
+        let (view, program, end) = (self.view, self.state.program, self.state.before);
+        let tried: BTreeSet<_> = ways.iter().filter(is_close).flat_map(|it| &it.on).collect();
+        for key in keys_of(view, &tried.into_iter().rev().copied().collect_vec(), end)? {
+            if program.table(key.table()).is_none_or(|it| it.columns.iter().all(|it| it.is_key)) {
+                continue;
+            }
+            let (mut history, mut seen) = (self.history.clone(), BTreeSet::new());
+            let earlier = history.find(&key, |change| {
+                let Some(row) = replaced_by(view, change)?.as_ref().and_then(row_of) else {
+                    return Ok(None);
+                };
+                let exact = program.pattern_of(&row.1).filter(|it| seen.insert(it.clone()));
+                let is_cure = exact.is_some() && self.is_cured_by(Supposition::Restored(&[row]))?;
+                Ok(exact.filter(|_| is_cure))
+            })?;
+            self.history.unsearched = self.history.unsearched.max(history.unsearched);
+            let missing = earlier.map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
+            self.found.extend(missing.map(|it| Way { hindrances: vec![it], is_guess: false }));
+        }
+        // What was counted while there was a match did not end it.
+        let since = self.ending.map(|ending| view.log.record(ending)).transpose()?.map(|it| it.step);
+        let counted = ways.iter().filter(|way| turns_on_values(way)).flat_map(|it| &it.counted);
+        for &position in counted.filter(|&&it| Some(it) >= since).sorted().rev().dedup() {
+            if self.is_cured_by(Supposition::Without(position))? {
+                let hindrances = Vec::from_iter(self.blocker(position)?);
+                self.found.push(Way { hindrances, is_guess: since.is_none() });
+            }
+        }
+        Ok(())
+    }
+
+    fn suppose(&mut self, supposition: Supposition) -> Read<Vec<rules::Way>> {
+        let program = self.state.program;
+        program.ways(self.view.node(), self.pattern, &mut Supposed(self.state, supposition))
+    }
+
+    fn is_cured_by(&mut self, supposition: Supposition) -> Read<bool> {
+        let is_open = |way: &rules::Way| matches!(way.obstacles[..], [] | [Obstacle::Owed(_)]);
+        Ok(self.suppose(supposition)?.iter().any(is_open))
+    }
+
+    /// Adds a way that the rules would have if the tuples that it is `lacking` stood.
+    fn add(&mut self, way: &rules::Way, lacking: Vec<Pattern>, gone: &[Row]) -> Read<()> {
+        let missing = |pattern: &Pattern, is_unmet| Hindrance::Missing { pattern: pattern.clone(), is_unmet };
+        let mut hindrances = lacking.iter().map(|it| missing(it, true)).collect_vec();
+        let mut alternatives = None;
+        for obstacle in &way.obstacles {
+            hindrances.extend(match obstacle {
+                Obstacle::Missing(pattern) => Some(missing(pattern, false)),
+                Obstacle::Unmet(pattern) => Some(missing(pattern, true)),
+                Obstacle::TooFew(counted) => {
+                    alternatives = Some(self.more_of(counted, gone)?);
+                    None
+                }
+                Obstacle::Blocked { by, .. } => self.blocker(*by)?,
+                Obstacle::Condition { text, on, .. } => {
+                    Some(Hindrance::Condition { text: text.clone(), on: self.subject_among(on)? })
+                }
+                Obstacle::Outranked { candidate, winner } => {
+                    self.contest(candidate, winner)?.map(|it| Hindrance::Outranked(Box::new(it)))
+                }
+                Obstacle::Owed(_) if !lacking.is_empty() => None,
+                Obstacle::Owed(owed) => {
+                    let rests_on = sends_under(self.view, &owed.support, self.state.before)?;
+                    Some(Hindrance::Owed { rests_on })
+                }
+            });
+        }
+        let with = |more: Option<&Pattern>| Way {
+            hindrances: hindrances.iter().cloned().chain(more.map(|it| missing(it, true))).collect(),
+            is_guess: way.is_guess,
+        };
+        match alternatives {
+            Some(more) => self.found.extend(more.iter().map(Some).map(with)),
+            None => self.found.push(with(None)),
+        }
+        Ok(())
+    }
+
+    /// The tuples that would raise a count of inputs or messages.
+    fn more_of(&mut self, counted: &Pattern, gone: &[Row]) -> Read<Vec<Pattern>> {
+        if !counted.is_message() {
+            let gone = gone.iter().filter(|(_, row)| counted.matches(row));
+            return Ok(gone.filter_map(|(_, row)| self.state.program.pattern_of(row)).collect());
+        }
+        let heard = self.state.matching(counted)?.into_iter().map(|(_, row)| row.peer());
+        let heard: BTreeSet<_> = heard.chain([self.view.node()]).collect();
+        let peers = roster_at(self.view, self.scope.to)?.active();
+        let silent = peers.filter(|it| !heard.contains(it) && counted.peer().is_none());
+        Ok(silent.map(|peer| counted.with_peer(peer)).collect())
+    }
+
+    fn blocker(&self, by: Position) -> Read<Option<Hindrance>> {
+        Ok(keys_of(self.view, &[by], self.state.before)?.pop().map(|key| {
+            if is_given(self.view, &key) { Hindrance::Blocked { by } } else { Hindrance::BlockedBy(key) }
+        }))
+    }
+
+    fn contest(&mut self, candidate: &Derivation, winner: &Derivation) -> Read<Option<Contest>> {
+        let (view, program) = (self.view, self.state.program);
+        let Some(key) = program.pattern_of_key(winner.tuple.key()) else { return Ok(None) };
+        let overtaking = self.history.find(&key, |change| {
+            let before = replaced_by(view, change)?.as_ref().and_then(derivation_of);
+            if before.as_ref().is_some_and(|before| {
+                !self.pattern.matches(&before.tuple) && program.outranks(before, candidate)
+            }) {
+                return Ok(None);
+            }
+            let record = view.cause(change.position)?;
+            let values = before.zip(derivation_of(&record));
+            Ok(Some((record.time, values.is_some_and(|(old, new)| program.outranks(&old, &new)))))
+        })?;
+        Ok(Some(Contest {
+            winner: key,
+            loser: keys_of(view, &candidate.support, self.state.before)?,
+            decided_by: program.decided_by(winner, candidate),
+            since: overtaking.map(|(time, _)| time),
+            is_fallback: overtaking.is_some_and(|(_, is_fallback)| is_fallback),
+            has_ever_won: self.ending.is_some(),
+        }))
+    }
+
+    /// The first of `records` that is derived or received: the thing that a rule was to pass on.
+    fn subject_among(&self, records: &[Position]) -> Read<Option<Tuple>> {
+        for &position in records {
+            if let Some(event) = self.view.cause(position)?.entry.event()
+                && matches!(event.cause, Cause::Rule { .. } | Cause::Receive { .. })
+            {
+                return Ok(Some(event.tuple.clone()));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whether other values of the tuples that it has could lift one of its obstacles.
+fn turns_on_values(way: &rules::Way) -> bool {
+    way.obstacles.iter().any(|it| matches!(it, Obstacle::Condition { .. } | Obstacle::Outranked { .. }))
+}
+
+fn derivation_of(record: &Record) -> Option<Derivation> {
+    let event = record.entry.event().filter(|event| event.present)?;
+    let Cause::Rule { rule, support, .. } = &event.cause else { return None };
+    Some(Derivation { tuple: event.tuple.clone(), rule: *rule, support: support.clone() })
+}
+
+impl Supposed<'_, '_> {
+    fn with(&mut self, pattern: &Pattern, restored: &[Row]) -> Read<Vec<Row>> {
+        let restored = restored.iter().filter(|(_, row)| pattern.matches_key(row.key())).cloned();
+        let mut rows: Vec<_> = restored.chain(self.0.matching(pattern)?).collect();
+        rows.sort_by(|(_, one), (_, other)| one.key().cmp(other.key()));
+        rows.dedup_by(|(_, one), (_, other)| one.key() == other.key());
+        Ok(rows)
+    }
+}
+
+impl Facts for Supposed<'_, '_> {
+    type Error = Unread;
+
+    fn matching(&mut self, pattern: &Pattern) -> Read<Vec<Row>> {
+        match self.1 {
+            Supposition::Restored(rows) => self.with(pattern, rows),
+            Supposition::AnyOf(_) => self.0.matching(pattern),
+            Supposition::Without(position) => {
+                Ok(self.0.matching(pattern)?.into_iter().filter(|row| row.0 != position).collect())
+            }
+        }
+    }
+
+    fn joining(&mut self, pattern: &Pattern) -> Read<Vec<Row>> {
+        match self.1 {
+            Supposition::AnyOf(rows) if !pattern.is_exact() => self.with(pattern, rows),
+            _ => self.matching(pattern),
+        }
+    }
+
+    fn too_costly(&self) -> Option<Unread> {
+        self.0.too_costly()
+    }
+}
