@@ -9,7 +9,7 @@ use inquest_roster::NodeId;
 use inquest_rules::{Kind, Pattern, Table, Type, Value};
 use tokio::time::timeout;
 
-use crate::{BadQuery, Source};
+use crate::{BadQuery, ChangesQuestion, Source};
 
 /// How long an answer is held back for those questions. It outlasts a silent node, so that a busy
 /// machine or fleet gets the same notes and exit code as a quiet one.
@@ -60,7 +60,7 @@ pub(crate) async fn home(
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(None) };
     // Unless the name is very new, this need not wait for a seal.
     if let Some(to) = source.horizon().await.ok().filter(|&horizon| horizon < search.scope.to) {
-        let sealed = Search { scope: Scope { from: to, to, ..search.scope }, ..search };
+        let sealed = Search { scope: Scope { from: to, to, ..search.scope }, window: None, ..search };
         if let Ok(Names::Known(holder @ Some(_))) = sealed.names().await {
             return Ok(holder);
         }
@@ -91,6 +91,8 @@ struct Search<'a, S> {
     pattern: &'a Pattern,
     /// The end of the question's window.
     scope: Scope,
+    /// All of that window, unless a name has to stand at its end.
+    window: Option<Scope>,
     /// Whether only a value was typed, so that its table is a guess.
     is_bare: bool,
 }
@@ -111,7 +113,7 @@ impl<'a, S: Source> Search<'a, S> {
         let (node, pattern) = question.subject.about();
         let is_bare = cluster.latest_program().tuple_for_bare(typed).is_some();
         let scope = Scope { from: question.scope.to, ..question.scope };
-        Some(Self { source, cluster, node, pattern: pattern?, scope, is_bare })
+        Some(Self { source, cluster, node, pattern: pattern?, scope, window: Some(question.scope), is_bare })
     }
 
     async fn run(
@@ -215,6 +217,10 @@ impl<'a, S: Source> Search<'a, S> {
                 holder = Some(node);
                 continue;
             }
+            if let Some(node) = self.former_holder(wider.unwrap_or(holder), &exact).await {
+                holder = Some(node);
+                continue;
+            }
             let (known, is_all) = self.names_in(wider.unwrap_or(holder), &all).await;
             // A log that could not be read a moment ago may have it after all.
             if let Some((_, node)) = known.iter().find(|(name, _)| *name == typed) {
@@ -240,6 +246,14 @@ impl<'a, S: Source> Search<'a, S> {
             );
         }
         Ok(Names::Known(holder))
+    }
+
+    /// The node that last had a name that has been cleared away.
+    async fn former_holder(&self, node: Option<NodeId>, name: &Pattern) -> Option<NodeId> {
+        let question = ChangesQuestion::of_key(self.cluster, node, name, self.window?);
+        let changed = self.source.changes(&question).await.ok()?.keys;
+        let last = changed.into_iter().max_by(|one, other| one.until.cmp(&other.until))?;
+        self.cluster.roster().find(&last.node).ok()
     }
 
     /// A name that is merely new is no mistake: a script may be waiting for it to appear.

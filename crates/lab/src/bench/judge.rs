@@ -230,10 +230,10 @@ impl Truth {
         let misleads = |name: &str| self.condition(name) == Some(Condition::LiesToPeers);
         let is_trouble =
             |name: &str| self.condition(name).is_some_and(|is| is != Condition::Correct);
-        // Effects and absences fan out, so every branch is a trail. With no root, the only trail
-        // is the one under what the node held.
-        let is_all_trail = answer.root.is_none()
-            || matches!(question.subject, Subject::Effects { .. } | Subject::WhyNot { .. });
+        // Effects fan out, so every branch is a trail. With no root, the only trail is the one
+        // under what the node held.
+        let is_all_trail =
+            answer.root.is_none() || matches!(question.subject, Subject::Effects { .. });
         let is_end = |vertex: &Vertex| {
             let mut words = vertex.tuple.split(|c: char| !c.is_alphanumeric() && c != '-');
             misleads(&vertex.node) || vertex.kind == Kind::Reset && words.any(is_trouble)

@@ -6,6 +6,7 @@ use inquest_check::answer::{Accusation, Answer, Gap, Kind, Status, Vertex};
 use inquest_check::{FaultKind, Question, Scope, Subject};
 use inquest_net::Dir;
 use inquest_roster::{NodeId, Time};
+use inquest_rules::{Program, ROUTING};
 
 use super::judge::{Breaches, Case, Expected, Mark, Truth, Verdict};
 use crate::cluster::{Blueprint, Lab};
@@ -18,6 +19,10 @@ const FORGED: &str = "r-2@7";
 
 /// Judges the right answer after `spoil`. r-0 has the cause, r-1 stonewalls, r-2 sends falsely.
 fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
+    judged_as(Subject::Event { node: NodeId(0), position: 0 }, spoil)
+}
+
+fn judged_as(subject: Subject, spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
     let folder = tempfile::tempdir().unwrap();
     let dir = Dir::new(folder.path());
     Blueprint::standard(Topology::scale_free(8, 0), 0).write(&dir).unwrap();
@@ -35,7 +40,7 @@ fn judged(spoil: impl FnOnce(&mut Answer)) -> (Verdict, Breaches) {
         ..Expected::default()
     };
     let scope = Scope { from: Time(1), to: Time(2), lookback_ms: 0 };
-    let question = Question { subject: Subject::Event { node: NodeId(0), position: 0 }, scope };
+    let question = Question { subject, scope };
     let vertex = serde_json::json!({
         "id": "e", "node": "r-0", "time": "", "kind": "input", "tuple": CAUSE,
         "status": "verified", "self_reported": true, "causes": [],
@@ -84,6 +89,21 @@ fn a_liar_beside_the_trail_does_not_excuse_a_missing_cause() {
         answer.missing[0].on_trigger_path = false;
     });
     assert!(matches!(beside.0, Verdict::Wrong(_)));
+}
+
+#[test]
+fn a_liar_beside_an_absence_does_not_excuse_a_missing_cause() {
+    let program = Program::parse(ROUTING).unwrap();
+    let pattern = program.pattern(program.table_named("route").unwrap().id, &[]).unwrap();
+    let naming = |on_trigger_path| {
+        let spoil = |answer: &mut Answer| {
+            answer.root_causes.clear();
+            answer.faults.push(Accusation { on_trigger_path, ..accused("r-2") });
+        };
+        judged_as(Subject::WhyNot { node: NodeId(0), pattern: pattern.clone() }, spoil).0
+    };
+    assert_eq!(naming(true), Verdict::Stopped);
+    assert!(matches!(naming(false), Verdict::Wrong(_)));
 }
 
 #[test]

@@ -103,6 +103,18 @@ impl Query {
 }
 
 impl ChangesQuestion {
+    /// Where one key changed in a window, or shortly before it.
+    pub(crate) fn of_key(cluster: &Cluster, node: Option<NodeId>, key: &Pattern, window: Scope) -> Self {
+        let earlier_ms = DEFAULT_SPAN_MS.min(cluster.roster().timing.retention_ms / 2);
+        Self {
+            node,
+            tuple: cluster.latest_program().show_pattern(key, cluster.roster()),
+            pattern: key.clone(),
+            keys: Counted { patterns: vec![key.clone()], resets: false },
+            scope: Scope { from: window.from.min(window.to.minus_ms(earlier_ms)), ..window },
+        }
+    }
+
     /// What was held of the same keys when the window ended.
     fn held(&self) -> Question {
         let pattern = self.pattern.clone();
