@@ -110,7 +110,8 @@ impl<'a, 'i> Ways<'a, 'i> {
         let mut is_explained = false;
         if present.iter().any(|way| way.is_guess || turns_on_values(way)) {
             is_explained = self.as_it_was()?;
-            self.with_one_change(&present, is_explained)?;
+            let has_values = self.pattern.keys_only() != *self.pattern;
+            self.with_one_change(&present, is_explained && has_values)?;
         }
         let mut gone = Vec::new();
         for inputs in &ranges {
@@ -173,8 +174,8 @@ impl<'a, 'i> Ways<'a, 'i> {
         Ok(!ways.is_empty())
     }
 
-    /// Adds a way for each tuple that would pass or win with an earlier value, and for each that is
-    /// one too many for a count.
+    /// Adds a way for each tuple that would pass or win with an earlier value or that of a
+    /// runner-up, and for each that is one too many for a count.
     fn with_one_change(&mut self, ways: &[rules::Way], is_explained: bool) -> Read<()> {
         let is_lost = |way: &rules::Way| matches!(way.obstacles[..], [Obstacle::Outranked { .. }]);
         let is_close = |way: &&rules::Way| {
@@ -196,7 +197,15 @@ impl<'a, 'i> Ways<'a, 'i> {
                 Ok(exact.filter(|_| is_cure))
             })?;
             self.history.unsearched = self.history.unsearched.max(history.unsearched);
-            let missing = earlier.map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
+            let mut others = Vec::from_iter(earlier);
+            for rival in program.evaluate(view.node(), &key, self.state)?.into_iter().skip(1) {
+                let row = [(end, rival.tuple)];
+                if self.is_cured_by(Supposition::Restored(&row))? {
+                    others.extend(program.pattern_of(&row[0].1));
+                    break;
+                }
+            }
+            let missing = others.into_iter().map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
             self.found.extend(missing.map(|it| Way { hindrances: vec![it], is_guess: false }));
         }
         // What was counted while there was a match did not end it.
