@@ -107,12 +107,16 @@ impl<'a, 'i> Ways<'a, 'i> {
             !keys.is_exact() && program.table(keys.table()).is_some_and(|it| it.kind == Kind::Input)
         };
         let ranges: BTreeSet<_> = self.state.read.iter().filter(is_range_of_inputs).cloned().collect();
-        let mut is_explained = false;
-        if present.iter().any(|way| way.is_guess || turns_on_values(way)) {
+        let (mut is_explained, keys) = (false, self.pattern.keys_only());
+        let has_values = keys != *self.pattern;
+        let is_taken = has_values && keys.is_exact() && !self.state.matching(&keys)?.is_empty();
+        if is_taken || present.iter().any(|way| way.is_guess || turns_on_values(way)) {
             is_explained = self.as_it_was()?;
-            let has_values = self.pattern.keys_only() != *self.pattern;
-            self.with_one_change(&present, is_explained && has_values)?;
         }
+        // If it would lose even as it was, it is not enough to supply what is missing.
+        let mut former = self.found.iter().filter(|way| !way.is_guess).flat_map(|it| &it.hindrances);
+        let contest = former.find(|it| matches!(it, Hindrance::Outranked(_))).cloned();
+        self.with_one_change(&present, is_explained && has_values)?;
         let mut gone = Vec::new();
         for inputs in &ranges {
             gone.extend(self.history.retracted(inputs)?);
@@ -127,7 +131,11 @@ impl<'a, 'i> Ways<'a, 'i> {
         for way in present.iter().filter(|way| !(is_explained && way.is_guess)) {
             let inputs = gone.iter().filter(|row| way.on.contains(&row.0));
             let inputs = inputs.filter_map(|(_, row)| program.pattern_of_key(row.key()));
+            let first = self.found.len();
             self.add(way, inputs.collect(), &gone)?;
+            if way.missing().next().is_some() {
+                self.found[first..].iter_mut().for_each(|it| it.hindrances.extend(contest.clone()));
+            }
         }
         Ok(std::mem::take(&mut self.found).into_iter().unique().collect())
     }
