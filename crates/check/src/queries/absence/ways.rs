@@ -23,6 +23,8 @@ pub(crate) struct Way {
     pub hindrances: Vec<Hindrance>,
     /// Or else one with another value does.
     pub is_guess: bool,
+    /// The tuple has stood beside its hindrance, or has never stood, so other causes come first.
+    pub is_aside: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -64,6 +66,8 @@ pub(crate) struct Contest {
     /// The node fell back on that value, so it won by no change of its own.
     pub is_fallback: bool,
     pub has_ever_won: bool,
+    /// No third candidate beats the loser.
+    pub is_close: bool,
 }
 
 pub(super) struct Ways<'a, 'i> {
@@ -214,15 +218,15 @@ impl<'a, 'i> Ways<'a, 'i> {
                 }
             }
             let missing = others.into_iter().map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
-            self.found.extend(missing.map(|it| Way { hindrances: vec![it], is_guess: false }));
+            self.found.extend(missing.map(|it| Way { hindrances: vec![it], ..Way::default() }));
         }
-        // What was counted while there was a match did not end it.
         let since = self.ending.map(|ending| view.log.record(ending)).transpose()?.map(|it| it.step);
         let counted = ways.iter().filter(|way| turns_on_values(way)).flat_map(|it| &it.counted);
-        for &position in counted.filter(|&&it| Some(it) >= since).sorted().rev().dedup() {
+        for &position in counted.sorted().rev().dedup() {
             if self.is_cured_by(Supposition::Without(position))? {
                 let hindrances = Vec::from_iter(self.blocker(position)?);
-                self.found.push(Way { hindrances, is_guess: since.is_none() });
+                let is_aside = since.is_none_or(|since| position < since);
+                self.found.push(Way { hindrances, is_aside, is_guess: false });
             }
         }
         Ok(())
@@ -268,6 +272,7 @@ impl<'a, 'i> Ways<'a, 'i> {
         let with = |more: Option<&Pattern>| Way {
             hindrances: hindrances.iter().cloned().chain(more.map(|it| missing(it, true))).collect(),
             is_guess: way.is_guess,
+            is_aside: false,
         };
         match alternatives {
             Some(more) => self.found.extend(more.iter().map(Some).map(with)),
@@ -309,7 +314,9 @@ impl<'a, 'i> Ways<'a, 'i> {
             let values = before.zip(derivation_of(&record));
             Ok(Some((record.time, values.is_some_and(|(old, new)| program.outranks(&old, &new)))))
         })?;
+        let candidates = program.evaluate(view.node(), &key, self.state)?;
         Ok(Some(Contest {
+            is_close: candidates.iter().filter(|it| program.outranks(it, candidate)).count() <= 1,
             winner: key,
             loser: keys_of(view, &candidate.support, self.state.before)?,
             decided_by: program.decided_by(winner, candidate),

@@ -13,9 +13,7 @@ use crate::verdict::graph::{Body, Graph, Id};
 pub(super) struct Selection {
     winner: Option<usize>,
     loser: Vec<usize>,
-    since: Option<Time>,
-    is_fallback: bool,
-    has_ever_won: bool,
+    contest: Contest,
 }
 
 /// Something that holds a tuple up.
@@ -35,8 +33,7 @@ impl Graph<'_> {
         };
         let winner = standing(&contest.winner);
         let loser = contest.loser.iter().filter_map(standing).collect();
-        let Contest { since, is_fallback, has_ever_won, .. } = *contest;
-        self.why_not.selections.push(Selection { winner, loser, since, is_fallback, has_ever_won });
+        self.why_not.selections.push(Selection { winner, loser, contest: contest.clone() });
         Goal::Selection(self.why_not.selections.len() - 1)
     }
 
@@ -45,6 +42,7 @@ impl Graph<'_> {
         let (mut found, ways) = (Vec::new(), self.why_not.ways.iter().into_group_map_by(|it| it.goal));
         let ways: HashMap<_, _> = ways.into_iter().collect();
         for (index, selection) in self.why_not.selections.iter().enumerate() {
+            let Contest { since, is_fallback, has_ever_won, is_close, .. } = selection.contest;
             let winner = self.props(&ways, selection.winner.as_slice());
             let loser = self.props(&ways, &selection.loser);
             let shared: HashSet<_> = winner.iter().filter(|it| loser.contains(it)).collect();
@@ -57,18 +55,20 @@ impl Graph<'_> {
                 found.push(tolls.iter().fold(way, |way, &toll| way.at_a_cost(toll)));
             };
             for prop in &winner {
-                let is_late = selection.since.is_some_and(|since| self.is_after(*prop, since));
+                let is_late = since.is_some_and(|since| self.is_after(*prop, since));
                 let tolls: &[_] = match () {
                     () if shared.contains(prop) => &[Toll::Condition],
-                    () if is_late => &[Toll::Doubtful, Toll::Doubtful],
-                    () if selection.is_fallback => &[Toll::Doubtful, Toll::Aside],
-                    () => &[Toll::Aside],
+                    // It was ahead with the value before, which may well have been a better one.
+                    () if is_late && self.has_value(*prop) => &[Toll::Doubtful, Toll::Doubtful],
+                    () if !is_late && !is_fallback => &[Toll::Aside],
+                    () if is_close => &[Toll::Aside, Toll::Aside, Toll::Aside],
+                    () => &[Toll::Doubtful, Toll::Aside],
                 };
                 add(prop, tolls);
             }
             // To take away what the loser rests on would not help it, but another value might.
             for prop in loser.iter().filter(|it| !shared.contains(it) && self.has_value(**it)) {
-                let tolls: &[_] = match selection.has_ever_won || selection.is_fallback {
+                let tolls: &[_] = match has_ever_won {
                     true => &[Toll::Doubtful, Toll::Aside, Toll::Aside],
                     false => &[Toll::Aside, Toll::Aside],
                 };
