@@ -4,6 +4,8 @@ mod addresses;
 mod jobs;
 mod planted;
 mod programs;
+mod standing;
+mod staying;
 
 use inquest_check::answer::{Kind, Outcome};
 use inquest_check::{Answer, Scope, Subject};

@@ -36,7 +36,7 @@ pub(super) struct Sweep<'a> {
 
 /// A node's state before one position, and what has been read of it.
 pub(super) struct Instant<'a> {
-    view: &'a View<'a>,
+    pub view: &'a View<'a>,
     pub program: &'a Program,
     pub before: Position,
     pub read: Vec<Pattern>,

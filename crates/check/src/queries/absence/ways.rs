@@ -88,6 +88,7 @@ enum Supposition<'r> {
     Restored(&'r [Row]),
     /// Any one of these stands, so a rule can range over them, but does not count them.
     AnyOf(&'r [Row]),
+    /// This is gone, with what was derived from it.
     Without(Position),
 }
 
@@ -238,7 +239,11 @@ impl<'a, 'i> Ways<'a, 'i> {
     }
 
     fn is_cured_by(&mut self, supposition: Supposition) -> Read<bool> {
-        let is_open = |way: &rules::Way| matches!(way.obstacles[..], [] | [Obstacle::Owed(_)]);
+        let pattern = self.pattern;
+        let is_open = |way: &rules::Way| match &way.obstacles[..] {
+            [Obstacle::Owed(owed)] => pattern.matches(&owed.tuple),
+            obstacles => obstacles.is_empty(),
+        };
         Ok(self.suppose(supposition)?.iter().any(is_open))
     }
 
@@ -368,7 +373,13 @@ impl Facts for Supposed<'_, '_> {
             Supposition::Restored(rows) => self.with(pattern, rows),
             Supposition::AnyOf(_) => self.0.matching(pattern),
             Supposition::Without(position) => {
-                Ok(self.0.matching(pattern)?.into_iter().filter(|row| row.0 != position).collect())
+                let mut kept = Vec::new();
+                for row in self.0.matching(pattern)? {
+                    let derivation = derivation_of(&self.0.view.cause(row.0)?);
+                    let goes_too = derivation.is_some_and(|it| it.support.contains(&position));
+                    kept.extend((row.0 != position && !goes_too).then_some(row));
+                }
+                Ok(kept)
             }
         }
     }

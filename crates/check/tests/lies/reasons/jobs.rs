@@ -2,7 +2,7 @@
 
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Scope, Subject};
-use inquest_roster::Time;
+use inquest_roster::{Standing, Time};
 use inquest_rules::STANDARD;
 
 use super::causes;
@@ -117,4 +117,55 @@ fn an_eviction_that_was_made_good_is_not_blamed() {
         work(&mut stage, None);
         assert_eq!(causes(&stage.why_not(0, "done(j)")), ["r-2 Input evict(j, t1)"]);
     }
+}
+
+#[test]
+fn a_failure_is_found_among_any_number_of_running_tasks() {
+    for (failure, cause) in [("disk_failed()", 11), ("evict(j, t35)", 11)] {
+        let mut stage = Stage::of(12, STANDARD, &[]);
+        stage.put(cause, failure);
+        submit(&mut stage, &vec![Vec::new(); 47], 0);
+        stage.wait(1);
+        assert_eq!(causes(&stage.why_not(0, "done(j)")), [format!("r-{cause} Input {failure}")]);
+    }
+}
+
+#[test]
+fn a_running_parent_does_not_hide_a_failed_disk() {
+    let mut stage = Stage::new(&[]);
+    stage.put(2, "disk_failed()");
+    submit(&mut stage, &[Vec::new(), vec![0]], 1);
+    stage.wait(1);
+    assert_eq!(causes(&stage.why_not(0, "partition(j, t1)")), ["r-2 Input disk_failed()"]);
+}
+
+#[test]
+fn a_retried_job_is_not_blamed_on_its_earlier_attempt() {
+    let mut stage = Stage::new(&[]);
+    submit(&mut stage, &[Vec::new(), vec![0], vec![1]], 1);
+    work(&mut stage, Some(2));
+    for task in 0..3 {
+        stage.put(0, &format!("place(j, t{task}, r-{}, 2)", task + 1));
+    }
+    (0..2).for_each(|task| _ = stage.retract(task + 1, &format!("finish(j, t{task}, 1)")));
+    stage.wait(1);
+    for text in ["done(j)", "partition(j, t2)"] {
+        let answer = stage.why_not(0, text);
+        assert_eq!(answer.outcome, Some(Outcome::NotChosen));
+        assert!(matches!(&causes(&answer)[..], [only] if only.starts_with("r-1 Absent finish(j, t0")));
+    }
+}
+
+#[test]
+fn a_worker_that_the_roster_excludes_is_the_cause() {
+    let mut stage = Stage::new(&[]);
+    stage.amend(|roster| roster.nodes[4].standing = Standing::Retired);
+    (0..4).for_each(|node| stage.upgrade(node));
+    stage.put(0, "task(j, t0)");
+    stage.put(0, "job(j)");
+    stage.put(0, "place(j, t0, r-4, 1)");
+    stage.close(1_000);
+    let answer = stage.why_not(0, "done(j)");
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(causes(&answer), ["r-0 Absent stored(r-4, j, t0, 1)"]);
 }
