@@ -99,7 +99,7 @@ impl Absence {
         if pattern.is_outgoing() {
             absence.is_unacknowledged =
                 absence.held.is_empty() && is_unacknowledged(view, scope, pattern)?;
-            absence.rests_on = absence.sends_under(view, pattern, end)?;
+            absence.rests_on = absence.sends_under(view, end)?;
         } else if pattern.is_message() {
             absence.senders = senders(view, scope, pattern)?;
             let roster = roster_at(view, scope.to)?;
@@ -112,15 +112,10 @@ impl Absence {
         Ok(absence)
     }
 
-    /// A send lags the state, so it rests on what gives it now, if anything does.
-    fn sends_under(&self, view: &View, sends: &Pattern, end: Position) -> Read<Vec<(NodeId, Pattern)>> {
-        let Some(send) = self.standing.first() else { return Ok(Vec::new()) };
-        let owed = view.program_at(end - 1)?.evaluate(view.node(), sends, &mut view.facts(end))?;
-        let key = row_of(send).map(|(_, tuple)| tuple.key_only());
-        match owed.iter().find(|owed| Some(owed.tuple.key_only()) == key) {
-            Some(owed) => holding::sends_under(view, &owed.support, end),
-            None => Ok(Vec::new()),
-        }
+    fn sends_under(&self, view: &View, end: Position) -> Read<Vec<(NodeId, Pattern)>> {
+        let Some((_, send)) = self.standing.first().and_then(row_of) else { return Ok(Vec::new()) };
+        let support = holding::derivation_now(view, &send, end)?.map(|it| it.support);
+        holding::sends_under(view, &support.unwrap_or_default(), end)
     }
 
     fn find_rival(&mut self, view: &View, scope: &Scope, pattern: &Pattern, end: Position) -> Read<()> {

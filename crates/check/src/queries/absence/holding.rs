@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use inquest_log::{Read, Record, Unread};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Derivation, Pattern};
+use inquest_rules::{Cause, Derivation, Pattern, Tuple};
 use itertools::Itertools;
 
 use super::super::changes::{MAX_VERSIONS, longest_match, versions};
@@ -20,7 +20,7 @@ pub(crate) struct Holding {
     pub supports: Vec<Pattern>,
     /// What their rules need to be absent.
     pub negated: Vec<Pattern>,
-    /// One of them is a send that the rules no longer give.
+    /// The rules no longer give one of them.
     pub is_due_to_go: bool,
     /// For a send that does not stand, its withdrawal.
     pub withdrawal: Option<Record>,
@@ -33,19 +33,14 @@ impl Holding {
         let (program, held) = (view.program_at(last)?, held_before(view, pattern, end)?);
         let mut holding = Self::default();
         for event in held.iter().filter_map(|record| record.entry.event()) {
-            let Cause::Rule { rule, support, .. } = &event.cause else { continue };
-            let mut derivation =
-                Derivation { tuple: event.tuple.clone(), rule: *rule, support: support.clone() };
-            // A send lags the state, so it rests on what gives it now, if anything does.
-            if event.tuple.is_outgoing()
-                && let Some(key) = program.pattern_of_key(event.tuple.key())
-            {
-                let owed = program.evaluate(view.node(), &key, &mut view.facts(end))?;
-                let owed = owed.into_iter().next().filter(|owed| pattern.matches(&owed.tuple));
-                holding.is_due_to_go |= owed.is_none();
-                let Some(owed) = owed else { continue };
-                derivation = owed;
+            if !matches!(event.cause, Cause::Rule { .. }) {
+                continue;
             }
+            let derivation = derivation_now(view, &event.tuple, end)?;
+            let Some(derivation) = derivation.filter(|it| pattern.matches(&it.tuple)) else {
+                holding.is_due_to_go = true;
+                continue;
+            };
             holding.supports.extend(keys_of(view, &derivation.support, end)?);
             holding.negated.extend(program.negated_by(view.node(), &derivation, &mut view.facts(end))?);
         }
@@ -56,6 +51,14 @@ impl Holding {
         holding.supports = holding.supports.into_iter().unique().collect();
         Ok(Self { held, ..holding })
     }
+}
+
+/// What the rules give for a tuple's key. A send lags the state, and a liar can cite anything, so
+/// what a record cites is not what holds it up.
+pub(super) fn derivation_now(view: &View, tuple: &Tuple, end: Position) -> Read<Option<Derivation>> {
+    let program = view.program_at(end.saturating_sub(1))?;
+    let Some(key) = program.pattern_of_key(tuple.key()) else { return Ok(None) };
+    Ok(program.evaluate(view.node(), &key, &mut view.facts(end))?.into_iter().next())
 }
 
 /// The keys of those records that come before `end`.
@@ -84,8 +87,10 @@ pub(super) fn sends_under(
         for record in held_before(view, &key, end)? {
             if let Some(message) = message_in(&record) {
                 sends.insert((message.tuple.peer(), key.mirrored(view.node())));
-            } else if let Some(Cause::Rule { support, .. }) = record.entry.event().map(|it| &it.cause) {
-                queue.extend(keys_of(view, support, end)?);
+            } else if let Some(event) = record.entry.event()
+                && let Some(derivation) = derivation_now(view, &event.tuple, end)?
+            {
+                queue.extend(keys_of(view, &derivation.support, end)?);
             }
         }
     }

@@ -116,10 +116,7 @@ impl Graph<'_> {
     /// links to the question is still a lead.
     pub(in crate::verdict) fn keep_as_leads(&mut self, connected: &[bool]) {
         let is_lead = |&at: &usize| {
-            let is_cause = match self.step_at(at) {
-                Some(step) => is_self_reported(&step.record.entry),
-                None => matches!(self.vertices[at].id, Id::Absent(..)),
-            };
+            let is_cause = self.step_at(at).is_some_and(|it| is_self_reported(&it.record.entry));
             is_cause && !connected[at] && self.vertices[at].trust == Trust::Verified
         };
         let leads: Vec<_> = self.reasons().into_iter().map(|(_, at)| at).filter(is_lead).collect();
