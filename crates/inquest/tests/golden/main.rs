@@ -28,10 +28,10 @@ const OPERATOR_SEED: [u8; 32] = [201; 32];
 
 /// The questions, as `SET/FILE`, whose digest today is not the one that was saved. The changelog
 /// says why for each. Their tuples and causes must still be the same.
-const OTHER_DIGESTS: &[&str] = &["2/why-not"];
+const OTHER_DIGESTS: &[&str] = &["1/why-not", "2/why-not"];
 
 /// A cause that a saved answer left out: the origin was withdrawn in the window, behind its filters.
-const FURTHER_CAUSE: (&str, &str) = ("2/answers/why-not.json", "r-0@25");
+const FURTHER_CAUSE: (&str, &str) = ("why-not.json", "r-0@25");
 
 /// If this fails on the latest set because the walk or a verdict has changed, raise `CHECKER` and
 /// add a set.
