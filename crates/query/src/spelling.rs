@@ -60,7 +60,8 @@ pub(crate) async fn home(
     let Some(search) = Search::new(source, &cluster, typed, question) else { return Ok(None) };
     // Unless the name is very new, this need not wait for a seal.
     if let Some(to) = source.horizon().await.ok().filter(|&horizon| horizon < search.scope.to) {
-        let sealed = Search { scope: Scope { from: to, to, ..search.scope }, window: None, ..search };
+        let sealed =
+            Search { scope: Scope { from: to, to, ..search.scope }, window: None, ..search };
         if let Ok(Names::Known(holder @ Some(_))) = sealed.names().await {
             return Ok(holder);
         }
@@ -113,7 +114,15 @@ impl<'a, S: Source> Search<'a, S> {
         let (node, pattern) = question.subject.about();
         let is_bare = cluster.latest_program().tuple_for_bare(typed).is_some();
         let scope = Scope { from: question.scope.to, ..question.scope };
-        Some(Self { source, cluster, node, pattern: pattern?, scope, window: Some(question.scope), is_bare })
+        Some(Self {
+            source,
+            cluster,
+            node,
+            pattern: pattern?,
+            scope,
+            window: Some(question.scope),
+            is_bare,
+        })
     }
 
     async fn run(

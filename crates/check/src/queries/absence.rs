@@ -21,9 +21,7 @@ pub use self::outset::WhyNotQuery;
 pub(crate) use self::outset::{Fate, Outset, WhyNotFinding};
 use self::sweep::{Instant, Sweep};
 pub(crate) use self::ways::{Contest, Hindrance, Way};
-use super::changes::{
-    SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, under_prefix,
-};
+use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, under_prefix};
 use super::effects::all_versions;
 use super::state::held_before;
 use super::{LogQuery, TrailQuery};
@@ -80,7 +78,8 @@ impl Absence {
     pub(super) fn read(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Self> {
         let in_blocks = match quiet_blocks(view, scope, pattern)? {
             Some(blocks) => {
-                let absence = Sweep::new(view, scope, pattern, Vec::new()).if_quiet(blocks.clone())?;
+                let absence =
+                    Sweep::new(view, scope, pattern, Vec::new()).if_quiet(blocks.clone())?;
                 absence.map(|absence| (absence, blocks.end))
             }
             None => None,
@@ -118,7 +117,13 @@ impl Absence {
         holding::sends_under(view, &support.unwrap_or_default(), end)
     }
 
-    fn find_rival(&mut self, view: &View, scope: &Scope, pattern: &Pattern, end: Position) -> Read<()> {
+    fn find_rival(
+        &mut self,
+        view: &View,
+        scope: &Scope,
+        pattern: &Pattern,
+        end: Position,
+    ) -> Read<()> {
         if pattern.is_exact()
             && pattern.keys_only() != *pattern
             && let Some(rival) = view.indexed(pattern, end)?.pop()
@@ -130,7 +135,13 @@ impl Absence {
         Ok(())
     }
 
-    fn find_reset(&mut self, view: &View, scope: &Scope, belief: &Pattern, end: Position) -> Read<()> {
+    fn find_reset(
+        &mut self,
+        view: &View,
+        scope: &Scope,
+        belief: &Pattern,
+        end: Position,
+    ) -> Read<()> {
         let is_linked = |peer| Ok(view.log.version(&LinkKey::Incoming.of(peer), end)?.is_some());
         if !self.standing.is_empty() || belief.peer().map(is_linked).transpose()? == Some(true) {
             return Ok(());
@@ -138,7 +149,8 @@ impl Absence {
         // Most links that have no session never had one.
         let snapshots = if self.excluded.is_some() { SNAPSHOTS_FOR_ONE } else { SNAPSHOTS_FOR_ALL };
         let mut history = History::new(view, scope, end);
-        let last = history.last(belief, snapshots)?.map(|it| view.cause(it.position)).transpose()?;
+        let last =
+            history.last(belief, snapshots)?.map(|it| view.cause(it.position)).transpose()?;
         self.unsearched = self.unsearched.max(history.unsearched);
         if let Some(last) = last
             && let Some(event) = last.entry.event()

@@ -263,7 +263,8 @@ fn withdrawals_are_found_behind_resets_in_a_row_whose_links_came_back() {
     let resets = [("r-2", Kind::Reset, "reset(r-1)"), ("r-1", Kind::Reset, "reset(r-0)")];
     let all = [resets[0], resets[1], ("r-0", Kind::Retract, ORIGIN)];
     // The resets ended the route, and no longer keep it away.
-    for (answer, all) in [(burst(&stage, 3, ROUTE), &all[..]), (stage.why_not(3, ROUTE), &all[2..])] {
+    for (answer, all) in [(burst(&stage, 3, ROUTE), &all[..]), (stage.why_not(3, ROUTE), &all[2..])]
+    {
         assert_eq!(causes(&answer), all);
         assert!(answer.is_clean(), "{answer:#?}");
     }

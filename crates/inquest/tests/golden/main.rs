@@ -107,7 +107,9 @@ fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
 
         for file in entries(&set.join("answers")) {
             let mut saved: Answer = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
-            saved.root_causes.extend(file.ends_with(FURTHER_CAUSE.0).then(|| FURTHER_CAUSE.1.into()));
+            saved
+                .root_causes
+                .extend(file.ends_with(FURTHER_CAUSE.0).then(|| FURTHER_CAUSE.1.into()));
             let asked = &saved.question;
             let subject = asked.node.iter().chain(&asked.tuple).map(String::as_str);
             let window = ["--from", &asked.from, "--to", &asked.to];

@@ -104,7 +104,12 @@ impl Query {
 
 impl ChangesQuestion {
     /// Where one key changed in a window, or shortly before it.
-    pub(crate) fn of_key(cluster: &Cluster, node: Option<NodeId>, key: &Pattern, window: Scope) -> Self {
+    pub(crate) fn of_key(
+        cluster: &Cluster,
+        node: Option<NodeId>,
+        key: &Pattern,
+        window: Scope,
+    ) -> Self {
         let earlier_ms = DEFAULT_SPAN_MS.min(cluster.roster().timing.retention_ms / 2);
         Self {
             node,

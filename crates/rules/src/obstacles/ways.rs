@@ -96,7 +96,8 @@ impl Program {
         self.keep_furthest(me, pattern, reader, &mut ways);
         let mut raised = Vec::new();
         for way in &ways {
-            let others = way.obstacles.iter().filter(|it| !matches!(it, Obstacle::Condition { .. }));
+            let others =
+                way.obstacles.iter().filter(|it| !matches!(it, Obstacle::Condition { .. }));
             let with = |more: Vec<_>| Way {
                 obstacles: others.clone().cloned().chain(more).collect(),
                 counted: Support::new(),
@@ -157,7 +158,8 @@ impl Program {
                     if planned.given & !probe.given & probe.atom.key_mask() != 0 {
                         way.is_partial = true;
                     } else if solver.first(&probe).is_none() {
-                        way.obstacles.push(Obstacle::Missing(self.wanted(&probe, &solver.scratch.env)));
+                        way.obstacles
+                            .push(Obstacle::Missing(self.wanted(&probe, &solver.scratch.env)));
                     } else if probe.is_exact() {
                         return solver.each(&probe, |solver, _| {
                             self.run_rest(solver, plan, at + 1, bound | probe.atom.slots(), way);
@@ -166,7 +168,8 @@ impl Program {
                     }
                 }
                 Step::Filter { filter, .. } => {
-                    let (check, needs) = (&body.filters[*filter].check, body.filters[*filter].needs);
+                    let (check, needs) =
+                        (&body.filters[*filter].check, body.filters[*filter].needs);
                     if needs & !bound != 0 {
                         way.is_partial = true;
                         way.is_guess |= check.gives() & way.bound != 0;

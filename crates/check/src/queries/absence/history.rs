@@ -36,7 +36,12 @@ impl<'a> History<'a> {
     pub fn last(&mut self, keys: &Pattern, snapshots: usize) -> Read<Option<Version>> {
         // Where a column is open in the middle of the key, the index also gives other keys.
         for limit in [1, MAX_VERSIONS] {
-            let found = self.newest(keys, self.end, limit, Reach { only_last: true, snapshots, ..Reach::ALL })?;
+            let found = self.newest(
+                keys,
+                self.end,
+                limit,
+                Reach { only_last: true, snapshots, ..Reach::ALL },
+            )?;
             let is_all = found.len() < limit;
             let last = found.into_iter().rfind(|change| belongs(keys, change));
             if last.is_some() || is_all {
@@ -101,7 +106,13 @@ impl<'a> History<'a> {
     }
 
     /// The newest changes under a prefix before `end`, oldest first.
-    fn newest(&mut self, keys: &Pattern, end: Position, limit: usize, reach: Reach) -> Read<Vec<Version>> {
+    fn newest(
+        &mut self,
+        keys: &Pattern,
+        end: Position,
+        limit: usize,
+        reach: Reach,
+    ) -> Read<Vec<Version>> {
         let view = self.view;
         let start = match self.scope.is_instant() {
             true => end,

@@ -42,9 +42,14 @@ impl Holding {
                 continue;
             };
             holding.supports.extend(keys_of(view, &derivation.support, end)?);
-            holding.negated.extend(program.negated_by(view.node(), &derivation, &mut view.facts(end))?);
+            holding.negated.extend(program.negated_by(
+                view.node(),
+                &derivation,
+                &mut view.facts(end),
+            )?);
         }
-        if let Some(key) = pattern.exact_key().filter(|_| held.is_empty() && pattern.is_outgoing()) {
+        if let Some(key) = pattern.exact_key().filter(|_| held.is_empty() && pattern.is_outgoing())
+        {
             let last = view.log.last_change(key, end, view.floor.min(end))?;
             holding.withdrawal = last.map(|last| view.cause(last.position)).transpose()?;
         }
@@ -55,7 +60,11 @@ impl Holding {
 
 /// What the rules give for a tuple's key. A send lags the state, and a liar can cite anything, so
 /// what a record cites is not what holds it up.
-pub(super) fn derivation_now(view: &View, tuple: &Tuple, end: Position) -> Read<Option<Derivation>> {
+pub(super) fn derivation_now(
+    view: &View,
+    tuple: &Tuple,
+    end: Position,
+) -> Read<Option<Derivation>> {
     let program = view.program_at(end.saturating_sub(1))?;
     let Some(key) = program.pattern_of_key(tuple.key()) else { return Ok(None) };
     Ok(program.evaluate(view.node(), &key, &mut view.facts(end))?.into_iter().next())

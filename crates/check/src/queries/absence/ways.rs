@@ -111,7 +111,8 @@ impl<'a, 'i> Ways<'a, 'i> {
         let is_range_of_inputs = |keys: &&Pattern| {
             !keys.is_exact() && program.table(keys.table()).is_some_and(|it| it.kind == Kind::Input)
         };
-        let ranges: BTreeSet<_> = self.state.read.iter().filter(is_range_of_inputs).cloned().collect();
+        let ranges: BTreeSet<_> =
+            self.state.read.iter().filter(is_range_of_inputs).cloned().collect();
         let (mut is_explained, keys) = (false, self.pattern.keys_only());
         let has_values = keys != *self.pattern;
         let is_taken = has_values && keys.is_exact() && !self.state.matching(&keys)?.is_empty();
@@ -119,7 +120,8 @@ impl<'a, 'i> Ways<'a, 'i> {
             is_explained = self.as_it_was()?;
         }
         // If it would lose even as it was, it is not enough to supply what is missing.
-        let mut former = self.found.iter().filter(|way| !way.is_guess).flat_map(|it| &it.hindrances);
+        let mut former =
+            self.found.iter().filter(|way| !way.is_guess).flat_map(|it| &it.hindrances);
         let contest = former.find(|it| matches!(it, Hindrance::Outranked(_))).cloned();
         self.with_one_change(&present, is_explained && has_values)?;
         let mut gone = Vec::new();
@@ -170,9 +172,13 @@ impl<'a, 'i> Ways<'a, 'i> {
         let mut ways = self.suppose(Supposition::Restored(&rows))?;
         ways.retain(|way| {
             let is_open = |it: &Obstacle| {
-                matches!(it, Obstacle::Owed(_) | Obstacle::Outranked { .. } | Obstacle::Blocked { .. })
+                matches!(
+                    it,
+                    Obstacle::Owed(_) | Obstacle::Outranked { .. } | Obstacle::Blocked { .. }
+                )
             };
-            way.obstacles.iter().all(is_open) && rows.first().is_none_or(|it| way.on.contains(&it.0))
+            way.obstacles.iter().all(is_open)
+                && rows.first().is_none_or(|it| way.on.contains(&it.0))
         });
         for way in &ways {
             let (used, mut lacking) = (BTreeSet::from_iter(&way.on), Vec::new());
@@ -192,7 +198,8 @@ impl<'a, 'i> Ways<'a, 'i> {
     fn with_one_change(&mut self, ways: &[rules::Way], is_explained: bool) -> Read<()> {
         let is_lost = |way: &rules::Way| matches!(way.obstacles[..], [Obstacle::Outranked { .. }]);
         let is_close = |way: &&rules::Way| {
-            is_lost(way) || (turns_on_values(way) && !is_explained && way.missing().next().is_none())
+            is_lost(way)
+                || (turns_on_values(way) && !is_explained && way.missing().next().is_none())
         };
         let (view, program, end) = (self.view, self.state.program, self.state.before);
         let tried: BTreeSet<_> = ways.iter().filter(is_close).flat_map(|it| &it.on).collect();
@@ -218,10 +225,12 @@ impl<'a, 'i> Ways<'a, 'i> {
                     break;
                 }
             }
-            let missing = others.into_iter().map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
+            let missing =
+                others.into_iter().map(|pattern| Hindrance::Missing { pattern, is_unmet: true });
             self.found.extend(missing.map(|it| Way { hindrances: vec![it], ..Way::default() }));
         }
-        let since = self.ending.map(|ending| view.log.record(ending)).transpose()?.map(|it| it.step);
+        let since =
+            self.ending.map(|ending| view.log.record(ending)).transpose()?.map(|it| it.step);
         let counted = ways.iter().filter(|way| turns_on_values(way)).flat_map(|it| &it.counted);
         for &position in counted.sorted().rev().dedup() {
             if self.is_cured_by(Supposition::Without(position))? {
@@ -249,7 +258,8 @@ impl<'a, 'i> Ways<'a, 'i> {
 
     /// Adds a way that the rules would have if the tuples that it is `lacking` stood.
     fn add(&mut self, way: &rules::Way, lacking: Vec<Pattern>, gone: &[Row]) -> Read<()> {
-        let missing = |pattern: &Pattern, is_unmet| Hindrance::Missing { pattern: pattern.clone(), is_unmet };
+        let missing =
+            |pattern: &Pattern, is_unmet| Hindrance::Missing { pattern: pattern.clone(), is_unmet };
         let mut hindrances = lacking.iter().map(|it| missing(it, true)).collect_vec();
         let mut alternatives = None;
         for obstacle in &way.obstacles {
@@ -275,7 +285,11 @@ impl<'a, 'i> Ways<'a, 'i> {
             });
         }
         let with = |more: Option<&Pattern>| Way {
-            hindrances: hindrances.iter().cloned().chain(more.map(|it| missing(it, true))).collect(),
+            hindrances: hindrances
+                .iter()
+                .cloned()
+                .chain(more.map(|it| missing(it, true)))
+                .collect(),
             is_guess: way.is_guess,
             is_aside: false,
         };
@@ -301,7 +315,11 @@ impl<'a, 'i> Ways<'a, 'i> {
 
     fn blocker(&self, by: Position) -> Read<Option<Hindrance>> {
         Ok(keys_of(self.view, &[by], self.state.before)?.pop().map(|key| {
-            if is_given(self.view, &key) { Hindrance::Blocked { by } } else { Hindrance::BlockedBy(key) }
+            if is_given(self.view, &key) {
+                Hindrance::Blocked { by }
+            } else {
+                Hindrance::BlockedBy(key)
+            }
         }))
     }
 
@@ -346,7 +364,9 @@ impl<'a, 'i> Ways<'a, 'i> {
 
 /// Whether other values of the tuples that it has could lift one of its obstacles.
 fn turns_on_values(way: &rules::Way) -> bool {
-    way.obstacles.iter().any(|it| matches!(it, Obstacle::Condition { .. } | Obstacle::Outranked { .. }))
+    way.obstacles
+        .iter()
+        .any(|it| matches!(it, Obstacle::Condition { .. } | Obstacle::Outranked { .. }))
 }
 
 fn derivation_of(record: &Record) -> Option<Derivation> {

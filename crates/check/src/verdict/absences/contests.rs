@@ -39,7 +39,8 @@ impl Graph<'_> {
 
     /// The ways to win each selection. Call this once all vertices are expanded.
     pub(super) fn ways_to_win(&self) -> Vec<Way> {
-        let (mut found, ways) = (Vec::new(), self.why_not.ways.iter().into_group_map_by(|it| it.goal));
+        let (mut found, ways) =
+            (Vec::new(), self.why_not.ways.iter().into_group_map_by(|it| it.goal));
         let ways: HashMap<_, _> = ways.into_iter().collect();
         for (index, selection) in self.why_not.selections.iter().enumerate() {
             let Contest { since, is_fallback, has_ever_won, is_close, .. } = selection.contest;

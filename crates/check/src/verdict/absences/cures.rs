@@ -84,7 +84,12 @@ impl Goal {
 
 impl Way {
     pub fn to(at: usize) -> Self {
-        Self { goal: Goal::Vertex(at), needs: Vec::new(), leaves: Vec::new(), cost: Cost::default() }
+        Self {
+            goal: Goal::Vertex(at),
+            needs: Vec::new(),
+            leaves: Vec::new(),
+            cost: Cost::default(),
+        }
     }
 
     pub fn at_a_cost(mut self, toll: Toll) -> Self {
@@ -157,7 +162,8 @@ impl<'a> Search<'a> {
         let (mut queue, mut seen) = (VecDeque::from([(root, None)]), HashSet::from_iter([root]));
         let (mut leaves, mut listed) = (Vec::new(), HashSet::default());
         while let Some((goal, outcome)) = queue.pop_front() {
-            for way in self.to[&goal].iter().filter(|&&way| is_taken(way)).map(|&it| &self.ways[it]) {
+            for way in self.to[&goal].iter().filter(|&&way| is_taken(way)).map(|&it| &self.ways[it])
+            {
                 let new = way.leaves.iter().filter(|(_, at)| listed.insert(*at));
                 leaves.extend(new.map(|&(reason, at)| (reason, outcome, at)));
                 let needs = way.needs.iter().filter(|(goal, _)| seen.insert(*goal));

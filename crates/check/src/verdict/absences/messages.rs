@@ -56,7 +56,12 @@ impl<'w> Graph<'w> {
 
     /// A node that stands still keeps what has been withdrawn since. To get that from it would cure
     /// nothing, so the way also needs whichever of those sends no longer stand.
-    pub(super) fn follow_stale(&mut self, at: usize, rests_on: &[(NodeId, Pattern)], way: &mut Way) {
+    pub(super) fn follow_stale(
+        &mut self,
+        at: usize,
+        rests_on: &[(NodeId, Pattern)],
+        way: &mut Way,
+    ) {
         let fleet = self.why_not.outset.map(|outset| &outset.fleet);
         for (sender, sent) in rests_on {
             // A sender that cannot be read is a gap, and no reason to think that it withdrew.
@@ -93,7 +98,11 @@ impl<'w> Graph<'w> {
             None => [None, None],
         };
         way.leaves.extend(leaves.into_iter().flatten());
-        self.why_not.ways.push(if way.leaves.is_empty() { way.at_a_cost(Toll::Unknown) } else { way });
+        self.why_not.ways.push(if way.leaves.is_empty() {
+            way.at_a_cost(Toll::Unknown)
+        } else {
+            way
+        });
     }
 
     /// The vertex of the reset in which a belief `went`.

@@ -58,7 +58,9 @@ impl Reason {
     pub(super) fn outcome(self) -> Outcome {
         match self {
             Self::Happened => Outcome::Happened,
-            Self::Blocked | Self::Excluded | Self::Condition | Self::NeverWired => Outcome::Filtered,
+            Self::Blocked | Self::Excluded | Self::Condition | Self::NeverWired => {
+                Outcome::Filtered
+            }
             Self::Ended | Self::Replaced | Self::Withdrawn => Outcome::Withdrawn,
             Self::Reset | Self::Unheard | Self::InFlight => Outcome::SentNotReceived,
             Self::KeptBack => Outcome::NeverSent,
@@ -130,7 +132,8 @@ impl Graph<'_> {
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
         let (search, mut spent) = (Search::new(&ways), HashSet::default());
-        let (mut first, mut leaves, mut is_gone): (Option<Cures>, Vec<_>, _) = (None, Vec::new(), false);
+        let (mut first, mut leaves, mut is_gone): (Option<Cures>, Vec<_>, _) =
+            (None, Vec::new(), false);
         while let Some(cures) = search.cheapest(Goal::Vertex(root), &spent) {
             let (cost, causes) = (cures.cost, self.causes_among(&cures.leaves, &subject));
             let first = first.get_or_insert(Cures { leaves: Vec::new(), ..cures });
@@ -150,9 +153,10 @@ impl Graph<'_> {
                 break;
             }
         }
-        let has_lost = ways.iter().filter(|way| way.goal == Goal::Vertex(root)).any(|way| {
-            matches!(way.needs[..], [(Goal::Selection(_), _)]) && way.leaves.is_empty()
-        });
+        let has_lost = ways
+            .iter()
+            .filter(|way| way.goal == Goal::Vertex(root))
+            .any(|way| matches!(way.needs[..], [(Goal::Selection(_), _)]) && way.leaves.is_empty());
         // One absent key is one cause, whichever values were wanted of it.
         let key = |&(.., at): &Leaf| match &self.vertices[at].id {
             Id::Absent(node, pattern) => Id::Absent(*node, Box::new(pattern.keys_only())),
@@ -181,7 +185,8 @@ impl Graph<'_> {
             let input = self.pattern_of(*at);
             let is_unmet = self.why_not.unmet.contains(at);
             let names_a_node = input.and_then(|it| self.cluster.latest_program().table(it.table()));
-            let names_a_node = names_a_node.is_some_and(|it| it.columns.iter().any(|it| it.ty == Type::Node));
+            let names_a_node =
+                names_a_node.is_some_and(|it| it.columns.iter().any(|it| it.ty == Type::Node));
             if *reason == Reason::NeverGiven && (is_unmet || (names_a_node && !is_source)) {
                 *reason = Reason::NeverWired;
             }
@@ -217,7 +222,8 @@ impl Graph<'_> {
     /// The leaves of some cures in the order in which they are shown. A task that is merely running
     /// is no cause beside one that cannot.
     fn causes_among(&self, leaves: &[Leaf], subject: &[Value]) -> Vec<Leaf> {
-        let is_passing = |reason| matches!(reason, Reason::NotChosen | Reason::InFlight | Reason::KeptBack);
+        let is_passing =
+            |reason| matches!(reason, Reason::NotChosen | Reason::InFlight | Reason::KeptBack);
         let is_stuck = leaves.iter().any(|&(reason, ..)| !is_passing(reason));
         let order = |&(reason, outcome, at): &Leaf| {
             let rank = match reason {
@@ -258,7 +264,9 @@ impl Graph<'_> {
     /// The values in the key that was asked about, such as a prefix or a job. A node is one only if
     /// nothing else is, and a message's peer never is.
     fn subject(&self) -> Vec<Value> {
-        let Some(asked) = self.root.and_then(|root| self.pattern_of(root)) else { return Vec::new() };
+        let Some(asked) = self.root.and_then(|root| self.pattern_of(root)) else {
+            return Vec::new();
+        };
         let address = self.why_not.outset.and_then(|outset| outset.address.as_ref());
         let values = address.unwrap_or(asked).covering().into_iter().flat_map(|asked| {
             let values = self.cluster.latest_program().pattern_values(&asked.keys_only());

@@ -12,7 +12,11 @@ use crate::verdict::graph::{Body, Graph, Id};
 use crate::view::message_in;
 
 impl<'w> Graph<'w> {
-    pub(in crate::verdict) fn start_still(&mut self, node: NodeId, asked: &'w Pattern) -> Option<()> {
+    pub(in crate::verdict) fn start_still(
+        &mut self,
+        node: NodeId,
+        asked: &'w Pattern,
+    ) -> Option<()> {
         let went = self.why_not_query(node, WhyNotQuery::Went(Box::new(asked.clone())), None);
         let (pattern, _) = self.resolve(node, asked)?;
         let holding = self.holding(node, pattern, None);
@@ -60,7 +64,8 @@ impl<'w> Graph<'w> {
                 self.why_not.ways.push(way);
             } else if message_in(record).is_some()
                 && self.cluster.roster().member(event.tuple.peer()).is_some()
-                && let Some(belief) = self.cluster.latest_program().pattern_of_key(event.tuple.key())
+                && let Some(belief) =
+                    self.cluster.latest_program().pattern_of_key(event.tuple.key())
             {
                 self.held_up_by(at, event.tuple.peer(), &belief.mirrored(node));
             }

@@ -152,7 +152,9 @@ fn a_retried_job_is_not_blamed_on_its_earlier_attempt() {
     for text in ["done(j)", "partition(j, t2)"] {
         let answer = stage.why_not(0, text);
         assert_eq!(answer.outcome, Some(Outcome::NotChosen));
-        assert!(matches!(&causes(&answer)[..], [only] if only.starts_with("r-1 Absent finish(j, t0")));
+        assert!(
+            matches!(&causes(&answer)[..], [only] if only.starts_with("r-1 Absent finish(j, t0"))
+        );
     }
 }
 

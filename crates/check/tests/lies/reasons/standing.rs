@@ -48,7 +48,8 @@ fn a_filter_on_a_prefix_that_moved_comes_before_its_withdrawal() {
     in_both_sizes(&chain(6), |mut stage| {
         let moves = [(0, "originate(P)"), (0, "-originate(P)"), (5, "originate(P)")];
         play(&mut stage, &[&[(5, "deny(r-4, P)")], &moves[..]].concat());
-        let (filter, old) = (format!("r-5 Input deny(r-4, {PREFIX})"), format!("r-0 Retract {ORIGIN}"));
+        let (filter, old) =
+            (format!("r-5 Input deny(r-4, {PREFIX})"), format!("r-0 Retract {ORIGIN}"));
         assert_eq!(causes(&stage.why_not(3, ROUTE)), [filter, old]);
     });
 }
@@ -69,7 +70,8 @@ fn a_filter_that_went_during_the_window_is_no_cause() {
         play(&mut stage, &[(3, "deny(r-4, P)"), (0, "originate(P)")]);
         let from = stage.now;
         play(&mut stage, &[(0, "-originate(P)"), (3, "-deny(r-4, P)")]);
-        let answer = since(&stage, from, Subject::WhyNot { node: id(5), pattern: stage.pattern(ROUTE) });
+        let answer =
+            since(&stage, from, Subject::WhyNot { node: id(5), pattern: stage.pattern(ROUTE) });
         assert_eq!(causes(&answer), [format!("r-0 Retract {ORIGIN}")]);
     });
 }

@@ -21,7 +21,10 @@ fn it_went_only_if_a_match_ended_in_the_window() {
     let left = since(&stage, start, gone(&stage, 3, &via(1)));
     assert_reason(&left, Outcome::Happened, "r-3 Input link(r-1, 50)");
     for stayed in [ROUTE, "route(10.1.1.1)"] {
-        assert_eq!(since(&stage, start, gone(&stage, 3, stayed)).outcome, Some(Outcome::NeverRetracted));
+        assert_eq!(
+            since(&stage, start, gone(&stage, 3, stayed)).outcome,
+            Some(Outcome::NeverRetracted)
+        );
     }
     let never = since(&stage, start, gone(&stage, 3, &via(4)));
     assert!(never.is_clean() && never.outcome == Some(Outcome::NeverHeld));
