@@ -133,6 +133,17 @@ fn notaries_on_disks_of_any_age_agree_on_where_to_go_on() {
     }
 }
 
+#[test]
+fn notaries_that_are_upgraded_in_turn_keep_sealing() {
+    let mut fleet = Fleet::healthy(20, 1);
+    fleet.machines.iter_mut().for_each(|machine| machine.lie = Some(Lie::KeepsNoSeal));
+    for notary in fleet.notaries() {
+        fleet.machine(notary).lie = None;
+        fleet.start(notary);
+        assert!(fleet.run(6_000) < 10_000, "{notary:?}");
+    }
+}
+
 fn back_up(fleet: &mut Fleet, nodes: &[NodeId]) -> Vec<Saved> {
     nodes.iter().map(|&node| fleet.machine(node).disk.clone()).collect()
 }
