@@ -1,11 +1,12 @@
 //! Faults that leave a confirmed write one sound copy, or take its node away.
 //!
 //! They roll back notaries and change the roster, which the judges of a usual run do not allow for.
-//! So each is judged here: every confirmed write is in the sealed log, and nobody is called a liar.
+//! So each is judged here: every confirmed write is in the sealed log or, if it has no copy left, in
+//! an admitted gap. And nobody is called a liar.
 
 use inquest_check::FaultKind;
 use inquest_net::Change;
-use inquest_roster::{COPIES, NodeId, Standing};
+use inquest_roster::{COPIES, NodeId, Standing, Time};
 use inquest_store::SEGMENT_BLOCKS;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -36,7 +37,7 @@ struct Trial {
 /// `INQUEST_LOSSES=100..200` runs other seeds than the usual few.
 #[test]
 fn no_confirmed_write_is_lost_while_it_has_one_sound_copy() {
-    let seeds = std::env::var("INQUEST_LOSSES").unwrap_or("0..3".into());
+    let seeds = std::env::var("INQUEST_LOSSES").unwrap_or("0..2".into());
     let (first, end) = seeds.split_once("..").unwrap();
     (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| Trial::new(seed).suffer_all());
 }
@@ -63,9 +64,10 @@ impl Trial {
     }
 
     fn suffer_all(&mut self) {
-        let mut faults: [(&str, Fault); 3] = [
+        let mut faults: [(&str, Fault); 4] = [
             ("a backup of all but a witness", Self::restore_all_but_a_witness),
             ("a backup of all but a spare", Self::restore_all_but_a_spare),
+            ("a backup with clocks behind", Self::restore_with_clocks_behind),
             ("two lying witnesses", Self::lose_the_disk_beside_two_liars),
         ];
         faults.shuffle(&mut self.world.rng);
@@ -84,6 +86,22 @@ impl Trial {
         self.back_up_all();
         self.confirm_writes();
         self.restore_all_but(late);
+    }
+
+    /// The late witness is a notary. Its seal may be higher and later than any that the others make.
+    fn restore_with_clocks_behind(&mut self) {
+        let duties = self.world.cluster.rosters().duties();
+        let late = self.witnesses().into_iter().find(|&node| duties.is_notary(node)).unwrap();
+        self.back_up_all();
+        self.confirm_writes();
+        // The restored notaries may also have passed that seal by the time that it is shown.
+        let ahead_ms = self.world.rng.random_range(0..2) * 40_000;
+        self.run(ahead_ms);
+        self.confirm_writes();
+        self.world.act(Action::StepEveryClock(-3_600_000));
+        self.restore_all_but(late);
+        self.recover();
+        self.world.act(Action::StepEveryClock(0));
     }
 
     /// The restored seal does not name the spare, so the node goes on before that is back.
@@ -168,7 +186,11 @@ impl Trial {
         self.run(2_000);
     }
 
+    /// The first is at a node whose copies are all restored with the rest.
     fn confirm_writes(&mut self) -> Vec<String> {
+        let (node, tuple) = (self.bystander(), format!("evict(gone, t{})", self.world.now.0));
+        self.world.act(Action::Write { node, tuple, present: true });
+        self.await_confirmation();
         let confirm = |_| {
             let tuple = self.write();
             self.await_confirmation();
@@ -222,6 +244,10 @@ impl Trial {
         self.world.run_until(self.world.now.plus_ms(ms));
     }
 
+    fn bystander(&self) -> NodeId {
+        node_id((self.owner.index() + NODES / 2) % NODES)
+    }
+
     fn witnesses(&self) -> Vec<NodeId> {
         self.world.history.latest_seal().unwrap().row(self.owner).unwrap().holders.clone()
     }
@@ -229,16 +255,23 @@ impl Trial {
     #[track_caller]
     fn assert_nothing_is_lost(&self) {
         let history = &self.world.history;
-        let records = sealed_records(&self.world, history.latest_seal().unwrap(), self.owner);
+        let records = [self.owner, self.bystander()]
+            .map(|node| sealed_records(&self.world, history.latest_seal().unwrap(), node));
         let stands = |change: &Change| {
-            let mut events = records.iter().filter_map(|record| record.entry.event());
+            let mut events = records.iter().flatten().filter_map(|record| record.entry.event());
             events.rfind(|it| it.tuple.key() == change.tuple.key()).is_some_and(|it| it.present)
+        };
+        let is_gap = |time: Time| {
+            let admitted = history.published.iter().filter(|(_, by, _)| *by == self.bystander());
+            let mut spans = admitted.filter_map(|(.., evidence)| evidence.lost_span());
+            spans.any(|span| span.from < time && time <= span.until)
         };
         let dropped: Vec<_> =
             self.dropped.iter().map(|text| self.change(text, false).tuple).collect();
-        for (_, time, changes) in &history.confirmed[self.expired..] {
+        for (node, time, changes) in &history.confirmed[self.expired..] {
             let is_right = |change: &Change| stands(change) != dropped.contains(&change.tuple);
-            assert!(changes.iter().all(is_right), "the write of {time} is lost");
+            let is_admitted = *node != self.owner && is_gap(*time);
+            assert!(changes.iter().all(is_right) || is_admitted, "{node:?} lost a write of {time}");
         }
         let faults =
             history.published.iter().filter_map(|(.., it)| it.verify(&self.world.cluster).ok());

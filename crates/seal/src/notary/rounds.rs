@@ -122,6 +122,9 @@ impl Notary {
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
         let followed = changes.is_some();
+        if followed && self.now.steady.ms_since(last.began) <= last.intervals.grace_ms() {
+            self.height.streak = last.streak.saturating_add(1);
+        }
         let before = std::mem::replace(&mut self.tip, tip);
         (self.tip_changes, self.skip, self.current) = (changes, skip, true);
         self.forget_shown();
