@@ -16,7 +16,8 @@ from .clients import Clients
 from .compound import CompoundFaults
 from .faults import Faults
 from .judge import judge
-from .product import Product
+from .network import Network
+from .product import FIRST_ROSTER, Product
 from .record import History, Recorder, Setup
 
 OTHER_LIES = (
@@ -44,6 +45,8 @@ def main() -> int:
 
 def _run(options: argparse.Namespace) -> int:
     """One machine: makes a cluster, drives it under faults, and judges the record."""
+    if not (network := Network.enter()):
+        print("No partitions are made: they need `nft`, `ip` and the right to make a namespace.")
     folder = Path(tempfile.mkdtemp(prefix="history-"))
     record = options.record or folder / "record"
     product = Product(options.binary, folder / "cluster", Recorder(record, "local"), "local")
@@ -51,12 +54,16 @@ def _run(options: argparse.Namespace) -> int:
     if options.short_retention:
         shape += f" --short-retention {options.short_retention}"
     try:
-        product.must("lab", "up", "--liars", "5", *shape.split())
-        setup = _prepare(product, options, tell=True)
-        faults = CompoundFaults(product, setup, options.seed, options.longest)
+        first = Product(
+            options.upgrade_from or options.binary, product.folder, product.recorder, ""
+        )
+        first.must("lab", "up", "--liars", "5", *shape.split())
+        setup = _prepare(first, options, tell=True)
+        faults = CompoundFaults(product, setup, options.seed, options.longest, network)
         _drive(product, setup, options, faults)
     finally:
         product.run("lab", "down")
+    product.read_logs()
     if not judge(History.read(record), options.show):
         print(f"The record is in {record}, and the cluster's folder is {product.folder}")
         return 1
@@ -84,6 +91,11 @@ def _prepare(product: Product, options: argparse.Namespace, *, tell: bool) -> Se
         started=time.time(),
     )
     setup.retention_s = options.short_retention or setup.retention_s
+    for link in plan["topology"]["links"]:
+        one, other = (plan["topology"]["names"][link[end]] for end in "ab")
+        setup.costs.setdefault(one, {})[other] = link["cost"]
+        setup.costs.setdefault(other, {})[one] = link["cost"]
+    shutil.copy(product.folder / "roster.json", product.recorder.folder / FIRST_ROSTER)
     product.recorder.setup(setup)
     return setup
 
@@ -93,8 +105,13 @@ def _drive(
 ) -> None:
     def meanwhile() -> None:
         if faults:
+            if options.upgrade_from:
+                faults.upgrade()
+            if options.short_retention:
+                faults.await_expiry()
             faults.make(options.seconds, options.fault, clients.aimed)
             time.sleep(RECOVERY_S)
+            faults.look()
             return
         deadline = time.time() + options.seconds
         while time.time() < deadline and not (product.recorder.folder / "stop").exists():
@@ -127,6 +144,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--longest", type=float, default=24, help="the longest outage, in s")
     run.add_argument("--fault", action="append", help="a kind of fault to make [default: all]")
     run.add_argument("--record", type=Path, help="a new folder in which to keep the record")
+    run.add_argument("--upgrade-from", type=Path, help="an older binary, on which the nodes begin")
     run.set_defaults(index=0, favour=[])
     clients.add_argument("--dir", type=Path, required=True, help="a folder made by `lab up`")
     clients.add_argument("--record", type=Path, required=True)

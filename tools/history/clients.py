@@ -19,6 +19,7 @@ from typing import TypeVar
 from .jobs import Jobs
 from .product import Product
 from .record import READ_BACK, SETTLE, TOO_OLD, Call, Json, Setup, rfc3339, seconds
+from .stream import STREAMED, stream
 
 LEDGER = "deny(_, _)"
 LINKS = "link(_)"
@@ -33,6 +34,10 @@ LAST_AUDIT_S = 120
 LAST_CLIENTS = 8
 #: A write or a horizon that is further in the future shows that the cluster's time is ahead.
 AHEAD_S = 1
+#: An application gives this many inputs in a row.
+STREAMED_AT_ONCE = 3
+#: Resets are counted in windows of this length.
+RESETS_S = 5
 
 Question = tuple[str, Json]
 T = TypeVar("T")
@@ -67,7 +72,8 @@ class Clients:
         self.overdue: list[str] = []
         #: The nodes that a fault is about to hit or has hit, if known. Writes favour them.
         self.aimed: list[str] = []
-        self.counted_until = int(time.time())
+        self.counted_until = self.resets_until = int(time.time())
+        self.streamed = itertools.count()
         #: The latest time that the cluster has shown while it was ahead of real time.
         self.latest = 0.0
         #: How far the cluster's time was ahead at the last quick write.
@@ -85,6 +91,7 @@ class Clients:
         steps += [self._write, self._ask_new] * 3
         steps += [self._audit, self._read_ledger, self._watch, self._take_census]
         steps += [self.jobs.run_one, self._follow_a_prefix, self._write_and_read]
+        steps += [self._stream, self._stream, self._count_resets]
         with ThreadPoolExecutor(len(steps)) as pool:
             loops = [pool.submit(self._repeat, step) for step in steps]
             try:
@@ -102,7 +109,8 @@ class Clients:
         for row in self.product.call("status", {}).reply.get("nodes", []):
             if window["from"] < (row["sealed_until"] or "") < rfc3339(end - RETRY_AFTER_S):
                 ledgers.append({"node": row["name"], **window, "to": row["sealed_until"]})
-        _at_once(self._ask, [("history", {**one, "tuple": LEDGER}) for one in ledgers])
+        for table in (LEDGER, STREAMED):
+            _at_once(self._ask, [("history", {**one, "tuple": table}) for one in ledgers])
         done = Call(SETTLE, window, self.product.machine, began, time.time(), 0)
         self.product.recorder.call(done)
 
@@ -118,6 +126,7 @@ class Clients:
         _at_once(partial(self.product.call, "audit", save=True), audits)
         self._watch()
         self.product.call("faults", {}, save=True)
+        self.product.check_kept_files()
 
     def _now(self) -> float:
         """Questions follow a cluster whose time is ahead, or they would miss its writes."""
@@ -143,7 +152,25 @@ class Clients:
         if call.code == 0:
             args = {"node": call.args["node"], "tuple": call.args["tuples"][0]}
             relayed = bool(self.product.gateway) and self.random.random() < 0.5
+            if self.random.random() < 0.3:
+                del args["node"]
             self.product.call(READ_BACK, args, relayed=relayed)
+
+    def _stream(self) -> None:
+        node = self.random.choice(
+            self.random.choice((self.setup.nodes, self.aimed or self.setup.nodes))
+        )
+        path = self.product.folder / "sockets" / node
+        if node not in self.setup.liars and path.exists():
+            names = (f"s{self.index}-{next(self.streamed)}" for _ in range(STREAMED_AT_ONCE))
+            tuples = [STREAMED.replace("_", name) for name in names]
+            self.product.recorder.call(stream(path, node, tuples))
+
+    def _count_resets(self) -> None:
+        if (end := self.resets_until + RESETS_S) < time.time() - RESETS_S:
+            window = {"from": rfc3339(self.resets_until), "to": rfc3339(end)}
+            self.product.call("changes", {"tuple": "reset", **window})
+            self.resets_until = end
 
     def _follow_a_prefix(self) -> None:
         """Asks about a prefix's whole life at some node, in each way that a user can."""

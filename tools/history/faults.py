@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import json
 import os
 import random
 import shutil
@@ -9,19 +10,23 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
 from .checks import RECOVERY_S
+from .network import Network
 from .product import CommandFailed, Product
-from .record import Fault, Setup
+from .record import COPIES, Call, Fault, Json, Setup, seconds
 
 #: Shorter than a tick, than the hold time, than the horizon's bound, and longer than all of them.
 OUTAGES_S = (0, 0, 2, 7, 12, 24)
 CLOCK_OFFSETS_S = (2, -2, 60, -60, 3600, -3600)
 #: A smaller cluster would too often be left without a quorum.
 FEWEST_TO_LOSE_ONE = 10
+#: A log's first file is full after 7 minutes, and deleted up to 11 minutes after its retention.
+EXPIRY_S = 1200
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
@@ -35,8 +40,8 @@ def fake_clock(offset: Path) -> dict[str, str]:
     }
 
 
-def set_clock(offset: Path, seconds: int) -> None:
-    offset.with_suffix(".new").write_text(f"{seconds:+}\n")
+def set_clock(offset: Path, step_s: int) -> None:
+    offset.with_suffix(".new").write_text(f"{step_s:+}\n")
     offset.with_suffix(".new").rename(offset)
 
 
@@ -47,15 +52,22 @@ def flip_bit(path: Path, offset: int, bit: int) -> None:
 
 
 class Faults:
-    def __init__(self, product: Product, setup: Setup, seed: int, longest_s: float) -> None:
+    def __init__(
+        self, product: Product, setup: Setup, seed: int, longest_s: float, network: Network | None
+    ) -> None:
         self.product, self.setup, self.folder = product, setup, product.folder
+        self.network = network
         self.random = random.Random(f"faults {seed}")
         self.outages = [outage for outage in OUTAGES_S if outage <= longest_s]
-        self.upgrades = 0
         #: Added to the environment of each node that is started.
         self.env: dict[str, str] = {}
         self.fault = Fault("", 0)
-        self.kinds: dict[str, Callable[[list[str]], None]] = {
+        #: The nodes that have not gone for good.
+        self.nodes = list(setup.nodes)
+        self.kinds = self._kinds()
+
+    def _kinds(self) -> dict[str, Callable[[list[str]], None]]:
+        kinds: dict[str, Callable[[list[str]], None]] = {
             "kill": self._kill,
             "restart": self._restart,
             "pause": self._pause,
@@ -66,16 +78,33 @@ class Faults:
             "lost-quorum": self._pause,
             "second-process": self._second_process,
             "twin": self._twin,
-            "rotate": self._rotate,
-            "quarantine": self._quarantine,
-            "rules": self._rules,
         }
-        #: The nodes that have not gone for good.
-        self.nodes = list(setup.nodes)
-        if len(self.nodes) >= FEWEST_TO_LOSE_ONE:
-            self.kinds["gone"] = self._gone
-        if FAKETIME:
-            self.kinds["restart-with-wrong-clock"] = self._wrong_clock
+        return kinds | ({"restart-with-wrong-clock": self._wrong_clock} if FAKETIME else {})
+
+    def upgrade(self) -> None:
+        """Restarts one node after the other, which gives it this run's binary."""
+        for node in self.nodes:
+            self._make("restart", [node])
+            self._await_sealed([node])
+
+    def await_expiry(self) -> None:
+        """Waits until every correct node has deleted the first blocks of its log."""
+        correct = [node for node in self.nodes if node not in self.setup.liars]
+        first = [self._copy_at(node, node) / "00000000.blocks" for node in correct]
+        fault = Fault("expiry", time.time())
+        while left := [str(path) for path in first if path.exists()]:
+            if time.time() > fault.start + self.setup.retention_s + EXPIRY_S:
+                fault.surprise = f"{left} have not expired"
+                break
+            time.sleep(1)
+        self.product.recorder.fault(replace(fault, end=time.time()))
+
+    def look(self) -> None:
+        """Records whether each node lives, and which disks have each log."""
+        for node in self.nodes:
+            self.product.note_process(node, "" if self._is_running(node) else "has died")
+        keepers, now = {node: self._keepers(node) for node in self.setup.nodes}, time.time()
+        self.product.recorder.call(Call(COPIES, {}, "", now, now, 0, {"keepers": keepers}))
 
     def make(self, duration_s: float, kinds: list[str], aimed: list[str]) -> None:
         """Goes through the kinds in random order, one at a time, again and again.
@@ -91,6 +120,7 @@ class Faults:
                 aimed[:] = targets = self._targets(kind)
                 time.sleep(self.random.choice(self.outages) / 2)
                 self._make(kind, targets)
+                self.look()
 
     def all_kinds(self) -> list[str]:
         return list(self.kinds)
@@ -101,8 +131,7 @@ class Faults:
             "cold-start": nodes,
             "lost-quorum": self.random.sample(notaries, len(notaries) // 2),
             "kill": self.random.sample(nodes, self.random.choice((1, 1, 3))),
-            "rules": [],
-            "gone": [self.random.choice([one for one in nodes if one not in self.setup.liars])],
+            **{other: [] for other in ("rules", "settings", "access")},
         }.get(kind, [self.random.choice(nodes)])
 
     def _make(self, kind: str, targets: list[str]) -> None:
@@ -205,53 +234,60 @@ class Faults:
         if code is not None:
             raise CommandFailed(f"the twin exited with {code}")
 
-    def _rotate(self, nodes: list[str]) -> None:
-        self.product.must("roster", "rotate", nodes[0])
-        time.sleep(1)
-        self._kill(nodes)
-
-    def _quarantine(self, nodes: list[str]) -> None:
-        self.product.must("roster", "quarantine", nodes[0])
-        time.sleep(2 + self.random.choice(self.outages))
-        self._stop(nodes)
-        shutil.rmtree(self._data(nodes[0]))
-        self.product.must("roster", "readmit", nodes[0])
-        self._start(nodes)
-
-    def _gone(self, nodes: list[str]) -> None:
-        """The first time, a node and its disk go for good, and it is retired a while later."""
-        self.fault.kind = ""
-        if self.nodes == self.setup.nodes:
-            self.product.recorder.fault(Fault("gone", time.time(), targets=nodes))
-            self._stop(nodes)
-            shutil.rmtree(self._data(nodes[0]))
-            self.nodes = [node for node in self.nodes if node not in nodes]
-            time.sleep(RECOVERY_S)
-            self._go_on_as("retire")
-            self.product.must("roster", "retire", nodes[0])
-
-    def _rules(self, _: list[str]) -> None:
-        """Adds a table that every node fills from what stands, and keeps up from then on."""
-        self.upgrades += 1
-        command = [str(self.product.binary), "rules", "standard"]
-        text = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        for number in range(self.upgrades):
-            text += f"\nderived own{number}(prefix: prefix).\n"
-            text += f"rule owns{number}: own{number}(Prefix) :- originate(Prefix).\n"
-        path = self.folder / "upgrade.rules"
-        path.write_text(text)
-        self.product.must("roster", "rules", str(path))
-
     def _wrong_clock(self, nodes: list[str]) -> None:
         """Starts a node with a wrong clock, steps it to another, and then sets it right."""
         offset = self.folder / f"{nodes[0]}.clock"
         self._stop(nodes)
-        for step, seconds in enumerate([*self.random.sample(CLOCK_OFFSETS_S, 2), 0]):
-            set_clock(offset, seconds)
+        for step, step_s in enumerate([*self.random.sample(CLOCK_OFFSETS_S, 2), 0]):
+            set_clock(offset, step_s)
             if step == 0:
-                self.product.must("lab", "start", *nodes, env=fake_clock(offset))
+                self._launch(nodes, fake_clock(offset))
                 self._go_on_as("clock")
-            time.sleep(4 if seconds else 1)
+            time.sleep(4 if step_s else 1)
+
+    @contextlib.contextmanager
+    def _also(self, kind: str, nodes: list[str]) -> Iterator[None]:
+        """Records a part of the fault that strikes other nodes, and excuses less."""
+        fault = Fault(kind, time.time(), targets=nodes)
+        try:
+            yield
+        finally:
+            # They are started in several steps, so none is known to be silent throughout.
+            fault.undone, fault.end = fault.start, time.time()
+            self.product.recorder.fault(fault)
+
+    def _rows(self) -> list[Json]:
+        rows = json.loads(self.product.run("status")[1] or "{}").get("nodes", [])
+        return [row for row in rows if row["name"] in self.nodes]
+
+    def _witnesses(self, node: str) -> list[str]:
+        named = (one for row in self._rows() if row["name"] == node for one in row["witnesses"])
+        return [witness for witness in named if witness in self.nodes]
+
+    def _await_sealed(self, nodes: list[str]) -> None:
+        """Whether they come back in time is for the judge to say."""
+        now, correct = time.time(), set(nodes) - set(self.setup.liars)
+        while time.time() < now + RECOVERY_S:
+            if correct <= {r["name"] for r in self._rows() if seconds(r["sealed_until"]) > now}:
+                return
+            time.sleep(0.3)
+
+    def _forbidden_input(self) -> str:
+        """No client gives it, so the judge objects if a ledger ever lists it."""
+        return f"deny({self.nodes[0]}, 10.254.0.1/32)"
+
+    def _keepers(self, node: str) -> list[str]:
+        return [one for one in self.nodes if self._copy_at(one, node).exists()]
+
+    def _copy_at(self, keeper: str, owner: str) -> Path:
+        return self._data(keeper) / "logs" / str(self.setup.nodes.index(owner))
+
+    def _own_log(self, node: str) -> Path:
+        return max(self._copy_at(node, node).glob("*.blocks"))
+
+    def _damage_own_log(self, node: str, bytes_from_end: int) -> None:
+        path = self._own_log(node)
+        flip_bit(path, max(0, path.stat().st_size - bytes_from_end), self.random.randrange(8))
 
     def _copy(self, nodes: list[str], copy: Path) -> None:
         self._signal(nodes, signal.SIGSTOP)
@@ -264,7 +300,19 @@ class Faults:
 
     def _start(self, nodes: list[str]) -> None:
         self.fault.undone = time.time()
-        self.product.must("lab", "start", *nodes, env=self.env)
+        self._launch(nodes, self.env)
+
+    def _launch(self, nodes: list[str], env: dict[str, str]) -> None:
+        """Each runs under its machine's group id, once a firewall tells machines apart."""
+        groups = self.network.groups if self.network else {}
+        group_of = {node: groups.get(self.setup.machines[node]) for node in nodes}
+
+        def start(group: int | None) -> None:
+            some = (node for node in nodes if group_of[node] == group)
+            self.product.must("lab", "start", *some, env=env, group=group)
+
+        with ThreadPoolExecutor(len(self.setup.nodes)) as pool:
+            list(pool.map(start, set(group_of.values())))
 
     def _stop(self, nodes: list[str], number: int = signal.SIGKILL) -> None:
         self._signal(nodes, number)

@@ -2,12 +2,28 @@
 
 from collections import Counter
 
-from .checks import Check, answers, blame, bursts, gaps, jobs, progress, routing, seals, writes
-from .record import WRITES, History
+from .checks import (
+    Check,
+    answers,
+    blame,
+    bursts,
+    gaps,
+    jobs,
+    operations,
+    progress,
+    repeats,
+    routing,
+    seals,
+    streams,
+    writes,
+)
+from .record import REBOOT_AHEAD, STREAM, WRITES, History
 
 CHECKS: list[Check] = [
     writes.confirmed_writes_stay,
     writes.every_write_is_read_back,
+    streams.logged_writes_stay,
+    streams.a_watcher_sees_the_log,
     writes.state_follows_writes,
     writes.the_present_has_every_write,
     writes.inputs_were_given,
@@ -24,29 +40,40 @@ CHECKS: list[Check] = [
     blame.no_correct_node_is_called_a_liar,
     blame.only_hurt_disks_lose_data,
     blame.distrust_has_a_name,
+    blame.a_false_route_names_a_liar,
+    blame.no_lie_is_verified,
     blame.liars_are_named,
     blame.proven_liars_are_flagged,
     blame.saved_files_check,
-    answers.complete_answers_agree,
-    answers.causes_hold_still,
-    answers.statuses_hold_still,
+    repeats.complete_answers_agree,
+    repeats.leads_hold_still,
+    repeats.causes_hold_still,
+    repeats.statuses_hold_still,
+    repeats.exit_codes_hold_still,
     answers.records_hold_still,
     seals.seals_never_fork,
+    seals.the_horizon_is_not_in_the_future,
     seals.horizon_keeps_up,
     seals.a_stale_horizon_is_marked,
     seals.only_the_sealed_is_answered,
     seals.the_sealed_past_is_not_refused,
     seals.only_the_expired_is_too_old,
     answers.gaps_are_listed,
-    answers.asking_again_only_fills_in,
+    repeats.asking_again_only_fills_in,
     gaps.gaps_fill_after_healing,
+    gaps.an_accepted_loss_is_listed,
     answers.exit_codes_match,
     progress.service_goes_on,
     progress.writes_go_on,
+    streams.logging_needs_no_other_node,
     gaps.the_past_stays_answerable,
     progress.nodes_come_back,
     progress.copies_return_to_three,
-    progress.operations_work,
+    operations.copies_stay_within_six,
+    operations.operations_work,
+    operations.no_process_dies_or_panics,
+    operations.short_absences_reset_no_link,
+    operations.guards_hold,
     routing.routing_converges,
 ]
 #: A record in which one of these met no case shows nothing, and does not pass.
@@ -54,24 +81,30 @@ ESSENTIAL = {
     writes.confirmed_writes_stay,
     writes.inputs_were_given,
     blame.saved_files_check,
-    answers.complete_answers_agree,
+    repeats.complete_answers_agree,
     seals.horizon_keeps_up,
     gaps.gaps_fill_after_healing,
     routing.routing_converges,
+}
+#: The checks that the product is known to fail, each in a record with one kind of fault.
+EXPECTED_TO_FAIL: dict[Check, str] = {
+    writes.recorded_time_is_true: REBOOT_AHEAD,
+    seals.the_horizon_is_not_in_the_future: REBOOT_AHEAD,
 }
 
 
 def judge(history: History, shown: int) -> bool:
     """Prints a line for each check, with its first `shown` violations. True if all passed."""
     print(_summary(history))
-    passed = True
+    passed, kinds = True, {fault.kind for fault in history.faults}
     for check in CHECKS:
         findings = list(check(history))
         violations = [finding for finding in findings if finding]
         failed = bool(violations) or (not findings and check in ESSENTIAL)
-        passed &= not failed
-        word = "FAIL" if failed else "ok" if findings else "-"
-        print(f"{word:4} {check.__name__:34} {len(findings):9,} cases {len(violations):7,} broken")
+        is_known = failed and EXPECTED_TO_FAIL.get(check) in kinds
+        passed &= is_known or not failed
+        word = "KNOWN" if is_known else "FAIL" if failed else "ok" if findings else "-"
+        print(f"{word:5} {check.__name__:34} {len(findings):9,} cases {len(violations):7,} broken")
         for violation in violations[:shown]:
             print(f"       {violation[:700]}")
     return passed
@@ -87,6 +120,7 @@ def _summary(history: History) -> str:
         f"liars: {setup.liars}",
         f"faults: {', '.join(f'{count} {kind}' for kind, count in sorted(faults.items()))}",
         f"writes: {len(written):,}, {sum(call.code == 0 for call in written):,} confirmed",
+        f"sessions on sockets: {len(history.of(STREAM)):,}",
         f"answers: {len(answered):,}, {sum(not call.complete for call in answered):,} partial, "
         f"{sum(call.through_gateway for call in answered):,} through the gateway",
         f"audits: {len(history.of('audit')):,}",

@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import random
+import re
 import subprocess
 import tempfile
 import time
@@ -12,11 +14,30 @@ import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
-from .record import QUESTIONS, READ_BACK, SUBMIT, TOO_NEW, TOO_OLD, Call, Json, Recorder, Vertex
+from .record import (
+    ATTEMPT,
+    PROCESS,
+    QUESTIONS,
+    READ_BACK,
+    RECHECK,
+    SUBMIT,
+    TOO_NEW,
+    TOO_OLD,
+    Call,
+    Json,
+    Recorder,
+    Vertex,
+)
 
 #: A command that takes longer has hung.
 PATIENCE_S = 120
 EXIT_CODE_OF_STATUS = {400: 2, 409: TOO_NEW, 410: TOO_OLD}
+PANIC = re.compile(r"panicked|overflowed its stack|memory allocation of \d+ bytes failed")
+#: The share of saved files that are also edited, checked against the first roster, and kept.
+SAMPLED = 0.1
+MOST_KEPT = 40
+#: In the record's folder.
+FIRST_ROSTER = "first-roster.json"
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -25,8 +46,12 @@ class Product:
         self.binary, self.folder = binary.resolve(), folder.resolve()
         self.recorder, self.machine = recorder, machine
         self.gateway: str | None = None
+        #: Some saved files, each with the digest that was shown.
+        self.kept: list[tuple[bytes, str | None]] = []
 
-    def run(self, *words: str, env: dict[str, str] | None = None) -> tuple[int | None, str, str]:
+    def run(
+        self, *words: str, env: dict[str, str] | None = None, group: int | None = None
+    ) -> tuple[int | None, str, str]:
         """Runs a command without recording it. Gives its exit code, output and errors."""
         try:
             done = subprocess.run(
@@ -36,13 +61,16 @@ class Product:
                 timeout=PATIENCE_S,
                 stdin=subprocess.DEVNULL,
                 env={**os.environ, **(env or {})},
+                group=group,
             )
         except subprocess.TimeoutExpired:
             return None, "", f"still running after {PATIENCE_S} s"
         return done.returncode, done.stdout, done.stderr.strip()[-600:]
 
-    def must(self, *words: str, env: dict[str, str] | None = None) -> Json:
-        code, output, error = self.run(*words, env=env)
+    def must(
+        self, *words: str, env: dict[str, str] | None = None, group: int | None = None
+    ) -> Json:
+        code, output, error = self.run(*words, env=env, group=group)
         if code != 0:
             raise CommandFailed(f"`inquest {' '.join(words)}` exited with {code}: {error}")
         return _parse(output)
@@ -52,7 +80,7 @@ class Product:
 
         A `relayed` question gets its proof from the gateway, and checks that itself.
         """
-        command = "get" if verb == READ_BACK else verb
+        command = ("get" if "node" in args else "find") if verb == READ_BACK else verb
         words = [command, *(args[name] for name in ("node", "tuple") if name in args)]
         words += args.get("tuples", [])
         words += [f"--{name}={args[name]}" for name in ("from", "to") if name in args]
@@ -64,7 +92,8 @@ class Product:
             code, output, error = self.run(*words, *(["--save", target] if save else []))
             call = Call(verb, args, self.machine, start, time.time(), code, _parse(output), error)
             call.relayed = relayed
-            call.checked = [self._check(path) for path in sorted(Path(scratch).iterdir())]
+            for path in sorted(Path(scratch).iterdir()):
+                call.checked += self._check_saved(path.read_bytes(), call.reply.get("digest"))
         owed = call.reply if verb in QUESTIONS else call.reply.get("faults")
         if save and owed and not call.checked:
             call.checked = [{"file": "", "code": None, "error": "nothing was saved"}]
@@ -103,36 +132,84 @@ class Product:
             call.code, call.error = None, str(error)
         call.end = time.time()
         if save and call.reply:
-            with tempfile.NamedTemporaryFile(prefix="history-", suffix=".json") as file:
-                Path(file.name).write_bytes(body)
-                call.checked = [self._check(Path(file.name))]
+            call.checked = self._check_saved(body, call.reply["digest"])
         self.recorder.call(call)
         return call
 
+    def attempt(self, tried: str, *words: str, allowed: bool) -> None:
+        start = time.time()
+        code, _, error = self.run(*words)
+        self._note(ATTEMPT, {"tried": tried, "allowed": allowed}, start, code, error)
+
+    def knock(self, tried: str, headers: dict[str, str], *, allowed: bool) -> None:
+        """An attempt at the gateway. Only a refusal of access counts as exit code 1."""
+        request = urllib.request.Request(f"{self.gateway}/api/tables", headers=headers)
+        start, code, error = time.time(), None, ""
+        try:
+            with DIRECT.open(request, timeout=PATIENCE_S):
+                code = 0
+        except OSError as failure:
+            code, error = 1 if getattr(failure, "code", 0) in (401, 403) else None, str(failure)
+        self._note(ATTEMPT, {"tried": tried, "allowed": allowed}, start, code, error)
+
+    def note_process(self, name: str, problem: str) -> None:
+        self._note(PROCESS, {"node": name}, time.time(), 0, problem)
+
+    def read_logs(self) -> None:
+        for path in sorted(self.folder.glob("logs/*.log")):
+            text = path.read_text(errors="replace")
+            panic = PANIC.search(text)
+            self.note_process(path.stem, f"printed: {text[panic.start() :][:300]}" if panic else "")
+
+    def check_kept_files(self) -> None:
+        for text, digest in self.kept:
+            call = Call(RECHECK, {}, self.machine, time.time(), 0, 0, {"digest": digest})
+            call.checked, call.end = [self._check(text, self.folder / "roster.json")], time.time()
+            self.recorder.call(call)
+
     @contextlib.contextmanager
-    def serving(self) -> Iterator[None]:
-        command = self._command("serve", "--listen", "127.0.0.1:0")
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    def serving(self, env: dict[str, str] | None = None) -> Iterator[None]:
+        command, whole = self._command("serve", "--listen", "127.0.0.1:0"), os.environ | (env or {})
+        (self.folder / "logs").mkdir(exist_ok=True)
+        with (
+            (self.folder / "logs" / "gateway.log").open("a") as log,
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=whole) as process,
+        ):
             try:
                 assert process.stdout is not None
-                self.gateway = _parse(process.stdout.readline()).get("url")
+                self.gateway = _parse(process.stdout.readline().decode()).get("url")
                 yield
             finally:
-                self.gateway = None
+                self.gateway, code = None, process.poll()
+                self.note_process("gateway", "" if code is None else f"exited with {code}")
                 process.kill()
 
-    def _check(self, path: Path) -> Json:
-        roster = str(self.folder / "roster.json")
-        code, output, error = self.run("check", str(path), "--roster", roster)
-        if code != 0:
-            kept = self.recorder.folder / f"unchecked-{time.time():.3f}.json"
-            kept.write_bytes(path.read_bytes())
-        return {
-            "file": path.name,
-            "code": code,
-            "error": error,
-            "digest": _parse(output).get("digest"),
-        }
+    def _note(self, verb: str, args: Json, start: float, code: int | None, error: str) -> None:
+        self.recorder.call(Call(verb, args, self.machine, start, time.time(), code, error=error))
+
+    def _check_saved(self, text: bytes, digest: str | None) -> list[Json]:
+        latest = self.folder / "roster.json"
+        checked = [self._check(text, latest)]
+        if random.random() < SAMPLED:
+            checked.append(self._check(text, self.recorder.folder / FIRST_ROSTER))
+            self.kept.insert(random.randint(0, len(self.kept)), (text, digest))
+            del self.kept[MOST_KEPT:]
+            if vertices := (saved := json.loads(text)).get("vertices"):
+                random.choice(vertices)["tuple"] = "originate(10.254.0.0/32)"
+                checked.append(self._check(json.dumps(saved).encode(), latest, edited=True))
+        return checked
+
+    def _check(self, text: bytes, roster: Path, *, edited: bool = False) -> Json:
+        name = f"unchecked-{time.time():.6f}.json"
+        with tempfile.NamedTemporaryFile(prefix="history-", suffix=".json") as file:
+            Path(file.name).write_bytes(text)
+            code, output, error = self.run("check", file.name, "--roster", str(roster))
+        if code != int(edited):
+            (self.recorder.folder / name).write_bytes(text)
+        said = _parse(output)
+        former = bool(said.get("former_key") or said.get("former_notaries"))
+        found = {"digest": said.get("digest"), "former": former, "edited": edited}
+        return {"file": name, "code": code, "error": error, **found}
 
     def _command(self, *words: str) -> list[str]:
         return [str(self.binary), *words, "--dir", str(self.folder), "--json"]

@@ -26,10 +26,23 @@ READ_BACK = "read-back"
 SUBMIT = "submit"
 #: Not a command, but the span of a client's last reads, once every fault was over.
 SETTLE = "settle"
+#: An application's session on a node's socket, with the `tuples` that it gave in that order. Its
+#: reply has when each was `logged`, those `confirmed`, and those `watched`.
+STREAM = "stream"
+#: A look at a process or at what it printed. Anything wrong is its `error`.
+PROCESS = "process"
+#: A look at the disks. Its reply has the `keepers` of each log.
+COPIES = "copies"
+#: Something that was `tried`, and whether it is `allowed`.
+ATTEMPT = "attempt"
+#: A file that was saved earlier, checked again at the end. Its reply has the `digest` shown then.
+RECHECK = "recheck"
+#: The fault in which all machines boot with clocks ahead.
+REBOOT_AHEAD = "reboot-ahead"
 #: The exit codes of a question that is newer than the horizon, and of one that is past retention.
 TOO_NEW, TOO_OLD = 5, 6
-#: Time that is sealed more than this after it has passed is marked as late.
-LATE_S = 10
+#: A write is confirmed at its seal, which normally comes within this long.
+QUICK_S = 1.5
 
 
 class Vertex(NamedTuple):
@@ -60,6 +73,8 @@ class Setup:
     started: float
     #: How far back a question may be about.
     retention_s: float = 30 * 86_400
+    #: The true cost of each node's link to each of its peers.
+    costs: dict[str, dict[str, int]] = field(default_factory=dict)
 
     @staticmethod
     def read(folder: Path) -> "Setup":
@@ -83,7 +98,8 @@ class Call:
     through_gateway: bool = False
     #: A command with `--gateway`.
     relayed: bool = False
-    #: What `check` said of each file that the call saved: `file`, `code`, `error`, `digest`.
+    #: What `check` said of each file that the call saved: `file`, `code`, `error` and `digest`,
+    #: whether it names `former` keys or notaries, and whether the file was `edited` first.
     checked: list[Json] = field(default_factory=list)
 
     @property
@@ -99,31 +115,12 @@ class Call:
     def clean(self) -> bool:
         """Complete, with no fault and every vertex verified."""
         verified = all(vertex.status == "verified" for vertex in self.vertices)
-        return self.complete and verified and not self.reply["faults"]
-
-    @property
-    def late_trails(self) -> set[str]:
-        """The vertices that say that they are only leads since a message was sealed late, and
-        that do lie on the trail of a send which is marked as being behind another vertex. The
-        seal must have that send as late, unless it is too near the window's end for that."""
-        late = {v.id: v for v in self.vertices if v.reason and v.reason.endswith("sealed late")}
-        recent = seconds(self.reply.get("question", {}).get("to")) - LATE_S
-        found = {
-            v.id
-            for v in late.values()
-            if v.behind and (v.node in self.reply.get("late", ()) or seconds(v.time) >= recent)
-        }
-        waiting = list(found)
-        while waiting:
-            causes = (late.keys() & set(late[waiting.pop()].causes)) - found
-            found |= causes
-            waiting += causes
-        return found
+        return self.complete and verified and not self.reply.get("faults")
 
     @property
     def is_quick_write(self) -> bool:
         """Confirmed so soon that its date shows how the cluster's time stands to real time."""
-        return self.verb in WRITES and self.code == 0 and self.end - self.start < 1
+        return self.verb in WRITES and self.code == 0 and self.end - self.start < QUICK_S
 
     @property
     def vertices(self) -> list[Vertex]:

@@ -1,11 +1,13 @@
 """What the list of faults says about who could be expected to work, and when."""
 
+from bisect import bisect_left
 from collections.abc import Iterable
 from functools import cached_property
 from math import inf
 from typing import NamedTuple
 
-from .record import Fault, History, seconds
+from .checks import HORIZON_S, RECOVERY_S
+from .record import REBOOT_AHEAD, Call, Fault, History, Json, seconds
 
 #: The faults after which a node's log may lack a tail that it had signed. A flipped bit in the
 #: journal ends its replay there.
@@ -15,13 +17,24 @@ LOSE_A_TAIL = {
 }
 CHANGE_THE_KEY = {"rotate", "quarantine"}
 #: The faults under which a node must work as if there were none.
-HARMLESS = {"clock", "second-process", "rules", "retire", "expiry", "catching-up", "last-copy"}
+HARMLESS = {
+    "clock",
+    "second-process",
+    "rules",
+    "retire",
+    "expiry",
+    "catching-up",
+    "settings",
+    "access",
+}
+#: The faults after which a node runs on, and so need not wait for its witnesses.
+KEEP_THE_PROCESS = {"pause", "lost-quorum", "partition", "slow-disk"}
 #: The faults that keep a node silent until they are undone.
 SILENCING = {
     *("kill", "pause", "empty-disk", "cold-start", "lost-quorum", "power-loss", "replace"),
     *("quarantine", "gone", "barred"),
 }
-#: How long a node that has come back may take to get the end of its old log copied and sealed.
+#: How long after one asker has seen a node sealed again every other one has.
 SEALING_S = 3
 #: Over this long, the cluster's time and real time part by at most a second.
 NEARBY_S = 10
@@ -38,13 +51,10 @@ class Timeline:
     def __init__(self, history: History) -> None:
         self.history, self.setup = history, history.setup
         self.outages = [fault for fault in history.faults if fault.kind not in HARMLESS]
+        self.statuses = [call for call in history.of("status") if call.reply]
 
     def during(self, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.outages if fault.start <= end and start <= fault.end]
-
-    def changing(self, start: float, end: float) -> list[Fault]:
-        """The faults in a span, less those for good that came before it."""
-        return [f for f in self.during(start, end) if f.end < inf or f.start >= start]
 
     def nodes_of(self, targets: Iterable[str]) -> set[str]:
         named = set(targets)
@@ -59,9 +69,56 @@ class Timeline:
     def lost_to(self, machine: str, faults: list[Fault]) -> set[str]:
         return {n for f in faults for n in self.nodes_of(f.targets) | self.cut_off(machine, f)}
 
-    def out_of_reach(self, machine: str, start: float, end: float) -> set[str]:
-        """The nodes that were down, or cut off from `machine`, at any time in the span."""
-        return self.lost_to(machine, self.during(start, end))
+    def troubled(self, machine: str, start: float, end: float) -> set[str]:
+        """The nodes that were down, cut off from `machine` or not yet back, at any time in a span.
+
+        A fault excuses no other node.
+        """
+        return {
+            node
+            for fault, backs in self.recoveries
+            if fault.start <= end and start <= max(backs.values(), default=-inf)
+            for node in self.lost_to(machine, [fault])
+            if start <= backs[node]
+        }
+
+    @cached_property
+    def recoveries(self) -> list[tuple[Fault, dict[str, float]]]:
+        """Each outage, with the time at which it stops excusing each node that it may have hit."""
+        hit = (
+            (f, self.nodes_of([*f.targets, *(m for side in f.sides for m in side)]))
+            for f in self.outages
+        )
+        return [(fault, {node: self._back(node, fault) for node in nodes}) for fault, nodes in hit]
+
+    def _back(self, node: str, fault: Fault) -> float:
+        """Once `status` has shown it sealed again, or 20 s after the last thing that it needs.
+
+        That is a quorum and, if it starts, each of its witnesses that is not retired.
+        """
+        free, starts = fault.end, fault.kind not in KEEP_THE_PROCESS
+        needed = self.witnesses(node, fault.start, fault.end) if starts else set()
+        for other in sorted(self.outages, key=lambda other: other.start):
+            if other.start <= free + RECOVERY_S and free < other.end:
+                awaited = needed & self.lost_to(self.setup.machines[node], [other])
+                if awaited or not self.has_quorum(
+                    self.setup.machines[node], other.start, other.start
+                ):
+                    retired = (self.retirements.get(one, inf) for one in awaited)
+                    free = max(free, min(other.end, max(retired, default=inf)))
+        later = self.statuses[bisect_left(self.statuses, fault.end, key=lambda s: s.start) :]
+        shown = (s.end for s in later if seconds(_row(s, node).get("sealed_until")) > fault.end)
+        return min(next(shown, inf) + SEALING_S, free + RECOVERY_S)
+
+    def witnesses(self, node: str, start: float, end: float) -> set[str]:
+        """All that `status` named for a node in a span, and just before it."""
+        first, last = (bisect_left(self.statuses, t, key=lambda s: s.start) for t in (start, end))
+        statuses = self.statuses[max(0, first - 1) : last + 1]
+        return {witness for one in statuses for witness in _row(one, node).get("witnesses", [])}
+
+    def is_sealing(self, call: Call) -> bool:
+        """Whether a quorum was in reach throughout a call, and had had its 10 s to come back."""
+        return self.has_quorum(call.machine, call.start - HORIZON_S, call.end)
 
     def has_quorum(self, machine: str, start: float, end: float) -> bool:
         """Whether enough correct notaries were in reach of `machine` at each instant of a span.
@@ -86,7 +143,7 @@ class Timeline:
         The new committee sits from the last `status` without it, at the earliest. The old one has
         handed over once the horizon has passed the first `status` with it.
         """
-        statuses = [call for call in self.history.of("status") if call.reply]
+        statuses = self.statuses
         found, version, before = [Committee(self.setup.notaries, -inf, inf)], 0, -inf
         for call in statuses:
             seats = [row["name"] for row in call.reply["nodes"] if row["notary"]]
@@ -97,25 +154,9 @@ class Timeline:
             version, before = max(version, call.reply["roster_version"]), call.start
         return found
 
-    def time_lost(self, now: float) -> float:
-        """How far the cluster's time may be behind, if its notaries started with clocks behind.
-
-        They then go on from the last seal's time, and make up the outage at a tenth of real time.
-        """
-        outages = (f for step, f in self.restarts if step.offset_s < 0 and step.start <= now)
-        return max([0, *(_left(f.end - f.start, f.end, now) for f in outages)])
-
-    def time_gained(self, now: float) -> float:
-        """How far the cluster's time may be ahead, if its notaries started with clocks ahead.
-
-        They take the step for an outage, and undo it at a tenth of real time.
-        """
-        steps = ((s, f) for s, f in self.restarts if s.offset_s > 0 and s.start <= now)
-        return max([0, *(_left(step.offset_s, max(step.end, f.end), now) for step, f in steps)])
-
     def real_time(self, instant: float) -> float | None:
         """When the cluster's time was `instant`. After a leap ahead, only a nearby write tells."""
-        if not any(step.offset_s > 0 and step.start <= instant for step, _ in self.restarts):
+        if not self.struck({REBOOT_AHEAD}, instant):
             return instant
         nearby = ((abs(dated - instant), instant - dated + made) for dated, made in self.dates)
         distance, real = min(nearby, default=(inf, instant))
@@ -128,20 +169,6 @@ class Timeline:
         correct = (call for call in quick if self.history.is_correct(call.args["node"]))
         return [(seconds(call.reply["time"]), call.start) for call in correct]
 
-    @cached_property
-    def restarts(self) -> list[tuple[Fault, Fault]]:
-        """Each step of all clocks while sealing was down, with each restart of notaries in it."""
-        notaries = {seat for committee in self.committees for seat in committee.seats}
-        steps = (step for step in self.history.faults if step.offset_s)
-        return [
-            (step, fault)
-            for step in steps
-            if not self.has_quorum("", step.start, step.end)
-            for fault in self.during(step.start, step.end)
-            if fault.kind in ("kill", "cold-start") and fault.end < inf
-            if notaries & self.nodes_of(fault.targets)
-        ]
-
     def struck(self, kinds: set[str], until: float, since: float = -inf) -> set[str]:
         faults = (f for f in self.during(since, until) if f.kind in kinds)
         return self.nodes_of(target for fault in faults for target in fault.targets)
@@ -152,23 +179,31 @@ class Timeline:
         lost = (fault for fault in self.outages if fault.kind == "total-loss")
         return {node: (f.start + f.end) / 2 for f in lost for node in self.nodes_of(f.targets)}
 
-    def has_lost_a_tail(self, node: str, by: float) -> bool:
-        """Whether it may lack records from before `by`. Its tail ends where it last worked."""
-        mine = [fault for fault in self.outages if node in self.nodes_of(fault.targets)]
-        reach = -inf
-        for fault in sorted(mine, key=lambda fault: fault.start):
-            if fault.start > max(by, reach):
-                break
-            if fault.kind in LOSE_A_TAIL:
-                return True
-            reach = max(reach, fault.end + SEALING_S)
-        return False
+    @cached_property
+    def retirements(self) -> dict[str, float]:
+        faults = (fault for fault in self.history.faults if fault.kind == "retire")
+        return {node: fault.end for fault in faults for node in self.nodes_of(fault.targets)}
+
+    def may_lack(self, node: str, start: float, end: float) -> bool:
+        """Whether a fault may have taken records of that span from the end of a node's log."""
+        return any(one == node and a <= end and start <= b for one, a, b in self.tails)
+
+    @cached_property
+    def tails(self) -> list[tuple[str, float, float]]:
+        """Each end of a log that may be lost: from where it was seen sealed, until it is back."""
+        found = []
+        for fault, backs in self.recoveries:
+            before = [status for status in self.statuses if status.end < fault.start]
+            for node in backs if fault.kind in LOSE_A_TAIL else ():
+                sealed = (seconds(_row(status, node).get("sealed_until")) for status in before)
+                since = -inf if fault.kind == "total-loss" else max(sealed, default=-inf)
+                found.append((node, since, backs[node]))
+        return found
 
     def rebuilt(self, until: float) -> set[str]:
         """The nodes that have both lost a tail and changed their key."""
         return self.struck(CHANGE_THE_KEY, until) & self.struck(LOSE_A_TAIL, until)
 
 
-def _left(error_s: float, since: float, now: float) -> float:
-    """What remains of an error in the cluster's time."""
-    return error_s - max(0, now - since) / 10
+def _row(status: Call, node: str) -> Json:
+    return next((row for row in status.reply["nodes"] if row["name"] == node), {})

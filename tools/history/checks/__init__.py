@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterator
 from ..record import History
 
 HORIZON_S = 10
-#: How long after a fault everything must work again: the 10 s that the seal has to come back, and
-#: as long again for a node to be sealed.
+#: How long a node that a fault has struck may take to work again: the 10 s that the seal has to
+#: come back, and as long again for the node to be sealed.
 RECOVERY_S = 20
 
 Findings = Iterator[str | None]

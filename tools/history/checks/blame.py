@@ -1,11 +1,15 @@
 """Lies have names, and nobody else is blamed."""
 
 import re
+from itertools import pairwise
+from math import inf
 
 from ..record import History
 from ..timeline import CHANGE_THE_KEY, LOSE_A_TAIL, Timeline
-from . import RECOVERY_S, Findings
+from ..tuples import Link, Route
+from . import Findings
 from .answers import RECORDS
+from .repeats import SPREAD_S
 
 #: The lies that the standard load gives a chance to tell, and that one correct witness proves.
 SEEN_BY_WITNESSES = {
@@ -15,8 +19,6 @@ SEEN_BY_WITNESSES = {
 }
 #: The lies that can keep a liar's log from its witnesses or from an asker.
 HIDING = {"withhold-log", "random"}
-#: How long evidence that one notary has shown may take to reach every asker.
-SPREAD_S = 5
 REPLACED_KEY = re.compile(r"only a key that (\S+) has replaced")
 
 
@@ -44,7 +46,7 @@ def distrust_has_a_name(history: History) -> Findings:
     """A faulty vertex is at a named liar, and a complete answer distrusts only with a fault.
 
     Nothing signed with a replaced key is held against a node. So if one also lost its disk, it is
-    enough that a vertex gives this as its reason. A message that was sealed late is only a lead.
+    enough that a vertex gives this as its reason.
     """
     timeline = Timeline(history)
     for answer in history.answers():
@@ -52,12 +54,45 @@ def distrust_has_a_name(history: History) -> Findings:
         liars = {fault["node"] for fault in answer.reply["faults"] if fault["kind"] == "lied"}
         said = (REPLACED_KEY.match(vertex.reason) for vertex in answer.vertices if vertex.reason)
         rebuilt = {match[1] for match in said if match} & timeline.rebuilt(answer.end)
-        late = answer.late_trails
         for vertex in answer.vertices:
             if vertex.status == "faulty":
                 yield None if vertex.node in liars else f"[{answer}] names nobody for {vertex}"
-            elif vertex.status == "unverified" and answer.complete and vertex.id not in late:
+            elif vertex.status == "unverified" and answer.complete:
                 yield None if named or rebuilt else f"[{answer}] names nobody for {vertex}"
+
+
+def a_false_route_names_a_liar(history: History) -> Findings:
+    """A complete `why` that shows a route whose cost is not that of its path names a liar on it.
+
+    A liar's own links are what it says they are, and nothing is held against a replaced key.
+    """
+    timeline = Timeline(history)
+    for answer in (one for one in history.of("why") if one.complete and history.setup.costs):
+        named = {fault["node"] for fault in answer.reply["faults"] if fault["kind"] == "lied"}
+        costs = {
+            (n, peer): cost for n, own in history.setup.costs.items() for peer, cost in own.items()
+        }
+        links = (
+            (v.node, Link.parse(v.tuple)) for v in answer.vertices if not history.is_correct(v.node)
+        )
+        costs |= {(node, link.peer): link.cost for node, link in links if link}
+        rekeyed = timeline.struck(CHANGE_THE_KEY, answer.end)
+        for vertex in answer.vertices:
+            if vertex.kind in ("appear", "replace") and (route := Route.parse(vertex.tuple)):
+                is_true = route.cost == sum(costs.get(hop, -inf) for hop in pairwise(route.path))
+                is_doubted = rekeyed & {*route.path, vertex.node} and not answer.clean
+                held = is_true or named & {*route.path, vertex.node} or is_doubted
+                yield None if held else f"[{answer}] names nobody for {vertex}"
+
+
+def no_lie_is_verified(history: History) -> Findings:
+    """No answer verifies a record that another shows to be faulty, partial answers included."""
+    faulty = {v.id: a for a in history.answers() for v in a.vertices if v.status == "faulty"}
+    for answer in history.answers():
+        lies = [v for v in answer.vertices if v.kind in RECORDS and v.id in faulty]
+        for lie in lies:
+            held = lie.status != "verified"
+            yield None if held else f"[{answer}] verifies {lie}, faulty in [{faulty[lie.id]}]"
 
 
 def liars_are_named(history: History) -> Findings:
@@ -79,7 +114,7 @@ def proven_liars_are_flagged(history: History) -> Findings:
         liars = {f["node"] for f in call.reply.get("faults", []) if f["kind"] == "lied"}
         if call.verb == "status":
             proven = dict.fromkeys(liars, call.end) | proven
-        elif call.reply and timeline.has_quorum(call.machine, call.start - RECOVERY_S, call.end):
+        elif call.reply and timeline.is_sealing(call):
             liars |= {fault["node"] for fault in call.reply["known_liars"]}
             owners = {v.node for v in call.vertices if v.kind in RECORDS}
             for node in owners - timeline.struck(CHANGE_THE_KEY, call.end):
@@ -88,8 +123,15 @@ def proven_liars_are_flagged(history: History) -> Findings:
 
 
 def saved_files_check(history: History) -> Findings:
-    """Each saved file passes `check`, given only the roster, with the digest that was shown."""
+    """Each saved file passes `check` with any roster version, and gives the digest that was shown.
+
+    An edited one fails. Once keys have left the roster, `check` may say that a file rests on them.
+    """
+    timeline = Timeline(history)
     for call in history.calls:
         for file in call.checked:
-            held = file["code"] == 0 and file.get("digest") == call.reply.get("digest")
+            is_old = file.get("former") and timeline.struck({*CHANGE_THE_KEY, "gone"}, call.end)
+            held = file["code"] in ((0, 3) if is_old else (0,))
+            held = held and file.get("digest") == call.reply.get("digest")
+            held = file["code"] == 1 if file.get("edited") else held
             yield None if held else f"[{call}] saved {file}"

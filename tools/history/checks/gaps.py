@@ -5,71 +5,122 @@ from collections import defaultdict
 from math import inf
 
 from ..record import QUESTIONS, Call, History, Json, seconds
-from ..timeline import Timeline
+from ..timeline import LOSE_A_TAIL, Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 
 
 def gaps_fill_after_healing(history: History) -> Findings:
-    """Once nothing has changed for 20 s, each gap is one that cannot be helped.
-
-    So is one that calls itself permanent, at any time, unless its node is in quarantine.
-    """
+    """Each gap is one that a fault explains for now, or one that cannot be helped."""
     timeline = Timeline(history)
-    for call in history.of(*QUESTIONS, "audit"):
-        faults = timeline.changing(call.start - RECOVERY_S, call.end)
-        gaps = call.reply.get("missing", [])
-        if faults:
-            barred = timeline.struck({"quarantine"}, call.end, call.start - RECOVERY_S)
-            gaps = [gap for gap in gaps if gap.get("retry") is False and gap["node"] not in barred]
-        if call.reply and (gaps or not faults):
-            gaps = [gap for gap in gaps if not _may_stay(gap, call, timeline)]
-            yield f"[{call}] still lacks {gaps[0]}" if gaps else None
+    for call in (call for call in history.of(*QUESTIONS, "audit") if call.reply):
+        gaps = [gap for gap in call.reply["missing"] if not _is_passing(gap, call, timeline)]
+        gaps = [gap for gap in gaps if not _may_stay(gap, call, timeline)]
+        yield f"[{call}] still lacks {gaps[0]}" if gaps else None
+
+
+def an_accepted_loss_is_listed(history: History) -> Findings:
+    """Once the node is back, `status` names it for lost data."""
+    timeline = Timeline(history)
+    for status in filter(timeline.is_sealing, timeline.statuses):
+        faults = status.reply["faults"] + status.reply.get("former_faults", [])
+        named = {fault["node"] for fault in faults if fault["kind"] == "lost_data"}
+        back = timeline.struck({"total-loss"}, status.start - RECOVERY_S)
+        for node in back - timeline.troubled(status.machine, status.start, status.end):
+            yield None if node in named else f"[{status}] is silent about the loss of {node}"
 
 
 def the_past_stays_answerable(history: History) -> Findings:
-    """What a correct node had sealed is served if it is in reach, or if only one machine is not.
+    """What a correct node had sealed is served if it is in reach, or a sound witness is.
 
-    A machine that went for good over 20 s ago does not count, as its copies have been made anew.
+    So it is if only one machine is out of reach, not counting those that went for good long ago.
     """
     timeline = Timeline(history)
     sealed: dict[str, dict[str, float]] = defaultdict(dict)
+    #: The witnesses that a node has had throughout.
+    steady: dict[str, set[str]] = {}
     for call in history.as_learned():
         if call.verb == "status":
             rows = call.reply.get("nodes", [])
             sealed[call.machine] |= {row["name"]: seconds(row["sealed_until"]) for row in rows}
+            for row in rows:
+                steady[row["name"]] = steady.get(row["name"], {*row["witnesses"]}) & {
+                    *row["witnesses"]
+                }
         elif call.reply:
-            span = call.start - RECOVERY_S, call.end
-            lately = timeline.lost_to(call.machine, timeline.changing(*span))
-            machines = {history.setup.machines[node] for node in lately}
-            excused = timeline.out_of_reach(call.machine, *span) if len(machines) > 1 else set()
+            away = timeline.troubled(call.machine, call.start, call.end)
+            gone = [f for f in timeline.during(0, call.start - RECOVERY_S) if f.end == inf]
+            machines = {history.setup.machines[n] for n in away - timeline.lost_to("", gone)}
+            unsound = away | timeline.struck(LOSE_A_TAIL, call.end) | {*history.setup.liars}
+            excused = {n for n in away if len(machines) > 1 and steady.get(n, set()) <= unsound}
             needed = seconds(call.args["to"]) + HORIZON_S
             owed = {node for node, until in sealed[call.machine].items() if until > needed}
             excused |= timeline.struck({"total-loss"}, call.end, call.start - RECOVERY_S)
             owed = set(filter(history.is_correct, owed - excused))
             gaps = [gap for gap in call.reply["missing"] if gap["node"] in owed and gap["retry"]]
-            if machines:
+            if away:
                 yield f"[{call}] lacks {gaps[0]}" if gaps else None
+
+
+def _is_passing(gap: Json, call: Call, timeline: Timeline) -> bool:
+    """It says `retry`, and its node is not yet back, is changing a witness, or has no quorum.
+
+    A node in quarantine is a permanent gap for as long as that lasts.
+    """
+    away = timeline.troubled(call.machine, call.start, call.end)
+    if gap.get("retry") is False:
+        barred = timeline.struck({"quarantine"}, call.end, call.start - RECOVERY_S)
+        return gap["node"] in barred & away
+    faults = timeline.during(call.start - HORIZON_S, call.end)
+    away -= timeline.lost_to(
+        "", [f for f in faults if f.end == inf and f.start < call.start - RECOVERY_S]
+    )
+    lately = timeline.lost_to(
+        call.machine, [f for f in faults if f.start > call.start - RECOVERY_S]
+    )
+    witnesses = timeline.witnesses(gap["node"], call.start - RECOVERY_S, call.end)
+    return bool(_culprits(gap) & away or witnesses & lately) or not timeline.is_sealing(call)
 
 
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     """Four kinds of gap may stay.
 
-    One is at a liar that hides its log. One is at a node that had gone for good by the window's
-    end. The others are permanent. They name a node that has lost every copy of its log, or else
-    one that the answer names too: a liar, or one that had lost a tail by the window's end.
-    A `get` about a time after a total loss is complete again.
+    One is at a liar that hides its log, or has one that an audit cannot follow. One is at a node
+    that had gone for good by the window's end, and is permanent once that is retired. The others
+    are permanent. They name a node that has lost every copy of its log, or else one that the answer
+    names too: a liar, or one that has lost a tail between the answer's earliest step and the
+    window's end. A `get` about a time after a total loss is complete again.
     """
-    liars, by_then = timeline.setup.liars, seconds(call.args["to"]) + HORIZON_S
-    gone = [fault for fault in timeline.outages if fault.end == inf and fault.start <= by_then]
-    if HIDING & {*liars.get(gap["node"], [])} or gap["node"] in timeline.lost_to("", gone):
+    liars, end = timeline.setup.liars, seconds(call.args["to"])
+    if HIDING & {*liars.get(gap["node"], [])}:
         return True
-    culprits = {gap["node"], *re.findall(r"r-\d+", gap["reason"])}
-    lost = culprits & timeline.struck({"total-loss"}, call.end)
+    if call.verb == "audit" and gap["node"] in liars and "departs from the replay" in gap["reason"]:
+        return True
+    gone = [f for f in timeline.outages if f.end == inf and f.start <= end + HORIZON_S]
+    if gap["node"] in timeline.lost_to("", gone):
+        is_retired = timeline.retirements.get(gap["node"], inf) + HORIZON_S < call.start
+        return not (is_retired and gap.get("retry"))
+    lost = _culprits(gap) & timeline.struck({"total-loss"}, call.end)
     if lost and not gap.get("retry"):
-        since = seconds(call.args["to"]) - timeline.time_gained(call.end) - HORIZON_S
-        return call.verb != "get" or bool(lost & timeline.struck({"total-loss"}, call.end, since))
-    culprits &= {fault["node"] for fault in call.reply["faults"]}
-    culprits = {one for one in culprits if one in liars or timeline.has_lost_a_tail(one, by_then)}
+        return call.verb != "get" or bool(
+            lost & timeline.struck({"total-loss"}, call.end, end - HORIZON_S)
+        )
+    since = _earliest_step(call, timeline.history)
+    named = _culprits(gap) & {fault["node"] for fault in call.reply["faults"]}
+    culprits = {n for n in named if n in liars or timeline.may_lack(n, since, end + HORIZON_S)}
     # The gaps of an audit do not say whether they are permanent. A limit is.
     return bool(culprits) and not gap.get("retry", "over a limit" not in gap["reason"])
+
+
+def _earliest_step(call: Call, history: History) -> float:
+    """`get` and `find` show no steps, but a route's are no older than its prefix."""
+    times = [seconds(v.time) for v in call.vertices if v.kind != "input"]
+    if call.verb in ("get", "find"):
+        origin = call.args["tuple"].replace("route", "originate")
+        puts = history.of("put") if origin != call.args["tuple"] else []
+        times += [put.start for put in puts if origin in put.args["tuples"]]
+    return min([seconds(call.args["from"]), *times])
+
+
+def _culprits(gap: Json) -> set[str]:
+    return {gap["node"], *re.findall(r"r-\d+", gap["reason"])}

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from ..record import SUBMIT, Call, History, Json, seconds
 from ..timeline import Timeline
-from . import RECOVERY_S, Findings
+from . import Findings
 
 CLIENTS_JOB = re.compile(r"\w+\((client-\d+-\d+)[,)]")
 #: How long a message may take between two running nodes before it counts as held up.
@@ -53,12 +53,9 @@ def an_eviction_is_the_cause(history: History) -> Findings:
         put, team = evictions.get(job["job"]), {job["node"], *job["workers"].values()}
         if not put:
             continue
-        dated = seconds(put.reply["time"])
-        first_s, last_s = (dated, dated) if timeline.time_gained(put.end) else (put.start, put.end)
-        if not finished.get(job["job"], at) <= first_s <= last_s < at - DELIVERY_S:
+        if not finished.get(job["job"], at) <= seconds(put.reply["time"]) < at - DELIVERY_S:
             continue
-        faults = timeline.during(submit.start - RECOVERY_S, min(at, answer.end))
-        calm = not any(fault.sides or team & timeline.nodes_of(fault.targets) for fault in faults)
+        calm = not team & timeline.troubled(answer.machine, submit.start, min(at, answer.end))
         if calm and all(map(history.is_correct, team)):
             first = answer.reply["root_causes"][:1]
             causes = [(v.node, v.tuple) for v in answer.vertices if v.id in first]

@@ -1,8 +1,9 @@
 """The horizon: there is one, it keeps up, and it says which questions are answered."""
 
+from collections.abc import Iterator
 from itertools import pairwise
 
-from ..record import QUESTIONS, TOO_NEW, TOO_OLD, Fault, History, seconds
+from ..record import QUESTIONS, TOO_NEW, TOO_OLD, Call, Fault, History, seconds
 from ..timeline import Timeline
 from . import HORIZON_S, Findings
 
@@ -11,28 +12,27 @@ def horizon_keeps_up(history: History) -> Findings:
     """The horizon is within 10 s of now whenever a quorum has been connected for 10 s."""
     timeline = Timeline(history)
     for status in history.of("status"):
-        if timeline.has_quorum(status.machine, status.start - HORIZON_S, status.end):
+        if timeline.is_sealing(status):
             lag = status.start - seconds(status.reply["horizon"]) if status.reply else float("inf")
             yield None if lag <= HORIZON_S else f"[{status}] is {lag:.1f} s behind {status.error}"
 
 
 def seals_never_fork(history: History) -> Findings:
-    """One height has one horizon for every asker, never below an earlier one or in the future."""
+    """One height has one horizon for every asker, and never one below an earlier height's."""
     horizons: dict[int, float] = {}
-    timeline, steps = Timeline(history), [fault for fault in history.faults if fault.offset_s > 0]
-    for call in history.calls:
-        seal = call.reply.get("seal") or {**call.reply, "height": call.reply.get("seal_height")}
-        if "horizon" in seal:
-            horizon = seconds(seal["horizon"])
-            same = horizons.setdefault(seal["height"], horizon) == horizon
-            ahead = (
-                1 + timeline.time_gained(call.end) + sum(_drift(step, call.end) for step in steps)
-            )
-            yield (
-                None if same and horizon <= call.end + ahead else f"[{call}] saw {seal['horizon']}"
-            )
+    for call, height, horizon in _seals(history):
+        same = horizons.setdefault(height, horizon) == horizon
+        yield None if same else f"[{call}] saw another seal {height}"
     for low, high in pairwise(sorted(horizons)):
         yield None if horizons[low] <= horizons[high] else f"seal {high} moves the horizon back"
+
+
+def the_horizon_is_not_in_the_future(history: History) -> Findings:
+    """By more than a second, plus a tenth of the time for which all clocks were ahead."""
+    steps = [fault for fault in history.faults if fault.offset_s > 0]
+    for call, _, horizon in _seals(history):
+        lead = horizon - call.end - sum(_drift(step, call.end) for step in steps)
+        yield None if lead <= 1 else f"[{call}] saw a horizon {lead:.1f} s ahead"
 
 
 def a_stale_horizon_is_marked(history: History) -> Findings:
@@ -68,15 +68,20 @@ def only_the_expired_is_too_old(history: History) -> Findings:
     timeline, kept_s = Timeline(history), history.setup.retention_s
     for call in history.of(*QUESTIONS, "audit"):
         if call.code == TOO_OLD:
-            held = (
-                seconds(call.args["from"]) < call.end + timeline.time_gained(call.end) - kept_s + 1
-            )
+            held = seconds(call.args["from"]) < call.end - kept_s + 1
             yield None if held else f"[{call}] was refused: {call.error}"
         elif seconds(call.args["to"]) < call.start - kept_s - HORIZON_S:
-            if timeline.has_quorum(call.machine, call.start - HORIZON_S, call.end):
+            if timeline.is_sealing(call):
                 yield f"[{call}] has expired, but exited with {call.code}"
         elif call.reply:
             yield None
+
+
+def _seals(history: History) -> Iterator[tuple[Call, int, float]]:
+    for call in history.calls:
+        seal = call.reply.get("seal") or {**call.reply, "height": call.reply.get("seal_height")}
+        if "horizon" in seal:
+            yield call, seal["height"], seconds(seal["horizon"])
 
 
 def _drift(step: Fault, now: float) -> float:

@@ -2,11 +2,10 @@
 
 import re
 from collections import defaultdict
-from dataclasses import replace
 from math import inf
 
 from ..clients import LEDGER
-from ..record import READ_BACK, SETTLE, WRITES, Call, Fault, History, seconds
+from ..record import READ_BACK, SETTLE, WRITES, Call, History, seconds
 from ..timeline import Timeline
 from . import Findings
 
@@ -17,18 +16,11 @@ CLOCK_BOUND_S = 4
 #: A question looks back at least this share of the retention.
 LOOKBACK = 7 / 30
 
-#: In place of the exit code of a write that must hold, but is logged at another time.
-RESTORED = -1
-
 Writes = dict[str, dict[tuple[str, str], Call]]
 
 
 def confirmed_writes_stay(history: History) -> Findings:
-    """Every complete ledger lists each confirmed write in its window, at the confirmed time.
-
-    That goes for a write that a late witness gave back too, once that witness has returned. It was
-    logged at another time, so a ledger about its first time must have a gap.
-    """
+    """Every complete ledger lists each confirmed write in its window, at the confirmed time."""
     writes = _writes(history)
     for answer in _complete_at_correct_nodes(history, "history"):
         changes = answer.reply["changes"]
@@ -37,20 +29,14 @@ def confirmed_writes_stay(history: History) -> Findings:
         found = listed(answer)
         cut = answer.reply["change_count"] > len(changes)
         since = seconds(changes[0]["time"]) + 0.001 if cut else seconds(answer.args["from"])
-        away = _last_copies(history, answer.args["node"])
-        is_back = not any(f.start <= answer.end and answer.start <= f.end for f in away)
-        for (verb, given), logged in writes[answer.args["node"]].items():
-            write = replace(logged, code=0) if logged.code == RESTORED and is_back else logged
+        for (verb, given), write in writes[answer.args["node"]].items():
             if given.startswith("deny") and since <= _time(write) <= seconds(answer.args["to"]):
                 held = (verb, given, _time(write)) in found
                 yield None if held else f"[{write}] was confirmed, but [{answer}] lacks it"
 
 
 def every_write_is_read_back(history: History) -> Findings:
-    """After the last fault each confirmed write is listed, so a gap cannot hide a lost one.
-
-    Of the writes that a late witness had to give back, the last of each tuple must hold.
-    """
+    """After the last fault each confirmed write is listed, so a gap cannot hide a lost one."""
     writes, losses = _writes(history), Timeline(history).losses
     for settle in history.of(SETTLE):
         found: dict[str, set[tuple[str, str, float]]] = defaultdict(set)
@@ -66,15 +52,9 @@ def every_write_is_read_back(history: History) -> Findings:
             owed = given.startswith("deny") and history.is_correct(node)
             owed = owed and (write.verb, given) in writes[node]
             owed = owed and write.end > losses.get(node, -inf)
-            if not owed or not since[node] <= _time(write) <= seconds(settle.args["to"]):
-                continue
-            if writes[node][write.verb, given].code != RESTORED:
+            if owed and since[node] <= _time(write) <= seconds(settle.args["to"]):
                 held = (write.verb, given, _time(write)) in found[node]
                 yield None if held else f"[{write}] was confirmed, but never read back"
-            elif write.verb == "drop" or ("drop", given) not in writes[node]:
-                logged = [(time, verb) for verb, one, time in found[node] if one == given]
-                held = max(logged, default=(0, "drop"))[1] == write.verb
-                yield None if held else f"[{write}] was confirmed, but does not hold in the end"
 
 
 def causes_are_the_writes(history: History) -> Findings:
@@ -124,8 +104,6 @@ def state_follows_writes(history: History) -> Findings:
             drop = mine.get(("drop", given))
             if drop and drop.code != 0 and drop.start - CLOCK_BOUND_S <= at:
                 continue
-            if loss and put.end < loss < at <= loss + timeline.time_gained(loss):
-                continue
             stands = _time(put) <= at and not (drop and _time(drop) <= at)
             stands = stands and not (loss and put.end < loss < at)
             held = stands == (given in answer.reply["tuples"])
@@ -133,17 +111,23 @@ def state_follows_writes(history: History) -> Findings:
 
 
 def the_present_has_every_write(history: History) -> Findings:
-    """A complete `get` with no time shows each write confirmed before it, whatever the clocks."""
-    writes, losses = _writes(history), Timeline(history).losses
-    for answer in _complete_at_correct_nodes(history, READ_BACK):
+    """A complete `get` or `find` with no time shows each write that was confirmed before it."""
+    writes, timeline = _writes(history), Timeline(history)
+    given_to = {one: put.args["node"] for put in history.of("put") for one in put.args["tuples"]}
+    for answer in (one for one in history.of(READ_BACK) if one.complete):
         given = answer.args["tuple"]
-        drop = writes[answer.args["node"]].get(("drop", given))
+        node, shown = given_to[given], given in answer.reply["tuples"]
+        if "node" not in answer.args:
+            shown = (node, given) in zip(answer.reply["nodes"], answer.reply["tuples"], strict=True)
+            # `find` leaves out a node that is quarantined or retired.
+            if node in timeline.struck({"quarantine", "gone", "barred"}, answer.end, answer.start):
+                continue
+        put, drop = (writes[node].get((verb, given)) for verb in WRITES)
         dropped = drop is not None and drop.code == 0 and drop.end <= answer.start
-        put = writes[answer.args["node"]].get(("put", given))
-        dropped |= bool(put and put.end < losses.get(answer.args["node"], inf) < answer.start)
-        if dropped or not drop or drop.start > answer.end + CLOCK_BOUND_S:
-            held = dropped != (given in answer.reply["tuples"])
-            yield None if held else f"[{answer}] misses the write before it"
+        dropped |= bool(put and put.end < timeline.losses.get(node, inf) < answer.start)
+        is_known = dropped or not drop or drop.start > answer.end + CLOCK_BOUND_S
+        if is_known and history.is_correct(node):
+            yield None if dropped != shown else f"[{answer}] misses the write before it"
 
 
 def inputs_were_given(history: History) -> Findings:
@@ -168,12 +152,9 @@ def inputs_were_given(history: History) -> Findings:
 
 def recorded_time_is_true(history: History) -> Findings:
     """Whatever a machine's clock says, a write is dated within 4 s of when it was made."""
-    timeline = Timeline(history)
     for write in history.of(*WRITES):
         if write.code == 0 and history.is_correct(write.args["node"]):
-            behind = timeline.time_lost(write.start)
-            ahead = timeline.time_gained(write.end)
-            off = max(write.start - behind - _time(write), _time(write) - write.end - ahead)
+            off = max(write.start - _time(write), _time(write) - write.end)
             yield None if off <= CLOCK_BOUND_S else f"[{write}] is dated {write.reply['time']}"
 
 
@@ -198,23 +179,8 @@ def _writes(history: History) -> Writes:
         for given in call.args["tuples"]:
             put = mine.get(("put", given))
             if not (loss and put and put.end < loss < call.end):
-                mine[call.verb, given] = _as_logged(history, call, put)
+                mine[call.verb, given] = call
     return writes
-
-
-def _as_logged(history: History, write: Call, put: Call | None) -> Call:
-    """A write that only a late witness had is logged again, unless it is taken back first."""
-    is_restored = any(
-        (f.start <= write.end and write.start <= (f.undone or f.end))
-        or (put and put.code == RESTORED and f.start <= write.start <= f.end)
-        for f in _last_copies(history, write.args["node"])
-    )
-    return replace(write, code=RESTORED) if write.code == 0 and is_restored else write
-
-
-def _last_copies(history: History, node: str) -> list[Fault]:
-    """The spans in which only a late witness had some of a node's writes."""
-    return [f for f in history.faults if f.kind == "last-copy" and node in f.targets]
 
 
 def _time(write: Call) -> float:

@@ -6,15 +6,36 @@ Asking about 20 s then meets a gap at r-3, which had last been seen sealed up to
 """
 
 from ..clients import LEDGER, LINKS
-from ..record import READ_BACK, SETTLE, SUBMIT, Call, Fault, History, Json, Setup, Vertex, rfc3339
+from ..record import (
+    ATTEMPT,
+    COPIES,
+    PROCESS,
+    READ_BACK,
+    SETTLE,
+    STREAM,
+    SUBMIT,
+    Call,
+    Fault,
+    History,
+    Json,
+    Setup,
+    Vertex,
+    rfc3339,
+)
+from ..stream import STREAMED
 
 NODES = [f"r-{number}" for number in range(8)]
 PREFIX = "10.0.0.1/32"
 GIVEN = [f"originate({PREFIX})", f"deny(r-2, {PREFIX})"]
 AT_ORIGIN = f"route({PREFIX}, r-0, 0, [r-0])"
 LEARNED = f"route({PREFIX}, r-0, 5, [r-1, r-0])"
-LIED = {"node": "r-7", "kind": "lied", "summary": "it left out a message"}
-LOST = {"node": "r-3", "kind": "lost_data", "summary": "it abandoned a tail"}
+LIED = {"node": "r-7", "kind": "lied", "offence": "bad-batch", "summary": "it left out a message"}
+LOST = {
+    "node": "r-3",
+    "kind": "lost_data",
+    "offence": "unreached",
+    "summary": "it abandoned a tail",
+}
 EVICTION = "evict(client-0-1, t)"
 GAP = {"node": "r-3", "under": "r-1@1", "reason": "silent", "retry": True}
 
@@ -50,7 +71,7 @@ def sample() -> tuple[History, dict[str, Call]]:
         "settle": _call(SETTLE, _window(0, 210), 210, {}),
         "last": _answer("history", last, 211, changes=[change], change_count=1),
     }
-    calls |= _bursts() | _job()
+    calls |= _bursts() | _job() | _operations()
     calls["read-back"] = _answer(
         READ_BACK, {"node": "r-0", "tuple": GIVEN[0]}, 11, tuples=GIVEN[:1]
     )
@@ -67,6 +88,7 @@ def sample() -> tuple[History, dict[str, Call]]:
     setup = Setup(
         NODES, {node: f"m{node}" for node in NODES}, NODES[:7], {"r-7": ["drop-acked"]}, 0
     )
+    setup.costs = {"r-0": {"r-1": 5}, "r-1": {"r-0": 5, "r-3": 1}}
     in_order = sorted(calls.values(), key=lambda call: call.start)
     return History(setup, in_order, [Fault("empty-disk", 100, 140, ["r-3"])]), calls
 
@@ -98,6 +120,23 @@ def _job() -> dict[str, Call]:
         "done": _answer("why", asked | _window(4, 4), 63, root="r-4@2", vertices=done),
         "evict": _call("put", {"node": "r-5", "tuples": [EVICTION]}, 10, {"time": rfc3339(10)}),
         "stuck": _answer("why-not", asked | _window(20, 20), 64, **stuck),
+    }
+
+
+def _operations() -> dict[str, Call]:
+    given = ["evict(stream, a)", "evict(stream, b)"]
+    logged = dict.fromkeys(given, rfc3339(12))
+    told = {"logged": logged, "confirmed": [], "watched": [*given]}
+    changes = [{"change": "appear", "tuple": one, "time": rfc3339(12)} for one in given]
+    ledger = {"node": "r-0", "tuple": STREAMED, **_window(0, 205)}
+    resets = {"complete": True, "keys": [{"node": "r-1", "tuple": "reset(r-3)"}]}
+    return {
+        "stream": _call(STREAM, {"node": "r-0", "tuples": given}, 12, told),
+        "streamed": _answer("history", ledger, 212, changes=changes, change_count=2),
+        "process": _call(PROCESS, {"node": "r-0"}, 213, {}),
+        "copies": _call(COPIES, {}, 213, {"keepers": {"r-0": NODES[:6]}}),
+        "attempt": _call(ATTEMPT, {"tried": "a question by a reader", "allowed": True}, 213, {}),
+        "resets": _call("changes", {"tuple": "reset", **_window(105, 110)}, 150, resets),
     }
 
 

@@ -10,7 +10,7 @@ from typing import Any
 from unittest import mock
 
 from ..judge import CHECKS, judge
-from ..record import Call, Fault, History, Recorder, rfc3339, seconds
+from ..record import REBOOT_AHEAD, Call, Fault, History, Recorder, rfc3339
 from .sample import AT_ORIGIN, GAP, GIVEN, LEARNED, LIED, LOST, NODES, sample
 
 
@@ -35,7 +35,8 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_good_record_passes_and_meets_every_check(self) -> None:
         self.assertEqual(self.broken(), set())
-        self.assertEqual([check.__name__ for check in CHECKS if not [*check(self.history)]], [])
+        idle = [check.__name__ for check in CHECKS if not [*check(self.history)]]
+        self.assertEqual(idle, ["an_accepted_loss_is_listed"])
         self.assertTrue(self.passes())
 
     def test_an_empty_record_does_not_pass(self) -> None:
@@ -63,41 +64,63 @@ class JudgeTest(unittest.TestCase):
         self.calls["get"].reply["tuples"] = []
         self.assertEqual(self.broken(), {"writes_go_on"})
 
-    def test_without_a_quorum_a_write_needs_its_witnesses_to_be_confirmed_not_recorded(
-        self,
-    ) -> None:
+    def test_without_a_quorum_a_write_need_not_be_confirmed_but_must_be_logged(self) -> None:
         self.calls["put"].code, self.calls["put"].reply = 1, {}
-        self.calls["status"].start = 5
-        self.history.faults.append(Fault("lost-quorum", 9, 12, ["r-3", "r-5", "r-6"]))
-        self.caught_by("writes_go_on")
-        self.history.faults[-1].targets = ["r-1", "r-5", "r-6"]
-        self.assertNotIn("writes_go_on", self.broken())
-        self.calls["last"].reply |= {"changes": [], "change_count": 0}
-        self.caught_by("writes_go_on")
+        self.history.faults.append(Fault("lost-quorum", 9, 13, ["r-1", "r-5", "r-6"]))
+        self.assertEqual(self.broken(), set())
+        self.calls["stream"].code = 1
+        self.caught_by("logging_needs_no_other_node")
+
+    def test_a_logged_write_that_is_lost_or_out_of_order(self) -> None:
+        changes = self.calls["streamed"].reply["changes"]
+        changes.reverse()
+        self.caught_by("logged_writes_stay")
+        self.calls["streamed"].reply |= {"changes": changes[:1], "change_count": 1}
+        self.caught_by("logged_writes_stay")
+
+    def test_a_hurt_disk_excuses_only_a_write_that_was_neither_sealed_nor_confirmed(self) -> None:
+        self.calls["streamed"].reply |= {"changes": [], "change_count": 0}
+        for kind, start, is_caught in (("kill", 13, 1), ("old-copy", 50, 1), ("old-copy", 13, 0)):
+            self.history.faults = [Fault(kind, start, start + 1, ["r-0"])]
+            self.assertEqual("logged_writes_stay" in self.broken(), is_caught)
+        self.calls["stream"].reply["confirmed"] = ["evict(stream, a)"]
+        self.caught_by("logged_writes_stay")
+
+    def test_a_watcher_that_sees_another_order(self) -> None:
+        self.calls["stream"].reply["watched"].reverse()
+        self.caught_by("a_watcher_sees_the_log")
+
+    def test_a_panic(self) -> None:
+        self.calls["process"].error = "printed: panicked at"
+        self.caught_by("no_process_dies_or_panics")
+
+    def test_a_guard_that_lets_pass_or_refuses_all(self) -> None:
+        self.calls["attempt"].code = 1
+        self.caught_by("guards_hold")
+        self.calls["attempt"].args["allowed"] = False
+        self.assertEqual(self.broken(), set())
+        self.calls["attempt"].code = 0
+        self.caught_by("guards_hold")
+
+    def test_a_seventh_copy(self) -> None:
+        self.calls["copies"].reply["keepers"]["r-0"] = NODES[:7]
+        self.assertIn("copies_stay_within_six", self.broken())
+
+    def test_a_reset_needs_a_long_absence_of_one_of_its_ends(self) -> None:
+        for fault in (
+            Fault("pause", 100, 104, ["r-3"]),
+            Fault("restart", 100, 108, ["r-3"]),
+            Fault("pause", 60, 104, NODES),
+            Fault("kill", 100, 140, ["r-4"]),
+        ):
+            self.history.faults = [fault]
+            self.caught_by("short_absences_reset_no_link")
 
     def test_a_lost_write_behind_a_gap(self) -> None:
         gap = {**GAP, "node": "r-0", "under": None}
         self.calls["last"].reply |= {"changes": [], "change_count": 0, "complete": False}
         self.calls["last"].reply["missing"] = [gap]
         self.caught_by("every_write_is_read_back")
-
-    def test_a_write_that_a_late_witness_had_is_logged_later_but_not_lost(self) -> None:
-        self.history.faults.append(Fault("last-copy", 9, 19, ["r-0"], undone=12))
-        self.calls["last"].reply["changes"] = [
-            {**change, "time": rfc3339(18)} for change in self.calls["last"].reply["changes"]
-        ]
-        self.assertNotIn("every_write_is_read_back", self.broken())
-        self.calls["last"].reply |= {"changes": [], "change_count": 0}
-        self.caught_by("every_write_is_read_back")
-
-    def test_a_restored_write_leaves_a_gap_once_its_witness_is_back(self) -> None:
-        self.calls["ledger"].reply |= {"changes": [], "change_count": 0}
-        self.history.faults.append(Fault("last-copy", 9, 35, ["r-0"], undone=12))
-        self.assertNotIn("confirmed_writes_stay", self.broken())
-        self.history.faults[-1].end = 19
-        self.caught_by("confirmed_writes_stay")
-        self.calls["ledger"].reply["complete"] = False
-        self.assertNotIn("confirmed_writes_stay", self.broken())
 
     def test_a_cause_that_is_not_the_write(self) -> None:
         self.edit("input", 0, time=rfc3339(9))
@@ -176,13 +199,75 @@ class JudgeTest(unittest.TestCase):
         self.history.faults[-1].kind = "quarantine"
         self.assertNotIn("distrust_has_a_name", self.broken())
 
-    def test_a_send_is_only_a_lead_if_it_was_late_or_is_recent(self) -> None:
-        why = self.calls["why"]
-        self.edit("why", 3, status="unverified", reason="was sealed late", behind="r-1@1")
-        sent = seconds(why.vertices[3].time)
-        for age_s, late, is_caught in [(9, [], False), (11, [], True), (11, ["r-0"], False)]:
-            why.reply |= {"question": {"to": rfc3339(sent + age_s)}, "late": late}
-            self.assertEqual("distrust_has_a_name" in self.broken(), is_caught)
+    def test_a_false_cost_that_names_nobody(self) -> None:
+        self.history.setup.costs["r-1"]["r-0"] = 6
+        self.caught_by("a_false_route_names_a_liar")
+
+    def test_a_lie_that_another_answer_verifies(self) -> None:
+        self.calls["partial"].vertices.append(
+            self.calls["lie"].vertices[0]._replace(status="verified")
+        )
+        self.caught_by("no_lie_is_verified")
+
+    def test_a_route_that_does_not_add_up_in_a_partial_answer(self) -> None:
+        self.edit("partial", 2, tuple="link(r-0, 4)")
+        self.caught_by("verified_steps_follow")
+
+    def test_a_vertex_that_comes_and_goes_outside_the_digest(self) -> None:
+        again = self.calls["again"]
+        again.reply["digested"] = len(again.vertices)
+        again.vertices.append(again.vertices[-1]._replace(id="r-0@9"))
+        self.caught_by("leads_hold_still")
+
+    def test_an_exit_code_that_changes(self) -> None:
+        self.calls["again"].code = 3
+        self.caught_by("exit_codes_hold_still")
+
+    def test_a_node_that_is_no_longer_named(self) -> None:
+        self.calls["why"].code, self.calls["why"].reply["faults"] = 4, [LIED]
+        self.caught_by("statuses_hold_still")
+        self.history.faults.append(Fault("rotate", 55, 56, ["r-7"]))
+        self.assertEqual(self.broken(), set())
+
+    def test_an_edited_file_that_checks(self) -> None:
+        self.calls["why"].checked[0]["edited"] = True
+        self.caught_by("saved_files_check")
+
+    def test_a_file_is_unconfirmed_only_under_keys_that_were_replaced(self) -> None:
+        self.calls["why"].checked[0] |= {"code": 3, "former": True}
+        self.caught_by("saved_files_check")
+        self.history.faults.append(Fault("rotate", 45, 46, ["r-6"]))
+        self.assertEqual(self.broken(), set())
+        self.calls["why"].checked[0]["former"] = False
+        self.caught_by("saved_files_check")
+
+    def test_a_fault_excuses_no_gap_at_another_node(self) -> None:
+        self.calls["partial"].reply["missing"][0]["node"] = "r-5"
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_fault_excuses_no_gap_once_its_node_was_seen_sealed(self) -> None:
+        self.history.faults[0].end = 195
+        self.calls["partial"].start = self.calls["partial"].end = 202
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+        self.calls["partial"].start = self.calls["partial"].end = 204
+        self.caught_by("gaps_fill_after_healing")
+
+    def test_a_node_that_starts_may_wait_for_its_witnesses_alone(self) -> None:
+        self.calls["healed"].reply["nodes"][3]["sealed_until"] = rfc3339(100)
+        self.history.faults.append(Fault("pause", 135, 190, ["r-2"]))
+        self.assertNotIn("nodes_come_back", self.broken())
+        self.history.faults[-1].targets = ["r-5"]
+        self.caught_by("nodes_come_back")
+
+    def test_a_gap_at_a_retired_node_says_that_it_is_permanent(self) -> None:
+        self.history.faults = [Fault("gone", 25, targets=["r-3"]), Fault("retire", 45, 46, ["r-3"])]
+        self.caught_by("gaps_fill_after_healing")
+        self.calls["partial"].reply["missing"][0]["retry"] = False
+        self.assertNotIn("gaps_fill_after_healing", self.broken())
+
+    def test_an_accepted_loss_that_status_does_not_list(self) -> None:
+        self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
+        self.caught_by("an_accepted_loss_is_listed")
 
     def test_a_liar_that_is_never_named(self) -> None:
         self.calls["outage"].reply["faults"] = self.calls["healed"].reply["faults"] = []
@@ -304,7 +389,7 @@ class JudgeTest(unittest.TestCase):
         for fields, name, wrong in (
             (gap, "reason", "r-4 may have lost its disk"),
             (partial.reply, "faults", []),
-            (partial.args, "to", rfc3339(89)),
+            (partial.args, "to", rfc3339(19)),
         ):
             with mock.patch.dict(fields, {name: wrong}):
                 self.caught_by("gaps_fill_after_healing")
@@ -355,10 +440,13 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_sealed_log_that_is_in_reach_on_a_small_side(self) -> None:
         self.calls["status"].reply["nodes"][3]["sealed_until"] = rfc3339(39)
-        self.history.faults = [Fault("partition", 100, 120, sides=[["mr-0"], ["mr-3", "mr-4"]])]
+        far = ["mr-0", "mr-1", "mr-2", "mr-3"]
+        self.calls["partial"].machine = self.calls["status"].machine = "mr-4"
+        self.history.faults = [Fault("partition", 100, 120, sides=[["mr-4"], far])]
         self.assertNotIn("the_past_stays_answerable", self.broken())
-        self.history.faults[0].sides = [["mr-0", "mr-3"], ["mr-4", "mr-5"]]
-        self.caught_by("the_past_stays_answerable")
+        for near in ("mr-3", "mr-2"):
+            self.history.faults[0].sides = [["mr-4", near], [m for m in far if m != near]]
+            self.caught_by("the_past_stays_answerable")
 
     def test_a_node_that_stays_overdue(self) -> None:
         self.calls["healed"].reply["nodes"][3]["sealed_until"] = rfc3339(100)
@@ -464,30 +552,23 @@ class JudgeTest(unittest.TestCase):
         backward, at_one_node = replace(step, offset_s=-60), Fault("clock", 180, 200, ["r-1"])
         for other in (replace(step, start=195), backward, at_one_node):
             self.history.faults[-1] = other
-            self.caught_by("seals_never_fork")
+            self.caught_by("the_horizon_is_not_in_the_future")
 
-    def test_time_leaps_ahead_only_by_the_step_under_which_notaries_started(self) -> None:
-        checks = {"recorded_time_is_true", "seals_never_fork"}
-        put = replace(self.calls["put"], start=200, end=200, reply={"time": rfc3339(249)})
-        status = self.calls["healed"]
-        status.reply["horizon"] = rfc3339(249)
-        self.history.calls = [put, status]
-        step, restart = Fault("clock", 95, 100, offset_s=60), Fault("kill", 90, 98, NODES)
-        self.history.faults = [step, restart]
-        self.assertEqual(self.broken() & checks, set())
-        for faults in (
-            [step],
-            [step, replace(restart, kind="pause")],
-            [step, replace(restart, end=94)],
-            [step, replace(restart, targets=["r-1"])],
-            [replace(step, offset_s=-60), restart],
-            [replace(step, start=25, end=30), replace(restart, start=20, end=28)],
-        ):
-            self.history.faults = faults
-            self.assertLessEqual(checks, self.broken())
+    def test_time_that_leaps_ahead_is_a_known_failure_only_after_a_reboot(self) -> None:
+        self.calls["evict"].reply["time"] = self.calls["healed"].reply["horizon"] = rfc3339(249)
+        checks = {"recorded_time_is_true", "the_horizon_is_not_in_the_future"}
+        for call in self.history.of("history", "get"):
+            if call.start > 200:
+                call.reply["seal"] = {"height": 200, "horizon": rfc3339(249)}
+        self.history.faults += [Fault("clock", 1, 3, offset_s=60), Fault("kill", 1, 2, NODES)]
+        self.assertEqual(self.broken(), checks)
+        self.assertFalse(self.passes())
+        self.history.faults.append(Fault(REBOOT_AHEAD, 300, 301, NODES))
+        self.assertEqual(self.broken(), checks)
+        self.assertTrue(self.passes())
 
     def test_routes_are_judged_after_a_leap_ahead(self) -> None:
-        self.history.faults += [Fault("clock", 1, 3, offset_s=3600), Fault("kill", 1, 2, NODES)]
+        self.history.faults += [Fault(REBOOT_AHEAD, 1, 2, NODES)]
         self.calls["routes"].reply |= {"nodes": ["r-0"], "tuples": [AT_ORIGIN]}
         self.assertNotIn("routing_converges", self.broken())
         for name in ("links", "routes"):
@@ -497,7 +578,7 @@ class JudgeTest(unittest.TestCase):
         self.caught_by("routing_converges")
 
     def test_a_leap_ahead_excuses_no_lost_write_other_digest_or_accusation(self) -> None:
-        self.history.faults += [Fault("clock", 1, 3, offset_s=3600), Fault("kill", 1, 2, NODES)]
+        self.history.faults += [Fault(REBOOT_AHEAD, 1, 2, NODES)]
         self.test_a_lost_write()
         self.test_a_lost_tuple()
         self.test_another_digest()
@@ -516,6 +597,7 @@ class JudgeTest(unittest.TestCase):
 
     def test_an_accepted_loss_is_a_gap_and_no_denial(self) -> None:
         self.history.faults.append(Fault("total-loss", 150, 170, ["r-0"]))
+        self.calls["healed"].reply["faults"].append({**LOST, "node": "r-0"})
         last = self.calls["last"]
         last.reply |= {"changes": [], "change_count": 0}
         self.caught_by("confirmed_writes_stay")
@@ -523,15 +605,9 @@ class JudgeTest(unittest.TestCase):
         last.code, last.reply["complete"], last.reply["missing"] = 3, False, [gap]
         self.assertEqual(self.broken(), set())
 
-    def test_time_falls_behind_only_if_notaries_start_under_a_wrong_clock(self) -> None:
+    def test_no_start_under_a_wrong_clock_excuses_a_write_that_is_dated_early(self) -> None:
         self.calls["evict"].reply["time"] = rfc3339(4)
-        self.history.faults.append(Fault("clock", 5, 9, offset_s=-60))
-        self.caught_by("recorded_time_is_true")
-        self.history.faults.append(Fault("cold-start", 4, 8, NODES))
-        self.assertNotIn("recorded_time_is_true", self.broken())
-        self.history.faults[-1].kind = "pause"
-        self.caught_by("recorded_time_is_true")
-        self.history.faults.append(Fault("kill", 4, 8, ["r-7"]))
+        self.history.faults += [Fault("clock", 5, 9, offset_s=-60), Fault("kill", 4, 8, NODES)]
         self.caught_by("recorded_time_is_true")
 
     def test_slow_disks_do_not_excuse_the_horizon(self) -> None:
@@ -539,10 +615,11 @@ class JudgeTest(unittest.TestCase):
         self.history.faults.append(Fault("slow-disk", 180, 210, NODES))
         self.caught_by("horizon_keeps_up")
 
-    def test_a_lost_tail_ends_where_its_node_last_worked(self) -> None:
+    def test_a_hurt_disk_excuses_a_permanent_gap_only_in_the_tail_that_it_lost(self) -> None:
         partial = self.calls["partial"]
         partial.reply["missing"][0]["retry"], partial.reply["faults"] = False, [dict(LOST)]
-        self.history.faults.append(Fault("kill", 21, 90, ["r-3"]))
-        self.caught_by("gaps_fill_after_healing")
-        self.history.faults[-1].end = 99
+        partial.args = {**partial.args, "from": rfc3339(170), "to": rfc3339(170)}
         self.assertNotIn("gaps_fill_after_healing", self.broken())
+        for index in (0, 1):
+            self.edit("partial", index, time=rfc3339(165))
+        self.caught_by("gaps_fill_after_healing")

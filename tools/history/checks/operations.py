@@ -1,0 +1,63 @@
+"""Processes live, guards hold, copies stay few, and a short absence changes no route."""
+
+from ..record import ATTEMPT, COPIES, PROCESS, History, seconds
+from ..timeline import Timeline
+from . import RECOVERY_S, Findings
+
+MOST_COPIES = 6
+#: How long a node may be away without a reset of its links.
+GRACE_S = {"kill": 4.5, "pause": 4.5, "restart": 12}
+FLEET_GRACE_S = 60
+#: From when a started node answers until it records.
+STARTING_S = 3
+
+
+def operations_work(history: History) -> Findings:
+    """Nodes start again, roster changes go through, and a second process on a folder exits."""
+    for fault in history.faults:
+        yield f"{fault.kind} of {fault.targets}: {fault.surprise}" if fault.surprise else None
+
+
+def no_process_dies_or_panics(history: History) -> Findings:
+    """No node or gateway ends by itself, or prints a panic."""
+    for call in history.of(PROCESS):
+        yield f"[{call}] {call.error}" if call.error else None
+
+
+def guards_hold(history: History) -> Findings:
+    """What a key or a request has no right to is refused, and the same with the right is not."""
+    for call in history.of(ATTEMPT):
+        expected = (0, 3, 4) if call.args["allowed"] else (1, 2)
+        yield None if call.code in expected else f"[{call}] exited with {call.code}: {call.error}"
+
+
+def copies_stay_within_six(history: History) -> Findings:
+    """After each fault, at most six disks have a correct node's log."""
+    for call in history.of(COPIES):
+        for node, keepers in call.reply["keepers"].items():
+            if history.is_correct(node):
+                yield None if len(keepers) <= MOST_COPIES else f"[{call}] {keepers} keep {node}"
+
+
+def short_absences_reset_no_link(history: History) -> Findings:
+    """Correct neighbours reset their link only if one of them was away for long, or lost data."""
+    timeline, long = Timeline(history), []
+    for fault in timeline.outages:
+        away_s = fault.end - fault.start + (0 if fault.kind == "pause" else STARTING_S)
+        struck = timeline.nodes_of(fault.targets)
+        is_fleet = fault.kind == "pause" and struck == set(history.setup.nodes)
+        grace_s = FLEET_GRACE_S if is_fleet else GRACE_S.get(fault.kind, 0) * (len(struck) == 1)
+        is_alone = timeline.during(fault.start - grace_s, fault.end + grace_s) == [fault]
+        long += [] if away_s <= grace_s and is_alone else [fault]
+    for call in (call for call in history.of("changes") if call.reply):
+        start, end = seconds(call.args["from"]) - RECOVERY_S, seconds(call.args["to"])
+        faults = [fault for fault in timeline.during(start, end) if fault in long]
+        wrong = []
+        for key in call.reply["keys"]:
+            node, peer = key["node"], key["tuple"].removeprefix("reset(").removesuffix(")")
+            is_owed = peer in history.setup.costs.get(node, {}) and all(
+                map(history.is_correct, (node, peer))
+            )
+            lost = timeline.lost_to(history.setup.machines[node], faults)
+            wrong += [key] if is_owed and not {node, peer} & lost else []
+        yield f"[{call}] has {wrong[0]['tuple']} at {wrong[0]['node']}" if wrong else None

@@ -1,0 +1,55 @@
+"""An application on a node's socket, which writes a few inputs in a row and watches them."""
+
+import json
+import socket
+import time
+from pathlib import Path
+
+from .record import STREAM, Call, Json
+
+#: All that applications give, as a pattern.
+STREAMED = "evict(stream, _)"
+#: A node that takes longer to greet or to log a write is not recording.
+LOGGING_S = 10
+CONFIRMING_S = 3
+
+
+def stream(path: Path, node: str, tuples: list[str]) -> Call:
+    """Gives each tuple in a batch of its own, and then the first again."""
+    reply: Json = {"logged": {}, "confirmed": [], "watched": []}
+    call = Call(STREAM, {"node": node, "tuples": tuples}, "", time.time(), 0, 1, reply)
+    batches = [*tuples, tuples[0]]
+    try:
+        with socket.socket(socket.AF_UNIX) as link, link.makefile("r") as lines:
+            link.settimeout(LOGGING_S)
+            link.connect(str(path))
+            for word in map(json.loads, lines):
+                if word["type"] == "hello":
+                    _send(link, [{"watch": ["evict"]}])
+                elif word["type"] == "state" and not word["more"] and "sent" not in reply:
+                    reply["sent"] = time.time()
+                    puts = ({"id": n, "changes": [{"put": one}]} for n, one in enumerate(batches))
+                    _send(link, list(puts))
+                elif word["type"] == "changes":
+                    reply["watched"] += [
+                        c["tuple"] for c in word["changes"] if c["tuple"] in tuples
+                    ]
+                elif word["type"] == "logged" and not word["rejected"]:
+                    reply["logged"].setdefault(batches[word["id"]], word["time"])
+                    if word["id"] == len(tuples):
+                        call.code, call.end = 0, time.time()
+                        link.settimeout(CONFIRMING_S)
+                elif word["type"] == "confirmed":
+                    reply["confirmed"].append(batches[word["id"]])
+                if len(reply["confirmed"]) == len(batches):
+                    break
+                if time.time() > (call.end + CONFIRMING_S if call.end else call.start + LOGGING_S):
+                    break
+    except (OSError, ValueError) as error:
+        call.error = str(error)
+    call.end = call.end or time.time()
+    return call
+
+
+def _send(link: socket.socket, words: list[Json]) -> None:
+    link.sendall("".join(f"{json.dumps(word)}\n" for word in words).encode())
