@@ -86,3 +86,37 @@ fn each_watch_gets_a_table_once_however_often_it_names_it() {
         assert_eq!(watcher.expect("state")["changes"].as_array().unwrap().len(), 1);
     }
 }
+
+#[test]
+fn lines_and_batches_are_taken_up_to_their_limits_and_refused_past_them() {
+    const MAX_LINE_BYTES: usize = 4 << 20;
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    script.expect("hello");
+    let batch = |count| json!({"id": 1, "changes": vec![json!({"drop": "link(r-0)"}); count]});
+    script.send(&batch(16_385));
+    assert!(script.expect("error")["message"].as_str().unwrap().contains("16384"));
+    script.send(&json!({"id": 1, "changes": [{"put": "x".repeat(1 << 20)}]}));
+    assert!(script.expect("error")["message"].as_str().unwrap().len() < 3_000);
+
+    let line = batch(16_384).to_string();
+    let padded = |bytes: usize| format!("{line}{}\n", " ".repeat(bytes - line.len() - 1));
+    script.0.get_mut().write_all(padded(MAX_LINE_BYTES).as_bytes()).unwrap();
+    ["logged", "confirmed"].into_iter().for_each(|kind| drop(script.expect(kind)));
+    // The node may close before it has read the last byte.
+    let _ = script.0.get_mut().write_all(padded(MAX_LINE_BYTES + 1).as_bytes());
+    assert!(script.expect("error")["message"].as_str().unwrap().contains("split the batch"));
+}
+
+#[test]
+fn rejections_free_their_room_once_they_are_read() {
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    script.expect("hello");
+    let changes = vec![json!({"put": "finish(job, task, 1)"}); 16_384];
+    for id in 0..10 {
+        script.send(&json!({"id": id, "changes": changes, "urgent": true}));
+        assert_eq!(script.expect("logged")["rejected"].as_array().unwrap().len(), 16_384);
+        script.expect("confirmed");
+    }
+}

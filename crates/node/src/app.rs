@@ -148,6 +148,13 @@ impl Ticket {
         self.applied.insert((&mut self.logged).await.unwrap_or_else(|_| Err(stopped()))).clone()
     }
 
+    /// Frees the reasons for rejections, of a ticket that may be kept for long.
+    pub(crate) fn forget_rejections(&mut self) {
+        if let Some(Ok(applied)) = &mut self.applied {
+            applied.rejected = Vec::new();
+        }
+    }
+
     /// Waits until witnesses hold the batch and it is sealed, so that it survives the loss of this node's disk.
     pub async fn confirmed(mut self) -> Result<Applied, Refusal> {
         let applied = self.logged().await?;

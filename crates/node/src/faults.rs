@@ -32,7 +32,8 @@ pub(crate) struct Faults {
     /// In the order of keeping.
     index: Mutex<Vec<FaultId>>,
     /// Held while the files change, so that readers of the index never wait for the disk.
-    saving: Mutex<()>,
+    /// It has the pieces that the disk would not take. A replay finds each offence only once.
+    saving: Mutex<Vec<(FaultId, Evidence)>>,
 }
 
 impl FaultId {
@@ -104,14 +105,29 @@ impl Faults {
 
     /// Saves evidence that proves the fault `id`, if that is wanted. Returns whether it was.
     pub fn keep(&self, id: FaultId, evidence: &Evidence) -> io::Result<bool> {
-        let _saving = self.saving.lock();
+        let mut unsaved = self.saving.lock();
         if !self.wants(&id) {
             return Ok(false);
         }
-        self.folder.save(&id.file_name(), &encode(evidence))?;
-        self.folder.save(INDEX, &encode(&[self.ids(), vec![id]].concat()))?;
+        let saved = self
+            .folder
+            .save(&id.file_name(), &encode(evidence))
+            .and_then(|()| self.folder.save(INDEX, &encode(&[self.ids(), vec![id]].concat())));
+        if saved.is_err()
+            && unsaved.iter().all(|(other, _)| (other.node, other.kind) != (id.node, id.kind))
+        {
+            unsaved.push((id, evidence.clone()));
+        }
+        saved?;
         self.index.lock().push(id);
         Ok(true)
+    }
+
+    /// Tries the pieces again that could not be saved. Returns whether any is kept now.
+    pub fn retry(&self) -> bool {
+        let unsaved = std::mem::take(&mut *self.saving.lock());
+        let kept = unsaved.iter().filter(|(id, piece)| self.keep(*id, piece).unwrap_or(false));
+        kept.count() > 0
     }
 
     /// A piece whose file is damaged is forgotten, so that gossip brings it again.
@@ -181,6 +197,16 @@ mod tests {
         let lengths = [(0, usize::MAX), (1, usize::MAX), (0, 1)]
             .map(|(skip, bytes)| faults.list(skip, bytes).0.len());
         assert_eq!(lengths, [4, 3, 1]);
+    }
+
+    #[test]
+    fn a_piece_that_was_found_while_the_disk_was_full_is_kept_once_there_is_room() {
+        let disk = MemoryDisk::new(1);
+        let faults = Faults::open(disk.folder()).unwrap();
+        disk.set_full(true);
+        assert!(faults.keep(id(0, 7), &evidence()).is_err() && !faults.retry());
+        disk.set_full(false);
+        assert!(faults.retry() && faults.load(&id(0, 7)).is_some());
     }
 
     #[test]

@@ -88,6 +88,9 @@ pub(crate) fn gossip(node: &Handles) {
         if next_review <= Instant::now() {
             next_review = Instant::now() + REVIEW_PERIOD;
             gossiper.review_roster();
+            if node.faults.retry() {
+                gossiper.take(GossipJob::Spread);
+            }
         }
         if let Some(job) = inbox.pop() {
             gossiper.take(job);

@@ -7,10 +7,13 @@ use inquest_net::{Change, Refusal};
 use inquest_roster::{Position, Roster};
 use inquest_rules::{TableId, Value};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{App, Applied, Author, Changed, Update};
 
 const PROTOCOL: u32 = 1;
+/// An error quotes the line, and may wait long for the application to read it.
+const MAX_ERROR_BYTES: usize = 2_048;
 const CHANGES_PER_LINE: usize = 2_048;
 
 pub(super) enum Incoming {
@@ -44,13 +47,36 @@ enum Edit<'a> {
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Outgoing {
-    Hello { protocol: u32, node: String },
-    Logged { id: u64, time: String, rejected: Vec<Rejected> },
-    Confirmed { id: u64 },
-    Unconfirmed { id: u64, message: String },
-    Error { id: Option<u64>, message: String },
-    State { changes: Vec<Shown>, more: bool },
-    Changes { changes: Vec<Shown> },
+    Hello {
+        protocol: u32,
+        node: String,
+    },
+    Logged {
+        id: u64,
+        time: String,
+        rejected: Vec<Rejected>,
+        /// The room that those take until they are written.
+        #[serde(skip)]
+        _room: Option<OwnedSemaphorePermit>,
+    },
+    Confirmed {
+        id: u64,
+    },
+    Unconfirmed {
+        id: u64,
+        message: String,
+    },
+    Error {
+        id: Option<u64>,
+        message: String,
+    },
+    State {
+        changes: Vec<Shown>,
+        more: bool,
+    },
+    Changes {
+        changes: Vec<Shown>,
+    },
 }
 
 #[derive(Serialize)]
@@ -77,7 +103,7 @@ impl Incoming {
         let line: Line = serde_json::from_slice(text).map_err(|error| {
             let loose = serde_json::from_slice::<serde_json::Value>(text);
             let id = loose.ok().and_then(|line| line.get("id")?.as_u64());
-            Outgoing::Error { id, message: error.to_string() }
+            Outgoing::error(id, &error.to_string())
         })?;
         let Line { id, who, why, urgent, .. } = line;
         let parsed = match (id, line.changes, line.watch) {
@@ -88,7 +114,7 @@ impl Incoming {
             (_, None, Some(names)) => tables(&names, cluster).map(Self::Watch),
             _ => Err("a line has either `id` and `changes`, or `watch`".into()),
         };
-        parsed.map_err(|message| Outgoing::Error { id, message })
+        parsed.map_err(|message| Outgoing::error(id, &message))
     }
 }
 
@@ -97,12 +123,31 @@ impl Outgoing {
         Self::Hello { protocol: PROTOCOL, node: app.cluster().roster().name(app.node()) }
     }
 
-    pub fn logged(id: u64, outcome: &Result<Applied, Refusal>) -> Self {
+    /// A long message loses its middle, since the cause comes last.
+    fn error(id: Option<u64>, text: &str) -> Self {
+        let message = match text.len() > MAX_ERROR_BYTES {
+            true => {
+                let start = &text[..text.floor_char_boundary(MAX_ERROR_BYTES / 2)];
+                let end = &text[text.floor_char_boundary(text.len() - MAX_ERROR_BYTES / 2)..];
+                format!("{start}…{end}")
+            }
+            false => text.to_owned(),
+        };
+        Self::Error { id, message }
+    }
+
+    /// `room` has a permit for each change of the batch.
+    pub fn logged(
+        id: u64,
+        outcome: &Result<Applied, Refusal>,
+        mut room: OwnedSemaphorePermit,
+    ) -> Self {
         match outcome {
             Ok(Applied { time, rejected }) => {
+                let _room = room.split(rejected.len());
                 let rejected = rejected.iter().cloned();
                 let rejected = rejected.map(|(index, reason)| Rejected { index, reason }).collect();
-                Self::Logged { id, time: time.to_string(), rejected }
+                Self::Logged { id, time: time.to_string(), rejected, _room }
             }
             Err(refusal) => Self::Error { id: Some(id), message: refusal.to_string() },
         }

@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use inquest_proto::MAX_WRITE_TUPLES;
 use inquest_rules::TableId;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -32,6 +33,8 @@ const HANG_UP_POLL: Duration = Duration::from_millis(100);
 const MAX_LINE_BYTES: u64 = 4 << 20;
 /// Lines that wait for the application to read them, and batches that wait to be logged.
 const MAX_QUEUED: usize = 1_024;
+/// One application's changes that wait to be logged, or whose rejections wait to be read.
+const MAX_OPEN_CHANGES: usize = 8 * MAX_WRITE_TUPLES;
 /// Beyond this many, as in a long partition, a batch is reported as unconfirmed at once.
 const MAX_UNCONFIRMED: usize = 100_000;
 
@@ -124,11 +127,12 @@ async fn hang_up(socket: &OwnedReadHalf) -> io::Result<()> {
 async fn read(
     app: &App,
     reader: &mut OwnedReadHalf,
-    submitted: mpsc::Sender<(u64, Ticket)>,
+    submitted: mpsc::Sender<(u64, Ticket, OwnedSemaphorePermit)>,
     watches: mpsc::Sender<Vec<TableId>>,
     replies: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
     let (mut reader, mut line) = (BufReader::with_capacity(64 << 10, reader), Vec::new());
+    let open = Arc::new(Semaphore::new(MAX_OPEN_CHANGES));
     loop {
         line.clear();
         if (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await? == 0 {
@@ -143,7 +147,10 @@ async fn read(
             Ok(Incoming::Blank) => {}
             Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
             Ok(Incoming::Batch { id, changes, author, urgent }) => {
-                let _ = submitted.send((id, app.submit(changes, author, urgent).await)).await;
+                let count = changes.len().min(MAX_WRITE_TUPLES) as u32;
+                let room =
+                    open.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
+                let _ = submitted.send((id, app.submit(changes, author, urgent).await, room)).await;
             }
             Err(error) => drop(replies.send(error).await),
         }
@@ -151,13 +158,14 @@ async fn read(
 }
 
 async fn report_logged(
-    mut submitted: mpsc::Receiver<(u64, Ticket)>,
+    mut submitted: mpsc::Receiver<(u64, Ticket, OwnedSemaphorePermit)>,
     logged: mpsc::Sender<(u64, Ticket)>,
     replies: mpsc::Sender<Outgoing>,
 ) {
-    while let Some((id, mut ticket)) = submitted.recv().await {
+    while let Some((id, mut ticket, room)) = submitted.recv().await {
         let outcome = ticket.logged().await;
-        let _ = replies.send(Outgoing::logged(id, &outcome)).await;
+        let _ = replies.send(Outgoing::logged(id, &outcome, room)).await;
+        ticket.forget_rejections();
         if outcome.is_ok() && logged.try_send((id, ticket)).is_err() {
             let message = "too many earlier batches wait for witnesses".into();
             let _ = replies.send(Outgoing::Unconfirmed { id, message }).await;

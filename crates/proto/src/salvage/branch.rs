@@ -153,11 +153,10 @@ impl Branch {
 /// The writes in a block, in order. None unless the pages are those of its head.
 pub(super) fn writes_in(block: &SignedBlock) -> Option<Vec<Stranded>> {
     let pages = block.page_set();
-    let positions = block.outline_from(&pages)?.positions;
-    writes_among(
-        Log::new(block.head(), &pages).records(positions),
-        Some(UnchangedReader::default()),
-    )
+    // An outline would refuse a block that is too large to copy, whose writes count all the same.
+    let log = Log::new(block.head(), &pages);
+    let positions = log.block(block.number()).ok()?.positions;
+    writes_among(log.records(positions), Some(UnchangedReader::default()))
 }
 
 /// Those that changed nothing count only with a `reader`.
