@@ -94,6 +94,8 @@ pub enum Response {
 pub struct Holdings {
     pub roster_version: u32,
     pub fingerprint: Hash,
+    /// The version whose notaries sign the next seal, as far as it knows.
+    pub sealed_version: u32,
     /// The owners of the logs that it has any part of.
     pub logs: Vec<NodeId>,
 }

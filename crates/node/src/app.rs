@@ -36,6 +36,8 @@ pub struct App {
 
 /// A batch on its way into the log. Dropping the ticket does not take the batch back.
 pub struct Ticket {
+    /// 0 if the batch was never queued.
+    id: u64,
     logged: oneshot::Receiver<Result<Applied, Refusal>>,
     confirmed: oneshot::Receiver<()>,
     applied: Option<Result<Applied, Refusal>>,
@@ -95,7 +97,7 @@ impl App {
         urgent: bool,
     ) -> Ticket {
         let (logged, confirmed) = (oneshot::channel(), oneshot::channel());
-        let ticket = Ticket { logged: logged.1, confirmed: confirmed.1, applied: None };
+        let mut ticket = Ticket { id: 0, logged: logged.1, confirmed: confirmed.1, applied: None };
         if changes.len() > MAX_WRITE_TUPLES {
             let reason = proto::Refusal::TooLarge.to_string();
             let _ = logged.0.send(Err(Refusal::Invalid(reason)));
@@ -109,6 +111,7 @@ impl App {
             if !writes.room.is_closed() {
                 state.last_id += 1;
                 let id = state.last_id;
+                ticket.id = id;
                 state.waiters.insert(id, Waiter { logged: Some(logged.0), confirmed: confirmed.0 });
                 state.queue.push_back((Write { id, tuples, author, urgent }, room));
                 drop(state);
@@ -159,6 +162,21 @@ impl Ticket {
     pub async fn confirmed(mut self) -> Result<Applied, Refusal> {
         let applied = self.logged().await?;
         self.confirmed.await.map_err(|_| started_over()).map(|()| applied)
+    }
+}
+
+/// When dropped, takes a batch back unless the recorder has it.
+pub(crate) struct Withdrawal(Arc<Writes>, u64);
+
+impl Withdrawal {
+    pub fn of(ticket: &Ticket, writes: &Arc<Writes>) -> Self {
+        Self(writes.clone(), ticket.id)
+    }
+}
+
+impl Drop for Withdrawal {
+    fn drop(&mut self) {
+        self.0.state.lock().queue.retain(|(write, _)| write.id != self.1);
     }
 }
 
@@ -249,7 +267,19 @@ mod tests {
         let (logged, confirmed) = (oneshot::channel(), oneshot::channel());
         let waiter = Waiter { logged: Some(logged.0), confirmed: confirmed.0 };
         writes.state.lock().waiters.insert(1, waiter);
-        Ticket { logged: logged.1, confirmed: confirmed.1, applied: None }
+        Ticket { id: 1, logged: logged.1, confirmed: confirmed.1, applied: None }
+    }
+
+    #[test]
+    fn a_withdrawn_write_never_reaches_the_recorder() {
+        let writes = Arc::new(Writes::new());
+        for id in [1, 2] {
+            let write = Write { id, tuples: Vec::new(), author: None, urgent: true };
+            let room = writes.room.clone().try_acquire_owned().unwrap();
+            writes.state.lock().queue.push_back((write, room));
+        }
+        drop(Withdrawal::of(&taken(&writes), &writes));
+        assert_eq!([(); 2].map(|()| writes.next().map(|write| write.id)), [Some(2), None]);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! What a correct node answers to each request.
 
 use std::pin::Pin;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::app::Withdrawal;
 use crate::board::Board;
 use crate::inboxes::Inboxes;
 use crate::{App, gossip, loss};
@@ -148,6 +150,7 @@ impl RequestHandler {
         Response::Holdings(Holdings {
             roster_version: rosters.latest().version,
             fingerprint: rosters.fingerprint(),
+            sealed_version: self.board.sealed_version.load(SeqCst),
             logs: self.shelf.logs().iter().map(LogStore::owner).collect(),
         })
     }
@@ -259,6 +262,8 @@ async fn write(app: App, changes: Vec<Change>, author: Author) -> Result<Written
         .map_err(|_| Refusal::NotRecording(app.board().obstacle().unwrap_or_default()))?;
     let submitted = timeout(WRITE_TIMEOUT, app.submit(changes, Some(author), true)).await;
     let mut ticket = submitted.map_err(|_| Refusal::Busy)?;
+    // A stalled recorder must not take it after its caller has left or been revoked.
+    let _withdrawal = Withdrawal::of(&ticket, &app.writes);
     timeout(WRITE_TIMEOUT, ticket.logged()).await.map_err(|_| Refusal::Stalled)??;
     let late = |_| {
         Refusal::Unconfirmed(match &app.board().status.borrow().waiting_for {

@@ -42,8 +42,8 @@ pub enum Obstacle {
     #[error("this change would leave too few running notaries to seal; start or retire {0} first")]
     Incoming(String),
     #[error(
-        "too few nodes that stay have a whole copy of the log of {0}; they are making copies, so \
-         keep {1} running, and try again later"
+        "too few nodes that stay have a whole copy of the log of {0}; keep {1} running, and try \
+         again when they have made copies. If {0} waits for a witness, start or retire that first"
     )]
     Copies(String, String),
 }

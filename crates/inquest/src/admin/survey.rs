@@ -52,13 +52,15 @@ impl Survey {
     /// The version whose notaries sign the next seal.
     pub fn in_office(&self) -> u32 {
         let sealed = self.seal.as_ref().map(|seal| seal.seal().header.next_roster_version);
-        sealed.unwrap_or_else(|| self.usual_version(self.rosters.latest()))
+        // Notaries show no seal once too many of its signers are out or have new keys.
+        let said = |it: &Running| it.holdings.as_ref().map_or(it.version, |it| it.sealed_version);
+        sealed.unwrap_or_else(|| self.median(self.rosters.latest(), said))
     }
 
     /// The version that the cluster goes by.
     pub fn in_force(&self) -> u32 {
         let in_office = self.in_office();
-        self.usual_version(self.roster(in_office)).max(in_office)
+        self.median(self.roster(in_office), |it| it.version).max(in_office)
     }
 
     pub fn roster(&self, version: u32) -> &Roster {
@@ -119,14 +121,14 @@ impl Survey {
         }
         let forked = forked.into_keys().collect();
         let mut survey = Self { rosters, key, running, forked, seal: None };
-        survey.fetch_seal(survey.usual_version(survey.rosters.latest())).await;
+        survey.fetch_seal(survey.median(survey.rosters.latest(), |it| it.version)).await;
         Ok(survey)
     }
 
-    /// The median among the active nodes of `roster`, which a few liars cannot move far.
-    fn usual_version(&self, roster: &Roster) -> u32 {
+    /// Of a version among the active nodes of `roster`, which a few liars cannot move far.
+    fn median(&self, roster: &Roster, version: impl Fn(&Running) -> u32) -> u32 {
         let listed = self.running.iter().filter(|&(&node, _)| roster.is_active(node));
-        let mut versions: Vec<_> = listed.map(|(_, running)| running.version).collect();
+        let mut versions: Vec<_> = listed.map(|(_, running)| version(running)).collect();
         versions.sort_unstable();
         let median = versions.get(versions.len().saturating_sub(1) / 2);
         median.map_or(0, |&version| version.min(self.rosters.latest().version))

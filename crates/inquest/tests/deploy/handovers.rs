@@ -154,6 +154,49 @@ fn a_second_version_with_one_number_is_refused() {
 }
 
 #[test]
+fn a_node_that_ran_under_another_version_of_one_number_is_not_accused_and_can_return() {
+    let (mut site, all) = (Site::running(4), names(0..4));
+    let first = fs::read(site.dir.roster_path()).unwrap();
+    let rules = inquest_rules::STANDARD.replace("route(Prefix, me, 0,", "route(Prefix, me, 1,");
+    assert_ne!(rules, inquest_rules::STANDARD);
+    fs::write(site.path("other.rules"), rules).unwrap();
+    site.link("r-0", "r-3");
+    sign_offline(&mut site, &all, "rules", &["other.rules".into()]);
+    fs::rename(site.dir.roster_path(), site.path("r-3.json")).unwrap();
+    fs::write(site.dir.roster_path(), first).unwrap();
+    sign_offline(&mut site, &[], "hold", &["7".into()]);
+    for name in &all[..3] {
+        fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
+    }
+    all.iter().for_each(|name| site.start(name));
+    eventually("r-3", || site.status("r-3").is_some());
+    assert_seals(&site, "r-0");
+    assert_eq!(site.run(&["roster", "push"])["missed"], json!(["r-3"]));
+
+    site.kill("r-3");
+    fs::remove_dir_all(site.dir.data_path("r-3")).unwrap();
+    fs::copy(site.dir.roster_path(), site.path("r-3.json")).unwrap();
+    site.start("r-3");
+    site.await_ready("r-3");
+    site.assert_nobody_is_accused();
+}
+
+#[test]
+fn retired_notaries_that_were_stopped_too_soon_are_named_and_can_finish() {
+    let (mut site, all) = (Site::running(7), names(0..7));
+    sign_offline(&mut site, &all, "retire", &all[..3]);
+    for name in &all[3..] {
+        fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
+        site.start(name);
+        eventually(name, || site.status(name).is_some());
+    }
+    let said = site.command(&["roster", "push"]).output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&said).contains("sealing waits for: r-0, r-1, r-2"));
+    site.start("r-0");
+    assert_seals(&site, "r-3");
+}
+
+#[test]
 fn commands_that_are_started_together_take_turns() {
     let site = Site::running(1);
     let changes = ["7", "8", "9"].map(|it| site.command(&["roster", "hold", it]).spawn().unwrap());
