@@ -129,7 +129,7 @@ impl Edit {
             );
             (text, json!({"version": version, "adopted": 0}))
         } else {
-            spread::push(survey, &next, keep).await?
+            spread::push(survey, &next, keep).await?.outcome
         };
         Ok((text + &notes, value))
     }

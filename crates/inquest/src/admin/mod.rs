@@ -115,7 +115,9 @@ async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
                 !survey.running.is_empty(),
                 "version {version} is saved here, but no node took it: none answered"
             );
-            spread::push(survey, &rosters, || Ok(())).await
+            let pushed = spread::push(survey, &rosters, || Ok(())).await?;
+            ensure!(pushed.is_finished, "{}", pushed.outcome.0);
+            Ok(pushed.outcome)
         }
         RosterCommand::Pull => {
             let survey = Survey::take(dir).await?;

@@ -22,13 +22,19 @@ const COPY_PATIENCE: Duration = Duration::from_secs(45);
 const SEAL_PATIENCE: Duration = Duration::from_secs(40);
 const POLL: Duration = Duration::from_millis(200);
 
+pub struct Pushed {
+    pub outcome: Outcome,
+    /// False while nodes that an earlier change took out must go on running.
+    pub is_finished: bool,
+}
+
 /// Brings the cluster to the latest of `rosters`, which has the survey's chain. `keep` is called
 /// before that version is sent anywhere, and not at all if it is refused.
 pub async fn push(
     mut survey: Survey,
     rosters: &Rosters,
     keep: impl FnOnce() -> Result<()>,
-) -> Result<Outcome> {
+) -> Result<Pushed> {
     let (latest, mut since) = (rosters.latest().version, Instant::now());
     let mut reached = 0;
     loop {
@@ -58,7 +64,8 @@ pub async fn push(
             keep()?;
             let text =
                 format!("signed version {latest}, which goes out with the next change: {obstacle}");
-            return Ok((text, json!({"version": latest, "adopted": 0})));
+            let outcome = (text, json!({"version": latest, "adopted": 0}));
+            return Ok(Pushed { outcome, is_finished: false });
         } else {
             bail!("{obstacle}. The cluster stays at version {}", survey.in_force());
         }
@@ -67,7 +74,7 @@ pub async fn push(
 }
 
 /// Gives every running node the latest of `rosters`, and waits until those that it takes out may stop.
-async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> Result<Outcome> {
+async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> Result<Pushed> {
     let (roster, version) = (rosters.latest(), rosters.latest().version);
     let step = Step::to(version, rosters, survey);
     let any_stops = survey.running.keys().any(|&node| step.stops(node));
@@ -98,7 +105,7 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let leaving: Vec<_> = out.filter(|&node| pending().any(|it| it.is_active(node))).collect();
     let must_seal =
         !leaving.is_empty() || survey.has_old_release(roster) && in_office.nodes != roster.nodes;
-    let awaited = step.awaited();
+    let (awaited, needs_outgoing) = (step.awaited(), step.needs_outgoing());
     if must_seal && awaited.is_empty() && !is_sealed_soon(survey, rosters).await {
         bail!(
             "{} nodes have version {version}, but it is not sealed yet; keep every node running, \
@@ -109,7 +116,7 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
 
     let mut text =
         format!("{} of {} nodes have version {version}", adopted.len(), roster.active().count());
-    let still_needed = if awaited.is_empty() { Vec::new() } else { leaving };
+    let still_needed = if needs_outgoing && !awaited.is_empty() { leaving } else { Vec::new() };
     for (what, nodes, advice) in [
         ("not reached", &missed, "a listed node gets it when it connects"),
         ("on another chain", &survey.forked, "give each this roster.json and an empty data folder"),
@@ -126,7 +133,8 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
         }
     }
     let missed: Vec<_> = missed.into_iter().map(|node| roster.name(node)).collect();
-    Ok((text, json!({"version": version, "adopted": adopted.len(), "missed": missed})))
+    let value = json!({"version": version, "adopted": adopted.len(), "missed": missed});
+    Ok(Pushed { outcome: (text, value), is_finished: still_needed.is_empty() })
 }
 
 /// Succeeds only if the node has then saved these very versions. It has those up to `known`, or else

@@ -110,11 +110,8 @@ impl<'a> Step<'a> {
         }
         // The command does not wait for a seal that waits for a start, so those that leave must not
         // be needed for it.
-        let (awaited, stays) = (self.awaited(), |&&it: &&_| self.runs(it) && new.is_active(it));
-        if !self.leaving.is_empty()
-            && !awaited.is_empty()
-            && office.notaries().iter().filter(stays).count() < office.quorum()
-        {
+        let awaited = self.awaited();
+        if !self.leaving.is_empty() && !awaited.is_empty() && self.needs_outgoing() {
             return Err(Obstacle::Outgoing(office.quorum(), names(new, &awaited)));
         }
         Ok(())
@@ -149,6 +146,14 @@ impl<'a> Step<'a> {
             absent.into_iter().filter(move |_| is_short)
         });
         absent.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Whether the running notaries in office lack a quorum without those that are taken out.
+    pub fn needs_outgoing(&self) -> bool {
+        let [office, _] = self.duties;
+        let staying =
+            office.notaries().iter().filter(|&&it| self.runs(it) && self.new.is_active(it));
+        staying.count() < office.quorum()
     }
 
     /// Whether the node stops for a new key when it is given the version.

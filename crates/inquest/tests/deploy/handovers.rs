@@ -190,8 +190,7 @@ fn retired_notaries_that_were_stopped_too_soon_are_named_and_can_finish() {
         site.start(name);
         eventually(name, || site.status(name).is_some());
     }
-    let said = site.command(&["roster", "push"]).output().unwrap().stdout;
-    assert!(String::from_utf8_lossy(&said).contains("sealing waits for: r-0, r-1, r-2"));
+    site.refuse(&["roster", "push"], "sealing waits for: r-0, r-1, r-2");
     site.start("r-0");
     assert_seals(&site, "r-3");
 }
