@@ -81,7 +81,7 @@ export function waitWords(graph, { node, kind, peer, work, vertex }) {
   const words = {
     in_flight: `waited for a message from ${peer}`,
     unsent: `had yet to send ${peer} a message`,
-    choice: "waited for its application",
+    choice: peer ? "had an earlier attempt" : "waited for its application",
     reset: `waited for its link${peer ? ` with ${peer}` : ""} to come back`,
     queued: `was busy with ${work ? `${count(work.records, "record")}, mostly from ${work.tuple}` : "other work"}`,
   };

@@ -66,7 +66,13 @@ fn explain_job(
     let worker = holder(cluster, orphaned);
     cluster.kill(&worker);
     cluster.await_tuples("r-0", orphaned, &[]);
-    let answer = cluster.ask(&["why", "r-0", orphaned]).ok().answer();
+    // The worker may have logged a withdrawal that it has yet to seal.
+    let partial = cluster.ask(&["why", "r-0", orphaned]).exits(3).answer();
+    assert!(partial.missing.iter().all(|gap| gap.node == worker && gap.retry));
+    cluster.run(&["lab", "start", &worker]).ok();
+    let at = &partial.question.to;
+    let answer = eventually(|| cluster.ask(&["why", "r-0", orphaned, "--at", at]).tried()).answer();
+    assert_eq!(partial.root_causes[0], answer.root_causes[0]);
     assert!(answer.complete && all_verified(&answer));
     let (node, kind, tuple) = root_causes(&answer)[0];
     assert_eq!((node, kind), ("r-0", Kind::Reset));

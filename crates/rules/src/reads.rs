@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use inquest_roster::NodeId;
 
-use crate::expr::Env;
-use crate::{Kind, Pattern, Program};
+use crate::expr::{Env, Slots};
+use crate::rule::{Check, Rule};
+use crate::{Kind, Pattern, Program, Tuple};
 
 impl Program {
     /// The inputs and received messages that the rules read for these keys, directly or through
@@ -33,5 +34,44 @@ impl Program {
             }
         }
         sources.into_iter().collect()
+    }
+
+    /// The key of `read`, and those of its values that can decide whether a rule gives a tuple that
+    /// is `wanted`. Which of several tuples is preferred is left aside.
+    pub fn part_read(&self, wanted: &Pattern, read: &Tuple) -> Option<Pattern> {
+        let whole = self.pattern_of(read)?;
+        let mut columns = 0;
+        for rule in self.writers_of(wanted.space()) {
+            let deciding = rule.deciding(wanted);
+            for (_, atom) in rule.body.reads().filter(|(_, atom)| atom.space == read.space()) {
+                columns |= atom.key_mask() | atom.given(deciding);
+            }
+        }
+        let kept = whole.given().enumerate().map(|(at, it)| it.filter(|_| columns >> at & 1 == 1));
+        let part = Pattern::new(self.table_of(&whole)?.shape, read.space(), kept);
+        Some(if columns == 0 { whole.keys_only() } else { part })
+    }
+}
+
+impl Rule {
+    /// The slots that are compared with something, or that go into a `wanted` column of the head.
+    fn deciding(&self, wanted: &Pattern) -> Slots {
+        let given = self.head.terms.iter().zip(wanted.given()).filter(|(_, it)| it.is_some());
+        let head = given.filter_map(|(&(_, slot), _)| slot);
+        let mut deciding = head.fold(self.body.known, |slots, slot| slots | 1 << slot);
+        let terms = self.body.reads().flat_map(|(_, atom)| &atom.terms);
+        let slots = terms.filter_map(|&(_, slot)| Some(1 << slot?));
+        let mut seen = 0;
+        for slot in slots.chain(self.body.filters.iter().map(|filter| filter.check.gives())) {
+            deciding |= seen & slot;
+            seen |= slot;
+        }
+        // Each round goes one computed value further back.
+        for filter in self.body.filters.iter().flat_map(|_| &self.body.filters) {
+            if matches!(filter.check, Check::Test { .. }) || filter.check.gives() & deciding != 0 {
+                deciding |= filter.needs;
+            }
+        }
+        deciding
     }
 }

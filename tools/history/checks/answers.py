@@ -76,10 +76,17 @@ def verified_is_connected(history: History) -> Findings:
         while waiting:
             if vertex := verified.pop(waiting.pop(), None):
                 waiting += vertex.causes
+                waiting += [v.id for v in verified.values() if _is_compared(v, vertex)]
                 if vertex.kind == "reset":
                     waiting += [v.id for v in verified.values() if _is_undelivered(v, vertex)]
         stray = sorted({*verified, *(set(answer.reply["root_causes"]) - _verified(answer))})
         yield f"[{answer}] trusts {stray[:3]} with no verified path" if stray else None
+
+
+def _is_compared(cause: Vertex, effect: Vertex) -> bool:
+    """A change that is no trigger lies behind a step of its own node, or is a send to that node."""
+    is_to_it = cause.kind in ("send", "standing") and f"(to {effect.node}," in cause.tuple
+    return cause.behind == effect.id and (cause.node == effect.node or is_to_it)
 
 
 def _is_undelivered(send: Vertex, reset: Vertex) -> bool:

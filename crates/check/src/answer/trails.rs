@@ -61,7 +61,7 @@ pub struct Replaced {
 pub struct Wait {
     /// Where the time was spent.
     pub node: String,
-    /// The other end, if a message waited.
+    /// The other end, if a message waited. For an earlier attempt, the node that chose again.
     pub peer: Option<String>,
     pub kind: WaitKind,
     pub ms: u64,

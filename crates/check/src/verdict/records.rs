@@ -218,6 +218,7 @@ impl<'w> Graph<'w> {
             self.query(node, LogQuery::Effects { position }, under)
         {
             self.vertices[at].live = Some(effects.live);
+            self.add_forestalled(at, &effects.forestalled);
             for &effect in &effects.records {
                 let Some(effect) = self.record(node, effect, under) else { continue };
                 self.vertices[at].next.push(effect);

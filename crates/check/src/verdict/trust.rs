@@ -17,7 +17,12 @@ impl Graph<'_> {
         let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
         while let Some(at) = queue.pop() {
             if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
-                queue.extend(self.vertices[at].next.iter().chain(self.trails.unshown.get(&at)));
+                queue.extend(
+                    self.vertices[at]
+                        .next
+                        .iter()
+                        .chain(self.trails.unshown.get(&at).into_iter().flatten()),
+                );
             }
         }
         self.keep_as_leads(&connected);

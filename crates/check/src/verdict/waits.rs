@@ -2,18 +2,18 @@
 
 use std::cmp::Reverse;
 
+use inquest_log::Record;
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Cause;
+use itertools::Itertools;
 
 use super::graph::{Body, Graph};
 use crate::answer::WaitKind;
-use crate::queries::{TrailFinding, Work};
+use crate::queries::{PAUSE_MS, TrailFinding, Work};
 use crate::view::message_in;
 use crate::{LogQuery, TrailQuery};
 
 const MAX_WAITS: usize = 50;
-/// So many of the longest waits are held against signatures, and searched for other work.
-const MAX_EXAMINED: usize = 16;
 /// Shorter waits are the ordinary pace of ticks.
 const EXAMINED_MS: u64 = 100;
 
@@ -31,7 +31,7 @@ pub(super) struct Wait<'w> {
 
 impl<'w> Graph<'w> {
     pub fn follow_waits(&mut self) -> Option<()> {
-        let (mut trail, mut waits) = (vec![self.root?], Vec::new());
+        let (mut trail, mut waits, mut is_over) = (vec![self.root?], Vec::new(), false);
         while let Some(&at) = trail.last().filter(|_| trail.len() <= self.vertices.len()) {
             // What a false step cites could put the wait at any node.
             if self.first_doubt(&[at]).is_some() {
@@ -45,11 +45,15 @@ impl<'w> Graph<'w> {
                 && let Some(lost) = receive.and_then(|receive| self.lost_in_reset(receive))
             {
                 wait.from = wait.from.max(lost);
-                waits.push(wait);
+                waits.extend((!is_over).then_some(wait));
                 trail.extend(self.vertices[at].trigger);
                 break;
             }
-            waits.push(wait);
+            if !is_over {
+                let attempts = self.attempts_before(&mut wait);
+                is_over = attempts.is_none();
+                waits.extend(attempts.into_iter().flatten().chain([wait]));
+            }
             trail.push(cause);
         }
         self.trails.from.insert(trail[0], trail);
@@ -57,7 +61,7 @@ impl<'w> Graph<'w> {
         let longest_first = |wait: &Wait| Reverse(wait.to.ms_since(wait.from));
         waits.sort_by_key(longest_first);
         let mut earlier = Vec::new();
-        for wait in waits.iter_mut().take(MAX_EXAMINED) {
+        for wait in waits.iter_mut().take(MAX_WAITS) {
             if wait.to.ms_since(wait.from) >= EXAMINED_MS {
                 earlier.extend(self.examine(wait).unwrap_or_default());
             }
@@ -98,6 +102,48 @@ impl<'w> Graph<'w> {
         })
     }
 
+    /// Splits a wait for a choice that was made again. While an earlier attempt stood, the time was
+    /// not the chooser's, but that of the node which the attempt names. None if an attempt worked:
+    /// then nothing waited before the result was lost again.
+    fn attempts_before(&mut self, wait: &mut Wait<'w>) -> Option<Vec<Wait<'w>>> {
+        let (record, mut waits) = (&self.step_at(wait.vertex)?.record, Vec::new());
+        let earlier = if wait.kind == WaitKind::Choice { self.earlier(wait.vertex) } else { &[] };
+        let attempts = earlier.iter().chain([record]).tuple_windows().filter_map(|(it, next)| {
+            let event = it.entry.event().filter(|event| event.present && wait.from < next.time)?;
+            Some((&event.tuple, it.time.max(wait.from), next.time))
+        });
+        let attempts: Vec<_> = attempts.collect();
+        let Some(&(_, first, _)) = attempts.first() else { return Some(waits) };
+        self.trails.retries.push((wait.vertex, earlier));
+        if let Some(lost) = self.stood_until().filter(|&lost| first < lost) {
+            wait.from = lost.min(wait.to);
+            return None;
+        }
+        for (attempt, from, to) in attempts {
+            let node = self.nodes_in(attempt).first().copied().unwrap_or(wait.node);
+            waits.push(Wait { to: from, ..*wait });
+            waits.push(Wait { node, peer: Some(wait.node), from, to, ..*wait });
+            wait.from = to;
+        }
+        Some(waits)
+    }
+
+    /// When the root's key last had a value before it.
+    fn stood_until(&mut self) -> Option<Time> {
+        let root = self.root?;
+        let (record, last) = (&self.step_at(root)?.record, self.earlier(root).last()?);
+        Some(if last.entry.event()?.present { record.time } else { last.time })
+    }
+
+    fn earlier(&mut self, at: usize) -> &'w [Record] {
+        let query = self.step_at(at).map(|step| TrailQuery::Earlier(step.record.position));
+        match query.and_then(|query| self.trail_query(self.vertices[at].id.node(), query, Some(at)))
+        {
+            Some(TrailFinding::Records(earlier)) => earlier,
+            _ => &[],
+        }
+    }
+
     /// A node that catches up after a pause dates each batch by when it was sent. Further up the
     /// trail, its next send shows the delay. For the change itself, only its block's close does.
     fn wait_for_paused_root(&mut self, waits: &[Wait<'w>]) -> Option<Wait<'w>> {
@@ -113,12 +159,7 @@ impl<'w> Graph<'w> {
     /// When a reset took away the very belief that a receive brings back.
     fn lost_in_reset(&mut self, receive: usize) -> Option<Time> {
         let record = &self.step_at(receive)?.record;
-        let (node, query) =
-            (self.vertices[receive].id.node(), TrailQuery::Earlier(record.position));
-        let TrailFinding::Records(earlier) = self.trail_query(node, query, Some(receive))? else {
-            return None;
-        };
-        let [.., held, lost] = &earlier[..] else { return None };
+        let [.., held, lost] = self.earlier(receive) else { return None };
         let was_reset = matches!(lost.entry.event()?.cause, Cause::Reset { .. });
         (was_reset && held.entry.event()?.tuple == record.entry.event()?.tuple).then_some(lost.time)
     }
@@ -144,7 +185,18 @@ impl<'w> Graph<'w> {
                 to: signed,
                 ..*wait
             });
-            wait.from = signed;
+            // A sender can be stopped between signing a batch and passing it on.
+            wait.from = self.sender_woke(wait, node, signed).clamp(signed, wait.to);
+            let (kind, is_self_reported) = (WaitKind::Unsent, true);
+            earlier.push(Wait {
+                node,
+                peer,
+                kind,
+                from: signed,
+                to: wait.from,
+                is_self_reported,
+                ..*wait
+            });
         }
         if matches!(wait.kind, WaitKind::InFlight | WaitKind::Unsent) {
             let query = TrailQuery::Work { since: wait.from, before: record.position };
@@ -160,13 +212,26 @@ impl<'w> Graph<'w> {
     /// When the receiver at which `wait` ends could first have taken a new batch from `sender`.
     fn receiver_ready(&mut self, wait: &Wait, sender: NodeId, receive: Position) -> Time {
         let since = wait.from;
-        let mut until = |node, query| match self.trail_query(node, query, Some(wait.vertex)) {
-            Some(TrailFinding::Until(until) | TrailFinding::Stall { until, .. }) => *until,
-            _ => since,
-        };
-        let behind = until(wait.node, TrailQuery::Backlog { sender, since, before: receive });
-        let stalled = until(wait.node, TrailQuery::Stall(since));
+        let backlog = TrailQuery::Backlog { sender, since, before: receive };
+        let behind = self.until(wait.node, backlog, wait);
+        let [stalled, other] =
+            [wait.node, sender].map(|it| self.until(it, TrailQuery::Stall(since), wait));
         // A sender that stood still for as long would have signed no sooner.
-        if stalled > until(sender, TrailQuery::Stall(since)) { stalled.max(behind) } else { behind }
+        if stalled > other { stalled.max(behind) } else { behind }
+    }
+
+    /// Until when the sender stood still from `since`, if the receiver did not. It had been running
+    /// again when the message arrived, so a stall that goes on after that began later.
+    fn sender_woke(&mut self, wait: &Wait, sender: NodeId, since: Time) -> Time {
+        let [stalled, other] =
+            [sender, wait.node].map(|it| self.until(it, TrailQuery::Stall(since), wait));
+        if other <= since && stalled <= wait.to.plus_ms(PAUSE_MS) { stalled } else { since }
+    }
+
+    fn until(&mut self, node: NodeId, query: TrailQuery, wait: &Wait) -> Time {
+        match self.trail_query(node, query, Some(wait.vertex)) {
+            Some(TrailFinding::Until(until) | TrailFinding::Stall { until, .. }) => *until,
+            _ => wait.from,
+        }
     }
 }

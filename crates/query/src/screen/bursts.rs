@@ -25,6 +25,7 @@ impl<'a> Screen<'a> {
             self.line("LAST", format!("how it ended, {}", root.id));
         }
         self.trail(root);
+        self.other_trails(&[root].into_iter().chain(first).collect_vec());
         for news in self.answer.in_flight.iter().take(LISTED) {
             let (from, to, since) = (&news.from, &news.to, self.clock(&news.since, "%T%.3f"));
             let what = self.vertex(&news.vertex).map(words::message).unwrap_or_default();
@@ -32,6 +33,23 @@ impl<'a> Screen<'a> {
         }
         self.answer.retries.iter().take(LISTED).for_each(|retry| self.retry(retry));
         self.earlier_bursts(earlier);
+    }
+
+    /// How the root causes that are on none of these trails came to bear on the change.
+    fn other_trails(&mut self, shown: &[&'a Vertex]) {
+        let shown = shown.iter().flat_map(|start| self.chain(start)).map(|it| &it.id).collect_vec();
+        let causes = self.answer.root_causes.iter().filter(|id| !shown.contains(id));
+        let starts = || self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
+        let start = |id: &String| {
+            let chains = starts().map(|start| self.chain(start)).filter(|chain| chain.len() > 1);
+            let chain =
+                chains.filter(|chain| chain.iter().any(|it| it.id == *id)).max_by_key(Vec::len);
+            chain.map(|chain| chain[0])
+        };
+        for start in causes.take(LISTED).filter_map(start).unique_by(|it| &it.id).collect_vec() {
+            self.line("BESIDES", format!("how another cause bore on it, {}", start.id));
+            self.trail(start);
+        }
     }
 
     fn burst_headline(&mut self, root: &Vertex, burst: &Burst) {
@@ -63,7 +81,7 @@ impl<'a> Screen<'a> {
     }
 
     /// A choice that took the place of others, with the question that says why each had to go.
-    fn retry(&mut self, retry: &Retry) {
+    pub(super) fn retry(&mut self, retry: &Retry) {
         let (Some(choice), asked) = (self.vertex(&retry.vertex), &self.answer.question) else {
             return;
         };

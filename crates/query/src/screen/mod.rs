@@ -17,8 +17,10 @@ use jiff::tz::TimeZone;
 
 pub use words::{deed, outcome, repeat_command};
 
-/// How many root causes, gaps, faults and other changes the verdict lists.
+/// How many gaps, faults and other changes the verdict lists.
 const LISTED: usize = 3;
+/// How many root causes it lists.
+const FEW_CAUSES: usize = 5;
 /// How many nodes one line names.
 const NAMED: usize = 8;
 
@@ -187,14 +189,17 @@ impl<'a> Screen<'a> {
         }
     }
 
-    /// Root causes in rank order, with those of one kind and table folded into the first.
+    /// Root causes in rank order. Of many, those of one kind and table are folded into the first.
     fn causes(&mut self) {
         let causes =
             self.answer.root_causes.iter().filter_map(|id| self.by_id.get(id.as_str()).copied());
         let causes: Vec<_> = causes.collect();
-        let sort = |vertex: &'a Vertex| (vertex.kind, vertex.tuple.split('(').next());
+        let is_few = causes.len() <= FEW_CAUSES && self.answer.outcome.is_none();
+        let sort = |vertex: &'a Vertex| {
+            (vertex.kind, vertex.tuple.split('(').next(), is_few.then_some(&vertex.id))
+        };
         let counts = causes.iter().map(|vertex| sort(vertex)).counts();
-        for (index, cause) in causes.iter().unique_by(|v| sort(v)).take(LISTED).enumerate() {
+        for (index, cause) in causes.iter().unique_by(|v| sort(v)).take(FEW_CAUSES).enumerate() {
             let reported = if cause.self_reported { "  (self-reported)" } else { "" };
             let more = Some(counts[&sort(cause)] - 1).filter(|&more| more > 0);
             let more = more.map(|more| format!(", and {more} more like it")).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use inquest_check::answer::{Kind, Wait, WaitKind};
 
-use super::{Screen, printable, words};
+use super::{LISTED, Screen, printable, words};
 
 /// How many waits the screen lists.
 const LISTED_WAITS: usize = 5;
@@ -39,6 +39,7 @@ impl Screen<'_> {
             );
         }
         self.causes();
+        self.answer.retries.iter().take(LISTED).for_each(|retry| self.retry(retry));
     }
 
     fn wait(&self, wait: &Wait) -> String {
@@ -47,6 +48,9 @@ impl Screen<'_> {
         match (wait.kind, &wait.work) {
             (WaitKind::InFlight, _) => format!("{what} was in flight from {peer}"),
             (WaitKind::Unsent, _) => format!("had yet to send {peer} {what}"),
+            (WaitKind::Choice, _) if !peer.is_empty() => {
+                format!("had an earlier attempt, until {peer} chose {what}")
+            }
             (WaitKind::Choice, _) => format!("could choose {what}, and its application had yet to"),
             (WaitKind::Reset, _) => format!("{what} waited for the link to {peer} to come back"),
             (WaitKind::Queued, None) => format!("{what} was queued"),

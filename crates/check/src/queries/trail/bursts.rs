@@ -5,7 +5,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
-use super::{Span, record_of};
+use super::{Span, Transition, record_of};
 use crate::queries::changes::{MAX_VERSIONS, changed, longest_match, versions};
 use crate::queries::{Changed, Changes};
 use crate::{ChangeKind, Scope, View};
@@ -47,6 +47,8 @@ pub(crate) struct Burst {
     pub changes: u64,
     /// It began before `from`, further back than a burst is followed.
     pub is_cut: bool,
+    /// Only for a burst that is explained.
+    pub transition: Option<Transition>,
     /// Its key was left with no value, although an address may then have a shorter match.
     is_gone: bool,
 }
@@ -88,6 +90,11 @@ impl Bursts {
             bursts.listed.push(Span { keys: span.keys.clone(), from: span.from, to: scope.to });
         }
         bursts.longest_absence = bursts.longest_absence(scope.to).filter(|&index| index > 0);
+        for index in [0].into_iter().chain(bursts.longest_absence) {
+            if let Some(burst) = bursts.latest.get_mut(index) {
+                burst.transition = Transition::read(view, scope, burst.first, burst.last)?;
+            }
+        }
         Ok(bursts)
     }
 
@@ -143,6 +150,7 @@ impl Burst {
             is_gone: last.kind == ChangeKind::Disappear,
             changes: changes as u64,
             is_cut,
+            transition: None,
             span: Span::quiet_before(key, checked_from, last.time, scope),
         })
     }

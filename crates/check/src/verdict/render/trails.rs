@@ -3,7 +3,7 @@
 use inquest_log::Record;
 use itertools::Itertools;
 
-use super::super::graph::{Body, Graph};
+use super::super::graph::{Body, Graph, Id};
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
 use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
@@ -17,14 +17,32 @@ impl Graph<'_> {
     /// The vertices among which the root causes are, the most direct first.
     pub fn cause_paths(&self) -> Vec<usize> {
         let mut paths = self.trigger_paths();
-        if self.question.follow() == Follow::Triggers {
+        if self.question.follow() == Follow::Causes {
+            return self.with_shared_ticks(paths);
+        } else if self.question.follow() == Follow::Triggers {
             paths = self.root.iter().flat_map(|&root| self.trails_of(root)).collect();
         }
         let is_on_path: foldhash::HashSet<_> = paths.iter().copied().collect();
         let starts = self.trails.from.keys().filter(|start| is_on_path.contains(start));
         let ends = self.trails.burst_ends.first().into_iter().flatten();
         let more: Vec<_> = starts.chain(ends).flat_map(|&start| self.trails_of(start)).collect();
-        paths.into_iter().chain(more).unique().collect()
+        self.with_other_causes(0, paths.into_iter().chain(more).unique().collect())
+    }
+
+    /// Adds the chains of triggers from the other changes that ended what a send replaced.
+    fn with_shared_ticks(&self, mut paths: Vec<usize>) -> Vec<usize> {
+        let (mut seen, mut index) = (foldhash::HashSet::from_iter(paths.clone()), 0);
+        while let Some(&at) = paths.get(index) {
+            let node = self.vertices[at].id.node();
+            let replacing = self.step_at(at).filter(|step| step.before.is_some());
+            for &position in replacing.into_iter().flat_map(|step| &step.in_same_tick) {
+                let first = self.index_of(&Id::Record(node, position));
+                let chain = std::iter::successors(first, |&at| self.vertices[at].trigger);
+                paths.extend(chain.take_while(|&at| seen.insert(at)));
+            }
+            index += 1;
+        }
+        paths
     }
 
     /// A question that follows no trails gets none of these fields, as in its older saved answers.
@@ -42,6 +60,8 @@ impl Graph<'_> {
         if self.trails.digested.is_some() {
             answer.leads = Some(named(&self.trails.leads));
         }
+        let retries = self.trails.retries.iter();
+        answer.retries = retries.map(|&(at, earlier)| self.retry(at, earlier, ids)).collect();
         match self.question.subject {
             Subject::Burst { .. } => {
                 let bursts = self.trails.bursts.iter().flat_map(|bursts| &bursts.latest);
@@ -49,9 +69,6 @@ impl Graph<'_> {
                 answer.more_bursts = self.trails.bursts.is_some_and(|bursts| bursts.more);
                 let in_flight = self.trails.in_flight.iter();
                 answer.in_flight = in_flight.filter_map(|&at| self.news(at, ids)).collect();
-                let retries = self.trails.retries.iter();
-                answer.retries =
-                    retries.map(|&(at, earlier)| self.retry(at, earlier, ids)).collect();
             }
             Subject::WhyLate { .. } => {
                 let waits = self.trails.waits.iter();
@@ -71,6 +88,7 @@ impl Graph<'_> {
         let index = explained.position(|other| other.last == burst.last);
         let ends = index.into_iter().flat_map(|index| &self.trails.burst_ends[index]);
         let trails: Vec<_> = ends.flat_map(|&end| self.trails_of(end)).unique().collect();
+        let trails = index.map(|index| self.with_other_causes(index, trails)).unwrap_or_default();
         let sentence = |tuple| self.program().sentence(tuple, self.roster());
         answer::Burst {
             from: burst.from.to_string(),

@@ -57,7 +57,8 @@ fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
 }
 
 /// The changes that the answer explains, and all that verified ones among them lead to. Behind a
-/// verified reset, it also follows what the sender could not deliver.
+/// verified reset, it also follows what the sender could not deliver, and behind any verified vertex
+/// a change of what the rules read for it.
 fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
     let bursts = answer.bursts.iter().flatten().flat_map(|burst| [&burst.first, &burst.last]);
     let mut reached: BTreeSet<_> = answer.root.iter().chain(bursts).map(String::as_str).collect();
@@ -70,6 +71,7 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
                     logged_trigger(truth, vertex).filter(|_| vertex.kind != Kind::Standing);
                 let is_behind = |it: &&Vertex| {
                     vertex.kind == Kind::Reset && it.behind.as_ref() == Some(&vertex.id)
+                        || it.behind.as_ref() == Some(&vertex.id) && bears_on(truth, it, vertex)
                         || trigger.as_ref() == Some(&it.id)
                 };
                 let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
@@ -78,6 +80,30 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
         }
         if reached.len() == before {
             return reached;
+        }
+    }
+}
+
+/// Whether the rules read the key of `cause` for that of `effect`, it is the same message at its
+/// sender, or it is a reset, a new session or a change of rules at the same node.
+fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
+    let (Some((from, cause)), Some((node, effect))) =
+        (record_of(truth, &cause.id), record_of(truth, &effect.id))
+    else {
+        return false;
+    };
+    let Some(effect) = truth.event(node, effect).map(|event| &event.tuple) else { return false };
+    match truth.event(from, cause) {
+        None => from == node,
+        Some(send) if from != node => {
+            send.tuple.is_outgoing()
+                && send.tuple.peer() == node
+                && send.tuple.mirrored(from).key() == effect.key()
+        }
+        Some(read) => {
+            let programs = (0..).map_while(|version| truth.cluster.program(version));
+            let mut affected = programs.flat_map(|program| program.affected(node, read));
+            affected.any(|keys| keys.matches_key(effect.key()))
         }
     }
 }

@@ -1,0 +1,198 @@
+//! `why` and `effects`, held to what would have happened without each change.
+
+use inquest_check::answer::Kind;
+use inquest_check::{Answer, Question, Scope, Subject};
+use rand_chacha::ChaCha8Rng;
+
+use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
+use crate::stage::{PREFIX, ROUTE, id};
+use crate::stories::{Story, World};
+
+const DIAMOND: [(usize, usize, u32); 5] = [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
+
+#[test]
+fn overlapping_changes_of_routes_keep_their_causes() {
+    judge_stories(150, |random| World::routing(random, 6));
+}
+
+#[test]
+fn overlapping_changes_in_a_large_fleet_keep_their_causes() {
+    judge_stories(12, |random| World::routing(random, 36));
+}
+
+#[test]
+fn overlapping_changes_in_an_election_keep_their_causes() {
+    judge_stories(150, |_| World::election());
+}
+
+#[test]
+fn overlapping_changes_under_negation_keep_their_causes() {
+    judge_stories(200, |_| World::negation());
+}
+
+#[test]
+fn of_two_changes_in_one_tick_the_idle_one_is_no_cause() {
+    let mut stage = quiet(&LINE);
+    stage.put(1, "link(r-0, 50)");
+    stage.put(1, "link(r-2, 7)");
+    stage.wait(1);
+    let late = stage.ask(Subject::WhyLate { node: id(3), pattern: stage.pattern(ROUTE) });
+    for answer in [burst(&stage, 3, ROUTE), stage.why(3, ROUTE), late] {
+        assert_eq!(causes(&answer), [("r-1", Kind::Input, "link(r-0, 50)")]);
+    }
+}
+
+#[test]
+fn a_flap_around_an_incident_is_no_cause_of_it() {
+    let mut stage = quiet(&DIAMOND);
+    let filter = format!("deny(r-3, {PREFIX})");
+    for is_before in [true, false] {
+        stage.retract(4, "link(r-3, 1)");
+        stage.wait(1);
+        stage.put(4, "link(r-3, 1)");
+        stage.wait(1);
+        is_before.then(|| stage.put(1, &filter));
+        stage.wait(1);
+    }
+    assert_eq!(causes(&burst(&stage, 4, ROUTE)), [("r-1", Kind::Input, &*filter)]);
+}
+
+#[test]
+fn a_withdrawal_at_the_end_of_a_fold_comes_first() {
+    let mut stage = quiet(&LINE);
+    for node in 1..4 {
+        stage.put(node, &format!("link(r-{}, 2)", node - 1));
+        stage.settle();
+        stage.close(300);
+    }
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    assert_eq!(causes(&burst(&stage, 4, ROUTE))[0], ("r-0", Kind::Retract, ORIGIN));
+}
+
+#[test]
+fn a_dead_next_hop_does_not_hide_what_ended_the_other_candidates() {
+    for origin in [0, 2] {
+        let mut stage = quiet(&DIAMOND);
+        stage.put(origin, ORIGIN);
+        stage.retract(2, "link(r-0, 5)");
+        (origin == 0).then(|| stage.put(2, "link(r-0, 5)"));
+        stage.wait(13);
+        stage.nodes[1].outgoing.fill(None);
+        stage.nodes[0].outgoing[1] = None;
+        stage.retract(origin, ORIGIN);
+        for (from, to) in [(0, 2), (2, 3)] {
+            let batch = stage.tell(from, to);
+            stage.accept(to, &batch);
+        }
+        stage.close(2_000);
+        stage.reset(3, 1);
+        stage.close(1_000);
+        let (answer, origin) = (burst(&stage, 3, ROUTE), format!("r-{origin}"));
+        assert!(answer.is_clean(), "{answer:#?}");
+        let both = [("r-3", Kind::Reset, "reset(r-1)"), (&*origin, Kind::Retract, ORIGIN)];
+        assert_eq!(causes(&answer), both);
+    }
+}
+
+fn judge_stories(count: u64, world: impl Fn(&mut ChaCha8Rng) -> World) {
+    let (mut mistakes, mut overlaps) = (Vec::new(), 0);
+    let count = std::env::var("STORIES").map_or(count, |it| it.parse().unwrap());
+    for seed in 0..count {
+        let story = Story::play(seed, &world);
+        let parts = 0..1 << story.changes.len();
+        let outcomes: Vec<_> = parts.map(|part| story.outcome(|at| part >> at & 1 == 1)).collect();
+        for (index, &(node, key)) in story.world.subjects.iter().enumerate().rev().take(8) {
+            let values = outcomes.iter().map(|outcome| outcome[index].as_deref()).collect();
+            let judge = Judge { story: &story, node, key, values };
+            overlaps += usize::from(judge.decisive().count() > 1);
+            let told =
+                |what| format!("seed {seed}, r-{node} {key}: {what}, in {:?}", story.changes);
+            mistakes.extend(judge.why().into_iter().chain(judge.effects()).map(told));
+        }
+    }
+    assert!(mistakes.is_empty(), "{} mistakes:\n{}", mistakes.len(), mistakes.join("\n"));
+    assert!(overlaps > 0);
+}
+
+struct Judge<'a> {
+    story: &'a Story,
+    node: usize,
+    key: &'a str,
+    /// What the key would have settled at, by the set of changes that were made, one bit each.
+    values: Vec<Option<&'a str>>,
+}
+
+impl Judge<'_> {
+    fn why(&self) -> Option<String> {
+        let (all, changes) = (self.values.len() - 1, &self.story.changes);
+        let (old, new) = (self.values[0], self.values[all]);
+        if old == new {
+            return None;
+        }
+        let pattern = self.story.stage.pattern(self.key);
+        let answer = self.ask(Subject::Burst { node: id(self.node), pattern });
+        let [burst] = answer.bursts.as_deref()? else { return None };
+        if !answer.is_clean() || (burst.before.as_deref(), burst.after.as_deref()) != (old, new) {
+            return Some(format!("{:?} {:?} {burst:?}", answer.missing, answer.faults));
+        }
+        let is_named = |at: usize| answer.root_causes.contains(&changes[at].id);
+        let is_shown = |at: usize| answer.vertices.iter().any(|it| it.id == changes[at].id);
+        let mut unnamed = self.decisive().filter(|&at| !is_named(at));
+        let without = |at: usize| self.values[all & !(1 << at)];
+        let what = if self.values[unnamed.clone().fold(all, |rest, at| rest & !(1 << at))] == old {
+            "its causes would not have ended the old value"
+        } else if unnamed.clone().any(|at| without(at) == old) {
+            "it omits what ended the old value"
+        } else if unnamed.any(|at| without(at) != new && !is_shown(at)) {
+            "it omits what the new value needs"
+        } else if (0..changes.len())
+            .any(|at| is_named(at) && (0..=all).all(|it| !self.moves(at, it)))
+        {
+            "it blames a bystander"
+        } else {
+            return None;
+        };
+        Some(format!("{what}: {old:?} to {new:?} by {:?}", answer.root_causes))
+    }
+
+    fn effects(&self) -> Option<String> {
+        let changes = &self.story.changes;
+        let lacks_it = |&at: &usize| {
+            let change = &changes[at];
+            let pattern = self.story.stage.pattern(&change.tuple).keys_only();
+            let answer =
+                self.ask(Subject::Effects { node: id(change.node), pattern: Some(pattern) });
+            let mut at_node =
+                answer.vertices.iter().filter(|it| it.node == format!("r-{}", self.node));
+            answer.root.as_ref() == Some(&change.id)
+                && !at_node.any(|it| it.tuple.starts_with(self.key.trim_end_matches(')')))
+        };
+        self.decisive().find(lacks_it).map(|at| format!("it is no effect of {}", changes[at].id))
+    }
+
+    /// The changes that moved the value, whichever of those that raced them came first.
+    fn decisive(&self) -> impl Iterator<Item = usize> + Clone {
+        let changes = &self.story.changes;
+        (0..changes.len()).filter(move |&at| {
+            let is_possible = |made: &usize| {
+                changes.iter().enumerate().all(|(other, it)| {
+                    it.round == changes[at].round
+                        || (made >> other & 1 == 1) == (it.round < changes[at].round)
+                })
+            };
+            (0..self.values.len()).filter(is_possible).all(|made| self.moves(at, made))
+        })
+    }
+
+    fn moves(&self, change: usize, others: usize) -> bool {
+        self.values[others | 1 << change] != self.values[others & !(1 << change)]
+    }
+
+    fn ask(&self, subject: Subject) -> Answer {
+        let Story { stage, start, .. } = self.story;
+        let scope =
+            Scope { from: *start, to: stage.now.minus_ms(1), lookback_ms: stage.lookback_ms };
+        stage.walk(Question { subject, scope }).1.answer
+    }
+}
