@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Former, Party};
 use crate::outbox::Outbox;
-use crate::tls::{Acceptor, Dialer, Stream, explain};
+use crate::tls::{Acceptor, Dialer, Stream, explain, is_unlisted};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
 const MAX_DIALS: usize = 256;
@@ -132,7 +132,10 @@ impl Mesh {
                 };
                 match accepted {
                     Ok((key, stream)) => mesh.welcome(key, stream).await,
-                    Err(error) => tracing::debug!("turned a connection away: {error}"),
+                    Err(error) => {
+                        mesh.traffic().unlisted.fetch_add(is_unlisted(&error).into(), Relaxed);
+                        tracing::debug!("turned a connection away: {error}");
+                    }
                 }
             });
         }

@@ -103,6 +103,12 @@ impl Acceptor {
     }
 }
 
+/// Whether [`Acceptor::accept`] failed for a key that the roster does not list.
+pub(crate) fn is_unlisted(error: &io::Error) -> bool {
+    let denied = Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
+    error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&denied)
+}
+
 /// Why a connection failed, in an operator's words.
 pub(crate) fn explain(error: &io::Error) -> String {
     let text = match (error.kind(), error.get_ref().and_then(|inner| inner.downcast_ref())) {

@@ -19,6 +19,7 @@ mod clock;
 mod config;
 mod driver;
 mod faults;
+mod founding;
 mod gauges;
 mod gossip;
 mod handler;

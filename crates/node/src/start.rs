@@ -189,17 +189,21 @@ impl Node {
     }
 
     fn spawn_machines(&mut self, handles: &driver::Handles, all: proto::Node) -> io::Result<()> {
+        let is_new = all.shelf.log(handles.board.me)?.head().is_none();
         for (name, role, machine) in [
             ("owner", Role::Owner, all.owner),
             ("witness", Role::Witness, all.witness),
             ("notary", Role::Notary, all.notary),
             (AUDITOR_THREAD, Role::Auditor, all.auditor),
         ] {
-            let handles = handles.clone();
+            let (handles, stopper) = (handles.clone(), self.stopper.clone());
             self.spawn(name, move || {
                 // An audit can catch up after a burst, while a recorder that waits delays its peers.
                 if role == Role::Auditor {
                     host::run_only_when_idle();
+                }
+                if role == Role::Notary && is_new {
+                    crate::founding::await_quiet(&handles, &stopper);
                 }
                 driver::drive(&handles, role, machine)
             })?;
