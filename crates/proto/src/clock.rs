@@ -19,14 +19,37 @@ const DRIFT_PERIOD_MS: u64 = 5_000;
 /// cluster's time is ahead and slews back.
 const SLEW_PERIOD_MS: u64 = 5;
 
+/// A seal that comes this soon after the one before cannot be much older than that.
+const PROMPT_SEAL_MS: u64 = 5_000;
+/// If seals stay slow for this long, it is better to date records early than to record nothing.
+const MAX_DOUBT_MS: u64 = 60_000;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
     /// A floor, and the steady time then.
     anchor: Option<(Time, Time)>,
+    /// When the first seal was heard, and when the last.
+    heard: Option<(Time, Time)>,
+    is_set: bool,
 }
 
 impl Clock {
     pub(crate) fn observe_seal(&mut self, now: Now, seal_time: Time) {
+        self.follow(now, seal_time);
+        let is_prompt = self.heard.is_some_and(|(first, last)| {
+            now.steady.ms_since(last) <= PROMPT_SEAL_MS || now.steady.ms_since(first) > MAX_DOUBT_MS
+        });
+        self.is_set |= is_prompt || now.wall <= self.upper_bound(now);
+        self.heard = Some((self.heard.map_or(now.steady, |(first, _)| first), now.steady));
+    }
+
+    /// False while every seal may have been old when it came, and the wall clock says so. A seal
+    /// keeps the time of its first proposal, however many rounds it then takes.
+    pub(crate) fn is_set(&self) -> bool {
+        self.is_set
+    }
+
+    fn follow(&mut self, now: Now, seal_time: Time) {
         let Some((floor, (_, heard))) = self.floor(now).zip(self.anchor) else {
             self.anchor = Some((seal_time, now.steady));
             return;

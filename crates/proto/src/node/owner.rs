@@ -286,6 +286,9 @@ impl Owner {
                 }
                 ReporterOutput::Sealed { header, row } => {
                     self.clock.observe_seal(now, header.time);
+                    if !self.clock.is_set() {
+                        continue;
+                    }
                     if self.is_rollback(&header, row.as_ref()) {
                         self.end_incarnation(now, ROLLBACK.into(), out);
                     }
