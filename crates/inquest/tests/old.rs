@@ -1,4 +1,4 @@
-//! Real nodes on 40 days of history, which the production code wrote under a virtual clock.
+//! Real nodes on history that is past retention, which the production code wrote under a virtual clock.
 
 mod common;
 
@@ -9,44 +9,63 @@ use inquest_check::answer::{Kind, Outcome};
 use inquest_lab::cluster::{Blueprint, Lab, node_id};
 use inquest_lab::sim::Past;
 use inquest_lab::topology::Topology;
-use inquest_net::Dir;
+use inquest_net::{Dir, read_key};
 use inquest_roster::{Time, Timing};
 
-const DAY_MS: u64 = 86_400_000;
-/// Files expire whole, and hold 4,096 blocks. Short blocks fill the first one on the first day.
+const MINUTE_MS: u64 = 60_000;
+/// Files expire whole, and hold 4,096 blocks. Short blocks fill the first one soon.
 const BLOCK_MS: u64 = 50;
-const FIRST_DAY_MS: u64 = 4_200 * BLOCK_MS;
+const FIRST_FILE_MS: u64 = 4_200 * BLOCK_MS;
+/// Longer than this test takes.
+const RETENTION_MS: u64 = 10 * MINUTE_MS;
+/// Only time in which the fleet runs ages a log. This is past retention, lookback and the margin.
+const AGEING_MS: u64 = RETENTION_MS + 2 * MINUTE_MS;
 
-/// A line of four nodes, whose links and first prefix are 40 days old. Returns when that was, and
-/// a time 5 days ago at which a second prefix had just come.
+/// A line of four nodes, whose links and first prefix are older than the retention that is to come.
+/// Returns when that was, and a recent time at which a second prefix had just come.
 fn write_past(cluster: &Cluster) -> (Time, Time) {
     let dir = Dir::new(cluster.dir());
     let links = cluster.file("links.txt", "r-0 r-1\nr-1 r-2\nr-2 r-3\n");
     let topology = Topology::read(links.as_ref()).unwrap();
-    let timing = Timing { retention_ms: 60 * DAY_MS, block_ms: BLOCK_MS, ..Timing::default() };
+    let timing = Timing { lookback_ms: 20_000, block_ms: BLOCK_MS, ..Timing::default() };
     Blueprint { timing, ..Blueprint::standard(topology, 1) }.write(&dir).unwrap();
 
-    let (lab, began) = (Lab::open(&dir).unwrap(), Time::now().minus_ms(40 * DAY_MS + 3_600_000));
+    let (lab, began) = (
+        Lab::open(&dir).unwrap(),
+        Time::now().minus_ms(FIRST_FILE_MS + AGEING_MS + MINUTE_MS + 20_000),
+    );
     let mut past = Past::begin(&lab, began, 0).unwrap();
     let put = |past: &mut Past, node, tuple: &str| {
         past.write(node_id(node), lab.changes(&[tuple.to_owned()], true).unwrap());
     };
     put(&mut past, 0, "originate(10.1.0.0/16)");
     put(&mut past, 2, "deny(r-3, 10.2.0.0/16)");
-    past.run(FIRST_DAY_MS);
-    let mut second_came = began;
-    for day in 1..=40 {
-        past.switch_on_at(began.plus_ms(day * DAY_MS)).unwrap();
+    past.run(FIRST_FILE_MS);
+    // Enough records for a snapshot, without which no block can expire.
+    let padding: Vec<_> = (0..2_500).map(|task| format!("evict(pad, t{task})")).collect();
+    for present in [true, false] {
+        (0..4).for_each(|node| past.write(node_id(node), lab.changes(&padding, present).unwrap()));
         past.run(1_000);
-        if day == 35 {
-            put(&mut past, 0, "originate(10.2.0.0/16)");
-            past.run(2_000);
-            second_came = past.now();
-            past.run(3_000);
-        }
     }
+    past.run(AGEING_MS);
+    past.switch_on_at(past.now().plus_ms(MINUTE_MS)).unwrap();
+    past.run(1_000);
+    put(&mut past, 0, "originate(10.2.0.0/16)");
+    past.run(2_000);
+    let second_came = past.now();
+    past.run(3_000);
     past.end().unwrap();
     (began, second_came)
+}
+
+/// The command takes only whole days.
+fn shorten_retention(cluster: &Cluster) {
+    let dir = Dir::new(cluster.dir());
+    let (rosters, root) = (dir.rosters().unwrap(), read_key(&dir.root_key_path()).unwrap());
+    let mut next = rosters.latest().clone();
+    (next.version, next.timing.retention_ms) = (next.version + 1, RETENTION_MS);
+    dir.keep_rosters(&rosters.extended(&root, next).unwrap()).unwrap();
+    cluster.run(&["roster", "push"]).ok();
 }
 
 /// The first file of each log on each node.
@@ -93,16 +112,16 @@ fn answers_stay_the_same_when_the_records_that_they_rest_on_expire() {
     let before = ask_all("before");
     let standing = before[0].vertices.iter().filter(|vertex| vertex.kind == Kind::Standing);
     let link = standing.into_iter().find(|vertex| vertex.tuple == "link(r-1, 1)").unwrap();
-    assert!(link.time < began.plus_ms(DAY_MS).to_string(), "{link:?}");
+    assert!(link.time < began.plus_ms(MINUTE_MS).to_string(), "{link:?}");
     assert_eq!(before[1].outcome, Some(Outcome::Filtered));
     assert_eq!(vertex(&before[1], &before[1].root_causes[0]).tuple, "deny(r-3, 10.2.0.0/16)");
 
-    let first_day = began.plus_ms(60_000).to_string();
+    let early = began.plus_ms(60_000).to_string();
     cluster.run(&["why", "--event", &link.id]).ok();
-    cluster.run(&["get", "r-1", "link(_)", "--at", &first_day]).ok();
+    cluster.run(&["get", "r-1", "link(_)", "--at", &early]).ok();
 
     // Nodes look for what has expired when they start, and then every ten minutes.
-    cluster.run(&["roster", "retention", "30"]).ok();
+    shorten_retention(&cluster);
     cluster.run(&["lab", "down"]).ok();
     cluster.run(&["lab", "start", "--all"]).ok();
     eventually(|| match first_files(&cluster) {
@@ -119,7 +138,7 @@ fn answers_stay_the_same_when_the_records_that_they_rest_on_expire() {
     cluster.run(&["why", "--event", before[0].root.as_ref().unwrap()]).ok();
     cluster.run(&["why", "--event", &link.id]).exits(6);
     for verb in ["why", "why-not", "get", "history", "effects"] {
-        cluster.run(&[verb, "r-1", "link(r-0)", "--at", &first_day]).exits(6);
+        cluster.run(&[verb, "r-1", "link(r-0)", "--at", &early]).exits(6);
     }
     cluster.run(&["audit", "r-1"]).ok();
 

@@ -103,6 +103,11 @@ impl Asker {
         self.0.seals.covering(self.client(), time, SEAL_WAIT).await.ok_or(AskError::NoSeal)
     }
 
+    pub(crate) fn check_retention(&self, from: Time, seal: &Certified) -> Result<(), AskError> {
+        Refused::unless_retained(from, Time::now(), seal, &self.cluster())
+            .map_err(|refused| AskError::Refused { refused, stalled: false })
+    }
+
     pub async fn ask(&self, question: Question) -> Result<Inquiry, AskError> {
         self.ask_watched(question, |_| {}).await
     }
@@ -129,6 +134,7 @@ impl Asker {
             if is_dated { self.seal_for(question.scope.to).await? } else { self.seal().await? };
         let cluster = self.cluster();
         let seal = if is_dated {
+            self.check_retention(question.scope.from, &newest)?;
             pinned.choose(&newest, &cluster, question.scope.to)
         } else {
             newest.clone()
@@ -140,7 +146,12 @@ impl Asker {
             drop(inquiry);
             inquiry = walker.walk(cluster, &newest, &question, &mut watch).await;
         }
-        inquiry
+        let inquiry = inquiry?;
+        if is_dated {
+            crate::leaps::check(&inquiry, &newest, Time::now())
+                .map_err(|refused| AskError::Refused { refused, stalled: false })?;
+        }
+        Ok(inquiry)
     }
 
     /// Learns the present key and address of a node. [`Asker::write`] cannot do that after a failure,

@@ -14,6 +14,7 @@ mod fleet;
 mod hedge;
 mod lane;
 mod latency;
+mod leaps;
 mod liveness;
 mod memory;
 mod own_reports;

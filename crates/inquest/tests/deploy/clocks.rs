@@ -41,13 +41,7 @@ fn notaries_that_restart_under_stepped_clocks_seal_no_future() {
 #[test]
 fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
     let mut site = running_with_clocks([0.0; 4]);
-    NODES.into_iter().for_each(|name| site.kill(name));
-    // What a notary knows of its machine's uptime is void after a reboot.
-    for name in NODES {
-        let _ = fs::remove_file(site.path(&format!("nodes/{name}/notary/clock")));
-    }
-    set_clocks(&site, 72.0 * HOUR_S);
-    start_all(&mut site);
+    reboot(&mut site, 72.0 * HOUR_S);
     let ahead = Time::now().plus_ms(72 * 3_600_000);
     eventually("the horizon", || site.status("r-0").unwrap().horizon > ahead);
     assert_get_has_a_new_write(&site, "r-0");
@@ -64,17 +58,36 @@ fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
 }
 
 #[test]
+fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
+    let mut site = running_with_clocks([0.0; 4]);
+    site.put("r-0", "originate(10.1.0.0/16)");
+    let before = site.sealed_now().to_string();
+    let past = ["get", "r-0", "originate(_)", "--at", &before];
+    let digest = site.run(&past)["digest"].clone();
+
+    // A day of retention would be past, and a leap of under 14 days is believed.
+    site.run(&["roster", "retention", "1"]);
+    reboot(&mut site, 72.0 * HOUR_S);
+    set_clocks(&site, 0.0);
+    site.put("r-0", "originate(10.2.0.0/16)");
+    let real = Time::now().to_string();
+    site.refuse(&["get", "r-0", "originate(_)", "--at", &real], "bears a later date");
+    site.refuse(&["find", "originate(_)", "--at", &real], "bears a later date");
+    assert_eq!(site.run(&past)["digest"], digest);
+}
+
+#[test]
 fn a_fast_clock_hides_no_write_and_delays_no_peer() {
     let site = running_with_clocks([2.8, 0.0, 0.0, 0.0]);
     site.link("r-0", "r-1");
     assert_get_has_a_new_write(&site, "r-0");
     // A peer takes a message at once unless it is dated a second ahead.
-    let Ok(inquest_net::Response::Written(written)) =
-        site.call("r-0", &site.write_request("originate(10.0.0.0/8)"))
-    else {
-        panic!("the write is confirmed");
-    };
-    assert!(written.time < Time::now().plus_ms(1_000), "{}", written.time);
+    let mut stream = site.attach("r-0");
+    stream.send(r#"{"id": 1, "changes": [{"put": "originate(10.0.0.0/8)"}]}"#);
+    // A confirmation would come late enough to hide the lead.
+    let (logged, latest) = (stream.receive(), Time::now().plus_ms(1_000));
+    assert_eq!(logged["type"], "logged");
+    assert!(Time::parse(logged["time"].as_str().unwrap()).unwrap() < latest, "{logged}");
     assert_eq!(site.run(&["status"])["skewed"], Value::from(&["r-0"][..]));
 }
 
@@ -87,7 +100,7 @@ fn status_calls_the_seal_on_an_old_disk_stale() {
     assert!(Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
     site.start("r-0");
     eventually("later seals", || site.status("r-1").unwrap().horizon > copied.plus_ms(12_000));
-    assert_eq!(site.run(&["status"])["horizon_state"].as_str().unwrap_or("current"), "current");
+    assert_eq!(site.run(&["status"])["horizon_state"], "current");
 
     NODES.into_iter().for_each(|name| site.kill(name));
     fs::remove_dir_all(&data).unwrap();
@@ -103,6 +116,16 @@ fn running_with_clocks(ahead_s: [f64; 4]) -> Site {
     NODES.into_iter().zip(ahead_s).for_each(|(name, ahead_s)| site.set_clock(name, ahead_s));
     start_all(&mut site);
     site
+}
+
+/// What a notary knows of its machine's uptime is void after a reboot.
+fn reboot(site: &mut Site, ahead_s: f64) {
+    NODES.into_iter().for_each(|name| site.kill(name));
+    for name in NODES {
+        fs::remove_file(site.path(&format!("nodes/{name}/notary/clock"))).unwrap();
+    }
+    set_clocks(site, ahead_s);
+    start_all(site);
 }
 
 fn start_all(site: &mut Site) {

@@ -168,6 +168,10 @@ pub(super) fn ask_through(
     lies: &[Arc<KnownLie>],
     reply: impl Fn(NodeId, &Request) -> Option<Reply>,
 ) -> Option<Asked> {
+    if !matches!(question.subject, Subject::Event { .. }) {
+        inquest_check::Refused::unless_retained(question.scope.from, seal.time(), seal, cluster)
+            .ok()?;
+    }
     let mut walk = Walk::new(cluster.clone(), seal.clone(), question.clone()).ok()?;
     // The offline check below never does, so the two paths are compared.
     if number.is_multiple_of(3) {

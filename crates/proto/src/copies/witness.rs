@@ -1,6 +1,7 @@
 //! The keeper of every log on a node's disk: it takes copies, repairs them, hands them
 //! to those who may read them, and lets them expire.
 
+mod ageing;
 mod budget;
 mod disposal;
 mod intake;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{COPIES, NodeId, Time};
-use inquest_store::Shelf;
+use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
 use budget::{Backfill, Budget};
@@ -64,6 +65,8 @@ struct Context<'a> {
     now: Time,
     me: NodeId,
     cluster: &'a Cluster,
+    /// This node's own log.
+    own: Option<LogStore>,
     seal: Option<&'a (Certified, Time)>,
     wants_seal: bool,
     backfill: &'a mut Backfill,
@@ -301,7 +304,8 @@ impl Witness {
     ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
         let backfill = &mut self.backfill;
-        let mut context = Context { now, me, cluster, seal, wants_seal: false, backfill, out };
+        let own = self.shelf.pages(me);
+        let mut context = Context { now, me, cluster, own, seal, wants_seal: false, backfill, out };
         work(&mut self.replicas, &mut self.refill, &mut context);
         if context.wants_seal {
             self.request_seal(now, out);

@@ -1,6 +1,7 @@
 //! Copying and recovery, with the real machines on disks that fail.
 
 mod draws;
+mod expiry;
 mod failures;
 mod fleet;
 mod liars;

@@ -32,11 +32,9 @@ impl Asker {
     /// Replays the blocks of `node`'s sealed log that overlap the window.
     pub async fn audit(&self, node: NodeId, scope: Scope) -> Result<Audit, AskError> {
         let seal = self.seal_for(scope.to).await?;
-        let oldest = seal.time().minus_ms(self.cluster().roster().timing.retention_ms);
+        self.check_retention(scope.from, &seal)?;
         let refuse = |refused| Err(AskError::Refused { refused, stalled: false });
-        if scope.from < oldest {
-            return refuse(Refused::TooOld { oldest });
-        } else if scope.from > seal.horizon() {
+        if scope.from > seal.horizon() {
             return refuse(Refused::TooNew { asked: scope.from, horizon: seal.horizon() });
         }
         let Some(mut row) = seal.row(node).cloned() else {

@@ -156,6 +156,7 @@ pub async fn ask_changes<S: Source>(
 
 pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<Changes, AskError> {
     let seal = asker.seal_for(question.scope.to).await?;
+    asker.check_retention(question.scope.from, &seal)?;
     let stalled = Time::now().ms_since(seal.time()) > 10_000;
     Verifier::new(asker.cluster(), seal.clone(), question.held())
         .map_err(|refused| AskError::Refused { refused, stalled })?;

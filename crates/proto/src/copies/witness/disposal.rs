@@ -9,6 +9,7 @@ use inquest_roster::{COPIES, NodeId, Signed, Time};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
+use super::ageing::aged_until;
 use crate::copies::{CopyMessage, Span};
 
 /// Logs outlast the oldest time that a question can reach by a 32nd of that, and this much.
@@ -84,14 +85,18 @@ fn span_of(store: &LogStore, tail: &Signed<Head>, row: &Row) -> Span {
     Span { owner: store.owner(), from: store.first().unwrap_or(0), head }
 }
 
-/// Goes by the seal's time, so that a wrong clock deletes nothing. A snapshot that is not sealed
-/// replaces no earlier one, since the owner may come back without it.
+/// History expires once it is old by the seal's time, and this node or the owner has also run for that
+/// long since, so that no clock deletes anything. A snapshot that is not sealed replaces no earlier
+/// one, since the owner may come back without it.
 pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context: &Context) {
     let sealed = seal.row(store.owner()).map_or(Time(0), |row| row.head.body.closed);
     let timing = context.cluster.rosters().latest().timing;
     let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
-    let cutoff = seal.time().minus_ms(reach_ms).minus_ms(reach_ms / 32 + EXPIRY_MARGIN_MS);
+    let age_ms = reach_ms.saturating_add(reach_ms / 32 + EXPIRY_MARGIN_MS);
     let Some(head) = store.head().map(|head| head.body) else { return };
+    let aged = |log| aged_until(log, age_ms, timing.block_ms);
+    let Some(aged) = context.own.as_ref().and_then(aged).max(aged(store)) else { return };
+    let cutoff = seal.time().minus_ms(age_ms).min(aged);
     let needed = match released && head.closed < cutoff {
         true => Ok(head.blocks),
         false => Log::new(&head, store).oldest_needed(cutoff.min(sealed)),
