@@ -40,8 +40,7 @@ the wall clock, and those three were the median. A rolling upgrade or a crash lo
 The note only caps the start. A wall clock that is behind it is still believed down to the last seal, so that an outage
 can use up a lead that the cluster has.
 
-The price is that a restart no longer makes the cluster follow a *right* jump forward, as after a virtual machine was frozen
-for a day. The operator deletes that file, and the notary's log says so. That mistake can be mended, and a sealed future cannot.
+A *right* jump forward, as after a virtual machine was frozen for a day, is followed once [a quorum has held it](corrected-clocks.md).
 
 After a reboot nothing is left to go by. A fleet that was off for three days, and one that was off for a minute and boots with clocks
 three days fast, have the same disks and read the same clocks. Every notary must act alike in both, and in the first it has to

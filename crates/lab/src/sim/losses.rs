@@ -49,6 +49,27 @@ fn nor_in_a_log_whose_first_blocks_have_expired() {
     trial.suffer_all();
 }
 
+/// The other nodes run on, and one of them keeps a copy of each log.
+#[test]
+fn notaries_on_old_or_empty_disks_seal_no_height_twice_and_lose_nothing() {
+    for (seed, stop) in [(4, Stop::Restore), (5, Stop::Wipe)] {
+        let mut trial = Trial::new(seed);
+        let notaries = trial.world.cluster.rosters().duties().notaries().to_vec();
+        trial.back_up_all();
+        trial.confirm_writes();
+        trial.run(20_300);
+        notaries.iter().for_each(|&notary| trial.world.act(Action::Stop(notary, stop)));
+        trial.run(1_000);
+        trial.recover();
+        trial.confirm_writes();
+        trial.assert_nothing_is_lost();
+        let history = &trial.world.history;
+        let horizons = history.seals.values().map(|(_, seal)| seal.horizon());
+        assert!(history.forks.is_empty() && horizons.is_sorted());
+        assert!(history.published.iter().all(|(.., evidence)| evidence.lost_span().is_none()));
+    }
+}
+
 impl Trial {
     fn new(seed: u64) -> Self {
         println!("seed {seed}");
