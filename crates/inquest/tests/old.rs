@@ -140,7 +140,7 @@ fn answers_stay_the_same_when_the_records_that_they_rest_on_expire() {
     for verb in ["why", "why-not", "get", "history", "effects"] {
         cluster.run(&[verb, "r-1", "link(r-0)", "--at", &early]).exits(6);
     }
-    cluster.run(&["audit", "r-1"]).ok();
+    cluster.run(&["audit", "r-1", "--from", "-9m"]).ok();
 
     // A new lie is proven although the step that it is told in rests on an expired record.
     cluster.run(&["lab", "lie", "r-1", "false-send"]).ok();
