@@ -4,7 +4,7 @@ mod fleet;
 
 use std::sync::Arc;
 
-use fleet::Fleet;
+use fleet::{Fleet, Lie};
 use inquest_log::Packer;
 use inquest_roster::{Incarnation, NodeId, Roster, SecretKey, Signer, Standing};
 use inquest_seal::{Message, Report};
@@ -94,13 +94,25 @@ fn a_stream_of_versions_does_not_put_off_the_handover() {
     assert!(fleet.promises.latest().header.roster_version > 10);
 }
 
-/// Two nodes are down throughout, which is as many as seven notaries tolerate.
+/// Two nodes are down or lie throughout, which is as many as seven notaries tolerate.
 #[test]
 fn random_changes_with_no_pause_between_them_never_stop_the_sealing() {
     for seed in 0..12 {
         println!("seed {seed}");
         let mut fleet = Fleet::healthy(12, seed);
-        let dead: Vec<_> = fleet.notaries().choose_multiple(&mut fleet.rng, 2).copied().collect();
+        let mut dead: Vec<_> =
+            fleet.notaries().choose_multiple(&mut fleet.rng, 2).copied().collect();
+        if seed % 2 == 1 {
+            let lies = [
+                Lie::NeverProposes,
+                Lie::VotesTwice,
+                Lie::HoldsBack,
+                Lie::NeverFinishes,
+                Lie::Forges,
+                Lie::LeavesOutHeads,
+            ];
+            fleet.machine(dead.pop().unwrap()).lie = Some(lies[seed as usize / 2 % lies.len()]);
+        }
         dead.iter().for_each(|&node| fleet.machine(node).crash());
         for _ in 0..40 {
             let changed = change_at_random(&mut fleet);

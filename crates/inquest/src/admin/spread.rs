@@ -51,7 +51,7 @@ pub async fn push(
         let part =
             parts.find(|&version| check(&Step::to(version, rosters, &survey), false).is_ok());
         let patience = match obstacle {
-            Obstacle::Copies(..) => COPY_PATIENCE + NOTARY_PATIENCE,
+            Obstacle::Copies(..) | Obstacle::NoSeal => COPY_PATIENCE + NOTARY_PATIENCE,
             _ => NOTARY_PATIENCE,
         };
         if let Some(part) = part.and_then(|version| rosters.up_to(version)) {
@@ -91,7 +91,9 @@ async fn take_step(survey: &mut Survey, rosters: &Rosters, copies: &Copies) -> R
     let took = |node: &NodeId| replies.iter().any(|(from, reply)| from == node && reply.is_ok());
     let (adopted, missed): (Vec<_>, Vec<_>) = roster.active().partition(took);
     let refusals = replies.iter().filter_map(|(node, reply)| Some((node, reply.as_ref().err()?)));
-    let refusals: Vec<_> = refusals.filter(|(_, it)| matches!(it, CallError::Refused(_))).collect();
+    let refusals: Vec<_> = refusals
+        .filter(|&(&node, it)| roster.is_active(node) && matches!(it, CallError::Refused(_)))
+        .collect();
     if adopted.len() <= refusals.len() {
         let why =
             refusals.first().map(|&(&node, error)| format!("; {}: {error}", roster.name(node)));

@@ -46,6 +46,10 @@ pub enum Obstacle {
          again when they have made copies. If {0} waits for a witness, start or retire that first"
     )]
     Copies(String, String),
+    #[error(
+        "no notary gave a seal, so the copies of logs cannot be counted; try again once `inquest status` works"
+    )]
+    NoSeal,
 }
 
 impl<'a> Step<'a> {
@@ -120,6 +124,11 @@ impl<'a> Step<'a> {
     /// Whether the nodes that stay have each log that a running node takes away. A quarantined node
     /// may lie about its copies, so it counts only while `is_patient`.
     pub fn check_copies(&self, copies: &Copies, is_patient: bool) -> Result<(), Obstacle> {
+        if self.survey.seal.is_none()
+            && self.leaving.iter().any(|&it| self.runs(it) && self.is_retired(it))
+        {
+            return Err(Obstacle::NoSeal);
+        }
         let stayers = self.new.active().filter(|&node| self.runs(node)).count();
         for (&owner, keepers) in &copies.0 {
             let leaving: Vec<_> =

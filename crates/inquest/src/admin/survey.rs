@@ -6,13 +6,16 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use inquest_check::Certified;
 use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
-use inquest_roster::{NodeId, Roster, Rosters, SecretKey};
+use inquest_roster::{Format, NodeId, Roster, Rosters, SecretKey};
+use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Versions can be long, and come in several replies.
-const PULL_TIMEOUT: Duration = Duration::from_secs(20);
+const PULL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Liars may claim a version and then say nothing, so the next node is asked after this long.
+const PULL_HEDGE: Duration = Duration::from_millis(25);
 /// How many notaries are asked for their seal. Any of them may give an old one.
 const SEAL_SOURCES: usize = 8;
 
@@ -67,18 +70,23 @@ impl Survey {
         self.rosters.version(version).unwrap_or(self.rosters.latest())
     }
 
-    /// Whether a node that `roster` lists as active runs a release up to 0.2.0.
+    /// Whether a node that `roster` lists as active runs a release up to 0.2.0. None can take part
+    /// once the cluster is past the first format, whatever a liar pretends.
     pub fn has_old_release(&self, roster: &Roster) -> bool {
-        self.running.iter().any(|(&node, it)| roster.is_active(node) && it.holdings.is_none())
+        self.rosters.up_to(self.in_force()).is_some_and(|it| it.format() == Format::First)
+            && self
+                .running
+                .iter()
+                .any(|(&node, it)| roster.is_active(node) && it.holdings.is_none())
     }
 
     /// Asks notaries of `version` for a later seal.
     pub async fn fetch_seal(&mut self, version: u32) {
         let duties = self.rosters.duties_at(version).unwrap_or(self.rosters.duties());
         let notaries = duties.notaries().iter().filter(|it| self.running.contains_key(it));
-        let step = notaries.clone().count().div_ceil(SEAL_SOURCES).max(1);
+        let asked = notaries.choose_multiple(&mut rand::rng(), SEAL_SOURCES);
         let after = self.seal.as_ref().map(Certified::height);
-        let calls = notaries.step_by(step).map(|&node| (node, Request::Seal { after }));
+        let calls = asked.into_iter().map(|&node| (node, Request::Seal { after }));
         let seals = self.call_each(calls).await.into_iter().filter_map(|reply| match reply {
             (.., Ok(Response::Seal(Some(seal)))) => seal.certify(&self.rosters).ok(),
             _ => None,
@@ -112,7 +120,9 @@ impl Survey {
             let both = rosters.fingerprint_at(running.version).zip(running.holdings.as_ref());
             both.is_none_or(|(own, holdings)| own == holdings.fingerprint)
         });
-        if forked.len() > running.len() {
+        let active =
+            |all: &BTreeMap<_, _>| all.keys().filter(|&&it| rosters.latest().is_active(it)).count();
+        if active(&forked) > active(&running) {
             bail!(
                 "this folder's roster.json and the cluster's have different versions under one \
                  number, and nothing was sent; replace it with a roster.json that the cluster has \
@@ -136,21 +146,21 @@ impl Survey {
 
     async fn longer_chain(&self) -> Option<Rosters> {
         let own = self.rosters.latest().version;
-        let ahead = self.running.iter().filter(|(_, running)| running.version > own);
-        let mut ahead: Vec<_> = ahead.map(|(&node, it)| (node, it.client.clone())).collect();
-        // Liars may claim a version and then say nothing, so several are asked at a time.
-        while !ahead.is_empty() {
-            let some = ahead.split_off(ahead.len().saturating_sub(SEAL_SOURCES));
-            let pulls = some.into_iter().map(|(node, client)| async move {
-                timeout(PULL_TIMEOUT, client.refresh_rosters(node)).await.ok()?.ok()?
-            });
-            let mut pulls: JoinSet<_> = pulls.collect();
-            while let Some(pulled) = pulls.join_next().await {
-                if let Some(longer) =
-                    pulled.ok().flatten().filter(|it| it.supersedes(&self.rosters))
-                {
-                    return Some(longer);
-                }
+        let ahead: Vec<_> =
+            self.running.iter().filter(|(_, running)| running.version > own).collect();
+        let patience =
+            if 2 * ahead.len() > self.running.len() { PULL_TIMEOUT } else { CALL_TIMEOUT };
+        let pulls = ahead.into_iter().zip(0..).map(|((&node, running), turn)| {
+            let client = running.client.clone();
+            async move {
+                sleep(PULL_HEDGE * turn).await;
+                timeout(patience, client.refresh_rosters(node)).await.ok()?.ok()?
+            }
+        });
+        let mut pulls: JoinSet<_> = pulls.collect();
+        while let Some(pulled) = pulls.join_next().await {
+            if let Some(longer) = pulled.ok().flatten().filter(|it| it.supersedes(&self.rosters)) {
+                return Some(longer);
             }
         }
         None

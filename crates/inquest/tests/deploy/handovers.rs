@@ -26,6 +26,8 @@ fn sign_offline(site: &mut Site, nodes: &[String], verb: &str, changed: &[String
 fn assert_seals(site: &Site, name: &str) {
     let write = site.write_request("originate(192.0.2.0/24)");
     eventually("a sealed write", || site.call(name, &write).is_ok());
+    let now = inquest_roster::Time::now();
+    eventually("the horizon", || site.status(name).is_some_and(|status| status.horizon > now));
 }
 
 /// Whether the input that `write_history` gave is in a complete answer.
