@@ -11,7 +11,7 @@ any block, so no replay of any release is affected.
 
 | measure | why not |
 |---|---|
-| The uncompressed size of every row | A node with a million prefixes and four peers would be refused, though it packs into well under half of the limit. |
+| The uncompressed size of every row | A node with a million prefixes and four peers would be refused, though a whole log of such a node with three peers took 39 MB. |
 | The last snapshot's packed size | It does not bound a retraction: a snapshot shares a key between neighbouring tables, and a reset repeats it for each. |
 | **Twice each key, and values past 16 bytes; scaled up if a snapshot turns out larger** | |
 
@@ -19,5 +19,5 @@ any block, so no replay of any release is affected.
 
 **Cost.** A state is limited to about 11 million routing tuples. 0.2.0 could log more while they compressed well.
 
-**Still open.** If a peer filled a node under 0.2.0 with more than one block can retract, that reset cannot be logged. The node halts until a change of rules has
-removed enough of what it derived.
+**Nodes that 0.2.0 left stuck.** One with an oversize block goes back to before it, and gives its logged writes again, even if they overfill the state. If a peer has left
+more than one block can retract, no lawful log has that reset and no drop helps. The node halts, and `accept-loss` starts it again from its inputs.

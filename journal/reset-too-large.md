@@ -13,4 +13,4 @@ and new rules until the reset fits. It closes no block meanwhile, since each use
 
 **Cost.** A trial takes as long as the resets would. The shipped rules need one only at a hub with hundreds of links, or with tens of thousands of tasks.
 
-**Still open.** A node that restarts when no millisecond is left cannot close its first block, and stays down until it has more memory.
+**Last resort.** If no drop can help, or a restart finds no millisecond left, `accept-loss` starts the node again from its inputs. That is tested in `proto/tests/twins.rs`, for the first case.

@@ -43,6 +43,8 @@ struct Site {
     /// This one tells a starting owner that it has no copy.
     hides_copy: Option<usize>,
     write_every_ms: u64,
+    /// Of the processes that start from now on.
+    tuning: Tuning,
 }
 
 #[test]
@@ -158,6 +160,29 @@ fn writes_that_were_never_confirmed_do_not_come_back() {
     assert!(site.evidence.iter().all(|it| it.lost_span().is_none()));
 }
 
+/// An earlier release let a peer leave more than one block can retract, and no input is to blame.
+#[test]
+fn a_node_whose_reset_can_never_fit_starts_again_from_its_inputs_on_an_operators_word() {
+    let mut site = Site::running(0);
+    site.write(0, "link(r-8, 1)");
+    site.write(8, "link(r-0, 1)");
+    (0..20_000).for_each(|n| site.write(8, &format!("originate(11.{}.{}.0/24)", n / 256, n % 256)));
+    site.run(5_000);
+    [0, 8].iter().for_each(|index| drop(site.processes.remove(index)));
+    site.run(20_000);
+    site.tuning.block_bytes = 32 << 10;
+    site.start(0, &site.disks[&0].clone());
+    site.run(5_000);
+    let status = &site.processes[&0].1;
+    assert!(status.phase == Phase::Halted && status.awaits_lost_data, "{status:?}");
+
+    let operator = inquest_proto::Author { who: "ops".into(), why: "stuck".into() };
+    site.post(0, Input::AcceptLoss(operator));
+    site.run(5_000);
+    site.assert_one_goes_on_with_all_that_was_confirmed();
+    site.assert_no_liar(0);
+}
+
 impl Site {
     fn new(seed: u64) -> Self {
         let member = |index| Member {
@@ -187,6 +212,7 @@ impl Site {
             unheard: None,
             hides_copy: None,
             write_every_ms: 300,
+            tuning: Tuning::default(),
         }
     }
 
@@ -208,7 +234,7 @@ impl Site {
             cluster: self.cluster.clone(),
             seed: self.random.random(),
             conduct: Arc::new(Honest),
-            tuning: Tuning::default(),
+            tuning: self.tuning,
             boot: Boot { id: Hash::default(), began: Time(0) },
         };
         let node = Node::start(config, &disk.folder(), Now { steady: self.now, wall: self.now });

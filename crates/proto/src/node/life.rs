@@ -72,7 +72,7 @@ impl Life {
 
         let log = Log::new(&resume.head, &store);
         assert!(!resume.lost || operator.is_some(), "only an operator can accept a loss");
-        let past = match operator.filter(|_| resume.lost) {
+        let past = match operator {
             None => Past::Kept { log: &log, journal: records },
             Some(operator) if resume.has_lost_everything() => {
                 Past::Lost { head: resume.head, remnants: remnants(&store)?, operator }

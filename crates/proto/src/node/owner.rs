@@ -50,6 +50,10 @@ pub(super) struct Owner {
     trouble: Option<String>,
     /// Who has accepted the loss that the present recovery waits on.
     acceptance: Option<Author>,
+    /// Whether the last start failed because a reset does not fit.
+    is_stuck: bool,
+    /// Who has let a node whose reset does not fit start again from its inputs alone.
+    fresh_start: Option<Author>,
     next_status: Time,
     /// What the last status said of blocks and phase.
     last_status: (Phase, u64),
@@ -75,8 +79,9 @@ impl Machine for Owner {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let result = self.take(now, input, out).and_then(|()| self.settle(now, out));
         if let Err(error) = result {
-            let awaited =
-                if error.kind() == io::ErrorKind::OutOfMemory { "an operator" } else { "the disk" };
+            self.is_stuck = error.kind() == io::ErrorKind::Deadlock;
+            let is_overrun = self.is_stuck || error.kind() == io::ErrorKind::OutOfMemory;
+            let awaited = if is_overrun { "an operator" } else { "the disk" };
             self.end_incarnation(now, format!("{awaited}: {error}"), out);
         }
         self.post(out);
@@ -133,6 +138,8 @@ impl Owner {
             watches: Vec::new(),
             trouble: None,
             acceptance: None,
+            is_stuck: false,
+            fresh_start: None,
             next_status: Time(0),
             last_status: (Phase::CatchingUp, 0),
             reporter_outputs: Vec::new(),
@@ -161,7 +168,7 @@ impl Owner {
                     out.push(Output::Written { id, outcome: Outcome::Refused(refusal) });
                 }
             }
-            Input::AcceptLoss(operator) => self.accept_loss(operator),
+            Input::AcceptLoss(operator) => self.accept_loss(now, operator, out),
             Input::RolledBack(span) => {
                 self.rolled_back.push(span);
                 if let Stage::Writing(life) = &mut self.stage {
@@ -217,7 +224,7 @@ impl Owner {
         Ok(())
     }
 
-    fn accept_loss(&mut self, operator: Author) {
+    fn accept_loss(&mut self, now: Now, operator: Author, out: &mut Vec<Output>) {
         if let Stage::CatchingUp(recovery) = &mut self.stage
             && recovery.at_stake().is_some()
         {
@@ -225,6 +232,11 @@ impl Owner {
             tracing::warn!(who, why, awaited, "an operator has accepted a loss");
             recovery.accept_loss();
             self.acceptance = Some(operator);
+        } else if self.is_stuck || self.stage.recorder().is_some_and(|it| it.is_halted()) {
+            let Author { who, why } = &operator;
+            tracing::warn!(who, why, "an operator has accepted the loss of what peers have said");
+            self.fresh_start = Some(operator);
+            self.end_incarnation(now, "a start from its inputs".into(), out);
         }
     }
 
@@ -249,8 +261,10 @@ impl Owner {
             let (conduct, tuning) = (self.conduct.clone(), self.tuning);
             let identity = Identity { cluster, signer, conduct, tuning };
             let (store, operator) = (self.store.clone(), self.acceptance.take());
+            let operator = operator.filter(|_| resume.lost).or(self.fresh_start.take());
             let mut life =
                 Life::begin(identity, &self.data, store, &resume, operator, self.moment(now))?;
+            self.is_stuck = false;
             self.rolled_back.iter().for_each(|&span| life.salvage.allow(span));
             self.stage = Stage::Writing(Box::new(life));
             if let Some((header, row)) = self.seal.clone() {
@@ -395,6 +409,7 @@ impl Owner {
             }
             Stage::Writing(life) => life.describe(&mut status),
         }
+        status.awaits_lost_data |= self.is_stuck || status.phase == Phase::Halted;
         out.push(Output::Status(Box::new(status)));
     }
 

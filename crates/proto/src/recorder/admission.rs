@@ -18,7 +18,7 @@ const MAX_NEEDED_STEP_BYTES: usize = MAX_STEP_BYTES.saturating_mul(4);
 
 /// A step that has begun, and can be taken back.
 pub(super) struct Attempt {
-    /// None for a reset, which may fill the state.
+    /// None for a reset, or a write that is given again. Those may fill the state.
     source: Option<Source>,
     adds: bool,
     budget: Budget,

@@ -57,9 +57,11 @@ impl Recorder {
         };
         let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
         if let Some((log, journal)) = intact.filter(|_| !refused.is_empty()) {
-            let (recorder, _) = Self::rebuild(identity, Past::Kept { log, journal }, now)?;
+            let (kept, _) = Self::rebuild(identity.clone(), Past::Kept { log, journal }, now)?;
             let from = log.head().closed;
-            return Ok((recorder, Some(LostSpan { from, until: now.clock.max(from) })));
+            if !kept.is_halted() {
+                return Ok((kept, Some(LostSpan { from, until: now.clock.max(from) })));
+            }
         }
         for choice in refused {
             let choice = identity.cluster.latest_program().show(&choice, identity.cluster.roster());

@@ -123,16 +123,20 @@ impl Scribe {
         call(&*self.conduct, scene!(self), &mut self.engine)
     }
 
-    /// Runs an input or a choice and logs its events, with the note on the first.
+    /// Runs an input or a choice and logs its events, with the note on the first. A client's write
+    /// has `spent` some of its budget. Any other was taken once before, and may overfill the state.
     pub fn run(
         &mut self,
         step: &Step,
         note: Option<Box<Note>>,
-        spent: &mut Spent,
+        spent: Option<&mut Spent>,
     ) -> Result<(), Refused> {
         let adds =
             matches!(step, Step::Input { present: true, .. } | Step::Choice { present: true, .. });
-        let attempt = self.begin(Some(Source::Application), adds, *spent);
+        let (source, mut unspent) =
+            (spent.is_some().then_some(Source::Application), Spent::default());
+        let spent = spent.unwrap_or(&mut unspent);
+        let attempt = self.begin(source, adds, *spent);
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
         self.admit(attempt, &events, spent)?;

@@ -3,7 +3,8 @@
 //! [Admission](super::admission) makes that rare, but cannot rule it out, and an earlier release did
 //! not try. The node then drops what its other peers told it, which they will send again. It never
 //! drops an input. If the reset still does not fit, it *halts*: log time stands still before the
-//! expiry, and the node takes only writes that drop, until they have made room.
+//! expiry, and the node takes only writes that drop, until they have made room. If no drop can,
+//! an operator may let it start again from its inputs alone, which its log shows as a loss.
 
 use std::io;
 
@@ -42,18 +43,25 @@ impl Recorder {
         false
     }
 
+    pub fn is_halted(&self) -> bool {
+        self.halt.is_some()
+    }
+
     pub(super) fn halted_for(&self) -> Option<String> {
         let peer = self.scribe.cluster.roster().name(self.halt.as_ref()?.peer);
         Some(format!(
             "an operator: the rules derive too much from a reset of the link from {peer}; drop \
-             inputs that they join, or change the rules"
+             inputs that they join, change the rules, or accept the loss of what peers have said"
         ))
     }
 
     /// Fails if no record could follow a block that is closed now.
     pub(super) fn check_halt(&self) -> io::Result<()> {
         match self.halt.as_ref().filter(|halt| self.scribe.time >= halt.expiry) {
-            Some(_) => Err(io::Error::new(io::ErrorKind::OutOfMemory, "a reset does not fit")),
+            Some(_) => Err(io::Error::new(
+                io::ErrorKind::Deadlock,
+                "a reset does not fit; accept the loss of what peers have said",
+            )),
             None => Ok(()),
         }
     }

@@ -132,7 +132,7 @@ impl Recorder {
             Some(table) if table.kind == Kind::Choice => Step::Choice { tuple, present },
             _ => Step::Input { tuple, present },
         };
-        self.scribe.run(&step, note, self.writes.spent.as_mut().unwrap_or(&mut Spent::default()))
+        self.scribe.run(&step, note, self.writes.spent.as_mut())
     }
 
     /// Tells the application what has just become durable.

@@ -170,6 +170,10 @@ fn a_state_that_is_too_large_to_snapshot_is_still_logged_and_takes_drops() {
     }
     wire.put(1, "slot(0)");
     assert!(!wire.holds(1, "slot(0)"));
+    let logged_before = wire.view(1, |view| {
+        view.cluster.latest_program().parse_tuple("slot(1)", view.cluster.roster()).unwrap()
+    });
+    assert_eq!(wire.ends[1].recorder.give(&logged_before, true, None), Ok(()));
     wire.write(1, notes(0..3_000), false);
     assert!(takes_a_snapshot(&mut wire));
     assert_copyable(&mut wire);
@@ -284,4 +288,17 @@ fn a_false_allowance_does_not_cut_off_a_large_table_that_changes_little() {
         wire.run(300);
     }
     assert!(wire.ends[1].recorder.scribe.fullness() > 0.5 && wire.holds(2, &route(10_999)));
+}
+
+/// `r-2` stands for a hub, which is full long before the origin's neighbour has much.
+#[test]
+#[should_panic(expected = "a correct relay is cut off")]
+fn known_issue_a_node_with_far_less_room_than_the_others_cuts_off_a_correct_relay() {
+    let mut wire = Wire::line(3, 0);
+    wire.run(100);
+    shrink_blocks(&mut wire, 2);
+    wire.write(0, originations(0..16_000), true);
+    wire.write(0, originations(16_000..32_000), true);
+    wire.run(10_000);
+    assert!(!is_barred(&wire, 2, 1), "a correct relay is cut off");
 }
