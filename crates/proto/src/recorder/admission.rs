@@ -18,8 +18,10 @@ const MAX_NEEDED_STEP_BYTES: usize = MAX_STEP_BYTES.saturating_mul(4);
 
 /// A step that has begun, and can be taken back.
 pub(super) struct Attempt {
-    /// None for a reset, or a write that is given again. Those may fill the state.
+    /// None for a reset.
     source: Option<Source>,
+    /// A reset may, and so may a write that is given again.
+    pub may_overfill: bool,
     adds: bool,
     budget: Budget,
     /// Whether earlier tuples of its write have taken most of that.
@@ -86,7 +88,7 @@ impl Scribe {
         }
         self.engine.begin(budget);
         let (fullness, stored_bytes) = (self.fullness(), self.engine.stored_bytes());
-        Attempt { source, adds, budget, is_short, fullness, stored_bytes }
+        Attempt { source, may_overfill: false, adds, budget, is_short, fullness, stored_bytes }
     }
 
     /// Keeps the step that gave `events`, or takes it back.
@@ -123,7 +125,7 @@ impl Scribe {
         if self.engine.is_over_budget() || !(attempt.adds || self.fits_in_block(events)) {
             return Err(Refused::OverBudget);
         }
-        let Some(source) = attempt.source else { return Ok(()) };
+        let Some(source) = attempt.source.filter(|_| !attempt.may_overfill) else { return Ok(()) };
         if self.engine.stored_bytes() > attempt.stored_bytes {
             self.check_room(source, attempt)?;
         }

@@ -133,10 +133,10 @@ impl Scribe {
     ) -> Result<(), Refused> {
         let adds =
             matches!(step, Step::Input { present: true, .. } | Step::Choice { present: true, .. });
-        let (source, mut unspent) =
-            (spent.is_some().then_some(Source::Application), Spent::default());
+        let (may_overfill, mut unspent) = (spent.is_none(), Spent::default());
         let spent = spent.unwrap_or(&mut unspent);
-        let attempt = self.begin(source, adds, *spent);
+        let mut attempt = self.begin(Some(Source::Application), adds, *spent);
+        attempt.may_overfill = may_overfill;
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
         self.admit(attempt, &events, spent)?;

@@ -95,6 +95,24 @@ fn a_witness_that_was_away_proves_a_lie_from_before_the_last_snapshot() {
 }
 
 #[test]
+fn a_lie_in_a_block_that_its_witness_has_damaged_is_proven_after_the_repair() {
+    for seed in 0..4 {
+        let mut fleet = running(8, seed);
+        fleet.looks_away = (0..8).filter(|&node| node != 1).collect();
+        fleet.replays_copies = false;
+        let first = fleet.tail(0, 0).blocks;
+        lie(&mut fleet, 0);
+        fleet.run_until(2_000, |fleet| fleet.tail(1, 0).blocks > first + 1);
+        let store = fleet.store(1, 0).unwrap();
+        while store.block(first).is_some() {
+            assert!(fleet.nodes[1].disk.flip_bit("logs/0/00000000.blocks"));
+        }
+        fleet.replays_copies = true;
+        fleet.run_until(10_000, |fleet| accused(fleet) == [0]);
+    }
+}
+
+#[test]
 fn a_later_witness_replays_while_the_first_are_away() {
     let mut fleet = running(8, 0);
     [1, 2].into_iter().for_each(|node| fleet.kill(node));
