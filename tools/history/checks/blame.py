@@ -4,7 +4,7 @@ import re
 from itertools import pairwise
 from math import inf
 
-from ..record import History
+from ..record import History, rfc3339, seconds
 from ..timeline import CHANGE_THE_KEY, LOSE_A_TAIL, Timeline
 from ..tuples import Link, Route
 from . import Findings
@@ -19,6 +19,9 @@ SEEN_BY_WITNESSES = {
 }
 #: The lies that can keep a liar's log from its witnesses or from an asker.
 HIDING = {"withhold-log", "random"}
+#: The offences that a log shows by itself, and how long its witnesses may take to report one.
+IN_THE_LOG = {"does-not-follow", "inconsistent", "unindexed", "bad-batch", "unbatched"}
+PROVING_S = 10
 REPLACED_KEY = re.compile(r"only a key that (\S+) has replaced")
 
 
@@ -102,6 +105,30 @@ def liars_are_named(history: History) -> Findings:
     for liar, lies in history.setup.liars.items():
         if SEEN_BY_WITNESSES & set(lies) and not HIDING & set(lies):
             yield None if liar in named else f"{liar} told {lies}, and `status` never named it"
+
+
+def lies_are_proven_as_they_arrive(history: History) -> Findings:
+    """`status` names a liar 10 s after a false record of its log, unless a fault hindered that."""
+    timeline, told = Timeline(history), dict[str, float]()
+    for answer in history.answers():
+        for v in (v for v in answer.vertices if v.status == "faulty" and v.kind in RECORDS):
+            offences = {
+                fault["offence"] for fault in answer.reply["faults"] if fault["node"] == v.node
+            }
+            if offences <= IN_THE_LOG and not HIDING & {*history.setup.liars.get(v.node, [])}:
+                told[v.node] = min(told.get(v.node, inf), seconds(v.time))
+    for liar, time in told.items():
+        status = next((s for s in timeline.statuses if s.start > time + PROVING_S), None)
+        if not status or not timeline.has_quorum(status.machine, time, status.end):
+            continue
+        keepers = {liar, *timeline.witnesses(liar, time, status.end)}
+        if not keepers & timeline.troubled(status.machine, time, status.end):
+            held = any(f["node"] == liar and f["kind"] == "lied" for f in status.reply["faults"])
+            yield (
+                None
+                if held
+                else f"[{status}] is silent about what {liar} logged at {rfc3339(time)}"
+            )
 
 
 def proven_liars_are_flagged(history: History) -> Findings:

@@ -7,6 +7,8 @@ from ..record import Call, History, Json, seconds
 from . import Findings
 
 QUIET_S = 5
+#: How far the times of two correct nodes' records may be apart.
+SKEW_S = 1.5
 CLIENTS_ROUTE = re.compile(r"route\((10\.\S+/32)\)")
 LEAD_KINDS = {"input", "retract", "choice", "reset"}
 
@@ -39,6 +41,29 @@ def route_causes_are_relevant(history: History) -> Findings:
             causes = [v.tuple for v in answer.vertices if v.id in answer.reply["root_causes"]]
             stray = [c for c in causes if asked[1] not in c and not c.startswith(("link", "reset"))]
             yield None if causes and not stray else f"[{answer}] gives the causes {causes}"
+
+
+def effects_are_of_the_write(history: History) -> Findings:
+    """Clean `effects` of a prefix's input have its route at that node, and no other prefix."""
+    for answer in history.of("effects"):
+        if answer.clean and answer.reply["root"] and history.is_correct(answer.args["node"]):
+            prefix = answer.args["tuple"].removeprefix("originate(").removesuffix(")")
+            stray = [v.tuple for v in answer.vertices if prefix not in v.tuple]
+            routes = {v.node for v in answer.vertices if v.tuple.startswith("route(")}
+            held = not stray and answer.args["node"] in routes
+            yield None if held else f"[{answer}] has routes at {routes}, and {stray[:3]}"
+
+
+def waits_fit_the_trail(history: History) -> Findings:
+    """The waits of a clean `why-late` are at its vertices, longest first, and none outlasts it."""
+    for answer in history.of("why-late"):
+        if answer.clean and (waits := answer.reply.get("waits")):
+            times = {vertex.id: seconds(vertex.time) for vertex in answer.vertices}
+            lengths = [wait["ms"] for wait in waits]
+            whole_ms = 1000 * (max(times.values()) - min(times.values()) + SKEW_S)
+            held = all(wait["vertex"] in times for wait in waits) and lengths[0] <= whole_ms
+            held = held and lengths == sorted(lengths, reverse=True)
+            yield None if held else f"[{answer}] has the waits {waits[:3]}"
 
 
 def leads_are_kept_apart(history: History) -> Findings:

@@ -57,7 +57,7 @@ def sample() -> tuple[History, dict[str, Call]]:
         "put": _call("put", {"node": "r-0", "tuples": GIVEN}, 10, {"time": rfc3339(10)}),
         "ledger": _answer("history", ledger, 30, changes=[change], change_count=1),
         "get": _answer("get", state, 30, tuples=[GIVEN[0]]),
-        "status": _status(40, []),
+        "status": _status(40, [LIED]),
         "why": _answer("why", why, 50, root="r-1@2", root_causes=["r-0@0"], vertices=_trail()),
         "again": _answer("why", why, 60, root="r-1@2", root_causes=["r-0@0"], vertices=_trail()),
         "lie": _answer("why", {**why, "node": "r-7"}, 70, root=lie.id, vertices=[lie]),
@@ -101,6 +101,14 @@ def _bursts() -> dict[str, Call]:
     trail = {"root": "r-1@2", "root_causes": ["r-0@0"], "vertices": _trail()}
     return {
         "changes": _answer("history", args, 61, changes=[change], change_count=1),
+        "late": _answer("why-late", args, 65, waits=[{"vertex": "r-1@1", "ms": 1}], **trail),
+        "effects": _answer(
+            "effects",
+            {**args, "node": "r-0", "tuple": GIVEN[0]},
+            66,
+            root="r-0@0",
+            vertices=_trail()[3:],
+        ),
         "bursts": _answer("why", args, 62, bursts=[burst], **trail),
     }
 

@@ -90,6 +90,18 @@ class JudgeTest(unittest.TestCase):
         self.calls["stream"].reply["watched"].reverse()
         self.caught_by("a_watcher_sees_the_log")
 
+    def test_a_lie_that_takes_long_to_prove(self) -> None:
+        self.calls["status"].reply["faults"] = []
+        self.caught_by("lies_are_proven_as_they_arrive")
+
+    def test_an_effect_on_another_prefix(self) -> None:
+        self.edit("effects", 0, tuple="advert(to r-1, 11.0.0.0/8, 0, [r-0])")
+        self.caught_by("effects_are_of_the_write")
+
+    def test_a_wait_that_outlasts_its_trail(self) -> None:
+        self.calls["late"].reply["waits"][0]["ms"] = 2000
+        self.caught_by("waits_fit_the_trail")
+
     def test_a_panic(self) -> None:
         self.calls["process"].error = "printed: panicked at"
         self.caught_by("no_process_dies_or_panics")
@@ -270,7 +282,8 @@ class JudgeTest(unittest.TestCase):
         self.caught_by("an_accepted_loss_is_listed")
 
     def test_a_liar_that_is_never_named(self) -> None:
-        self.calls["outage"].reply["faults"] = self.calls["healed"].reply["faults"] = []
+        for status in self.history.of("status"):
+            status.reply["faults"] = []
         self.caught_by("liars_are_named")
 
     def test_a_file_that_does_not_check(self) -> None:
