@@ -1,0 +1,21 @@
+# The history checker excused too much
+
+**How it showed.** Runs passed on a release with some 80 known bugs. The judge ignored every vertex outside the digest, and never compared exit codes between
+askings. Any fault turned most checks off for 20 s at all nodes. A start with clocks ahead excused every date, and a disk that was hurt once excused gaps for good. No
+client used a node's socket, and nobody read the nodes' logs. One machine made no partition, and rolled back no quorum.
+
+**Cause.** Each excuse had been added to make a run pass, where the product or its manual gave way.
+
+**Fix.** A fault excuses only the nodes that it struck, until `status` shows them sealed again. A lost tail excuses a gap only in an answer whose steps reach back to it.
+Wrong clocks excuse nothing. [The checker's page](../tools/history/README.md) lists the new checks and faults. The allowances for writes that a late witness gave back
+are gone with that mechanism.
+
+**Tests.** Each check fails on a record doctored against it, in `tools/history/tests/`.
+
+**Tests replaced.** A write without a quorum need no longer be confirmed by its three witnesses, since writes are confirmed at the seal. It must be `logged`, and be read back. A
+starting node may wait for any of its witnesses, and `check` may exit 3 for keys that have left the roster. The count of copies after `pause-all` is now made after every fault.
+
+**Wrong guesses.** Each of these failed a product that was right.
+- That a lost tail matters only at the time of the gap's vertex. `why` also checks that nothing changed from there to the window's end, and `find` checks steps that it does not show.
+- That any reset between correct nodes needs a fault. Nodes that share only a job open their sessions anew, so only neighbours count.
+- That every last `history` of a retired node lists its writes. One whose window goes past the end of the log lists nothing, and has a gap.
