@@ -67,12 +67,13 @@ def waits_fit_the_trail(history: History) -> Findings:
 
 
 def leads_are_kept_apart(history: History) -> Findings:
-    """A lead is an unverified input, choice or reset behind a fault or a gap, and no root cause."""
+    """A lead is an unverified input, choice, reset or why-not's absence, and no root cause."""
     for answer in history.answers():
         by_id = {vertex.id: vertex for vertex in answer.vertices}
         for name in answer.reply.get("leads", []):
             lead = by_id.get(name)
-            held = lead and lead.kind in LEAD_KINDS and lead.status == "unverified"
+            kinds = LEAD_KINDS | ({"absent"} if answer.verb == "why-not" else set())
+            held = lead and lead.kind in kinds and lead.status == "unverified"
             held = held and name not in answer.reply["root_causes"]
             yield None if held else f"[{answer}] has the lead {lead or name}"
 

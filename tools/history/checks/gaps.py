@@ -113,8 +113,13 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
 
 
 def _earliest_step(call: Call, history: History) -> float:
-    """`get` and `find` show no steps, but a route's are no older than its prefix."""
+    """An answer that found no change says how far back it checked that.
+
+    `get` and `find` show no steps, but a route's are no older than its prefix.
+    """
     times = [seconds(v.time) for v in call.vertices if v.kind != "input"]
+    if not call.vertices and call.reply.get("checked_from"):
+        times.append(seconds(call.reply["checked_from"]))
     if call.verb in ("get", "find"):
         origin = call.args["tuple"].replace("route", "originate")
         puts = history.of("put") if origin != call.args["tuple"] else []
