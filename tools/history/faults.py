@@ -25,8 +25,9 @@ OUTAGES_S = (0, 0, 2, 7, 12, 24)
 CLOCK_OFFSETS_S = (2, -2, 60, -60, 3600, -3600)
 #: A smaller cluster would too often be left without a quorum.
 FEWEST_TO_LOSE_ONE = 10
-#: A log's first file is full after 7 minutes, and deleted up to 11 minutes after its retention.
-EXPIRY_S = 1200
+#: A log's first file is full after 7 minutes. Beyond its retention it is kept for the lookback, a
+#: margin and the next snapshot, and is then deleted within ten minutes.
+EXPIRY_S = 1500
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
