@@ -43,17 +43,28 @@ fn witnesses(rosters: &Rosters, node: NodeId) -> Vec<NodeId> {
 
 #[test]
 fn what_is_signed_under_one_version_never_passes_under_another_of_that_number() {
-    for format in [Format::First, Format::Second] {
-        let base = founded(format, 0..4);
-        let [one, other] = [7_000, 8_000].map(|hold_ms| {
-            let next = next(&base, |roster| roster.timing.hold_ms = hold_ms);
-            base.extended_in(Format::Second, &root(), next).unwrap()
-        });
-        let key = SecretKey::from_seed([1; 32]);
-        let note = Signer::new(key, &one, NodeId(0), Incarnation::default()).sign(Note);
-        assert!(note.verify(&one).is_ok() && note.verify(&other).is_err());
-        assert!(other.amended(&one.amendments().collect::<Vec<_>>()).is_err());
-    }
+    assert_keeps_forks_apart(Format::First, Format::Second);
+    assert_keeps_forks_apart(Format::Second, Format::Second);
+}
+
+/// Release 0.2.0 must be able to verify what is signed under the first format.
+#[test]
+#[should_panic(expected = "it passes under the other")]
+fn known_issue_two_versions_of_the_first_format_with_one_number_can_be_confused() {
+    assert_keeps_forks_apart(Format::First, Format::First);
+}
+
+fn assert_keeps_forks_apart(founded_in: Format, forked_in: Format) {
+    let base = founded(founded_in, 0..4);
+    let [one, other] = [7_000, 8_000].map(|hold_ms| {
+        let next = next(&base, |roster| roster.timing.hold_ms = hold_ms);
+        base.extended_in(forked_in, &root(), next).unwrap()
+    });
+    let key = SecretKey::from_seed([1; 32]);
+    let note = Signer::new(key, &one, NodeId(0), Incarnation::default()).sign(Note);
+    assert!(other.amended(&one.amendments().collect::<Vec<_>>()).is_err());
+    assert!(note.verify(&one).is_ok());
+    assert!(note.verify(&other).is_err(), "it passes under the other");
 }
 
 #[test]

@@ -306,36 +306,46 @@ fn a_witness_that_invents_a_claim_delays_no_promise() {
     }
 }
 
-/// A witness has the key that node 0 had, and shows it blocks that it has signed with that.
 #[test]
 fn a_tail_under_a_former_key_is_not_taken_up() {
-    for is_quarantined in [false, true] {
-        let mut fleet = running(8, 0);
-        let (stolen, own) = (fleet.signer(0), fleet.tail(0, 0));
-        let forged = fork(&fleet, &stolen, fleet.sealed(0).blocks, 9)[8].label.head.clone();
-        let mut rosters = fleet.cluster.rosters().clone();
-        let standing = if is_quarantined { Standing::Quarantined } else { Standing::Active };
-        for (standing, key) in [(standing, [0; 32]), (Standing::Active, [99; 32])] {
-            let mut next =
-                Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
-            (next.nodes[0].standing, next.nodes[0].key) =
-                (standing, SecretKey::from_seed(key).public());
-            rosters = rosters.extended(&SecretKey::from_seed([255; 32]), next).unwrap();
-        }
+    assert_ignores_former_key(true, 0);
+    assert_ignores_former_key(false, 2);
+}
 
-        let (now, row, mut sends) = (fleet.now, &fleet.rows[&NodeId(0)], Vec::new());
-        let mut recovery = Recovery::new(rosters, fleet.store(0, 0).unwrap());
-        recovery.lost_key_at(if is_quarantined { 0 } else { 2 });
-        recovery.sealed(now, now, Some(row), &mut sends);
-        for ms in (0..5_000).step_by(250) {
-            for witness in (1..=3).map(NodeId) {
-                let (tail, now) = (Some(forged.clone()), now.plus_ms(ms));
-                recovery.receive(now, witness, CopyMessage::Tail(tail.clone()), &mut sends);
-                recovery.receive(now, witness, CopyMessage::Claimed(own.blocks, tail), &mut sends);
-            }
-            recovery.sealed(now.plus_ms(ms), now.plus_ms(ms), Some(row), &mut sends);
-        }
-        assert!(sends.iter().all(|(_, message)| !matches!(message, CopyMessage::Fetch(_))));
-        assert_eq!(recovery.finish().map(|it| (it.head, it.lost)), Some((own, false)));
+/// It cannot tell such blocks from confirmed writes that its disk and the notaries have lost.
+#[test]
+#[should_panic(expected = "it fetches the forged blocks")]
+fn known_issue_a_node_that_was_down_for_its_rotation_takes_up_a_tail_under_the_old_key() {
+    assert_ignores_former_key(false, 0);
+}
+
+/// A witness has the key that node 0 had, and shows it blocks that it has signed with that.
+fn assert_ignores_former_key(is_quarantined: bool, lost_key_at: u32) {
+    let mut fleet = running(8, 0);
+    let (stolen, own) = (fleet.signer(0), fleet.tail(0, 0));
+    let forged = fork(&fleet, &stolen, fleet.sealed(0).blocks, 9)[8].label.head.clone();
+    let mut rosters = fleet.cluster.rosters().clone();
+    let standing = if is_quarantined { Standing::Quarantined } else { Standing::Active };
+    for (standing, key) in [(standing, [0; 32]), (Standing::Active, [99; 32])] {
+        let mut next = Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
+        (next.nodes[0].standing, next.nodes[0].key) =
+            (standing, SecretKey::from_seed(key).public());
+        rosters = rosters.extended(&SecretKey::from_seed([255; 32]), next).unwrap();
     }
+
+    let (now, row, mut sends) = (fleet.now, &fleet.rows[&NodeId(0)], Vec::new());
+    let mut recovery = Recovery::new(rosters, fleet.store(0, 0).unwrap());
+    recovery.lost_key_at(lost_key_at);
+    recovery.sealed(now, now, Some(row), &mut sends);
+    for ms in (0..5_000).step_by(250) {
+        for witness in (1..=3).map(NodeId) {
+            let (tail, now) = (Some(forged.clone()), now.plus_ms(ms));
+            recovery.receive(now, witness, CopyMessage::Tail(tail.clone()), &mut sends);
+            recovery.receive(now, witness, CopyMessage::Claimed(own.blocks, tail), &mut sends);
+        }
+        recovery.sealed(now.plus_ms(ms), now.plus_ms(ms), Some(row), &mut sends);
+    }
+    let fetches = sends.iter().any(|(_, message)| matches!(message, CopyMessage::Fetch(_)));
+    assert!(!fetches, "it fetches the forged blocks");
+    assert_eq!(recovery.finish().map(|it| (it.head, it.lost)), Some((own, false)));
 }
