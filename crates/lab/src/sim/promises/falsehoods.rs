@@ -1,5 +1,6 @@
 //! All that one answer shows and that is not so, whether or not the answer vouches for it.
 
+mod effects;
 mod lists;
 mod vertices;
 
@@ -32,9 +33,9 @@ struct Part<'a> {
     answer: &'a Answer,
     by_id: &'a BTreeMap<&'a str, &'a Vertex>,
     comparison: Comparison<'a>,
-    /// Whether one of its senders is a gap. What that one offered is then the node's word.
-    has_unheard_sender: bool,
-    is_a_gap: bool,
+    sealed: &'a BTreeMap<NodeId, Position>,
+    /// Whether it or a peer is a gap. That is the only mark that a list can have.
+    is_near_a_gap: bool,
     found: Vec<Falsehood>,
 }
 
@@ -61,19 +62,20 @@ pub(super) fn falsehoods<'a>(
     let owners = answer.vertices.iter().filter_map(|vertex| roster.find(&vertex.node).ok());
     let until = window_end(question, answer);
     let mut found = Vec::new();
-    let receivers = answer.in_flight.iter().filter_map(|news| roster.find(&news.to).ok());
+    let receivers = answer.vertices.iter().filter_map(|it| Some(on_its_way(truth, answer, it)?.1));
     for node in owners.chain(asked).chain(receivers).collect::<BTreeSet<_>>() {
-        let is_sender = |&peer: &NodeId| !truth.wire.sessions(peer, node).is_empty();
-        let (has_unheard_sender, is_a_gap) =
-            (unheard.iter().any(is_sender), unheard.contains(&node));
+        let is_peer = |&peer: &NodeId| {
+            [(peer, node), (node, peer)]
+                .iter()
+                .any(|&(from, to)| !truth.wire.sessions(from, to).is_empty())
+        };
+        let is_near_a_gap = unheard.contains(&node) || unheard.iter().any(is_peer);
         let judge = |comparison| {
             let (by_id, found) = (&by_id, Vec::new());
-            Part { question, answer, by_id, comparison, has_unheard_sender, is_a_gap, found }
-                .judge()
+            Part { question, answer, by_id, comparison, sealed, is_near_a_gap, found }.judge()
         };
         let weight = |all: &[Falsehood]| (all.iter().filter(|it| it.is_vouched).count(), all.len());
-        let comparisons =
-            truth.comparisons(node, shown.entry(node).or_default(), &unheard, sealed, until);
+        let comparisons = truth.comparisons(node, shown.entry(node).or_default(), sealed, until);
         let judged = comparisons.map(judge).take_while_inclusive(|all| !all.is_empty());
         found.extend(judged.min_by_key(|all| weight(all)).unwrap_or_default());
     }
@@ -103,6 +105,18 @@ pub(super) fn logged_trigger(truth: &Truth, vertex: &Vertex) -> Option<String> {
     }
 }
 
+/// The send that a vertex shows as not yet received, and the member that it is for.
+pub(super) fn on_its_way(
+    truth: &Truth,
+    answer: &Answer,
+    vertex: &Vertex,
+) -> Option<((NodeId, Position), NodeId)> {
+    let is_news = answer.in_flight.iter().any(|news| news.vertex == vertex.id);
+    let send = record_of(truth, &vertex.id).filter(|_| is_news || vertex.kind == Kind::InFlight)?;
+    let receiver = truth.event(send.0, send.1)?.tuple.peer();
+    truth.cluster.roster().member(receiver).map(|_| (send, receiver))
+}
+
 fn listed(answer: &Answer) -> impl Iterator<Item = &Change> {
     answer.changes.iter().chain(&answer.nearest)
 }
@@ -114,22 +128,25 @@ impl Part<'_> {
         for vertex in &own {
             let wrong = match record_of(self.comparison.truth, &vertex.id) {
                 Some((_, position)) => self.record(vertex, position),
-                None if vertex.kind == Kind::Absent => self.absence(vertex).map(rival),
+                None if vertex.kind == Kind::Absent => self.absence(vertex).map(String::from),
                 None => None,
             };
-            if let Some((what, may_hinge_on_a_rival)) = wrong {
-                let is_excused = may_hinge_on_a_rival && self.has_unheard_sender;
-                self.note(&vertex.id, what, vertex.status == Status::Verified && !is_excused);
+            if let Some(what) = wrong {
+                self.note(&vertex.id, what, vertex.status == Status::Verified);
             }
         }
-        let is_vouched = !(self.has_unheard_sender || self.is_a_gap)
+        for vertex in answer.vertices.iter().filter(|it| self.had_arrived(it)).collect_vec() {
+            let what = "is shown on its way, and had arrived".into();
+            self.note(&vertex.id, what, vertex.status == Status::Verified);
+        }
+        let is_vouched = !self.is_near_a_gap
             && answer.faults.iter().all(|fault| fault.node != name)
             && own.iter().all(|vertex| vertex.status == Status::Verified);
         let lists = [
             ("`tuples`", self.tuples()),
             ("`changes`", self.changes()),
             ("`bursts`", self.bursts()),
-            ("`in_flight`", self.in_flight()),
+            ("`effects`", self.effects()),
         ];
         for (list, what) in lists {
             what.inspect(|what| self.note(list, what.to_string(), is_vouched));
@@ -139,7 +156,7 @@ impl Part<'_> {
 
     fn note(&mut self, subject: &str, what: String, is_vouched: bool) {
         let (node, subject) = (self.comparison.node, subject.to_owned());
-        let is_behind_a_gap = self.has_unheard_sender || self.is_a_gap;
+        let is_behind_a_gap = self.is_near_a_gap;
         self.found.push(Falsehood { node, subject, what, is_vouched, is_behind_a_gap });
     }
 
@@ -183,9 +200,4 @@ impl Part<'_> {
         let cluster = self.comparison.truth.cluster;
         cluster.latest_program().show(tuple, cluster.roster())
     }
-}
-
-/// A falsehood that it may take the word of an uncited peer to see.
-fn rival(what: &str) -> (String, bool) {
-    (what.to_owned(), true)
 }

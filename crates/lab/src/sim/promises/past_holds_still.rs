@@ -1,56 +1,81 @@
-//! Complete answers to one question share one digest and one status for each vertex, and seals never
-//! take anything back.
+//! Complete answers to one question agree on all but newly proven evidence, and seals never take
+//! anything back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_check::Answer;
 use inquest_check::answer::{Accusation, Status, Vertex};
-use inquest_check::{Answer, FaultKind};
 
 use super::answers::{Answers, Judged, outline};
 use super::falsehoods::window_end;
 use super::{Case, Finding};
 use crate::sim::asking::Asked;
 
+/// Only the node that served a page can be caught at these.
+const OFFENCES_IN_SERVING: [&str; 2] = ["false-reply", "damage"];
+
 pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);
-    let differs = first.and_then(|Judged { asked: earlier, answer: first, .. }| {
-        let finding = if first.digest == answer.digest {
-            // Evidence can take a vertex's verification away, and never give it.
-            let has_news = !asked.known.is_empty() || has_new_evidence(answers, earlier, asked);
-            let is_lowered = |it: &&Vertex| has_news && it.status != Status::Verified;
-            match other_statuses(first, answer).find(|it| !is_lowered(it)) {
-                Some(it) => {
-                    Finding::new(&it.id, "has another status in an earlier complete answer")
-                }
-                None => {
-                    let causes = first.root_causes.iter().chain(&answer.root_causes);
-                    let mut changed = causes.filter(|it| {
-                        first.root_causes.contains(it) != answer.root_causes.contains(it)
-                    });
-                    let changed = changed.next().filter(|_| !has_news)?;
-                    Finding::new(changed, "is a cause in only one of two complete answers")
-                }
-            }
-        } else {
-            Finding::new("it", "has another digest than an earlier complete answer")
-        };
-        tracing::debug!("the first answer: {}", outline(first));
+    let differs = first.and_then(|first| {
+        let finding = difference(answers, first.asked, asked)?;
+        tracing::debug!("the first answer: {}", outline(first.answer));
         Some(finding)
     });
     Vec::from_iter(differs)
 }
 
-/// Whether the later answer proves a lie for which the earlier seal lacked a peer's side.
+fn difference(answers: &Answers, earlier: &Asked, later: &Asked) -> Option<Finding> {
+    let (first, answer) = (&earlier.verdict.answer, &later.verdict.answer);
+    if first.digest != answer.digest {
+        return Some(Finding::new("it", "has another digest than an earlier complete answer"));
+    }
+    if let Some(liar) = accused(first).difference(&accused(answer)).next() {
+        return Some(Finding::new(*liar, "is named only in an earlier complete answer"));
+    }
+    // Evidence can take a vertex's verification away, and never give it.
+    let has_news = has_new_evidence(answers, earlier, later);
+    let is_lowered = |it: &&Vertex| has_news && it.status != Status::Verified;
+    if let Some(vertex) = other_statuses(first, answer).find(|it| !is_lowered(it)) {
+        return Some(Finding::new(&vertex.id, "has another status in an earlier complete answer"));
+    }
+    let ids = |it: &Answer| it.vertices.iter().map(|it| it.id.clone()).collect::<BTreeSet<_>>();
+    let leads = |it: &Answer| it.leads.iter().flatten().cloned().collect::<BTreeSet<_>>();
+    let fields = [
+        ("`root_causes`", first.root_causes != answer.root_causes),
+        ("`leads`", leads(first) != leads(answer)),
+        ("`vertices`", ids(first) != ids(answer)),
+        ("`outcome`", first.outcome != answer.outcome),
+        ("`faults`", accused(first) != accused(answer)),
+    ];
+    let (field, _) = fields.into_iter().find(|&(_, differs)| differs && !has_news)?;
+    Some(Finding::new("it", format!("has other {field} than an earlier complete answer")))
+}
+
+/// The nodes whose sealed logs an answer shows to be false.
+fn accused(answer: &Answer) -> BTreeSet<&str> {
+    let in_logs = answer.faults.iter().filter(|it| !OFFENCES_IN_SERVING.contains(&&*it.offence));
+    in_logs.map(|fault| &*fault.node).collect()
+}
+
+/// Whether the later answer names a lie that its asker had been told of, or for which the earlier
+/// seal lacked a peer's side.
 fn has_new_evidence(answers: &Answers, earlier: &Asked, later: &Asked) -> bool {
     let (first, answer) = (&earlier.verdict.answer, &later.verdict.answer);
+    let named = |it: &Accusation| answers.node(&it.node);
+    if answer.faults.iter().filter_map(named).any(|node| later.known.contains(&node)) {
+        return true;
+    }
     let is_new = |fault: &&Accusation| {
         let is_same = |old: &Accusation| (&old.node, &old.offence) == (&fault.node, &fault.offence);
-        fault.kind == FaultKind::Lied && !first.faults.iter().any(is_same)
+        !first.faults.iter().any(is_same)
     };
-    let mut liars = answer.faults.iter().filter(is_new).filter_map(|it| answers.node(&it.node));
+    let mut liars = answer.faults.iter().filter(is_new).filter_map(named);
     let end = window_end(&later.question, answer);
     earlier.sealed != later.sealed
-        && liars.any(|liar| answers.truth.was_unsettled(liar, end, &earlier.sealed))
+        && liars.any(|liar| {
+            answers.truth.liars.contains(&liar)
+                && answers.truth.was_unsettled(liar, end, &earlier.sealed)
+        })
 }
 
 /// The vertices of `answer` that have another status in `first`.

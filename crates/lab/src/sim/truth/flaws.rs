@@ -1,6 +1,6 @@
 //! How a record differs from the run in which its node obeys the rules.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_log::{Entry, Record};
 use inquest_roster::{NodeId, Position};
@@ -21,6 +21,8 @@ pub struct Comparison<'a> {
 pub enum Flaw {
     #[error("is misdated")]
     Misdated,
+    #[error("is under older rules than its node had taken up")]
+    OldRules,
     #[error("was never sent, or had arrived before")]
     NeverSent,
     #[error("does not follow from what it cites")]
@@ -37,13 +39,6 @@ pub enum Flaw {
     WrongBefore,
 }
 
-impl Flaw {
-    /// Whether it takes the word of a peer that the record does not cite to see this.
-    pub fn may_hinge_on_a_rival(self) -> bool {
-        matches!(self, Self::WrongValue | Self::WrongStep | Self::WrongBefore)
-    }
-}
-
 impl<'a> Comparison<'a> {
     /// The moment of a record's step. None if the run does not get that far.
     pub fn moment(&self, position: Position) -> Option<usize> {
@@ -56,6 +51,9 @@ impl<'a> Comparison<'a> {
             return Some(Flaw::Misdated);
         }
         let event = record.entry.event()?;
+        if matches!(event.cause, Cause::Rule { .. }) && self.is_under_old_rules(position) {
+            return Some(Flaw::OldRules);
+        }
         let Some(moment) = self.moment(position) else {
             // Only the first record of a block can be an effect of nothing.
             let is_orphan = self.log().record(record.step).is_some_and(|it| !it.entry.opens_step());
@@ -146,6 +144,36 @@ impl<'a> Comparison<'a> {
 
     pub fn event(&self, position: Position) -> Option<&'a Event> {
         self.truth.event(self.node, position)
+    }
+
+    /// Whether an earlier block since the last loss, or a batch that is still the last on its link,
+    /// is under a later roster version that has other rules.
+    fn is_under_old_rules(&self, position: Position) -> bool {
+        let (log, rosters) = (self.log(), self.truth.cluster.rosters());
+        let Some(block) = log.blocks.iter().find(|it| it.positions.contains(&position)) else {
+            return false;
+        };
+        let rules = |version| rosters.version(version).map(|roster| &roster.program);
+        let is_newer = |version| {
+            version > block.roster_version
+                && rules(version).is_some_and(|newer| Some(newer) != rules(block.roster_version))
+        };
+        if !(0..=rosters.latest().version).any(is_newer) {
+            return false;
+        }
+        let mut links = BTreeMap::new();
+        for record in log.within(block.origin..block.positions.end) {
+            match &record.entry {
+                Entry::Batch(said) if said.verify(rosters).is_ok() => {
+                    links.insert(said.signer, said.roster_version)
+                }
+                Entry::Reset { peer, .. } => links.remove(peer),
+                _ => None,
+            };
+        }
+        let earlier =
+            log.blocks.iter().filter(|it| it.number < block.number && it.origin == block.origin);
+        earlier.map(|it| it.roster_version).chain(links.into_values()).any(is_newer)
     }
 
     /// Whether the lawful run makes this very change at this moment.

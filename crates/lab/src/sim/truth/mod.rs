@@ -16,7 +16,7 @@ use std::rc::Rc;
 use inquest_check::Cluster;
 use inquest_log::{Commitment, Entry, Record};
 use inquest_roster::{NodeId, Position, Signed, Time};
-use inquest_rules::{Cause, Event, Kind, TableId, Value};
+use inquest_rules::{Cause, Event, Kind, TableId};
 use itertools::iproduct;
 
 pub(super) use self::flaws::{Comparison, support};
@@ -78,6 +78,32 @@ impl<'a> Truth<'a> {
         })
     }
 
+    /// Whether a correct node's `sealed` log has a batch that covers a send's position, from the run
+    /// that logged the send, and lacks that send.
+    pub fn was_told_otherwise(
+        &self,
+        sender: NodeId,
+        position: Position,
+        sealed: &BTreeMap<NodeId, Position>,
+    ) -> Option<bool> {
+        let send = self.record(sender, position)?;
+        let Event { tuple, present, .. } =
+            send.entry.event().filter(|it| it.tuple.is_outgoing())?;
+        let receiver = Some(tuple.peer()).filter(|peer| !self.liars.contains(peer))?;
+        let records = self.logs.get(receiver.index())?.within(0..*sealed.get(&receiver)?);
+        let mut blocks = self.logs[sender.index()].blocks.iter();
+        let logger = blocks.find(|block| block.positions.contains(&position))?.incarnation;
+        let covers = |record: &Record| {
+            matches!(&record.entry, Entry::Batch(said)
+                if (said.signer, said.incarnation) == (sender, logger)
+                    && said.body.sent.is_some_and(|it| (it.from..it.until).contains(&position)))
+        };
+        let cause = Cause::Receive { sent_at: position };
+        let receive = Event { tuple: tuple.mirrored(sender), present: *present, cause };
+        let rest = &records[records.iter().position(covers)?..];
+        Some(rest.iter().all(|record| record.entry.event() != Some(&receive)))
+    }
+
     /// Each run of the node that obeys the rules and agrees with every correct node. A correct node
     /// has one. A liar's inputs, delays and resets are its own word, which it may give one way in
     /// its log and another in its index, but not for the records that an answer has `shown`.
@@ -85,16 +111,17 @@ impl<'a> Truth<'a> {
         &'a self,
         node: NodeId,
         shown: &BTreeSet<Position>,
-        unheard: &BTreeSet<NodeId>,
         sealed: &BTreeMap<NodeId, Position>,
         until: Time,
     ) -> impl Iterator<Item = Comparison<'a>> + use<'a> {
         let mut readings = BTreeSet::from([Reading::default()]);
         if self.liars.contains(&node) {
-            let unheard = unheard | &self.strangers(node, until);
-            let end = |peer| sealed.get(&peer).copied().filter(|_| !unheard.contains(&peer));
-            let heard_until: BTreeMap<_, _> =
-                self.cluster.roster().active().map(|it| (it, end(it).unwrap_or(0))).collect();
+            let heard_until: BTreeMap<_, _> = self
+                .cluster
+                .roster()
+                .active()
+                .map(|it| (it, sealed.get(&it).copied().unwrap_or(0)))
+                .collect();
             let denied = self.deniable(node, shown);
             let cut_off = &denied | &self.unheeded(node, until);
             // A snapshot may own up to a hidden input, and the next change of that key stay hidden.
@@ -197,29 +224,6 @@ impl<'a> Truth<'a> {
         };
         let denied = unindexed.filter(|record| record.entry.opens_step());
         denied.chain(log.records.iter().filter(is_idle)).map(|record| record.position).collect()
-    }
-
-    /// The peers of which the node's index has no batch by `until`, and that none of its own records
-    /// names. An answer does not read those links, even where a rule takes messages from anyone.
-    fn strangers(&self, node: NodeId, until: Time) -> BTreeSet<NodeId> {
-        let (log, program) = (&self.logs[node.index()], self.cluster.latest_program());
-        let mut strangers: BTreeSet<_> = self.cluster.roster().active().collect();
-        for record in log.records.iter().filter(|it| it.time <= until) {
-            match &record.entry {
-                Entry::Batch(said) if !log.unindexed.contains(&record.position) => {
-                    _ = strangers.remove(&said.signer)
-                }
-                Entry::Event {
-                    event: Event { tuple, cause: Cause::Input | Cause::Choice { .. }, .. },
-                    ..
-                } => {
-                    let values = program.values(tuple);
-                    strangers.retain(|&peer| !values.contains(&Some(Value::Node(peer))));
-                }
-                _ => {}
-            }
-        }
-        strangers
     }
 
     /// The end of each session that the node had reset by `until`, from the first batch of which its

@@ -1,11 +1,11 @@
 //! Whether an answer's lists are those of the lawful run.
 
-use inquest_check::answer::{Burst, Change};
+use inquest_check::answer::{Burst, Change, Vertex};
 use inquest_check::{ChangeKind, Subject};
 use inquest_roster::Position;
 use inquest_rules::Tuple;
 
-use super::{Part, record_of};
+use super::{Part, on_its_way, record_of};
 
 /// The pause that ends a burst.
 const QUIET_MS: u64 = 5_000;
@@ -119,15 +119,12 @@ impl Part<'_> {
             .then_some("leaves out the start of a burst")
     }
 
-    /// News that is shown on its way to this node had not been taken yet.
-    pub(super) fn in_flight(&self) -> Option<&'static str> {
-        let (truth, run) = (self.comparison.truth, &self.comparison.run);
-        let end = *run.moments_at(self.question.scope.to)?.start();
-        let has_arrived = |id| {
-            record_of(truth, id)
-                .is_some_and(|send| run.taken.get(&send).is_some_and(|&at| at <= end))
-        };
-        let mut news = self.answer.in_flight.iter().filter(|news| news.to == self.name());
-        news.any(|news| has_arrived(&news.vertex)).then_some("shows a message that had arrived")
+    /// Whether a vertex shows a message on its way to this node, which had taken it.
+    pub(super) fn had_arrived(&self, vertex: &Vertex) -> bool {
+        let (comparison, run) = (&self.comparison, &self.comparison.run);
+        let send = on_its_way(comparison.truth, self.answer, vertex);
+        let taken =
+            send.filter(|(_, to)| *to == comparison.node).and_then(|(it, _)| run.taken.get(&it));
+        taken.zip(run.moments_at(self.question.scope.to)).is_some_and(|(at, end)| at <= end.start())
     }
 }

@@ -4,24 +4,28 @@ use inquest_check::answer::{Kind, Outcome, RunnerUp, Status, Vertex};
 use inquest_roster::Position;
 use inquest_rules::Cause;
 
-use super::{Part, record_of, rival};
+use super::{Part, record_of};
 use crate::sim::truth::support;
 
 impl Part<'_> {
-    pub(super) fn record(&self, vertex: &Vertex, position: Position) -> Option<(String, bool)> {
+    pub(super) fn record(&self, vertex: &Vertex, position: Position) -> Option<String> {
         let comparison = &self.comparison;
         if vertex.kind == Kind::Standing {
-            return self.standing(position).map(rival);
+            return self.standing(position).map(String::from);
         }
         if let Some(flaw) = comparison.flaw(position) {
-            return Some((flaw.to_string(), flaw.may_hinge_on_a_rival()));
+            return Some(flaw.to_string());
+        }
+        if comparison.truth.was_told_otherwise(comparison.node, position, self.sealed) == Some(true)
+        {
+            return Some("is not what its receiver was sent".into());
         }
         let (event, moment) = (comparison.event(position)?, comparison.moment(position)?);
         let before = comparison.before(position).map(|tuple| self.show(tuple));
         let gone = (!event.present).then_some(&vertex.tuple);
         let is_key = |shown: &&String| **shown == self.show(&event.tuple.key_only());
         if vertex.before.iter().chain(gone).any(|it| !is_key(&it) && Some(it) != before.as_ref()) {
-            return Some(rival("shows a `before` that did not stand"));
+            return Some("shows a `before` that did not stand".into());
         }
         let causes = vertex.causes.iter().filter_map(|id| self.by_id.get(id.as_str()));
         for cause in causes.filter(|it| it.status == Status::Verified && it.node == vertex.node) {
@@ -33,10 +37,10 @@ impl Part<'_> {
             // A standing leaf says only that its tuple has stood since before the lookback.
             let is_old = comparison.run.moments[renewed].time <= self.question.scope.cutoff();
             if !(cause.kind == Kind::Standing && is_old) {
-                return Some(rival("cites a record that had ended"));
+                return Some("cites a record that had ended".into());
             }
         }
-        self.fold(vertex, position).or_else(|| self.runner_up(vertex, position)).map(rival)
+        self.fold(vertex, position).or_else(|| self.runner_up(vertex, position)).map(String::from)
     }
 
     pub(super) fn standing(&self, position: Position) -> Option<&'static str> {

@@ -1,0 +1,43 @@
+//! Whether `effects` has all that the lawful run derives from what it shows.
+
+use std::collections::BTreeSet;
+
+use inquest_check::Subject;
+use inquest_check::answer::{Kind, Status};
+use inquest_rules::Cause;
+
+use super::{Part, record_of};
+
+impl Part<'_> {
+    pub(super) fn effects(&self) -> Option<&'static str> {
+        let Subject::Effects { .. } = self.question.subject else { return None };
+        let (comparison, run, scope) =
+            (&self.comparison, &self.comparison.run, self.question.scope);
+        let (truth, node) = (comparison.truth, comparison.node);
+        let records = self.answer.vertices.iter().filter(|it| it.kind != Kind::InFlight);
+        let records = records.filter_map(|it| Some((record_of(truth, &it.id)?, it.status)));
+        let records: Vec<_> = records.collect();
+        let change = |at| Some((comparison.moment(at)?, comparison.event(at)?.tuple.key()));
+        let own = records.iter().filter(|((owner, _), _)| *owner == node);
+        let shown: BTreeSet<_> = own.filter_map(|&((_, at), _)| change(at)).collect();
+        let span = *run.moments_at(scope.cutoff())?.end() + 1..=*run.moments_at(scope.to)?.start();
+
+        let changes = run.changes.iter().flat_map(|(key, all)| all.iter().map(move |it| (key, it)));
+        for (key, change) in changes.filter(|(_, it)| span.contains(&it.moment)) {
+            let mut support = change.derivation.iter().flat_map(|it| &it.support);
+            if support.any(|(since, cited)| shown.contains(&(*since, &cited[..])))
+                && !shown.contains(&(change.moment, &key[..]))
+            {
+                return Some("leaves out an effect");
+            }
+        }
+        let is_verified = |send| records.contains(&(send, Status::Verified));
+        let mut receives = run.told.iter().filter_map(|&at| {
+            let (event, change) = (comparison.event(at)?, change(at)?);
+            let Cause::Receive { sent_at } = event.cause else { return None };
+            let is_due = truth.was_sent(node, event) && is_verified((event.tuple.peer(), sent_at));
+            (is_due && span.contains(&change.0)).then_some(change)
+        });
+        receives.any(|it| !shown.contains(&it)).then_some("leaves out a receive")
+    }
+}
