@@ -66,7 +66,12 @@ impl Cluster {
     /// The longest that a correct node's send can take to be logged: its wait in the queue, the age
     /// at which its batch is refused, and as much again for a wrong clock.
     pub(crate) fn longest_transit_ms(&self) -> u64 {
-        self.longest_hold_ms(u32::MAX).saturating_mul(inquest_log::MAX_LAG_HOLDS + 2)
+        self.longest_transit_under(u32::MAX)
+    }
+
+    /// The same, for a receiver that knew the rosters up to `version`.
+    pub(crate) fn longest_transit_under(&self, version: u32) -> u64 {
+        self.longest_hold_ms(version).saturating_mul(inquest_log::MAX_LAG_HOLDS + 2)
     }
 
     /// Whether the key of a statement had been replaced by `version`, so that a thief may hold it.

@@ -187,7 +187,9 @@ impl<'w> Graph<'w> {
         let is_unreached = is_past_end || logged_at > Some(signed);
         if matching.is_some() && !is_unreached {
             let vertex = self.record(peer, sent_at, under)?;
-            if delay.is_some_and(|delay| delay > self.cluster.longest_transit_ms()) {
+            // A longer hold time in a later roster must not change this.
+            let longest_ms = self.cluster.longest_transit_under(receive.roster_version);
+            if delay.is_some_and(|delay| delay > longest_ms) {
                 let trust = Trust::unverified("it is dated too long before it was received");
                 self.vertices[vertex].trust.lower_to(trust);
             }

@@ -59,17 +59,9 @@ pub(super) fn in_answer(answers: &Answers, judged: &Judged) -> Vec<Finding> {
     {
         broken.push(Finding::new(&vertex.id, "is a proven liar's, and the answer does not say so"));
     }
-    // A sender that has lost the end of its log cannot show what it sent.
-    let has_damaged_sender = |node| {
-        let mut named = answers.damaged.iter().filter(|&&sender| answers.names(answer, sender));
-        named.any(|&sender| !truth.wire.sessions(sender, node).is_empty())
-    };
-    let unnamed = falsehoods.iter().filter(|it| {
-        !(it.is_vouched
-            || it.is_behind_a_gap
-            || answers.names(answer, it.node)
-            || has_damaged_sender(it.node))
-    });
+    let unnamed = falsehoods
+        .iter()
+        .filter(|it| !(it.is_vouched || it.is_behind_a_gap || answers.names(answer, it.node)));
     broken.extend(
         unnamed.map(|it| Finding::new(&it.subject, format!("{}, and names nobody", it.what))),
     );
