@@ -4,9 +4,10 @@ mod listing;
 
 use std::ops::Range;
 
-use inquest_log::{Read, Record};
+use inquest_log::{Key, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event, Pattern};
+use itertools::{EitherOrBoth, Itertools};
 
 pub(crate) use self::listing::Listings;
 use self::listing::{Entry, Listing};
@@ -97,6 +98,20 @@ impl Timeline {
         let records = self.live[first..].iter().map(|&at| &self.records[at]);
         let near = records.take_while(move |it| event(it).tuple.key().starts_with(prefix));
         near.filter(|it| keys.matches_key(event(it).tuple.key()))
+    }
+
+    /// A key and a record of it that stands either here or in a lookup `before` a position, and not in both.
+    pub fn differs_from_lookup(
+        &self,
+        view: &View,
+        before: Position,
+    ) -> Read<Option<(Key, Position)>> {
+        let indexed = if before == 0 { Vec::new() } else { view.indexed(&self.keys, before)? };
+        let replayed = self.live(&self.keys).map(|it| (event(it).tuple.key(), it.position));
+        let mut pairs =
+            replayed.merge_join_by(indexed.iter().map(|it| (&it.key[..], it.position)), Ord::cmp);
+        let odd = pairs.find(|pair| !pair.is_both()).map(EitherOrBoth::into_left);
+        Ok(odd.map(|(key, position)| (Key::from_slice(key), position)))
     }
 
     fn place_of(&self, key: &[u8]) -> Result<usize, usize> {

@@ -2,12 +2,11 @@
 //! on the last one.
 
 use foldhash::HashSet;
-use inquest_log::Record;
 use inquest_roster::NodeId;
 use inquest_rules::{Cause, Pattern};
 use itertools::Itertools;
 
-use super::graph::{Graph, Trust};
+use super::graph::Graph;
 use crate::queries::{Burst, TrailFinding};
 use crate::view::message_in;
 use crate::{LogQuery, TrailQuery};
@@ -78,7 +77,6 @@ impl<'w> Graph<'w> {
                 }
                 Some(TrailFinding::Record(Some(next))) if self.root != Some(at) => {
                     let leaf = self.in_flight(at, node, next);
-                    leaf.and_then(|leaf| self.check_not_arrived(leaf, node, next));
                     self.trails.in_flight.extend(leaf);
                     self.trails.outlived.push(at);
                 }
@@ -88,24 +86,6 @@ impl<'w> Graph<'w> {
                 _ => {}
             }
         }
-        Some(())
-    }
-
-    /// That news had not arrived is its receiver's word. The check of what lies upstream of the
-    /// question covers that, but stops at a liar.
-    fn check_not_arrived(&mut self, leaf: usize, sender: NodeId, send: &Record) -> Option<()> {
-        self.faults.first()?;
-        self.upstream.values().find(|trust| matches!(trust, Trust::Faulty(_)))?;
-        let (sent, to) = (&send.entry.event()?.tuple, self.question.scope.to);
-        let keys = self.cluster.latest_program().pattern_of_key(sent.mirrored(sender).key())?;
-        let trust = match self.verify_span(sent.peer(), &keys, to, to, Some(leaf)) {
-            // The vertex is the sender's, who is not at fault.
-            Trust::Faulty(_) => {
-                Trust::unverified("its receiver's log is false, so it may have arrived")
-            }
-            other => other,
-        };
-        self.vertices[leaf].trust.lower_to(trust);
         Some(())
     }
 

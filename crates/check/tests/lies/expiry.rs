@@ -62,3 +62,19 @@ fn an_acknowledgement_from_a_session_that_ended_long_ago_is_not_followed() {
     let answer = stage.ask(Subject::Get { node: id(1), pattern });
     assert!(answer.is_clean() && answer.tuples.is_empty(), "{:?}", answer.missing);
 }
+
+#[test]
+fn the_effects_of_a_send_that_has_expired_are_checked_from_the_lookback_on() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.wait(80);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.wait(10);
+    stage.lookback_ms = 500;
+    let effects = Subject::Effects { node: id(0), pattern: None };
+    let whole = stage.ask(effects.clone());
+    expire(&mut stage, kept_from);
+    let expired = stage.ask(effects);
+    assert!(whole.vertices.len() > 1 && expired.is_clean(), "{:?}", expired.missing);
+    assert_eq!(expired.digest, whole.digest);
+}

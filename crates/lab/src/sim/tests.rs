@@ -121,6 +121,8 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (53_007_126, "a withdrawal was presumed to have come before a span, and came within it"),
         (53_010_074, "a lead of a complete answer blamed a gap"),
         (53_011_205, "a late step passed"),
+        (62_003_362, "an index had one state for a lookup, and another for a replay"),
+        (57_004_581, "a link that had run out before the lookback hid a dropped message"),
         (20_001_408, "a witness skipped the blocks that it could not replay until a repair"),
     ];
     for (seed, case) in cases {
@@ -133,6 +135,7 @@ fn pairs_of_edits_that_once_broke_a_promise() {
     let cases = [
         ("rival:53,54", "a reset was kept out of the index"),
         ("rival:113,118", "a send blamed rules that had not changed"),
+        ("reset:48", "a message that had arrived before a false withdrawal was in flight"),
         ("reset:43,48", "a span began after a belief had been made away with"),
         ("hunt:82,85", "a list that the answer convicts had the effect of an ignored reset"),
         ("reset:49,52", "a faulty vertex was the effect of an ignored reset"),
