@@ -17,7 +17,8 @@ the asker takes whole blocks.
 
 **Tests.** `lies/unproven.rs`, `lies/sources.rs` and `lies/deliveries.rs`.
 
-**Cost.** COST
+**Cost.** `lab bench wide --nodes 16 --rate 50 --liars 0`, 48,625 vertices, in a debug build: 4.1 to 6.7 MB, and 9 to 11 round trips.
+The median went from 1.7 to 7.3 s. That is one run each, on five cores of a machine that was busy with other work, so the ratio is rough.
 
 Answers that 0.2.0 saved lack the senders' pages, so `check` cannot confirm them.
 
