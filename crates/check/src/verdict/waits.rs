@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use inquest_log::Record;
+use inquest_log::{Entry, Record, ResetReason};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Cause;
 use itertools::Itertools;
@@ -73,6 +73,28 @@ impl<'w> Graph<'w> {
         waits.truncate(MAX_WAITS);
         self.trails.waits = waits;
         Some(())
+    }
+
+    /// A node that stood still itself does not know that its peer was silent.
+    pub fn note_own_stalls(&mut self) {
+        for at in 0..self.vertices.len() {
+            let record = self.step_at(at).filter(|step| !step.standing).map(|step| &step.record);
+            if let Some(&Record {
+                time,
+                entry: Entry::Reset { peer, reason: ResetReason::Silent },
+                ..
+            }) = record
+                && let Some(&TrailFinding::Stall { until, .. }) =
+                    self.trail_query(self.vertices[at].id.node(), TrailQuery::Stall(time), Some(at))
+                && until > time.plus_ms(PAUSE_MS)
+            {
+                let peer = self.cluster.roster().name(peer);
+                let note = format!(
+                    "it was not running itself, and so heard nothing from {peer} within the hold time"
+                );
+                self.vertices[at].note = Some(note);
+            }
+        }
     }
 
     fn wait_between(&self, cause: usize, at: usize) -> Option<Wait<'w>> {

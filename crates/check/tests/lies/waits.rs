@@ -1,10 +1,10 @@
 //! `why-late` gives time to the node that took it.
 
 use inquest_check::Subject;
-use inquest_check::answer::WaitKind;
+use inquest_check::answer::{Kind, WaitKind};
 
 use crate::bursts::{LINE, ORIGIN};
-use crate::stage::{ROUTE, Stage, id};
+use crate::stage::{ROUTE, Reading, Stage, id};
 
 #[test]
 fn the_time_of_a_failed_attempt_is_its_workers() {
@@ -38,6 +38,17 @@ fn a_sender_that_stood_still_with_a_signed_batch_took_that_time() {
     stage.accept(1, &offer);
     stage.wait(1);
     assert_eq!(longest(&stage, 1, ROUTE), ("r-0".into(), WaitKind::Unsent, 4));
+}
+
+#[test]
+fn a_node_that_stood_still_does_not_blame_its_peer_for_a_reset() {
+    for (pause_ms, is_its_own) in [(1_000, false), (9_000, true)] {
+        let mut stage = Stage::converged(&LINE);
+        stage.reset(1, 0);
+        stage.close(pause_ms);
+        let note = stage.why(1, ROUTE).vertex(1, Kind::Reset).note.clone().unwrap();
+        assert_eq!(note.contains("not running itself"), is_its_own, "{note}");
+    }
 }
 
 fn placed() -> Stage {

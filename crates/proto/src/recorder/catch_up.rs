@@ -5,9 +5,14 @@
 //! [renew](crate::link::LinkMessage::Renewal) their sessions over the gap. Its log then reads as if
 //! it had heard their heartbeats all along.
 //!
-//! Meanwhile it logs only batches, each at its own date. It logs no send, so it can go on
-//! vouching for its own sessions, and no node waits for one that is waiting for a third.
+//! It first asks for renewals that leave out the messages which it missed, so that it logs those
+//! when it really takes them. A peer cannot sign such renewals for long after a send. So if none
+//! come, the node takes the messages too, each batch at its own date.
+//!
+//! Meanwhile it logs no send, so it can go on vouching for its own sessions, and no node waits for
+//! one that is waiting for a third.
 
+use inquest_log::ResetReason;
 use inquest_roster::{NodeId, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
@@ -20,7 +25,7 @@ const ASK_MS: u64 = 250;
 /// For this many hold times after an absence, a node takes another to be likely.
 const UNSTEADY_HOLDS: u64 = 5;
 
-/// All times are on the steady clock.
+/// Times are on the steady clock, unless they say otherwise.
 #[derive(Debug)]
 pub(super) struct CatchUp {
     /// When the recorder last ran.
@@ -33,6 +38,10 @@ pub(super) struct CatchUp {
     pub next_poll: Time,
     next_ask: Time,
     unsteady_until: Time,
+    /// When, by the cluster's clock, it came back too late to resume its sessions.
+    pub restarted: Time,
+    /// By the same clock: no peer would renew its session past messages that are older.
+    put_off_from: Time,
 }
 
 impl CatchUp {
@@ -44,6 +53,8 @@ impl CatchUp {
             next_poll: now,
             next_ask: now,
             unsteady_until: Time(0),
+            restarted: Time(0),
+            put_off_from: Time(0),
         }
     }
 
@@ -108,8 +119,16 @@ impl Recorder {
         if !self.catch_up.is_waiting {
             return false;
         }
-        while self.unpark(now, self.first_expiry().minus_ms(1), out) {}
-        if self.first_expiry() > now.clock || self.catch_up.patience_ms == 0 {
+        self.catch_up.put_off_from = now.clock.minus_ms(self.stall_ms());
+        while self.unpark(now, self.first_expiry().min(self.first_put_off()).minus_ms(1), out) {}
+        if self.first_expiry() > now.clock && self.first_put_off() < NEVER {
+            // Their senders sign them again.
+            let hold_ms = self.hold_ms();
+            self.links.values_mut().for_each(|link| link.receiver.drop_overtaken(hold_ms));
+            self.catch_up.is_waiting = false;
+            self.advance(now.clock);
+            return false;
+        } else if self.first_expiry() > now.clock || self.catch_up.patience_ms == 0 {
             self.unpark(now, NEVER, out);
             self.catch_up.is_waiting = false;
             return false;
@@ -125,14 +144,29 @@ impl Recorder {
 
     /// Asks every peer whose hold time runs out before `until`.
     pub(super) fn ask_for_renewals(&self, until: Time, out: &mut Vec<Output>) {
-        let hold_ms = self.hold_ms();
+        let (hold_ms, put_off) = (self.hold_ms(), self.first_put_off());
         for (to, _) in self.expiries() {
-            let prospect = self.links[&to].receiver.in_prospect(hold_ms);
+            let prospect = self.links[&to].receiver.in_prospect(hold_ms, put_off);
             if let Some((held, after)) = prospect.filter(|(_, at)| at.plus_ms(hold_ms) < until) {
                 let message = Message::Link(LinkMessage::Renew { held, after });
                 out.push(Output::Send { to, message });
             }
         }
+    }
+
+    /// The date of the first parked messages, for as long as it hopes to log them at the right time.
+    fn first_put_off(&self) -> Time {
+        let hopes = self.catch_up.patience_ms > max_patience_ms(&self.timing()) * 2 / 3;
+        let links = self.links.values().filter(|_| hopes && self.catch_up.is_waiting);
+        links
+            .filter_map(|link| link.receiver.first_parked_messages(self.catch_up.put_off_from))
+            .min()
+            .unwrap_or(NEVER)
+    }
+
+    /// Why a hold time ran out.
+    pub(super) fn reason_for(&self, expiry: Time) -> ResetReason {
+        if expiry <= self.catch_up.restarted { ResetReason::Restarted } else { ResetReason::Silent }
     }
 
     fn first_expiry(&self) -> Time {

@@ -67,6 +67,7 @@ impl Recorder {
     }
 
     /// Answers a peer that holds `held`, and has no commitment dated later than `after`. It gets
+    /// empty spans if they can keep its beliefs until its messages have come again. Otherwise it gets
     /// the spans that it would have had meanwhile, each message in the first one dated after its send.
     pub(super) fn renew_past(
         &mut self,
@@ -89,6 +90,11 @@ impl Recorder {
             return self.renew(peer, held, dates, out);
         }
         self.links.entry(peer).or_default().sender.rewind(now.steady, held.until);
+        let last = self.last_date(peer, held.until);
+        if now.clock <= last.plus_ms(timing.hold_ms / 2) {
+            self.renew(peer, held, self.dates(held, after, now.clock.min(last)), out);
+            return self.want(now.steady);
+        }
         for date in dates {
             let end = self.timeline.end_at(date);
             let Some(cut) = self.links.entry(peer).or_default().sender.cut(now.steady, end) else {

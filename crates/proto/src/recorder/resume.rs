@@ -55,6 +55,7 @@ impl Recorder {
         past: Option<RecentPast>,
     ) {
         let Some(RecentPast { incarnation, start, records }) = past else {
+            self.catch_up.restarted = now.clock;
             self.advance(now.clock);
             for peer in self.links.keys().copied().collect::<Vec<_>>() {
                 self.reset(peer, ResetReason::Restarted);

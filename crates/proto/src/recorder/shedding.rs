@@ -104,7 +104,7 @@ impl Recorder {
         self.scribe.date(self.scribe.time);
         let before = self.scribe.time;
         self.scribe.date(expiry);
-        let fits = self.reset(peer, ResetReason::Silent);
+        let fits = self.reset(peer, self.reason_for(expiry));
         if !fits {
             self.scribe.time = before;
         }

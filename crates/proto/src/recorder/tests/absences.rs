@@ -40,7 +40,8 @@ fn a_pause_of_the_whole_fleet_resets_nothing_and_sends_only_what_is_new() {
         wire.run(3_000);
         assert_eq!(resets(&wire), [0; 4], "{pause_ms}");
         assert!(wire.holds(3, &route(10)) && !wire.holds(3, &route(0)));
-        assert_eq!(wire.counters(0).messages_sent, 3);
+        // The one that was on its way is sent again, if it can then be logged when it is taken.
+        assert_eq!(wire.counters(0).messages_sent, 3 + u64::from(pause_ms == 8_000), "{pause_ms}");
         let withdrawal =
             wire.records(0).into_iter().find(|it| it.entry.event().is_some_and(|e| !e.present));
         assert!(withdrawal.unwrap().time >= asked);
@@ -126,6 +127,7 @@ fn a_late_restart_keeps_every_record_and_no_belief() {
     assert_eq!(wire.records(0)[..before.len()], before);
     assert!(wire.holds(0, &route(0)) && !wire.holds(0, &route(1)));
     assert_eq!(resets(&wire), [1, 1]);
+    assert_eq!(wire.resets(0)[0].0, ResetReason::Restarted);
     wire.audit();
 }
 
@@ -241,6 +243,35 @@ fn any_mix_of_absences_convicts_nobody_and_converges() {
         for number in 0..30 {
             assert_eq!(wire.holds(0, &route(number)), wire.holds(3, &route(number)), "seed {seed}");
         }
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_node_that_was_paused_logs_a_message_when_it_takes_it() {
+    for (seed, pause_ms) in (0..12).map(|seed| (seed, 6_500 + 400 * seed)) {
+        let mut wire = converged(3, seed);
+        let woke = wire.now.plus_ms(pause_ms);
+        wire.ends[2].paused_until = woke;
+        wire.run(100 * seed);
+        wire.write(0, originations(5..6), true);
+        wire.run(pause_ms + 3_000);
+        let key = wire.ends[2]
+            .recorder
+            .scribe
+            .engine
+            .program()
+            .parse_key(&route(5), wire.ends[2].recorder.scribe.cluster.roster())
+            .unwrap();
+        let is_route = |it: &inquest_log::Record| {
+            it.entry.event().is_some_and(|it| it.tuple.key() == key.key())
+        };
+        let times = Vec::from_iter(wire.records(2).into_iter().filter(is_route).map(|it| it.time));
+        assert!(
+            matches!(times[..], [time] if time >= woke),
+            "seed {seed}: {times:?} before {woke}"
+        );
+        assert_eq!(wire.resets(2), [], "seed {seed}");
         wire.audit();
     }
 }

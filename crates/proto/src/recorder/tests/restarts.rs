@@ -46,7 +46,9 @@ fn a_restart_after_a_long_outage_dates_its_resets_at_the_expiry() {
     wire.ends[1].paused_until = wire.now.plus_ms(60_000);
     wire.run(30_000);
     wire.restart(1);
-    let [(ResetReason::Silent, time)] = wire.resets(1)[..] else { panic!("{:?}", wire.resets(1)) };
+    let [(ResetReason::Restarted, time)] = wire.resets(1)[..] else {
+        panic!("{:?}", wire.resets(1))
+    };
     assert!(time.ms_since(stopped) <= 6_000);
     wire.audit();
 }
