@@ -97,7 +97,6 @@ fn a_dead_next_hop_does_not_hide_what_ended_the_other_candidates() {
 
 fn judge_stories(count: u64, world: impl Fn(&mut ChaCha8Rng) -> World) {
     let (mut mistakes, mut overlaps) = (Vec::new(), 0);
-    let count = std::env::var("STORIES").map_or(count, |it| it.parse().unwrap());
     for seed in 0..count {
         let story = Story::play(seed, &world);
         let parts = 0..1 << story.changes.len();
