@@ -28,14 +28,15 @@ impl Job {
     /// Runs the check, and keeps what it finds if that is little.
     pub(crate) fn check_and_share(&mut self) {
         self.check.accept_added();
+        let is_spent = || (self.is_spent)() || self.pages.is_over_share();
         let tasks = self.check.pending().len();
         let is_shared = self.is_shared && (1..=MAX_TASKS).contains(&tasks);
         let Some(cache) = self.pages.cache().filter(|_| is_shared) else {
-            return self.check.run(&self.pages);
+            return self.check.run(&self.pages, &is_spent);
         };
         let touched = Touched::new(&self.pages);
         self.check.collected = Some(Vec::new());
-        self.check.run(&touched);
+        self.check.run(&touched, &is_spent);
         let collected = self.check.collected.take().unwrap_or_default();
         if (1..=MAX_FINDINGS).contains(&collected.len()) {
             let (basis, pages): (_, Arc<[Arc<Page>]>) =

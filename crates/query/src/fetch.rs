@@ -19,12 +19,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::debug;
 
+use crate::allowance::Allowance;
 use crate::lane::{Lane, Size};
 use crate::read::{Served, read};
 use crate::sources::{Call, Reply, Sources};
 
-/// How long one job may take in all, however much its sources drip.
-const JOB_DEADLINE: Duration = Duration::from_secs(30);
+/// How long a job waits for sources that are late while the whole fleet is.
+const CROWD_PATIENCE: Duration = Duration::from_secs(30);
 /// How often a waiting job looks at what has been learned about its sources.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// For how long a crowd puts off asking a second source, for a small and for a large question.
@@ -39,6 +40,7 @@ const SMALL_REPLY_BYTES: usize = 64 << 10;
 pub(crate) struct Fetcher {
     sources: Sources,
     lane: Lane,
+    allowance: Allowance,
     /// The logs and sources for which this question has waited in vain, and will not wait again.
     dead_ends: Arc<Mutex<HashSet<(NodeId, NodeId)>>>,
     /// The bytes of all replies so far. One job alone can outgrow a question's memory.
@@ -65,9 +67,9 @@ struct Race<'a> {
 }
 
 impl Fetcher {
-    pub fn new(sources: Sources, lane: Lane) -> Self {
+    pub fn new(sources: Sources, lane: Lane, allowance: Allowance) -> Self {
         let (dead_ends, received, called_off) = Default::default();
-        Self { sources, lane, dead_ends, received, called_off }
+        Self { sources, lane, allowance, dead_ends, received, called_off }
     }
 
     /// Changes with each reply that is not small, before that is unpacked.
@@ -85,21 +87,20 @@ impl Fetcher {
     }
 
     async fn work_on(self, mut job: Job, mut called_off: watch::Receiver<()>) -> Job {
+        job.limit(self.allowance.for_job());
         job = self.lane.run(Size::Pages(job.page_count()), job, Job::work).await.0;
-        let deadline = Instant::now() + JOB_DEADLINE;
+        let deadline = Instant::now() + CROWD_PATIENCE;
         while !job.is_done() {
             let advanced;
             (job, advanced) = match job.is_only_a_guess() {
                 true => (self.guess(job, &mut called_off).await, false),
                 false => Race::new(&self, &job, deadline).run(job).await,
             };
-            let is_late = Instant::now() > deadline;
-            if !job.is_done() && (!advanced || is_late) {
+            if !job.is_done() && !advanced {
                 debug!(log = job.node().0, is_a_guess = job.is_only_a_guess(), "gave up");
                 let reason = "neither it nor its witnesses served its log".to_owned();
-                let give_up = if is_late { Job::give_up_on_log } else { Job::give_up };
                 let size = Size::Pages(job.page_count());
-                job = self.lane.run(size, job, move |job| give_up(job, reason)).await.0;
+                job = self.lane.run(size, job, move |job| job.give_up(reason)).await.0;
             }
         }
         job
@@ -133,6 +134,7 @@ impl Fetcher {
         }
         self.received.send_if_modified(|sum| {
             *sum += served.bytes() as u64;
+            self.allowance.note_moved(*sum);
             served.bytes() > SMALL_REPLY_BYTES
         });
         self.lane.run(size, job, move |job| served.give_to(job, source)).await

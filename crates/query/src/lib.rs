@@ -3,6 +3,7 @@
 //! An [`Asker`] fetches what `inquest_check` requests, from many nodes at once. Nothing here
 //! decides what is true.
 
+mod allowance;
 mod asker;
 mod audit;
 mod cache;

@@ -59,9 +59,10 @@ impl Slot {
         self.0.is_some()
     }
 
-    /// The class that a walk needs, if it has outgrown this slot.
-    pub fn outgrown_by(&self, bytes: u64, findings: usize) -> Option<usize> {
-        let held = bytes * PER_BYTE + findings as u64 * PER_FINDING;
+    /// The class that a walk needs, if it has outgrown this slot. It has moved `bytes`, and the
+    /// pages that it has read take `unpacked`.
+    pub fn outgrown_by(&self, bytes: u64, unpacked: u64, findings: usize) -> Option<usize> {
+        let held = unpacked.max(bytes * PER_BYTE) + findings as u64 * PER_FINDING;
         let most = self.0.as_ref().map_or(SMALL_BYTES, |(class, _)| CLASSES[*class].0);
         CLASSES.iter().position(|&(limit, _)| held <= limit).filter(|_| held > most)
     }
@@ -76,11 +77,12 @@ mod tests {
     #[test]
     fn a_growing_question_moves_up_one_slot_at_a_time() {
         let (budget, mut slot) = (Budget::default(), Slot::default());
-        assert_eq!(slot.outgrown_by(MIB, 1_000), None);
+        assert_eq!(slot.outgrown_by(MIB, 0, 1_000), None);
+        assert_eq!(slot.outgrown_by(MIB, 100 * MIB, 0), Some(1));
         for (bytes, class) in [(2 * MIB, 0), (10 * MIB, 1), (20 * MIB, 2), (200 * MIB, 3)] {
-            assert_eq!(slot.outgrown_by(bytes, 0), Some(class));
+            assert_eq!(slot.outgrown_by(bytes, 0, 0), Some(class));
             slot = budget.try_take(class, false).ok().unwrap();
-            assert_eq!(slot.outgrown_by(bytes, 0), None);
+            assert_eq!(slot.outgrown_by(bytes, 0, 0), None);
         }
         let free = budget.0.each_ref().map(|slots| slots.available_permits());
         assert_eq!(free, [CLASSES[0].1, CLASSES[1].1, CLASSES[2].1, 0]);
