@@ -144,6 +144,23 @@ fn notaries_that_are_upgraded_in_turn_keep_sealing() {
     }
 }
 
+/// Only a node itself keeps its row, and can offer its head again.
+#[test]
+#[should_panic(expected = "the dead node keeps its row")]
+fn known_issue_a_dead_node_loses_its_row_when_every_notary_starts_empty() {
+    let mut fleet = Fleet::healthy(20, 1);
+    let notaries = fleet.notaries();
+    let dead = (0..20).map(NodeId).find(|node| !notaries.contains(node)).unwrap();
+    fleet.machine(dead).crash();
+    crash_after_a_seal(&mut fleet, &notaries);
+    let lost = fleet.promises.height();
+    restore(&mut fleet, &notaries, vec![Saved::default(); notaries.len()]);
+    fleet.promises.rows_may_go_back = true;
+    notaries.iter().for_each(|&notary| fleet.start(notary));
+    fleet.run_until(15_000, |fleet| fleet.promises.height() > lost + 2);
+    assert!(fleet.promises.latest().table.row(dead).is_some(), "the dead node keeps its row");
+}
+
 fn back_up(fleet: &mut Fleet, nodes: &[NodeId]) -> Vec<Saved> {
     nodes.iter().map(|&node| fleet.machine(node).disk.clone()).collect()
 }
