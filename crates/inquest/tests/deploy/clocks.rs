@@ -76,6 +76,19 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     assert_eq!(site.run(&past)["digest"], digest);
 }
 
+/// Nothing records that the clocks were wrong, and a short leap looks like any restart.
+#[test]
+#[should_panic(expected = "the write is denied")]
+fn known_issue_a_small_lead_denies_a_write_at_its_real_time() {
+    let mut site = running_with_clocks([0.0; 4]);
+    site.sealed_now();
+    reboot(&mut site, 28.0);
+    set_clocks(&site, 0.0);
+    site.put("r-0", "originate(10.2.0.0/16)");
+    let answer = site.run(&["get", "r-0", "originate(_)", "--at", &Time::now().to_string()]);
+    assert_ne!(answer["tuples"], Value::Array(Vec::new()), "the write is denied");
+}
+
 #[test]
 fn a_fast_clock_hides_no_write_and_delays_no_peer() {
     let site = running_with_clocks([2.8, 0.0, 0.0, 0.0]);
