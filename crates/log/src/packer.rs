@@ -57,8 +57,8 @@ struct Loads {
     /// Of the last snapshot, and of the records and own runs since.
     snapshot: usize,
     since: usize,
-    /// Of the copies of the snapshot that the last block had or tried.
-    copies: Option<usize>,
+    /// Of the snapshot that the last block had or tried, without its tombstones.
+    live: Option<usize>,
 }
 
 impl Default for Packer {
@@ -89,7 +89,7 @@ impl Packer {
             packer.owed_merge = merged.map(|(from, _)| from);
         }
         let since = packer.index.weight_since_epoch();
-        packer.loads = Loads { snapshot: packer.index.weight() - since, since, copies: None };
+        packer.loads = Loads { snapshot: packer.index.weight() - since, since, live: None };
         Ok(packer)
     }
 
@@ -110,9 +110,9 @@ impl Packer {
         Self { limit: bytes, ..self }
     }
 
-    /// The packed bytes of the live records, if the last block had a snapshot or tried one.
-    pub fn copied_bytes(&self) -> Option<usize> {
-        self.loads.copies
+    /// What a snapshot takes without its tombstones, if the last block had one or tried one.
+    pub fn snapshot_bytes(&self) -> Option<usize> {
+        self.loads.live
     }
 
     /// As of the last closed block.
@@ -218,7 +218,7 @@ impl Packer {
     }
 
     fn contents(&mut self, closed: Time) -> Option<Contents> {
-        self.loads.copies = None;
+        self.loads.live = None;
         let records = self.chunks.finish(&mut self.out)?;
         let own = self.out.run(self.index.close(self.head.end, closed).iter());
         let epoch = self.index.epoch;
@@ -284,8 +284,13 @@ fn write_snapshot(run: &Tape, out: &mut PageWriter, loads: &mut Loads) -> Digest
         tree.push(&Row { key: &unfiled(row.key), ..row }.record(), 0, out);
     }
     let copies = tree.finish(out);
-    loads.copies = Some(out.load(first));
-    Digest::Snapshot { run: out.run(run.iter()), copies }
+    let (copied, first) = (out.load(first), out.pages.len());
+    let index = out.run(run.iter());
+    let (live, all) = run.iter().fold((0, 1), |(live, all), row| {
+        (live + usize::from(row.live) * row.key.len(), all + row.key.len())
+    });
+    loads.live = Some(copied + (out.load(first) as f64 * live as f64 / all as f64) as usize);
+    Digest::Snapshot { run: index, copies }
 }
 
 /// For the block after `peaks`: its root, header and forks come first.

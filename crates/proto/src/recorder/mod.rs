@@ -387,7 +387,7 @@ impl Recorder {
     /// Stores the block that was being packed, if it is ready. No send is pending.
     fn store_packed(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         if let Some((block, after)) = self.scribe.packer.take_block()? {
-            self.scribe.measure(self.scribe.packer.copied_bytes());
+            self.scribe.measure(self.scribe.packer.snapshot_bytes());
             self.store(block, after, storage)?;
         }
         let is_closing = self.scribe.packer.is_closing();

@@ -45,8 +45,8 @@ struct WorkQueue {
     tasks: VecDeque<Task>,
     backlog_bytes: usize,
     closed: Option<Block>,
-    /// See [`Packer::copied_bytes`].
-    copied_bytes: Option<usize>,
+    /// See [`Packer::snapshot_bytes`].
+    snapshot_bytes: Option<usize>,
     failed: bool,
 }
 
@@ -142,9 +142,9 @@ impl Packing {
         Ok(block.and_then(|block| Some((block, self.after.take()?))))
     }
 
-    /// See [`Packer::copied_bytes`]. For the block that was taken last.
-    pub fn copied_bytes(&self) -> Option<usize> {
-        self.away.queue.lock().copied_bytes
+    /// See [`Packer::snapshot_bytes`]. For the block that was taken last.
+    pub fn snapshot_bytes(&self) -> Option<usize> {
+        self.away.queue.lock().snapshot_bytes
     }
 
     pub fn wait_until_idle(&self) -> io::Result<()> {
@@ -197,7 +197,7 @@ impl Shift {
                 Task::Close(closed, incarnation, version) => {
                     let block = packer.close(closed, incarnation, version);
                     let mut queue = self.away.queue.lock();
-                    (queue.closed, queue.copied_bytes) = (Some(block), packer.copied_bytes());
+                    (queue.closed, queue.snapshot_bytes) = (Some(block), packer.snapshot_bytes());
                 }
             }
             self.away.changed.notify_all();

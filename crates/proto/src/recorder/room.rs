@@ -107,11 +107,10 @@ impl Room {
         self.shares.values_mut().for_each(|share| *share *= scale);
     }
 
-    /// A snapshot's records took `copied` bytes, when the engine put all of it at `stored`. The
-    /// index takes at most half of that estimate.
-    pub fn measure(&mut self, copied: usize, stored: usize) {
-        let ratio = (copied + stored / 2) as f64 / stored.max(1) as f64;
-        self.density = if copied > self.block / 16 { ratio.max(1.0) } else { 1.0 };
+    /// A snapshot took `packed` bytes, when the engine put it at `stored`.
+    pub fn measure(&mut self, packed: usize, stored: usize) {
+        let ratio = packed as f64 / stored.max(1) as f64;
+        self.density = if packed > self.block / 16 { ratio.max(1.0) } else { 1.0 };
     }
 }
 

@@ -268,8 +268,8 @@ impl Scribe {
     }
 
     /// Learns from the block that has just been packed.
-    pub fn measure(&mut self, copied_bytes: Option<usize>) {
-        copied_bytes.inspect(|&bytes| self.room.measure(bytes, self.closed_state_bytes));
+    pub fn measure(&mut self, snapshot_bytes: Option<usize>) {
+        snapshot_bytes.inspect(|&bytes| self.room.measure(bytes, self.closed_state_bytes));
     }
 
     fn end_block(&mut self) {
@@ -285,8 +285,8 @@ impl Scribe {
         self.unsynced.clear();
         let packer = self.packer.here().expect("the caller has taken back the last block");
         let block = packer.close(self.closed, self.signer.incarnation, self.version);
-        let copied_bytes = packer.copied_bytes();
-        self.measure(copied_bytes);
+        let snapshot_bytes = packer.snapshot_bytes();
+        self.measure(snapshot_bytes);
         block
     }
 

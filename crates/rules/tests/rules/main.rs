@@ -5,6 +5,7 @@ mod election;
 mod errors;
 mod hostile;
 mod jobs;
+mod limits;
 mod long_values;
 mod model;
 mod network;

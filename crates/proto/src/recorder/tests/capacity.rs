@@ -101,7 +101,8 @@ fn inputs_are_refused_before_their_snapshot_outgrows_a_block_and_a_drop_makes_ro
         wire.write(1, notes(start..start + 100), true);
         wire.run(500);
     }
-    assert!(has_note(&wire, 1_000) && !has_note(&wire, 1_600));
+    // A note counts about 494 bytes.
+    assert!(has_note(&wire, 1_470) && !has_note(&wire, 1_500));
     assert!(wire.ends[1].refusals.iter().all(|it| it.contains("state is at its limit")));
     assert!(takes_a_snapshot(&mut wire));
     wire.write(1, notes(0..400), false);
