@@ -298,3 +298,55 @@ fn page_writer(peaks: &Peaks) -> PageWriter {
     let next = PageId::new(peaks.blocks, 2 + peaks.since_loss().trailing_ones());
     PageWriter { next, pages: Vec::new() }
 }
+
+#[cfg(test)]
+mod tests {
+    use inquest_roster::Hash;
+    use inquest_rules::{Cause, Event, Tuple};
+
+    use super::*;
+    use crate::{Entry, Findings, IndexAudit, PageSet};
+
+    const LIMIT: usize = 1 << 20;
+
+    fn key(number: u64) -> Vec<u8> {
+        [&[2, 32][..], &Hash::of_value("key", &number).0].concat()
+    }
+
+    /// Block 7 is due a merged run, and its own records leave no room for one. The state is too large
+    /// for a snapshot.
+    #[test]
+    fn a_merged_run_that_does_not_fit_comes_in_the_next_block_even_after_a_restart() {
+        for restarts in [false, true] {
+            let (mut packer, mut pages) = (Packer::new().with_limit(LIMIT), PageSet::new());
+            for number in 0..20 {
+                let count = if number == 7 { 14_200 } else { 200 };
+                for _ in 0..count {
+                    let tuple = Tuple::new(&key(packer.next_position()), &[]);
+                    let event = Event { tuple, present: true, cause: Cause::Input };
+                    let entry = Entry::Event { event, note: None };
+                    packer.push(&Record { position: 0, time: Time(number + 1), step: 0, entry });
+                }
+                let block = packer.close(Time(number + 1), Incarnation::default(), 0);
+                assert!(block.packed_bytes() < LIMIT + 1_024, "block {number}");
+                pages.extend(block.pages);
+                if restarts {
+                    let resumed = Packer::resume(&Log::new(&packer.head(), &pages));
+                    packer = resumed.unwrap().with_limit(LIMIT);
+                }
+            }
+            let (head, mut merged) = (packer.head(), Vec::new());
+            let log = Log::new(&head, &pages);
+            let mut audit = IndexAudit::resume(&log, 0, usize::MAX, |_| Ok(())).unwrap();
+            for number in 0..head.blocks {
+                let block = log.open(number).unwrap();
+                assert_eq!(audit.check(&block, |_| Ok(())), Ok(Findings::default()));
+                merged.extend(
+                    matches!(block.located.digest, Digest::Merged { .. }).then_some(number),
+                );
+            }
+            assert_eq!(merged, [8, 15]);
+            assert!((0..head.end).all(|it| log.version(&key(it), head.end).unwrap().is_some()));
+        }
+    }
+}
