@@ -13,6 +13,9 @@ those notaries as soon as they had the version. Each new version also restarted 
 - Leaders and voters hand over only to notaries of whom a quorum has a fresh row or answers a greeting. The delay counts for each version.
 - The commands survey the cluster, push in steps, wait for the seal when a node leaves, and refuse what lacks a quorum. They lock `root.key`, so two at once take turns.
 
+Random commands on real processes then found one more way: a batch both rotated a notary and took it out, so it stopped for its key while its vote was needed.
+A push now stops short of such a change.
+
 **Tests.** `crates/seal/tests/rosters.rs`, whose fleet now cuts connections as real nodes do, and `deploy/handovers.rs`.
 
 **Cost.** `retire` and `quarantine` take about 2 s. Every command calls every node, so one that is unreachable costs it up to 5 s. Release 0.2.0 refuses a
