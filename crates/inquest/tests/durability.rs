@@ -23,8 +23,6 @@ use serde_json::{Value, json};
 const NODES: usize = 16;
 const SEALED: &str = "originate(10.0.0.0/16)";
 const WRITES: [&str; 3] = [SEALED, "originate(10.1.0.0/16)", "originate(10.2.0.0/16)"];
-/// Long enough for a starting node to have gone on without its witnesses, if it were to.
-const ABSENCE: Duration = Duration::from_secs(10);
 
 #[test]
 fn nothing_is_confirmed_on_top_of_a_damaged_block_that_has_no_copy() {
@@ -114,8 +112,8 @@ fn a_node_that_runs_through_a_rollback_of_all_others_goes_on_with_its_writes() {
     let cluster = with_a_sealed_write(NODES);
     let others = || (0..NODES).filter(|&node| node != 5);
     others().for_each(|node| back_up(&cluster, node));
-    cluster.write("put", "r-5", WRITES[1]);
-    sleep(3 * ABSENCE / 2);
+    // The second is in a block that closed after the backup.
+    (0..2).for_each(|_| confirm(&cluster, "r-5", WRITES[1]));
     others().for_each(|node| cluster.kill(&name(node)));
     others().for_each(|node| restore(&cluster, node));
     start(&cluster, others());
@@ -216,7 +214,7 @@ fn the_loss_of_a_whole_log_is_a_gap_in_each_question_that_covers_it() {
 #[test]
 fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
     let cluster = with_a_sealed_write(7);
-    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
+    WRITES[1..].iter().for_each(|write| confirm(&cluster, "r-0", write));
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
     (0..4).for_each(|node| cluster.kill(&name(node)));
     for file in (0..4).map(|keeper| blocks_of_r0(&cluster, keeper)) {
@@ -248,7 +246,8 @@ fn a_node_whose_snapshot_is_too_large_goes_on_with_less_state() {
         writeln!(socket, "{}", json!({"id": id, "changes": changes})).unwrap();
         replies.find(|reply| reply.contains("logged"));
     }
-    sleep(ABSENCE / 2);
+    // For the last records to be in a block. The node confirms nothing that could show it.
+    sleep(Duration::from_secs(5));
     cluster.kill("r-0");
     start(&cluster, 0..1);
     cluster.await_tuples("r-0", "originate(_)", &WRITES[..2]);

@@ -70,6 +70,19 @@ fn notaries_on_old_or_empty_disks_seal_no_height_twice_and_lose_nothing() {
     }
 }
 
+/// No notary is deciding seals when the late one shows its own, so it passes for one that they missed.
+#[test]
+#[should_panic(expected = "none of its witnesses can give its whole log")]
+fn known_issue_a_fleet_restored_with_clocks_behind_starts_cold_beside_a_newer_notary() {
+    let mut trial = Trial::new(0);
+    trial.back_up_all();
+    trial.run(40_000);
+    trial.world.act(Action::StepEveryClock(-3_600_000));
+    trial.restore_all_but(trial.world.cluster.rosters().duties().notaries()[0]);
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::PowerLoss)));
+    trial.recover();
+}
+
 impl Trial {
     fn new(seed: u64) -> Self {
         println!("seed {seed}");

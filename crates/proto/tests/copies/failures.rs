@@ -478,17 +478,18 @@ fn disk_with_sealed_blocks(fleet: &Fleet) -> MemoryDisk {
 
 #[test]
 fn failed_reads_at_a_start_cost_no_block_that_only_this_disk_has() {
-    for (first, count) in (0..40).step_by(3).flat_map(|first| [(first, 2), (first, 30)]) {
-        let mut fleet = Fleet::new(4, 0);
-        fleet.run(3_000);
-        (1..4).for_each(|node| fleet.kill(node));
-        fleet.run(2_000);
-        let logged = fleet.tail(0, 0);
-        (0..4).for_each(|node| fleet.start(node));
-        fleet.nodes[0].disk.fail_reads(first..first + count);
-        assert_comes_back(&mut fleet, 60_000);
-        assert!(fleet.store(0, 0).unwrap().has(&logged), "{count} reads from {first}");
-    }
+    let mut fleet = Fleet::new(4, 0);
+    fleet.run(3_000);
+    (1..4).for_each(|node| fleet.kill(node));
+    fleet.run(2_000);
+    let logged = fleet.tail(0, 0);
+    (0..4).for_each(|node| fleet.start(node));
+    fleet.nodes[0].disk.fail_reads(0..u64::MAX);
+    fleet.run(10_000);
+    assert!(fleet.waiting_for(0).starts_with("the disk: cannot read"));
+    fleet.nodes[0].disk.fail_reads(0..0);
+    assert_comes_back(&mut fleet, 10_000);
+    assert!(fleet.store(0, 0).unwrap().has(&logged));
 }
 
 /// Each reply takes longer than all three witnesses are given at first.

@@ -214,6 +214,7 @@ fn a_tail_under_an_unknown_roster_version_is_not_taken_for_none() {
         Some((from, to, message))
     });
     fleet.run(10_000);
+    assert_eq!(fleet.nodes[0].resumed, None);
     fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
     assert_comes_back(&mut fleet, 10_000);
 }
