@@ -1,5 +1,8 @@
 # Taking writes back from a late witness
 
+Writes are now [confirmed at the seal](confirming-at-the-seal.md), a node [hears every witness](hearing-every-witness.md), and this is
+[used only after a rollback](unconfirmed-writes-came-back.md).
+
 ## The problem
 
 A test restored a node and two of its witnesses from one backup, and started the third witness late. The node went on with two sound
