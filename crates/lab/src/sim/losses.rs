@@ -5,9 +5,10 @@
 //! an admitted gap. And nobody is called a liar.
 
 use inquest_check::FaultKind;
+use inquest_log::{Log, Packer};
 use inquest_net::Change;
-use inquest_roster::{COPIES, NodeId, Standing, Time};
-use inquest_store::SEGMENT_BLOCKS;
+use inquest_roster::{COPIES, NodeId, Signer, Standing, Time};
+use inquest_store::{Label, SEGMENT_BLOCKS, Shelf, SignedBlock};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -68,6 +69,33 @@ fn notaries_on_old_or_empty_disks_seal_no_height_twice_and_lose_nothing() {
         assert!(history.forks.is_empty() && horizons.is_sorted());
         assert!(history.published.iter().all(|(.., evidence)| evidence.lost_span().is_none()));
     }
+}
+
+/// As after a restore from yesterday's backup. The writes are at the far end of the branch.
+#[test]
+fn a_spare_keeps_and_gives_back_a_history_that_is_too_long_to_set_aside() {
+    let mut trial = Trial::new(6);
+    let (spare, owner) = (trial.back_up_before_a_spare(), trial.owner);
+    trial.confirm_writes();
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Kill)));
+
+    let copy = Shelf::open(&trial.world.host(spare).disk.folder()).unwrap().log(owner).unwrap();
+    let (first, key) = (copy.head().unwrap(), trial.world.host(owner).key.clone());
+    let signer = Signer::new(key, trial.world.cluster.rosters(), owner, first.incarnation);
+    let mut packer = Packer::resume(&Log::new(&first.body, &copy)).unwrap();
+    for _ in 0..copy.room_aside() + 1_000 {
+        let previous = packer.head();
+        let block = packer.close(previous.closed.plus_ms(1), first.incarnation, 0);
+        let label = Label { head: signer.sign(block.head), previous };
+        copy.append(&SignedBlock { label, pages: block.pages }).unwrap();
+    }
+    trial.world.run_until(packer.head().closed);
+
+    trial.restore_all_but(spare);
+    trial.recover();
+    trial.assert_nothing_is_lost();
+    let copy = trial.world.host(spare).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
+    assert!(copy.has(&first.body) && copy.has(&packer.head()));
 }
 
 /// No notary is deciding seals when the late one shows its own, so it passes for one that they missed.
@@ -140,16 +168,22 @@ impl Trial {
 
     /// The restored seal does not name the spare, so the node goes on before that is back.
     fn restore_all_but_a_spare(&mut self) {
+        let spare = self.back_up_before_a_spare();
+        let missing = self.confirm_writes().swap_remove(0);
+        self.restore_all_but(spare);
+        // This changes nothing yet, and has to outlast the disk all the same.
+        self.give(&missing, false);
+        self.await_confirmation();
+        self.dropped.push(missing);
+        self.world.act(Action::Stop(self.owner, Stop::Wipe));
+    }
+
+    fn back_up_before_a_spare(&mut self) -> NodeId {
         let usual = self.witnesses();
         self.back_up_all();
         self.world.act(Action::Stop(usual[0], Stop::Kill));
         self.run(6_000);
-        let spare = self.witnesses().into_iter().find(|node| !usual.contains(node)).unwrap();
-        let missing = self.confirm_writes().swap_remove(0);
-        self.restore_all_but(spare);
-        self.give(&missing, false);
-        self.await_confirmation();
-        self.dropped.push(missing);
+        self.witnesses().into_iter().find(|node| !usual.contains(node)).unwrap()
     }
 
     /// They show their copies from before the writes, and the third witness is paused.
