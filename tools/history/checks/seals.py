@@ -7,6 +7,8 @@ from ..record import QUESTIONS, TOO_NEW, TOO_OLD, Call, Fault, History, seconds
 from ..timeline import Timeline
 from . import HORIZON_S, Findings
 
+CACHED_SEAL_S = 60
+
 
 def horizon_keeps_up(history: History) -> Findings:
     """The horizon is within 10 s of now whenever a quorum has been connected for 10 s."""
@@ -64,13 +66,19 @@ def the_sealed_past_is_not_refused(history: History) -> Findings:
 
 
 def only_the_expired_is_too_old(history: History) -> Findings:
-    """A window is refused as too old once it is past retention, and no sooner."""
+    """A window is refused as too old once it is past retention, and no sooner.
+
+    A gateway goes by the seal that it has, which for a question about the past may be 60 s old.
+    """
     timeline, kept_s = Timeline(history), history.setup.retention_s
     for call in history.of(*QUESTIONS, "audit"):
+        lag_s = HORIZON_S + (CACHED_SEAL_S if call.through_gateway or call.relayed else 0)
+        seal = call.reply.get("seal")
+        now = max(call.start - lag_s, seconds(seal["horizon"]) - 1 if seal else 0)
         if call.code == TOO_OLD:
             held = seconds(call.args["from"]) < call.end - kept_s + 1
             yield None if held else f"[{call}] was refused: {call.error}"
-        elif seconds(call.args["to"]) < call.start - kept_s - HORIZON_S:
+        elif seconds(call.args["to"]) < now - kept_s:
             if timeline.is_sealing(call):
                 yield f"[{call}] has expired, but exited with {call.code}"
         elif call.reply:
