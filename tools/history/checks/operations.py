@@ -39,6 +39,17 @@ def copies_stay_within_six(history: History) -> Findings:
                 yield None if len(keepers) <= MOST_COPIES else f"[{call}] {keepers} keep {node}"
 
 
+def a_pause_of_the_fleet_adds_no_copies(history: History) -> Findings:
+    """Every node is late at once, which takes no log past six copies."""
+    looks = history.of(COPIES)
+    for fault in (fault for fault in history.faults if fault.kind == "catching-up"):
+        before = [look.reply["keepers"] for look in looks if look.start < fault.start]
+        after = [look.reply["keepers"] for look in looks if look.start >= fault.end]
+        for node, keepers in after[0].items() if after else ():
+            most = max(MOST_COPIES, len(before[-1][node]) if before else 0)
+            yield None if len(keepers) <= most else f"after a pause, {keepers} keep {node}"
+
+
 def short_absences_reset_no_link(history: History) -> Findings:
     """Correct neighbours reset their link only if one of them was away for long, or lost data."""
     timeline, long = Timeline(history), []

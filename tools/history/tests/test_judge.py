@@ -36,7 +36,9 @@ class JudgeTest(unittest.TestCase):
     def test_a_good_record_passes_and_meets_every_check(self) -> None:
         self.assertEqual(self.broken(), set())
         idle = [check.__name__ for check in CHECKS if not [*check(self.history)]]
-        self.assertEqual(idle, ["an_accepted_loss_is_listed"])
+        self.assertEqual(
+            idle, ["an_accepted_loss_is_listed", "a_pause_of_the_fleet_adds_no_copies"]
+        )
         self.assertTrue(self.passes())
 
     def test_an_empty_record_does_not_pass(self) -> None:
@@ -116,7 +118,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_seventh_copy(self) -> None:
         self.calls["copies"].reply["keepers"]["r-0"] = NODES[:7]
-        self.assertIn("copies_stay_within_six", self.broken())
+        self.assertEqual(self.broken(), {"copies_stay_within_six"})
+        self.history.faults.append(Fault("catching-up", 201, 209, NODES))
+        self.caught_by("a_pause_of_the_fleet_adds_no_copies")
 
     def test_a_reset_needs_a_long_absence_of_one_of_its_ends(self) -> None:
         for fault in (
