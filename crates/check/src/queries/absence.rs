@@ -56,6 +56,8 @@ pub(crate) struct Absence {
     pub ways: Vec<Way>,
     /// What changed at or before this time may be missing from all of this.
     pub unsearched: Option<Time>,
+    /// The inputs that its rules range over.
+    pub ranges: BTreeSet<Pattern>,
     /// False if all of this follows from the node's own inputs and choices, and from `missing`.
     pub needs_replay: bool,
 }
@@ -146,11 +148,11 @@ impl Absence {
         if !self.standing.is_empty() || belief.peer().map(is_linked).transpose()? == Some(true) {
             return Ok(());
         }
-        // Most links that have no session never had one.
-        let snapshots = if self.excluded.is_some() { SNAPSHOTS_FOR_ONE } else { SNAPSHOTS_FOR_ALL };
         let mut history = History::new(view, scope, end);
-        let last =
-            history.last(belief, snapshots)?.map(|it| view.cause(it.position)).transpose()?;
+        let last = history
+            .last(belief, SNAPSHOTS_FOR_ONE)?
+            .map(|it| view.cause(it.position))
+            .transpose()?;
         self.unsearched = self.unsearched.max(history.unsearched);
         if let Some(last) = last
             && let Some(event) = last.entry.event()

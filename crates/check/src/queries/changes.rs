@@ -25,7 +25,7 @@ const FIRST_STRETCH_MS: u64 = 8_000;
 /// A key that is gone leaves no trace in later snapshots, so a search for its removal reads a run
 /// for each. These many are read where that search is the whole question, for the tuple that a
 /// why-not is about, and for what a whole fleet is asked. The answer says where they ran out.
-const SNAPSHOTS_FOR_WHY: usize = 256;
+pub(super) const SNAPSHOTS_FOR_WHY: usize = 256;
 pub(super) const SNAPSHOTS_FOR_ONE: usize = 32;
 pub(super) const SNAPSHOTS_FOR_ALL: usize = 4;
 

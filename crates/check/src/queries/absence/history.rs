@@ -7,9 +7,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
 
 use crate::queries::PAUSE_MS;
-use crate::queries::changes::{
-    MAX_VERSIONS, SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched,
-};
+use crate::queries::changes::{MAX_VERSIONS, SNAPSHOTS_FOR_ONE, belongs, under_prefix, unsearched};
 use crate::{Scope, View};
 
 /// How many changes of one key are read.
@@ -90,19 +88,15 @@ impl<'a> History<'a> {
         Ok(found)
     }
 
-    /// The inputs that match and have been taken back, as they last were.
-    pub fn retracted(&mut self, inputs: &Pattern) -> Read<Vec<Row>> {
-        let reach = Reach { only_last: true, snapshots: SNAPSHOTS_FOR_ALL, ..Reach::ALL };
+    /// The retractions of inputs that match and have not been given again.
+    pub fn retractions(&mut self, inputs: &Pattern, snapshots: usize) -> Read<Vec<Version>> {
+        let reach = Reach { only_last: true, snapshots, ..Reach::ALL };
         let changes = self.newest(inputs, self.end, MAX_VERSIONS, reach)?;
         if changes.len() >= MAX_VERSIONS {
             return Err(Unread::TooLarge);
         }
         let last: BTreeMap<_, _> = changes.iter().map(|change| (&change.key, change)).collect();
-        let mut rows = Vec::new();
-        for change in last.into_values().filter(|change| !change.live && belongs(inputs, change)) {
-            rows.extend(replaced_by(self.view, change)?.as_ref().and_then(row_of));
-        }
-        Ok(rows)
+        Ok(last.into_values().filter(|it| !it.live && belongs(inputs, it)).cloned().collect())
     }
 
     /// The newest changes under a prefix before `end`, oldest first.

@@ -120,7 +120,7 @@ impl<'a> Sweep<'a> {
         if !ways.is_empty() {
             let mut search = Ways::new(self.view, self.scope, self.pattern, end);
             self.found.ways = search.complete(ways)?;
-            self.found.unsearched = search.history.unsearched;
+            (self.found.unsearched, self.found.ranges) = (search.history.unsearched, search.ranges);
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use super::history::{History, Row, replaced_by, row_of};
 use super::holding::{keys_of, sends_under};
 use super::sweep::Instant;
 use super::{is_given, roster_at};
+use crate::queries::changes::SNAPSHOTS_FOR_ALL;
 use crate::{Scope, View};
 
 /// The tuple appears once all of these are lifted.
@@ -76,6 +77,8 @@ pub(super) struct Ways<'a, 'i> {
     pattern: &'a Pattern,
     state: &'i mut Instant<'a>,
     pub history: History<'a>,
+    /// The inputs that the rules range over.
+    pub ranges: BTreeSet<Pattern>,
     /// The change that ended the last match, if that was looked for.
     ending: Option<Position>,
     found: Vec<Way>,
@@ -102,7 +105,16 @@ impl<'a, 'i> Ways<'a, 'i> {
         state: &'i mut Instant<'a>,
     ) -> Self {
         let history = History::new(view, scope, state.before);
-        Self { view, scope, pattern, state, history, ending: None, found: Vec::new() }
+        Self {
+            view,
+            scope,
+            pattern,
+            state,
+            history,
+            ranges: BTreeSet::new(),
+            ending: None,
+            found: Vec::new(),
+        }
     }
 
     /// `present` are the ways that the rules have just named for this state.
@@ -111,8 +123,7 @@ impl<'a, 'i> Ways<'a, 'i> {
         let is_range_of_inputs = |keys: &&Pattern| {
             !keys.is_exact() && program.table(keys.table()).is_some_and(|it| it.kind == Kind::Input)
         };
-        let ranges: BTreeSet<_> =
-            self.state.read.iter().filter(is_range_of_inputs).cloned().collect();
+        self.ranges = self.state.read.iter().filter(is_range_of_inputs).cloned().collect();
         let (mut is_explained, keys) = (false, self.pattern.keys_only());
         let has_values = keys != *self.pattern;
         let is_taken = has_values && keys.is_exact() && !self.state.matching(&keys)?.is_empty();
@@ -125,8 +136,10 @@ impl<'a, 'i> Ways<'a, 'i> {
         let contest = former.find(|it| matches!(it, Hindrance::Outranked(_))).cloned();
         self.with_one_change(&present, is_explained && has_values)?;
         let mut gone = Vec::new();
-        for inputs in &ranges {
-            gone.extend(self.history.retracted(inputs)?);
+        for inputs in &self.ranges {
+            for change in self.history.retractions(inputs, SNAPSHOTS_FOR_ALL)? {
+                gone.extend(replaced_by(self.view, &change)?.as_ref().and_then(row_of));
+            }
         }
         let is_range_of_gone =
             |it: &Pattern| !it.is_exact() && gone.iter().any(|(_, row)| it.matches(row));

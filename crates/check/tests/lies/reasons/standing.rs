@@ -125,13 +125,16 @@ fn a_selection_is_not_lost_to_what_was_undone_or_helped_the_loser() {
 }
 
 #[test]
-fn a_search_for_a_cut_link_says_where_it_stopped() {
+fn a_search_for_a_cut_link_goes_on_and_says_where_it_stopped() {
     let mut stage = Stage::new(&chain(3));
     let from = stage.now;
     play(&mut stage, &[(0, "-link(r-1, 1)"), (1, "-link(r-0, 1)"), (0, "originate(P)")]);
-    for _ in 0..300 {
+    for second in 0..300 {
         (0..50).for_each(|_| _ = stage.log(1, Entry::Flush));
         stage.wait(1);
+        if second == 40 {
+            assert_reason(&stage.why_not(2, ROUTE), Outcome::Withdrawn, "r-1 Retract link(r-0, 1)");
+        }
     }
     assert!(stage.why_not(2, ROUTE).searched_from > Some(from.to_string()));
     let wide = since(&stage, from, Subject::WhyNot { node: id(2), pattern: stage.pattern(ROUTE) });
