@@ -166,6 +166,17 @@ fn a_job_that_cannot_finish_says_why() {
 }
 
 /// The worker that has a partition, by the coordinator's word.
+#[test]
+fn a_job_that_was_cleared_away_is_still_found() {
+    let cluster = Cluster::up(&["--nodes", "4"]);
+    cluster.write("put", "r-1", "job(nightly)");
+    cluster.await_tuples("r-1", "done(nightly)", &["done(nightly)"]);
+    cluster.write("drop", "r-1", "job(nightly)");
+    cluster.await_tuples("r-1", "done(nightly)", &[]);
+    let history = cluster.ask(&["history", "nightly"]).ok().answer();
+    assert_eq!((history.question.node.as_deref(), history.change_count), (Some("r-1"), 2));
+}
+
 fn holder(cluster: &Cluster, partition: &str) -> String {
     let tuples = cluster.ask(&["get", "r-0", partition]).ok().answer().tuples;
     tuples[0].rsplit_once(", ").unwrap().1.trim_end_matches(')').to_owned()
