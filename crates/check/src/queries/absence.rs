@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use inquest_log::{LinkKey, Reach, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Roster, Time};
-use inquest_rules::{Cause, Kind, Pattern};
+use inquest_rules::{Cause, Kind, Pattern, Tuple};
 
 use self::history::{History, replaced_by, row_of};
 pub(crate) use self::holding::Holding;
@@ -56,6 +56,8 @@ pub(crate) struct Absence {
     pub ways: Vec<Way>,
     /// What changed at or before this time may be missing from all of this.
     pub unsearched: Option<Time>,
+    /// The tuples that the rules read to find those, unless it is wide.
+    pub read: Vec<(Position, Tuple)>,
     /// The inputs that its rules range over.
     pub ranges: BTreeSet<Pattern>,
     /// False if all of this follows from the node's own inputs and choices, and from `missing`.

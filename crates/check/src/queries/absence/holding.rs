@@ -7,8 +7,9 @@ use inquest_roster::{NodeId, Position};
 use inquest_rules::{Cause, Derivation, Pattern, Tuple};
 use itertools::Itertools;
 
-use super::super::changes::{MAX_VERSIONS, longest_match, versions};
+use super::super::changes::{MAX_VERSIONS, longest_match, superseded, versions};
 use super::super::state::held_before;
+use super::history::row_of;
 use crate::view::message_in;
 use crate::{Scope, View};
 
@@ -18,6 +19,10 @@ pub(crate) struct Holding {
     pub held: Vec<Record>,
     /// The keys that these rest on.
     pub supports: Vec<Pattern>,
+    /// The tuples under those keys.
+    pub rows: Vec<(Position, Tuple)>,
+    /// For one input with a value, the value that it replaced.
+    pub earlier: Option<Tuple>,
     /// What their rules need to be absent.
     pub negated: Vec<Pattern>,
     /// The rules no longer give one of them.
@@ -41,6 +46,9 @@ impl Holding {
                 holding.is_due_to_go = true;
                 continue;
             };
+            for &position in &derivation.support {
+                holding.rows.extend(row_of(&view.cause(position)?));
+            }
             holding.supports.extend(keys_of(view, &derivation.support, end)?);
             holding.negated.extend(program.negated_by(
                 view.node(),
@@ -52,6 +60,13 @@ impl Holding {
         {
             let last = view.log.last_change(key, end, view.floor.min(end))?;
             holding.withdrawal = last.map(|last| view.cause(last.position)).transpose()?;
+        }
+        if let [input] = &held[..]
+            && let Some(event) = input.entry.event().filter(|it| it.cause == Cause::Input)
+            && !event.tuple.value().is_empty()
+            && input.position >= view.floor
+        {
+            holding.earlier = superseded(view, input.position, event)?;
         }
         holding.supports = holding.supports.into_iter().unique().collect();
         Ok(Self { held, ..holding })

@@ -3,7 +3,7 @@
 //! The rules name the obstacles at one instant. Those can only change when something that the
 //! rules read changes, so the window is covered by visiting just those instants.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::HashSet;
@@ -40,6 +40,7 @@ pub(super) struct Instant<'a> {
     pub program: &'a Program,
     pub before: Position,
     pub read: Vec<Pattern>,
+    rows: BTreeMap<Position, Tuple>,
     cost: usize,
     /// Whether any record that was read is more than the node's own word.
     has_derived: bool,
@@ -121,6 +122,9 @@ impl<'a> Sweep<'a> {
             let mut search = Ways::new(self.view, self.scope, self.pattern, end);
             self.found.ways = search.complete(ways)?;
             (self.found.unsearched, self.found.ranges) = (search.history.unsearched, search.ranges);
+            if !self.found.is_wide() {
+                self.found.read = std::mem::take(&mut end.rows).into_iter().collect();
+            }
         }
         Ok(())
     }
@@ -176,7 +180,15 @@ impl<'a> Instant<'a> {
             let version = view.log.block_by_time(scope.to)?.roster_version;
             view.cluster.rules(version).ok_or(Unread::Unsealed)?
         };
-        Ok(Self { view, program, before, read: Vec::new(), cost: 0, has_derived: false })
+        Ok(Self {
+            view,
+            program,
+            before,
+            read: Vec::new(),
+            rows: BTreeMap::new(),
+            cost: 0,
+            has_derived: false,
+        })
     }
 }
 
@@ -191,7 +203,9 @@ impl Facts for Instant<'_> {
         }
         self.has_derived |= !live.is_empty() && !is_given(self.view, pattern);
         self.read.push(pattern.keys_only());
-        Ok(tuples_matching(pattern, live.iter().map(|(_, record)| record)))
+        let rows = tuples_matching(pattern, live.iter().map(|(_, record)| record));
+        self.rows.extend(rows.iter().cloned());
+        Ok(rows)
     }
 
     fn too_costly(&self) -> Option<Unread> {

@@ -26,6 +26,8 @@ pub(crate) struct Way {
     pub is_guess: bool,
     /// The tuple has stood beside its hindrance, or has never stood, so other causes come first.
     pub is_aside: bool,
+    /// If only conditions fail: the keys that might pass with other values from upstream.
+    pub tested: Vec<Pattern>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -127,6 +129,10 @@ impl<'a, 'i> Ways<'a, 'i> {
         let (mut is_explained, keys) = (false, self.pattern.keys_only());
         let has_values = keys != *self.pattern;
         let is_taken = has_values && keys.is_exact() && !self.state.matching(&keys)?.is_empty();
+        if is_taken {
+            // A cure is rehearsed against the rivals that are read here.
+            program.evaluate(self.view.node(), &keys, self.state)?;
+        }
         if is_taken || present.iter().any(|way| way.is_guess || turns_on_values(way)) {
             is_explained = self.as_it_was()?;
         }
@@ -217,7 +223,7 @@ impl<'a, 'i> Ways<'a, 'i> {
         let (view, program, end) = (self.view, self.state.program, self.state.before);
         let tried: BTreeSet<_> = ways.iter().filter(is_close).flat_map(|it| &it.on).collect();
         for key in keys_of(view, &tried.into_iter().rev().copied().collect_vec(), end)? {
-            if program.table(key.table()).is_none_or(|it| it.columns.iter().all(|it| it.is_key)) {
+            if !self.has_values(&key) {
                 continue;
             }
             let (mut history, mut seen) = (self.history.clone(), BTreeSet::new());
@@ -249,10 +255,15 @@ impl<'a, 'i> Ways<'a, 'i> {
             if self.is_cured_by(Supposition::Without(position))? {
                 let hindrances = Vec::from_iter(self.blocker(position)?);
                 let is_aside = since.is_none_or(|since| position < since);
-                self.found.push(Way { hindrances, is_aside, is_guess: false });
+                self.found.push(Way { hindrances, is_aside, ..Way::default() });
             }
         }
         Ok(())
+    }
+
+    fn has_values(&self, keys: &Pattern) -> bool {
+        let table = self.state.program.table(keys.table());
+        table.is_some_and(|table| table.columns.iter().any(|column| !column.is_key))
     }
 
     fn suppose(&mut self, supposition: Supposition) -> Read<Vec<rules::Way>> {
@@ -297,6 +308,13 @@ impl<'a, 'i> Ways<'a, 'i> {
                 }
             });
         }
+        let mut tested = Vec::new();
+        if self.pattern.keys_only() == *self.pattern
+            && hindrances.iter().all(|it| matches!(it, Hindrance::Condition { .. }))
+        {
+            tested = keys_of(self.view, &way.on, self.state.before)?;
+            tested.retain(|keys| !is_given(self.view, keys) && self.has_values(keys));
+        }
         let with = |more: Option<&Pattern>| Way {
             hindrances: hindrances
                 .iter()
@@ -305,6 +323,7 @@ impl<'a, 'i> Ways<'a, 'i> {
                 .collect(),
             is_guess: way.is_guess,
             is_aside: false,
+            tested: tested.clone(),
         };
         match alternatives {
             Some(more) => self.found.extend(more.iter().map(Some).map(with)),

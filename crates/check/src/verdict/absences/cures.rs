@@ -59,12 +59,14 @@ pub(super) struct Cost([u32; Toll::Wait as usize + 1]);
 pub(super) type Leaf = (Reason, Option<Outcome>, usize);
 
 /// All cures of one cost.
-pub(super) struct Cures {
+pub(super) struct Cures<'a> {
     pub cost: Cost,
     /// Nearest to the question first.
     pub leaves: Vec<Leaf>,
-    /// How many leaves one of them has. Its cost counts a leaf once for each thing that it stops.
-    pub size: usize,
+    /// The ways of one of them, each after those that it needs.
+    pub one: Vec<&'a Way>,
+    /// Its leaves. The cost counts a leaf once for each thing that it stops.
+    pub leaves_of_one: Vec<Leaf>,
 }
 
 pub(super) struct Search<'a> {
@@ -131,19 +133,20 @@ impl<'a> Search<'a> {
     }
 
     /// The cheapest cures that leave the `spent` vertices as they are.
-    pub fn cheapest(&self, root: Goal, spent: &HashSet<usize>) -> Option<Cures> {
+    pub fn cheapest(&self, root: Goal, spent: &HashSet<usize>) -> Option<Cures<'a>> {
         let is_open = |way: &Way| way.leaves.iter().all(|(_, at)| !spent.contains(at));
         let mut costs: Vec<_> = self.ways.iter().map(|way| way.cost).collect();
         let mut unmet: Vec<_> =
             self.ways.iter().map(|way| way.needs.len() + usize::from(!is_open(way))).collect();
         let ready = (0..costs.len()).filter(|&way| unmet[way] == 0);
         let mut queue: BinaryHeap<_> = ready.map(|way| Reverse((costs[way], way))).collect();
-        let mut best = HashMap::default();
+        let (mut best, mut met) = (HashMap::default(), Vec::new());
         while let Some(Reverse((cost, way))) = queue.pop() {
             let goal = self.ways[way].goal;
             if *best.entry(goal).or_insert(way) != way {
                 continue;
             }
+            met.push(&self.ways[way]);
             for &above in self.needing.get(&goal).into_iter().flatten() {
                 costs[above] = costs[above].plus(&cost);
                 unmet[above] -= 1;
@@ -154,8 +157,16 @@ impl<'a> Search<'a> {
         let is_best = |way: usize| best[&self.ways[way].goal] == way;
         let is_as_good =
             |way: usize| unmet[way] == 0 && costs[way] == costs[best[&self.ways[way].goal]];
-        let size = self.leaves(root, is_best).len();
-        Some(Cures { cost, leaves: self.leaves(root, is_as_good), size })
+        let (mut needed, mut one) = (HashSet::from_iter([root]), Vec::new());
+        for way in met.into_iter().rev() {
+            if needed.contains(&way.goal) {
+                needed.extend(way.needs.iter().map(|&(goal, _)| goal));
+                one.push(way);
+            }
+        }
+        one.reverse();
+        let (leaves, leaves_of_one) = (self.leaves(root, is_as_good), self.leaves(root, is_best));
+        Some(Cures { cost, leaves, one, leaves_of_one })
     }
 
     fn leaves(&self, root: Goal, is_taken: impl Fn(usize) -> bool) -> Vec<Leaf> {

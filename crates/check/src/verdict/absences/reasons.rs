@@ -10,7 +10,8 @@ use foldhash::HashSet;
 use inquest_rules::{Pattern, Type, Value};
 use itertools::Itertools;
 
-use super::cures::{Cures, Goal, Leaf, Search, Toll, Way};
+use super::cures::{Goal, Leaf, Search, Toll, Way};
+use super::rehearsal::Rehearsal;
 use crate::Subject;
 use crate::answer::Outcome;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
@@ -129,30 +130,10 @@ impl Graph<'_> {
     pub(super) fn find_reasons(&mut self, root: usize) {
         let subject = self.subject();
         let mut ways = self.ways_to_win();
+        ways.extend(self.ways_to_pass());
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
-        let (search, mut spent) = (Search::new(&ways), HashSet::default());
-        let (mut first, mut leaves, mut is_gone): (Option<Cures>, Vec<_>, _) =
-            (None, Vec::new(), false);
-        while let Some(cures) = search.cheapest(Goal::Vertex(root), &spent) {
-            let (cost, causes) = (cures.cost, self.causes_among(&cures.leaves, &subject));
-            let first = first.get_or_insert(Cures { leaves: Vec::new(), ..cures });
-            // A silent neighbour is no reason to lack what nobody has any more.
-            if cost.above(Toll::Unheard) != first.cost.above(Toll::Unheard)
-                || (is_gone && cost.of(Toll::Unheard) > 0)
-            {
-                break;
-            }
-            spent.extend(causes.iter().map(|&(.., at)| at));
-            is_gone |= cost.of(Toll::Source) > 0;
-            let is_last = causes.is_empty()
-                || cost.above(Toll::Condition).iter().any(|&count| count > 0)
-                || (self.is_about_staying() && cost.of(Toll::Change) == 0);
-            leaves.extend(causes.into_iter().filter(|_| cures.size <= first.size.max(SHORT_CURE)));
-            if is_last {
-                break;
-            }
-        }
+        let leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
         let has_lost = ways
             .iter()
             .filter(|way| way.goal == Goal::Vertex(root))
@@ -173,6 +154,45 @@ impl Graph<'_> {
             (reason, outcome, at)
         };
         self.why_not.reasons = leaves.into_iter().unique_by(key).map(with_outcome).collect();
+    }
+
+    /// The leaves of the cheapest cures, and then of other short ones. Those of a cure that fails
+    /// when it is rehearsed come last, since only one of the paths from them has been tried.
+    fn causes_of_cures(&mut self, search: &Search, root: usize, subject: &[Value]) -> Vec<Leaf> {
+        let (mut leaves, mut failed, mut spent) = (Vec::new(), Vec::new(), HashSet::default());
+        let (mut first, mut is_gone) = (None, false);
+        while let Some(cures) = search.cheapest(Goal::Vertex(root), &spent) {
+            let (cost, size) = (cures.cost, cures.leaves_of_one.len());
+            let (least, fewest) = first.unwrap_or((cost, size));
+            let is_hopeless = cost.above(Toll::Condition).iter().any(|&count| count > 0);
+            // A silent neighbour is no reason to lack what nobody has any more.
+            if cost.above(Toll::Unheard) != least.above(Toll::Unheard)
+                || (is_hopeless && !failed.is_empty())
+                || (is_gone && cost.of(Toll::Unheard) > 0)
+            {
+                break;
+            }
+            let rehearsal = self.rehearse(&cures.one);
+            let has_failed = rehearsal == Rehearsal::Fails;
+            first = first.or((!has_failed).then_some((cost, size)));
+            let shown = if has_failed { &cures.leaves_of_one } else { &cures.leaves };
+            let mut causes = self.causes_among(shown, subject);
+            if matches!(rehearsal, Rehearsal::Gives(_)) {
+                causes.sort_by_key(|&(.., at)| cures.leaves_of_one.iter().all(|it| it.2 != at));
+            }
+            spent.extend(causes.iter().map(|&(.., at)| at));
+            is_gone |= cost.of(Toll::Source) > 0 && !has_failed;
+            let is_last = causes.is_empty()
+                || is_hopeless
+                || (self.is_about_staying() && cost.of(Toll::Change) == 0);
+            if size <= fewest.max(SHORT_CURE) {
+                if has_failed { &mut failed } else { &mut leaves }.extend(causes);
+            }
+            if is_last {
+                break;
+            }
+        }
+        [leaves, failed].concat()
     }
 
     /// Adds the cost of a way's leaves to its own.
