@@ -10,4 +10,4 @@ retracted choice counts only if the rules would allow it again.
 A failed shuffle of 60 by 60 has 1,801 vertices, where it had under 600. Grouping tasks by their true reason was not possible, since that
 lies at another node. Past 20,000 tuples from such wide absences the answer has a gap. A job's own tasks are followed first.
 
-Tests: the last four in `reasons/jobs.rs`.
+Tests: `reasons/jobs.rs`, from `a_failure_is_found_among_any_number_of_running_tasks` on.

@@ -20,8 +20,11 @@ Wrong guesses:
   lasted a second comes first.
 - Supplying a missing offer is not enough if the route would lose even at its old cost. The winner is then part of the cure.
 - What a record cites is not what holds it up: a liar led `--gone` to another prefix that way. The rules are run instead.
+- A condition on the values of a missing message has to be taken to pass, and the seeded stories then put a ban on an offer that was too dear
+  before the true cure. So the rules are run forward from a cure (`rehearsal.rs`), and one that fails comes last. The same finds an earlier
+  value upstream that would pass a condition, although it never got there.
 
-Still open: a condition on the values of a missing message is taken to pass, so a filter on an offer that would be turned down anyway can be
-listed beside the true cure, and before it.
+Only one cure of each cost is rehearsed, and a count that is several short is taken to need one more. So a later cause can still be one that does
+not help by itself.
 
 Tests: `reasons/standing.rs`, and `cures.rs`, which undoes each change of a seeded story and runs the engines again.

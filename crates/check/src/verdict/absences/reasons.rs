@@ -119,8 +119,11 @@ impl Graph<'_> {
     /// links to the question is still a lead.
     pub(in crate::verdict) fn keep_as_leads(&mut self, connected: &[bool]) {
         let is_lead = |&at: &usize| {
-            let is_cause = self.step_at(at).is_some_and(|it| is_self_reported(&it.record.entry));
-            is_cause && !connected[at] && self.vertices[at].trust == Trust::Verified
+            let is_given = self.step_at(at).is_some_and(|it| is_self_reported(&it.record.entry));
+            let mut not_chosen = self.why_not.reasons.iter().filter(|it| it.0 == Reason::NotChosen);
+            !connected[at]
+                && self.vertices[at].trust == Trust::Verified
+                && (is_given || not_chosen.any(|it| it.2 == at))
         };
         let leads: Vec<_> = self.reasons().into_iter().map(|(_, at)| at).filter(is_lead).collect();
         self.trails.leads.extend(leads);

@@ -4,6 +4,7 @@ use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Scope, Subject};
 use inquest_roster::{Standing, Time};
 use inquest_rules::STANDARD;
+use itertools::Itertools;
 
 use super::causes;
 use crate::stage::{Stage, id};
@@ -170,4 +171,24 @@ fn a_worker_that_the_roster_excludes_is_the_cause() {
     let answer = stage.why_not(0, "done(j)");
     assert!(answer.is_clean(), "{answer:#?}");
     assert_eq!(causes(&answer), ["r-0 Absent stored(r-4, j, t0, 1)"]);
+}
+
+/// `r-2` waits for the output of a task that hangs, and for a moment claims to have it.
+#[test]
+fn a_task_that_hangs_behind_a_liar_is_a_lead() {
+    let mut stage = Stage::new(&[]);
+    submit(&mut stage, &[Vec::new(), vec![0]], 1);
+    stage.wait(1);
+    let (assigned, ready) = (stage.held(2, "assigned(j, t1)"), "ready(j, t1, 1)");
+    stage.forge(2, stage.derived(2, "gather", ready, assigned, &[assigned]));
+    stage.forge(2, stage.derived(2, "gather", ready, assigned, &[]));
+    let from = stage.now.minus_ms(1);
+    stage.wait(1);
+    let answer = why_not_since(&stage, from, "partition(j, t1)");
+    assert!(answer.names_a_liar() && answer.outcome != Some(Outcome::NeverSent));
+    let leads = answer.vertices.iter().filter(|it| answer.leads.iter().flatten().contains(&it.id));
+    assert_eq!(
+        leads.map(|it| (&*it.node, &*it.tuple)).collect_vec(),
+        [("r-1", "finish(j, t0, _)")]
+    );
 }

@@ -26,7 +26,13 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
         let what = match by_id.get(id) {
             Some(_) if causes.contains(&id) => "is a lead, and is given as a cause",
             Some(lead) if lead.status == Status::Verified => "is a lead, and is verified",
-            Some(lead) if !lead.self_reported || !is_authentic(answers, lead) => {
+            Some(lead) if lead.kind == Kind::Absent && !is_unmade_choice(answers, judged, lead) => {
+                "is a lead, and no true absence of a choice"
+            }
+            Some(lead)
+                if lead.kind != Kind::Absent
+                    && (!lead.self_reported || !is_authentic(answers, lead)) =>
+            {
                 "is a lead, and no authentic input, choice or reset"
             }
             Some(lead) if is_framed(answers, judged, &by_id, lead) => {
@@ -38,6 +44,13 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
         broken.push(Finding::new(id, what));
     }
     broken
+}
+
+fn is_unmade_choice(Answers { truth, .. }: &Answers, judged: &Judged, absence: &Vertex) -> bool {
+    let name = absence.tuple.split('(').next().unwrap_or_default();
+    let table = truth.cluster.latest_program().table_named(name);
+    table.is_some_and(|table| table.kind == inquest_rules::Kind::Choice)
+        && judged.falsehoods.iter().all(|it| it.subject != absence.id || it.is_behind_a_gap)
 }
 
 /// A correct node's lead must lie, by true steps alone, behind something that reached the break in the
