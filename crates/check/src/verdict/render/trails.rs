@@ -89,7 +89,7 @@ impl Graph<'_> {
         let ends = index.into_iter().flat_map(|index| &self.trails.burst_ends[index]);
         let trails: Vec<_> = ends.flat_map(|&end| self.trails_of(end)).unique().collect();
         let trails = index.map(|index| self.with_other_causes(index, trails)).unwrap_or_default();
-        let sentence = |tuple| self.program().sentence(tuple, self.roster());
+        let sentence = |tuple| self.wording.sentence(tuple, self.roster());
         answer::Burst {
             from: burst.from.to_string(),
             to: burst.to.to_string(),

@@ -157,3 +157,20 @@ fn a_liar_that_owes_nothing_is_not_blamed() {
     assert_eq!(answer.outcome, Some(Outcome::Withdrawn));
     assert_eq!(causes(&answer), [format!("r-0 Retract {ORIGIN}")]);
 }
+
+#[test]
+fn new_rules_change_no_word_of_an_answer() {
+    let mut stage = Stage::converged(&chain(4));
+    play(&mut stage, &[(0, "-originate(P)")]);
+    let question = stage.question(Subject::WhyNot { node: id(3), pattern: stage.pattern(ROUTE) });
+    let before = stage.walk(question.clone()).1.answer;
+    stage.amend(|roster| {
+        let rules = roster.program.replace("originates here", "lives here");
+        roster.program = rules.replace("min cost, min len(path)", "min len(path), min cost");
+    });
+    (0..5).for_each(|node| stage.upgrade(node));
+    stage.wait(1);
+    let after = stage.walk(question).1.answer;
+    assert!(before.is_clean() && after.is_clean());
+    assert_eq!((after.vertices, after.root_causes), (before.vertices, before.root_causes));
+}
