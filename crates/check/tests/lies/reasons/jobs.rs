@@ -187,8 +187,5 @@ fn a_task_that_hangs_behind_a_liar_is_a_lead() {
     let answer = why_not_since(&stage, from, "partition(j, t1)");
     assert!(answer.names_a_liar() && answer.outcome != Some(Outcome::NeverSent));
     let leads = answer.vertices.iter().filter(|it| answer.leads.iter().flatten().contains(&it.id));
-    assert_eq!(
-        leads.map(|it| (&*it.node, &*it.tuple)).collect_vec(),
-        [("r-1", "finish(j, t0, _)")]
-    );
+    assert_eq!(leads.map(|it| (&*it.node, &*it.tuple)).collect_vec(), [("r-1", "finish(j, t0)")]);
 }
