@@ -298,9 +298,9 @@ impl<'a, 'i> Ways<'a, 'i> {
                 Obstacle::Condition { text, on, .. } => {
                     Some(Hindrance::Condition { text: text.clone(), on: self.subject_among(on)? })
                 }
-                Obstacle::Outranked { candidate, winner } => {
-                    self.contest(candidate, winner)?.map(|it| Hindrance::Outranked(Box::new(it)))
-                }
+                Obstacle::Outranked { candidate, winner } => self
+                    .contest(candidate, winner, &lacking)?
+                    .map(|it| Hindrance::Outranked(Box::new(it))),
                 Obstacle::Owed(_) if !lacking.is_empty() => None,
                 Obstacle::Owed(owed) => {
                     let rests_on = sends_under(self.view, &owed.support, self.state.before)?;
@@ -355,7 +355,12 @@ impl<'a, 'i> Ways<'a, 'i> {
         }))
     }
 
-    fn contest(&mut self, candidate: &Derivation, winner: &Derivation) -> Read<Option<Contest>> {
+    fn contest(
+        &mut self,
+        candidate: &Derivation,
+        winner: &Derivation,
+        lacking: &[Pattern],
+    ) -> Read<Option<Contest>> {
         let (view, program) = (self.view, self.state.program);
         let Some(key) = program.pattern_of_key(winner.tuple.key()) else { return Ok(None) };
         let overtaking = self.history.find(&key, |change| {
@@ -370,10 +375,13 @@ impl<'a, 'i> Ways<'a, 'i> {
             Ok(Some((record.time, values.is_some_and(|(old, new)| program.outranks(&old, &new)))))
         })?;
         let candidates = program.evaluate(view.node(), &key, self.state)?;
+        // Whatever has the key of a tuple that is only supposed does not hold the loser up.
+        let mut loser = keys_of(view, &candidate.support, self.state.before)?;
+        loser.retain(|keys| lacking.iter().all(|it| it.keys_only() != *keys));
         Ok(Some(Contest {
             is_close: candidates.iter().filter(|it| program.outranks(it, candidate)).count() <= 1,
             winner: key,
-            loser: keys_of(view, &candidate.support, self.state.before)?,
+            loser,
             decided_by: program.decided_by(winner, candidate),
             since: overtaking.map(|(time, _)| time),
             is_fallback: overtaking.is_some_and(|(_, is_fallback)| is_fallback),

@@ -174,3 +174,11 @@ fn new_rules_change_no_word_of_an_answer() {
     assert!(before.is_clean() && after.is_clean());
     assert_eq!((after.vertices, after.root_causes), (before.vertices, before.root_causes));
 }
+
+#[test]
+fn a_nearer_origin_ends_an_old_cost_although_every_peer_now_offers_it() {
+    let mut stage = Stage::converged(&[(0, 1, 5), (1, 2, 5), (2, 3, 2), (2, 4, 1), (4, 3, 3)]);
+    play(&mut stage, &[(2, "originate(P)")]);
+    let answer = stage.why_not(3, &format!("route({PREFIX}, r-2, 12)"));
+    assert_reason(&answer, Outcome::LostSelection, &format!("r-2 Input {ORIGIN}"));
+}
