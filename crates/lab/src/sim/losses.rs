@@ -47,6 +47,16 @@ fn no_confirmed_write_is_lost_while_it_has_one_sound_copy() {
 fn nor_in_a_log_whose_first_blocks_have_expired() {
     let mut trial = Trial::new(3);
     trial.age();
+    // Every node loses its last seal, so the next has no row for the log.
+    for node in trial.world.nodes() {
+        trial.world.act(Action::Stop(node, Stop::Kill));
+        let folder = trial.world.host(node).disk.folder().subfolder("notary").unwrap();
+        folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
+    }
+    trial.run(1_000);
+    trial.world.history.seals.clear();
+    trial.recover();
+    trial.confirm_writes();
     trial.suffer_all();
 }
 

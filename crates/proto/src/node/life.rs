@@ -168,7 +168,9 @@ impl Life {
             return Ok(None);
         }
         let pages = self.store.in_passing();
-        let extension = Log::new(head, &pages).extension(sealed).map_err(io::Error::other)?;
+        // Any head extends a seal without a row, and the log's first blocks may have expired.
+        let base = if sealed == 0 { head.blocks - 1 } else { sealed };
+        let extension = Log::new(head, &pages).extension(base).map_err(io::Error::other)?;
         Ok(Some((Copied { head: signed.clone(), holders: copied.holders.clone() }, extension)))
     }
 
