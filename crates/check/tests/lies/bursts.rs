@@ -144,6 +144,8 @@ fn behind_a_false_step_the_lead_is_what_its_sender_told_it_and_not_what_it_cites
     let without = burst(&stage, 3, ROUTE);
     assert_eq!((leads(&without), &without.digest), (vec![], &answer.digest));
     assert!(!without.complete);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(1)).then_some(reply));
+    assert!(burst(&stage, 3, ROUTE).missing.iter().any(|gap| gap.node == "r-1"));
 }
 
 #[test]

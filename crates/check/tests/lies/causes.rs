@@ -7,7 +7,7 @@ use inquest_check::{Answer, Question, Scope, Subject};
 use rand_chacha::ChaCha8Rng;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
-use crate::stage::{PREFIX, ROUTE, id};
+use crate::stage::{PREFIX, ROUTE, Stage, id};
 use crate::stories::{Story, World};
 
 const DIAMOND: [(usize, usize, u32); 5] = [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
@@ -100,6 +100,35 @@ fn a_dead_next_hop_does_not_hide_what_ended_the_other_candidates() {
         let both = [("r-3", Kind::Reset, "reset(r-1)"), (&*origin, Kind::Retract, ORIGIN)];
         assert_eq!(causes(&answer), both);
     }
+}
+
+#[test]
+fn a_removal_that_came_first_makes_no_circle() {
+    let mut stage = quiet(&[(0, 1, 2), (1, 2, 1)]);
+    stage.put(2, ORIGIN);
+    stage.wait(6);
+    stage.put(2, &format!("deny(r-1, {PREFIX})"));
+    stage.settle();
+    stage.retract(2, ORIGIN);
+    stage.wait(1);
+    let answer = stage.ask(Subject::Effects { node: id(2), pattern: Some(stage.pattern(ORIGIN)) });
+    assert!(answer.is_clean() && answer.vertices.iter().any(|it| it.node == "r-1"), "{answer:#?}");
+}
+
+/// `r-1` takes nothing, so the better route through it is never offered to `r-3`.
+#[test]
+#[should_panic(expected = "the stalled node is not shown")]
+fn known_issue_a_better_offer_that_never_came_is_not_explained() {
+    let mut stage = Stage::new(&DIAMOND);
+    stage.put(0, ORIGIN);
+    for (from, to) in [(0, 2), (2, 3)] {
+        let offer = stage.tell(from, to);
+        stage.accept(to, &offer);
+    }
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    let is_shown = answer.vertices.iter().any(|it| it.node == "r-1" || it.tuple.contains("r-1"));
+    assert!(is_shown, "the stalled node is not shown");
 }
 
 fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World) {
