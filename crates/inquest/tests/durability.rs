@@ -352,7 +352,8 @@ fn assert_loss_shows(cluster: &Cluster, lost: &str, reason: &str) {
         assert!(!answer.complete && answer.outcome != Some(Outcome::NeverOriginated), "{ran}");
     }
     assert!(cluster.ask(&history).answer().changes.iter().any(|it| it.tuple == WRITES[1]));
-    cluster.ask(&["why", "r-0", WRITES[1]]).ok();
+    // A burst that ends this soon after the loss may have begun within it. The last change did not.
+    cluster.ask(&["why", "r-0", WRITES[1], "--last"]).ok();
     eventually(|| {
         let faults = json!(cluster.faults()).to_string();
         assert!(!faults.contains("lied"), "{faults}");
