@@ -131,6 +131,13 @@ fn known_issue_a_better_offer_that_never_came_is_not_explained() {
     assert!(is_shown, "the stalled node is not shown");
 }
 
+/// Dropping the voter lowers both counts, and each is weighed without the other.
+#[test]
+#[should_panic(expected = "it blames a bystander")]
+fn known_issue_a_count_can_name_a_change_that_cancels_out() {
+    judge_stories(207..208, |_| World::election());
+}
+
 fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World) {
     let (mut mistakes, mut judged) = (Vec::new(), 0);
     for seed in seeds {
