@@ -93,7 +93,7 @@ ESSENTIAL = {
 ANY = ""
 #: The checks that the product is known to fail, in a record with a kind of fault, or in any.
 EXPECTED_TO_FAIL: dict[Check, str] = {
-    # Spares that outages in a row called in keep their copies for a minute more.
+    # Seven disks had the log of a node that was quarantined just after other outages.
     operations.copies_stay_within_six: ANY,
     writes.recorded_time_is_true: REBOOT_AHEAD,
     seals.the_horizon_is_not_in_the_future: REBOOT_AHEAD,
