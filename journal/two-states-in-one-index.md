@@ -17,3 +17,6 @@ expired, so the answer stayed partial. It is checked at the start of the lookbac
 **Cost.** One more lookup for each pattern of a window, mostly on pages that the answer reads anyway.
 
 **Wrong guess.** That `--gone` had picked the wrong outcome for a tuple that was not held.
+
+With a lookback of under ten minutes, `why` also checked its list from before the lookback, and had a gap for good once that had expired. The check now
+starts at the lookback. The test is `a_lookback_of_under_ten_minutes_needs_nothing_that_has_expired`.

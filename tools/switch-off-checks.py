@@ -85,7 +85,7 @@ SWITCHES = [
     ),
     Switch(
         "one-cursor",
-        "before::two_steps_cannot_disagree_on_how_far_a_link_had_got",
+        "before::a_link_cannot_be_put_back_between_a_choice_and_a_later_step",
         [("check/src/verdict/mod.rs", "graph.agree_on_cursors();", "")],
     ),
     Switch(

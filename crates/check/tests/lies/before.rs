@@ -107,3 +107,31 @@ fn two_steps_cannot_disagree_on_how_far_a_link_had_got() {
         assert_ne!(answer.root_status(), Status::Verified, "{rewinds}");
     }
 }
+
+/// The same, where no one step reads both prefixes, so that each matches the batch that was held.
+#[test]
+fn a_link_cannot_be_put_back_between_a_choice_and_a_later_step() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.amend(|roster| {
+        roster.program += "choice seen(peer: node). derived routes(n: int).
+            allow sight: seen(Peer) :- advert(Peer, prefix(\"11.0.0.0/8\"), _, _).
+            rule both: routes(Cost) :-
+                seen(Peer), advert(Peer, prefix(\"10.0.0.0/8\"), _, _), link(Peer, Cost).";
+    });
+    stage.upgrade(1);
+    stage.wait(1);
+    let heartbeat = stage.batch(0, 1);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.put(0, "originate(11.0.0.0/8)");
+    let both = stage.tell(0, 1);
+    stage.accept(1, &heartbeat);
+    stage.admit(1, &both);
+    stage.receive(1, &both.messages[1]);
+    stage.put(1, "seen(r-0)");
+    stage.admit(1, &heartbeat);
+    stage.put(1, "link(r-0, 2)");
+    stage.flush(1);
+    stage.close(1_000);
+    assert_ne!(stage.why_event(1, stage.held(1, "routes(_)")).root_status(), Status::Verified);
+}

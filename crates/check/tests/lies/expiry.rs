@@ -78,3 +78,18 @@ fn the_effects_of_a_send_that_has_expired_are_checked_from_the_lookback_on() {
     assert!(whole.vertices.len() > 1 && expired.is_clean(), "{:?}", expired.missing);
     assert_eq!(expired.digest, whole.digest);
 }
+
+#[test]
+fn a_lookback_of_under_ten_minutes_needs_nothing_that_has_expired() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    stage.wait(80);
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.wait(10);
+    stage.lookback_ms = 500;
+    expire(&mut stage, kept_from);
+    for (node, table) in [(0, "originate"), (1, "route")] {
+        let answer = stage.why(node, &format!("{table}({PREFIX})"));
+        assert!(answer.is_clean(), "{table}: {:?}", answer.missing);
+    }
+}
