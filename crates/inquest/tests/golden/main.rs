@@ -30,6 +30,9 @@ const OPERATOR_SEED: [u8; 32] = [201; 32];
 /// says why for each. Their tuples and causes must still be the same.
 const OTHER_DIGESTS: &[&str] = &["1/why-not", "2/why-not"];
 
+/// The answers whose proofs lack pages that today's walk needs to find every vertex.
+const SHORT_PROOFS: &[&str] = &["1/effects", "2/effects"];
+
 /// A cause that a saved answer left out: the origin was withdrawn in the window, behind its filters.
 const FURTHER_CAUSE: (&str, &str) = ("why-not.json", "r-0@25");
 
@@ -47,9 +50,10 @@ fn a_saved_answer_is_confirmed_or_said_not_to_be() {
                 let told = inquest(&set, &["check", file.to_str().unwrap()]);
                 assert!(told.code == 3 && told.stdout.starts_with("REVISED"), "{told}");
             }
-            // An old proof may lack pages that are read today, and then gives only a part.
-            if checked.code == 0 || (report["complete"] == true && !has_other_digest(&file)) {
-                assert_eq!(report["digest"], saved["digest"], "{}", file.display());
+            let is_other = is_listed(OTHER_DIGESTS, &file) || is_listed(SHORT_PROOFS, &file);
+            assert_eq!(report["digest"] != saved["digest"], is_other, "{}", file.display());
+            // An old proof may lack pages that are read today, and then has gaps.
+            if checked.code == 0 {
                 assert_eq!(report["complete"], saved["complete"], "{}", file.display());
             }
         }
@@ -122,7 +126,7 @@ fn nodes_start_on_old_data_folders_and_give_the_same_answers() {
             });
             let name = file.display();
             assert_eq!(findings(&again), findings(&saved), "{name}");
-            assert_eq!(again.digest != saved.digest, has_other_digest(&file), "{name}");
+            assert_eq!(again.digest != saved.digest, is_listed(OTHER_DIGESTS, &file), "{name}");
         }
     }
 }
@@ -135,9 +139,9 @@ fn check(set: &Path, file: &Path) -> (Value, Ran, Value) {
     (saved, checked, report)
 }
 
-fn has_other_digest(file: &Path) -> bool {
+fn is_listed(list: &[&str], file: &Path) -> bool {
     let name = |listed: &str| listed.replace('/', "/answers/") + ".json";
-    OTHER_DIGESTS.iter().any(|listed| file.ends_with(name(listed)))
+    list.iter().any(|listed| file.ends_with(name(listed)))
 }
 
 /// What an answer found, apart from how it is drawn.
