@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use inquest_net::{CallError, Client, Request};
 use inquest_roster::{NodeId, Rosters};
 use serde_json::json;
@@ -60,6 +60,12 @@ pub async fn push(
         } else if since.elapsed() < patience {
             sleep(5 * POLL).await;
         } else if matches!(obstacle, Obstacle::Incoming(_)) && whole.only_retires_the_dead() {
+            ensure!(
+                takes_a_node_out(rosters),
+                "an earlier retirement must go out first, and {obstacle}. The cluster stays at \
+                 version {}",
+                survey.in_force()
+            );
             // Each retirement deals the seats anew, so those of a dead rack may have to go together.
             keep()?;
             let text =
@@ -71,6 +77,12 @@ pub async fn push(
         }
         survey = survey.again().await?;
     }
+}
+
+/// Whether the latest version has fewer active nodes than the one before.
+fn takes_a_node_out(rosters: &Rosters) -> bool {
+    let mut counts = rosters.versions().rev().map(|roster| roster.active().count());
+    counts.next() < counts.next()
 }
 
 /// Gives every running node the latest of `rosters`, and waits until those that it takes out may stop.

@@ -137,6 +137,20 @@ fn a_dead_rack_is_retired_and_hands_over_its_logs_if_it_comes_back() {
     eventually("the past of r-0", || has_history(&site, &at));
 }
 
+/// Without `r-13`, the three other dead nodes would be notaries.
+#[test]
+fn a_revocation_does_not_succeed_behind_a_retirement_that_is_held_back() {
+    let mut site = Site::running(14);
+    let key = site.run(&["keygen", "guest.key"])["key"].as_str().unwrap().to_owned();
+    site.run(&["roster", "allow", "guest", &key]);
+    names([1, 3, 5, 13]).iter().for_each(|name| site.kill(name));
+    assert_eq!(site.run(&["roster", "retire", "r-13"]), json!({"version": 2, "adopted": 0}));
+
+    site.refuse(&["roster", "revoke", "guest"], "start or retire r-1, r-3, r-5 first");
+    assert_eq!(site.run(&["roster", "retire", "r-1"])["version"], 3);
+    assert_eq!(site.run(&["roster", "revoke", "guest"])["adopted"], 10);
+}
+
 #[test]
 fn a_second_version_with_one_number_is_refused() {
     let (mut site, all) = (Site::running(4), names(0..4));
