@@ -7,7 +7,7 @@ mod programs;
 mod standing;
 mod staying;
 
-use inquest_check::answer::{Kind, Outcome};
+use inquest_check::answer::{Kind, Outcome, Vertex};
 use inquest_check::{Answer, Scope, Subject};
 use inquest_rules::STANDARD;
 
@@ -200,7 +200,33 @@ fn a_flap_at_the_end_of_a_chase_does_not_hide_the_withdrawal() {
     stage.wait(1);
     let answer = stage.why_not(2, ROUTE);
     assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
-    assert_eq!(answer.root_causes.len(), 1);
+    // Two for each node, and two for each end of a link.
+    let absences = answer.vertices.iter().filter(|vertex| vertex.kind == Kind::Absent).count();
+    assert_eq!((answer.root_causes.len(), absences), (1, 40 * 2 + 40 * 2 * 2));
+    assert!(answer.vertices.len() - absences < 20, "{}", answer.vertices.len());
+}
+
+/// The benchmark's judge has to look in that burst for a planted withdrawal.
+#[test]
+fn an_address_that_lost_its_prefix_and_changed_again_has_the_loss_in_an_earlier_burst() {
+    let mut stage = Stage::converged(&chain(3));
+    stage.put(0, "originate(10.4.0.0/16)");
+    stage.wait(7);
+    let from = stage.now;
+    stage.wait(1);
+    stage.retract(0, "originate(10.4.0.0/16)");
+    stage.wait(7);
+    stage.put(2, ORIGIN);
+    stage.wait(1);
+    let mut question =
+        stage.question(Subject::Burst { node: id(2), pattern: stage.pattern("route(10.4.1.1)") });
+    question.scope = Scope { from, ..question.scope };
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean());
+    assert_eq!(causes(&answer), [format!("r-2 Input {ORIGIN}")]);
+    let loss = &answer.bursts.as_ref().unwrap()[1];
+    let is_withdrawal = |it: &&Vertex| it.kind == Kind::Retract && loss.causes.contains(&it.id);
+    assert_eq!(answer.vertices.iter().find(is_withdrawal).unwrap().tuple, "originate(10.4.0.0/16)");
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn withdrawn(snapshots: usize) -> (Stage, Time) {
 #[test]
 fn why_not_finds_a_recent_withdrawal_and_does_not_deny_an_old_one() {
     let recent = withdrawn(2).0.why_not(1, ROUTE);
-    assert_eq!(recent.outcome, Some(Outcome::Withdrawn));
+    assert_eq!((recent.outcome, &recent.searched_from), (Some(Outcome::Withdrawn), &None));
 
     // The other nodes' inputs are not searched as far back as the tuple that is asked about.
     let (stage, gone) = withdrawn(20);
