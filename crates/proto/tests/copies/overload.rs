@@ -59,6 +59,22 @@ fn a_fleet_whose_disks_were_all_full_goes_on_with_the_copies_that_it_had() {
     assert!(most_copies(&fleet) <= 6);
 }
 
+/// Three full witnesses keep their copies beside those of three spares and the owner.
+#[test]
+#[should_panic(expected = "7 copies of one log")]
+fn known_issue_disks_that_fill_and_empty_one_after_another_leave_at_most_six_copies() {
+    let mut fleet = running(24, 0);
+    for is_full in [true, false] {
+        for node in 1..8 {
+            fleet.nodes[node].disk.set_full(is_full);
+            fleet.run(3_000);
+        }
+        fleet.run(if is_full { 30_000 } else { 0 });
+        assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
+    }
+    assert_recovers(&mut fleet, 15_000, 6);
+}
+
 #[test]
 fn disks_that_fill_and_empty_one_after_another_leave_six_copies_unless_three_are_full() {
     let mut fleet = running(24, 0);
