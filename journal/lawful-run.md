@@ -232,7 +232,7 @@ A fix of ours caused the one regression: a false date made a fully sealed log lo
 | `22db5a9` | 18,000 from 57000000 | 5 |
 | `ba7a23f` | 20,000 from 58000000, with 12.4 million vertices and 1,521,082 confirmed writes | 9 |
 
-At `ba7a23f` none of the 971 single edits or 10,233 pairs is red, nor is any of the 30 seeds that this round began with. No sweep
+At `ba7a23f` none of the 971 single edits or 10,233 pairs is red, nor is any of the 30 seeds that were red before these fixes. No sweep
 accused a correct node. The rate fell from 11 in 10,000 to between 3 and 5, and each sweep still finds new kinds.
 
 Still red:

@@ -1,4 +1,4 @@
-//! Mutates its records, commitments, words and proofs at random, so that tests are not limited
+//! Mutates its records, messages, commitments and proofs at random, so that tests are not limited
 //! to the lies that somebody thought of.
 
 use inquest_log::{Batch, Commitment, Entry, Message, Record};
