@@ -249,8 +249,9 @@ impl Machine {
         }
         let spent_us = cpu_us() - before_us;
         self.double_voters.extend(notarial.double_votes.iter().map(|[vote, _]| vote.signer));
+        let is_founded = process.notary.latest().is_some();
         let mut sends = match self.lie {
-            Some(lie) => lie.tells(notarial.sends, &process.signer),
+            Some(lie) => lie.tells(notarial.sends, &process.signer, is_founded),
             None => notarial.sends,
         };
         for output in reported {
