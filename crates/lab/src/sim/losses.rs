@@ -4,7 +4,11 @@
 //! So each is judged here: every confirmed write is in the sealed log or, if it has no copy left, in
 //! an admitted gap. And nobody is called a liar.
 
-use inquest_check::FaultKind;
+mod restored;
+
+use std::collections::BTreeSet;
+
+use inquest_check::{FaultKind, LostSpan};
 use inquest_log::{Log, Packer};
 use inquest_net::Change;
 use inquest_roster::{COPIES, NodeId, Signer, Standing, Time};
@@ -182,9 +186,7 @@ impl Trial {
         let missing = self.confirm_writes().swap_remove(0);
         self.restore_all_but(spare);
         // This changes nothing yet, and has to outlast the disk all the same.
-        self.give(&missing, false);
-        self.await_confirmation();
-        self.dropped.push(missing);
+        self.drop_write(missing);
         self.world.act(Action::Stop(self.owner, Stop::Wipe));
     }
 
@@ -283,6 +285,12 @@ impl Trial {
         tuple
     }
 
+    fn drop_write(&mut self, text: String) {
+        self.give(&text, false);
+        self.await_confirmation();
+        self.dropped.push(text);
+    }
+
     fn give(&mut self, text: &str, present: bool) {
         let tuple = self.change(text, present);
         self.world.host(self.owner).application.write(vec![tuple], true);
@@ -330,6 +338,11 @@ impl Trial {
         self.world.history.latest_seal().unwrap().row(self.owner).unwrap().holders.clone()
     }
 
+    fn admitted_spans(&self, node: NodeId) -> BTreeSet<LostSpan> {
+        let admitted = self.world.history.published.iter().filter(|(_, by, _)| *by == node);
+        admitted.filter_map(|(.., evidence)| evidence.lost_span()).collect()
+    }
+
     #[track_caller]
     fn assert_nothing_is_lost(&self) {
         let history = &self.world.history;
@@ -339,11 +352,8 @@ impl Trial {
             let mut events = records.iter().flatten().filter_map(|record| record.entry.event());
             events.rfind(|it| it.tuple.key() == change.tuple.key()).is_some_and(|it| it.present)
         };
-        let is_gap = |time: Time| {
-            let admitted = history.published.iter().filter(|(_, by, _)| *by == self.bystander());
-            let mut spans = admitted.filter_map(|(.., evidence)| evidence.lost_span());
-            spans.any(|span| span.from < time && time <= span.until)
-        };
+        let spans = self.admitted_spans(self.bystander());
+        let is_gap = |time: Time| spans.iter().any(|span| span.from < time && time <= span.until);
         let dropped: Vec<_> =
             self.dropped.iter().map(|text| self.change(text, false).tuple).collect();
         for (node, time, changes) in &history.confirmed[self.expired..] {

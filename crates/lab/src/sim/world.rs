@@ -17,6 +17,10 @@ use super::network::Network;
 /// A machine whose deadline stays in the past for this many timers would keep a core busy.
 const MAX_SPINS: u32 = 1_000;
 
+/// Alters or drops a message from one node to another.
+#[cfg(test)]
+type Meddler = Box<dyn Fn(NodeId, NodeId, Message) -> Option<Message> + Send + Sync>;
+
 pub(super) struct World {
     /// The true time, which no node can read.
     pub now: Time,
@@ -25,6 +29,8 @@ pub(super) struct World {
     pub network: Network,
     pub history: History,
     pub rng: ChaCha8Rng,
+    #[cfg(test)]
+    pub meddler: Meddler,
     queue: BTreeMap<(Time, u64), (NodeId, Happening)>,
     scheduled: u64,
 }
@@ -52,6 +58,8 @@ impl World {
             network,
             history: History::default(),
             rng,
+            #[cfg(test)]
+            meddler: Box::new(|_, _, message| Some(message)),
             queue: BTreeMap::new(),
             scheduled: 0,
         }
@@ -259,6 +267,8 @@ impl World {
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        #[cfg(test)]
+        let Some(message) = (self.meddler)(from, to, message) else { return };
         match &message {
             Message::Link(LinkMessage::Batch(envelope)) => {
                 self.history.wire.saw(from, to, &envelope.batch)

@@ -1,0 +1,156 @@
+//! What a node may take back from a spare after a restore of the fleet, and what it then admits.
+
+use inquest_check::LostSpan;
+use inquest_log::Entry;
+use inquest_net::Change;
+use inquest_proto::Message;
+use inquest_proto::copies::{CopyMessage, Fetch};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::Tuple;
+use inquest_store::SignedBlock;
+
+use super::Trial;
+use crate::sim::plan::{Action, Stop};
+use crate::sim::truth::sealed_records;
+
+#[test]
+fn restored_writes_are_marked_and_the_time_without_them_is_a_gap() {
+    for (seed, stop) in [(7, None), (8, Some(Stop::Wipe))] {
+        let mut trial = Trial::new(seed);
+        let owner = trial.owner;
+        let before_fork = trial.sealed_until();
+        let spare = trial.back_up_before_a_spare();
+        let first_write = trial.world.now;
+        let missing = trial.confirm_writes();
+        trial.restore_all_but(spare);
+        trial.wait(|world| world.is_recording(owner));
+        stop.inspect(|&stop| trial.world.act(Action::Stop(owner, stop)));
+        let still_missing = trial.world.now;
+        trial.recover();
+        trial.assert_nothing_is_lost();
+
+        let spans = trial.admitted_spans(owner);
+        let covers = |span: &LostSpan| span.from < first_write && still_missing <= span.until;
+        assert!(spans.iter().any(covers), "{spans:?}");
+        assert!(spans.iter().all(|span| span.from >= before_fork), "{spans:?}");
+        for text in &missing {
+            let reasons = trial.reasons_for(text);
+            assert!(
+                matches!(&reasons[..], [it] if it.contains("restored; first given at")),
+                "{reasons:?}"
+            );
+        }
+
+        // The spare shows the same blocks to each later incarnation.
+        trial.drop_write(missing[0].clone());
+        for stop in [Stop::Kill, Stop::Wipe] {
+            trial.world.act(Action::Stop(owner, stop));
+            trial.world.act(Action::Stop(spare, Stop::Kill));
+            trial.recover();
+            trial.assert_nothing_is_lost();
+            assert_eq!(trial.admitted_spans(owner), spans);
+        }
+    }
+}
+
+/// The spare hides where the two logs parted. The later write repeats a value, so it changes nothing.
+#[test]
+fn a_branch_without_its_start_overturns_no_later_write() {
+    let mut trial = Trial::new(9);
+    let owner = trial.owner;
+    let [kept, overwritten, restored] = ["link(r-5, 7)", "link(r-5, 9)", "link(r-6, 9)"];
+    trial.confirm(kept);
+    let spare = trial.back_up_before_a_spare();
+    trial.confirm_writes();
+    let hidden_until = trial.world.now;
+    trial.confirm(overwritten);
+    trial.confirm(restored);
+    trial.restore_all_but(spare);
+    trial.confirm(kept);
+    trial.serve_only(move |from, fetch, block| {
+        (from, fetch.owner) != (spare, owner) || block.head().closed >= hidden_until
+    });
+    trial.recover();
+    assert_eq!([overwritten, restored].map(|it| trial.reasons_for(it).len()), [0, 1]);
+}
+
+/// Until a wiped node has its older history again, it cannot tell where a branch left its log.
+#[test]
+fn a_branch_that_is_shown_to_a_wiped_node_makes_no_gap_of_its_earlier_past() {
+    let mut trial = Trial::new(10);
+    let (owner, before_fork) = (trial.owner, trial.sealed_until());
+    let spare = trial.back_up_before_a_spare();
+    trial.confirm_writes();
+    // The branch stays longer than the log, so it is known to be abandoned.
+    trial.churn(1_500);
+    trial.restore_all_but(spare);
+    // A wiped node starts from a snapshot, and there is now one after the fork.
+    trial.churn(200);
+    trial.run(5_000);
+    trial.serve_only(move |_, fetch, block| {
+        fetch.owner != owner || fetch.recovering && block.number() > 2
+    });
+    trial.world.act(Action::Stop(owner, Stop::Wipe));
+    trial.recover();
+    let copy = trial.world.host(owner).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
+    assert!(copy.whole_from() > 0);
+
+    trial.serve_only(|_, _, _| true);
+    trial.run(60_000);
+    trial.assert_nothing_is_lost();
+    let spans = trial.admitted_spans(owner);
+    assert!(!spans.is_empty() && spans.iter().all(|it| it.from >= before_fork), "{spans:?}");
+}
+
+impl Trial {
+    fn sealed_until(&self) -> Time {
+        self.world.history.latest_seal().unwrap().row(self.owner).unwrap().head.body.closed
+    }
+
+    fn tuple(&self, text: &str) -> Tuple {
+        let cluster = &self.world.cluster;
+        cluster.latest_program().parse_tuple(text, cluster.roster()).unwrap()
+    }
+
+    #[track_caller]
+    fn confirm(&mut self, text: &str) {
+        let change = Change { tuple: self.tuple(text), present: true };
+        self.world.host(self.owner).application.write(vec![change], true);
+        self.world.wake_application(self.owner);
+        self.await_confirmation();
+    }
+
+    /// Adds about that many blocks to the log.
+    fn churn(&mut self, writes: usize) {
+        for number in 1..=writes {
+            self.give("evict(churn, t)", number % 2 == 0);
+            self.run(45);
+        }
+    }
+
+    /// Of each record of the tuple in the owner's sealed log.
+    fn reasons_for(&self, text: &str) -> Vec<String> {
+        let (tuple, seal) = (self.tuple(text), self.world.history.latest_seal().unwrap());
+        let records = sealed_records(&self.world, seal, self.owner).into_iter();
+        let reasons = records.filter_map(|record| match record.entry {
+            Entry::Event { event, note } if event.tuple == tuple => {
+                Some(note.map(|it| it.why).unwrap_or_default())
+            }
+            _ => None,
+        });
+        reasons.collect()
+    }
+
+    /// Keepers hold back every other block from what is fetched of them.
+    fn serve_only(
+        &mut self,
+        is_served: impl Fn(NodeId, &Fetch, &SignedBlock) -> bool + Send + Sync + 'static,
+    ) {
+        self.world.meddler = Box::new(move |from, _, mut message| {
+            if let Message::Copy(CopyMessage::Fetched(fetch, blocks)) = &mut message {
+                blocks.retain(|block| is_served(from, fetch, block));
+            }
+            Some(message)
+        });
+    }
+}
