@@ -130,6 +130,13 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
     }
 }
 
+/// The answer is partial and not false, but the faults of the run do not account for its gap.
+#[test]
+#[should_panic(expected = "neither it nor its witnesses served its log")]
+fn known_issue_a_log_is_not_served_in_a_run_with_stonewallers() {
+    assert_eq!(run(58_007_614, None).violations, []);
+}
+
 #[test]
 fn pairs_of_edits_that_once_broke_a_promise() {
     let cases = [

@@ -15,6 +15,9 @@ use itertools::Itertools;
 use crate::sim::asking::Asked;
 use crate::sim::truth::{Comparison, Truth};
 
+const EFFECTS: &str = "`effects`";
+const TOLD_OTHERWISE: &str = "is not what its receiver was sent";
+
 pub(super) struct Falsehood {
     pub node: NodeId,
     /// A vertex's id, or the name of a list.
@@ -34,8 +37,10 @@ struct Part<'a> {
     by_id: &'a BTreeMap<&'a str, &'a Vertex>,
     comparison: Comparison<'a>,
     sealed: &'a BTreeMap<NodeId, Position>,
-    /// Whether it or a peer is a gap. That is the only mark that a list can have.
-    is_near_a_gap: bool,
+    /// Whether it or one of its senders is a gap. That is the only mark that a list can have.
+    is_behind_a_gap: bool,
+    /// Whether a node that it sent to is a gap. That hides only what became of its sends.
+    has_unheard_receiver: bool,
     found: Vec<Falsehood>,
 }
 
@@ -64,15 +69,22 @@ pub(super) fn falsehoods<'a>(
     let mut found = Vec::new();
     let receivers = answer.vertices.iter().filter_map(|it| Some(on_its_way(truth, answer, it)?.1));
     for node in owners.chain(asked).chain(receivers).collect::<BTreeSet<_>>() {
-        let is_peer = |&peer: &NodeId| {
-            [(peer, node), (node, peer)]
-                .iter()
-                .any(|&(from, to)| !truth.wire.sessions(from, to).is_empty())
-        };
-        let is_near_a_gap = unheard.contains(&node) || unheard.iter().any(is_peer);
+        let has_sent = |from, to| !truth.wire.sessions(from, to).is_empty();
+        let is_behind_a_gap = unheard.iter().any(|&gap| gap == node || has_sent(gap, node));
+        let has_unheard_receiver = unheard.iter().any(|&gap| has_sent(node, gap));
         let judge = |comparison| {
             let (by_id, found) = (&by_id, Vec::new());
-            Part { question, answer, by_id, comparison, sealed, is_near_a_gap, found }.judge()
+            Part {
+                question,
+                answer,
+                by_id,
+                comparison,
+                sealed,
+                is_behind_a_gap,
+                has_unheard_receiver,
+                found,
+            }
+            .judge()
         };
         let weight = |all: &[Falsehood]| (all.iter().filter(|it| it.is_vouched).count(), all.len());
         let comparisons = truth.comparisons(node, shown.entry(node).or_default(), sealed, until);
@@ -139,25 +151,30 @@ impl Part<'_> {
             let what = "is shown on its way, and had arrived".into();
             self.note(&vertex.id, what, vertex.status == Status::Verified);
         }
-        let is_vouched = !self.is_near_a_gap
-            && answer.faults.iter().all(|fault| fault.node != name)
+        let is_unmarked = answer.faults.iter().all(|fault| fault.node != name)
             && own.iter().all(|vertex| vertex.status == Status::Verified);
         let lists = [
             ("`tuples`", self.tuples()),
             ("`changes`", self.changes()),
             ("`bursts`", self.bursts()),
-            ("`effects`", self.effects()),
+            (EFFECTS, self.effects()),
         ];
         for (list, what) in lists {
-            what.inspect(|what| self.note(list, what.to_string(), is_vouched));
+            let Some(what) = what else { continue };
+            self.note(list, what.into(), is_unmarked && !self.is_hidden_by_a_gap(list, what));
         }
         self.found
     }
 
     fn note(&mut self, subject: &str, what: String, is_vouched: bool) {
         let (node, subject) = (self.comparison.node, subject.to_owned());
-        let is_behind_a_gap = self.is_near_a_gap;
+        let is_behind_a_gap = self.is_hidden_by_a_gap(&subject, &what);
         self.found.push(Falsehood { node, subject, what, is_vouched, is_behind_a_gap });
+    }
+
+    fn is_hidden_by_a_gap(&self, subject: &str, what: &str) -> bool {
+        let takes_a_receiver = subject == EFFECTS || what == TOLD_OTHERWISE;
+        self.is_behind_a_gap || takes_a_receiver && self.has_unheard_receiver
     }
 
     /// The changes of value in `start + 1..=end`: the moment, and the key. For an

@@ -4,7 +4,7 @@ use inquest_check::answer::{Kind, Outcome, RunnerUp, Status, Vertex};
 use inquest_roster::Position;
 use inquest_rules::Cause;
 
-use super::{Part, record_of};
+use super::{Part, TOLD_OTHERWISE, record_of};
 use crate::sim::truth::support;
 
 impl Part<'_> {
@@ -18,7 +18,7 @@ impl Part<'_> {
         }
         if comparison.truth.was_told_otherwise(comparison.node, position, self.sealed) == Some(true)
         {
-            return Some("is not what its receiver was sent".into());
+            return Some(TOLD_OTHERWISE.into());
         }
         let (event, moment) = (comparison.event(position)?, comparison.moment(position)?);
         let before = comparison.before(position).map(|tuple| self.show(tuple));
