@@ -103,7 +103,7 @@ test("a false route that is listed as held comes with its liar", async () => {
 });
 
 test("what hangs on a log that nobody serves is unknown, and names that log's node", async () => {
-  const { nodes } = JSON.parse(await lab.run("status", "--json"));
+  const { nodes, horizon } = JSON.parse(await lab.run("status", "--json"));
   const { changes } = JSON.parse(await lab.run("history", "r-1", ROUTE, "--json"));
   /** @type {string[]} */
   const silent = ["r-0", ...nodes[0].witnesses];
@@ -117,7 +117,9 @@ test("what hangs on a log that nobody serves is unknown, and names that log's no
     await open(fresh, { verb: "why", node: "r-1", tuple, from, to });
     assert.equal(await text("#verdict h1"), "Unknown: r-0 could not be read");
   }
-  await open(fresh, { verb: "why", tuple: ROUTE, from, to });
+  // Just after r-1's change, the route was still changing further down the line.
+  const quietFrom = new Date(Date.parse(horizon) - 1).toJSON();
+  await open(fresh, { verb: "why", tuple: ROUTE, from: quietFrom, to: horizon });
   assert.match(await text("#verdict.unverified"), /Who holds it.*partial/s);
 });
 
