@@ -73,6 +73,7 @@ CHECKS: list[Check] = [
     progress.nodes_come_back,
     progress.copies_return_to_three,
     operations.copies_stay_within_six,
+    operations.copies_never_pass_seven,
     operations.a_pause_of_the_fleet_adds_no_copies,
     operations.operations_work,
     operations.no_process_dies_or_panics,
@@ -90,11 +91,10 @@ ESSENTIAL = {
     gaps.gaps_fill_after_healing,
     routing.routing_converges,
 }
-ANY = ""
-#: The checks that the product is known to fail, in a record with a kind of fault, or in any.
+#: The checks that the product is known to fail, in a record with a kind of fault.
 EXPECTED_TO_FAIL: dict[Check, str] = {
     # Seven disks had the log of a node that was quarantined just after other outages.
-    operations.copies_stay_within_six: ANY,
+    operations.copies_stay_within_six: "quarantine",
     writes.recorded_time_is_true: REBOOT_AHEAD,
     seals.the_horizon_is_not_in_the_future: REBOOT_AHEAD,
     seals.the_sealed_past_is_not_refused: REBOOT_AHEAD,
@@ -108,7 +108,7 @@ EXPECTED_TO_FAIL: dict[Check, str] = {
 def judge(history: History, shown: int) -> bool:
     """Prints a line for each check, with its first `shown` violations. True if all passed."""
     print(_summary(history))
-    passed, kinds = True, {ANY, *(fault.kind for fault in history.faults)}
+    passed, kinds = True, {fault.kind for fault in history.faults}
     for check in CHECKS:
         findings = list(check(history))
         violations = [finding for finding in findings if finding]

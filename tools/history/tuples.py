@@ -1,7 +1,12 @@
-"""The routing program's tuples, read from the text that the commands print."""
+"""The standard program's tuples, read from the text that the commands print."""
 
 import re
 from typing import NamedTuple
+
+#: The tables that have a peer before their prefix or job.
+PEER_FIRST = {"deny", "advert", "assign", "source", "accepted", "fetch", "data", "stored"}
+#: The tables that have neither, and bear on every prefix or job.
+GENERAL = {"link", "reset", "disk_failed"}
 
 
 class Link(NamedTuple):
@@ -37,6 +42,12 @@ class Advert(NamedTuple):
     def parse(text: str) -> "Advert | None":
         match = re.fullmatch(r"advert\((?:to )?(\S+), (\S+), (-?\d+), \[(.*)\]\)", text)
         return Advert(match[1], match[2], int(match[3]), _path(match[4])) if match else None
+
+
+def topic(text: str) -> str | None:
+    """The prefix or job that a tuple is about, if it is about one."""
+    table, _, fields = text.removesuffix(")").partition("(")
+    return None if table in GENERAL else fields.split(", ")[table in PEER_FIRST]
 
 
 def _path(text: str) -> tuple[str, ...]:

@@ -1,7 +1,7 @@
 """No false green, and no silent gaps."""
 
 from ..record import QUESTIONS, READ_BACK, SUBMIT, TOO_NEW, TOO_OLD, WRITES, Call, History, Vertex
-from ..tuples import Advert, Link, Route
+from ..tuples import Advert, Link, Route, topic
 from . import Findings
 
 COMMANDS = (*QUESTIONS, *WRITES, READ_BACK, SUBMIT, "status", "faults", "audit", "changes")
@@ -84,9 +84,16 @@ def verified_is_connected(history: History) -> Findings:
 
 
 def _is_compared(cause: Vertex, effect: Vertex) -> bool:
-    """A change that is no trigger lies behind a step of its own node, or is a send to that node."""
+    """A change that is no trigger lies behind a step of its own node, or is a send to that node.
+
+    It is about that step's prefix or job, or bears on all, or the step resets its sender.
+    """
+    if cause.behind != effect.id:
+        return False
     is_to_it = cause.kind in ("send", "standing") and f"(to {effect.node}," in cause.tuple
-    return cause.behind == effect.id and (cause.node == effect.node or is_to_it)
+    is_related = topic(cause.tuple) in (None, topic(effect.tuple))
+    is_related |= effect.tuple == f"reset({cause.node})"
+    return is_related and (cause.node == effect.node or is_to_it)
 
 
 def _is_undelivered(send: Vertex, reset: Vertex) -> bool:

@@ -33,10 +33,19 @@ def guards_hold(history: History) -> Findings:
 
 def copies_stay_within_six(history: History) -> Findings:
     """After each fault, at most six disks have a correct node's log."""
+    return _copies_stay_within(history, MOST_COPIES)
+
+
+def copies_never_pass_seven(history: History) -> Findings:
+    """The known seventh copy after a quarantine excuses no eighth."""
+    return _copies_stay_within(history, MOST_COPIES + 1)
+
+
+def _copies_stay_within(history: History, most: int) -> Findings:
     for call in history.of(COPIES):
         for node, keepers in call.reply["keepers"].items():
             if history.is_correct(node):
-                yield None if len(keepers) <= MOST_COPIES else f"[{call}] {keepers} keep {node}"
+                yield None if len(keepers) <= most else f"[{call}] {keepers} keep {node}"
 
 
 def a_pause_of_the_fleet_adds_no_copies(history: History) -> Findings:

@@ -119,8 +119,16 @@ class JudgeTest(unittest.TestCase):
     def test_a_seventh_copy(self) -> None:
         self.calls["copies"].reply["keepers"]["r-0"] = NODES[:7]
         self.assertEqual(self.broken(), {"copies_stay_within_six"})
+        self.assertFalse(self.passes())
         self.history.faults.append(Fault("catching-up", 201, 209, NODES))
         self.caught_by("a_pause_of_the_fleet_adds_no_copies")
+
+    def test_a_quarantine_excuses_a_seventh_copy_but_no_eighth(self) -> None:
+        self.history.faults.append(Fault("quarantine", 300, 301, ["r-0"]))
+        self.calls["copies"].reply["keepers"]["r-0"] = NODES[:7]
+        self.assertTrue(self.passes())
+        self.calls["copies"].reply["keepers"]["r-0"] = NODES
+        self.caught_by("copies_never_pass_seven")
 
     def test_a_reset_needs_a_long_absence_of_one_of_its_ends(self) -> None:
         for fault in (
@@ -187,6 +195,16 @@ class JudgeTest(unittest.TestCase):
     def test_a_cause_verified_behind_an_unverified_step(self) -> None:
         self.edit("why", 3, status="unverified", reason="unsealed")
         self.caught_by("verified_is_connected")
+
+    def test_a_bystander_behind_a_step_of_its_node(self) -> None:
+        vertices = self.calls["why"].vertices
+        vertices.append(vertices[2]._replace(id="r-1@9", behind="r-1@2"))
+        for related in ("link(r-3, 1)", *GIVEN):
+            self.edit("why", -1, tuple=related)
+            self.assertNotIn("verified_is_connected", self.broken())
+        for other in ("originate(10.0.0.2/32)", "deny(r-2, 10.0.0.2/32)", "job(client-0-1)"):
+            self.edit("why", -1, tuple=other)
+            self.caught_by("verified_is_connected")
 
     def test_a_false_accusation(self) -> None:
         self.calls["healed"].reply["faults"].append({**LIED, "node": "r-3"})
