@@ -23,6 +23,8 @@ use serde_json::{Value, json};
 const NODES: usize = 16;
 const SEALED: &str = "originate(10.0.0.0/16)";
 const WRITES: [&str; 3] = [SEALED, "originate(10.1.0.0/16)", "originate(10.2.0.0/16)"];
+/// Changes that are this far apart are in different bursts.
+const QUIET: Duration = Duration::from_secs(5);
 
 #[test]
 fn nothing_is_confirmed_on_top_of_a_damaged_block_that_has_no_copy() {
@@ -98,7 +100,7 @@ fn writes_survive_a_rollback(late: usize, mishap: impl Fn(&Cluster)) {
 fn rolled_back(late: usize, mishap: impl Fn(&Cluster)) -> Cluster {
     let cluster = with_a_sealed_write(NODES);
     (0..NODES).rev().for_each(|node| back_up(&cluster, node));
-    WRITES[1..].iter().for_each(|write| confirm(&cluster, "r-0", write));
+    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
     (0..NODES).for_each(|node| cluster.kill(&name(node)));
     (4..NODES).for_each(|node| restore(&cluster, node));
     mishap(&cluster);
@@ -112,8 +114,9 @@ fn a_node_that_runs_through_a_rollback_of_all_others_goes_on_with_its_writes() {
     let cluster = with_a_sealed_write(NODES);
     let others = || (0..NODES).filter(|&node| node != 5);
     others().for_each(|node| back_up(&cluster, node));
-    // The second is in a block that closed after the backup.
-    (0..2).for_each(|_| confirm(&cluster, "r-5", WRITES[1]));
+    cluster.write("put", "r-5", WRITES[1]);
+    // How far the others will go back.
+    sleep(Duration::from_secs(15));
     others().for_each(|node| cluster.kill(&name(node)));
     others().for_each(|node| restore(&cluster, node));
     start(&cluster, others());
@@ -173,7 +176,7 @@ fn a_wiped_node_waits(absence: Duration) {
     assert!(refusal.stderr.contains("there is no loss to accept"), "{refusal}");
 }
 
-/// The two sides of the partition run in turn, so neither hears the other.
+/// The two sides of the partition run in turn, so neither hears the other until both run.
 #[test]
 fn a_twin_with_the_notaries_does_not_displace_what_the_original_logged() {
     let cluster = with_a_sealed_write(NODES);
@@ -190,8 +193,10 @@ fn a_twin_with_the_notaries_does_not_displace_what_the_original_logged() {
     let twin =
         Process(twin.stderr(File::create(cluster.path("logs/twin.log")).unwrap()).spawn().unwrap());
     await_log(&cluster, "twin", "waiting for its witnesses r-1, r-2, r-3");
-    drop(twin);
     signal(&cluster, 0..4, Signal::CONT);
+    // How long the two run together.
+    sleep(Duration::from_secs(5));
+    drop(twin);
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
 }
 
@@ -214,7 +219,7 @@ fn the_loss_of_a_whole_log_is_a_gap_in_each_question_that_covers_it() {
 #[test]
 fn a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes() {
     let cluster = with_a_sealed_write(7);
-    WRITES[1..].iter().for_each(|write| confirm(&cluster, "r-0", write));
+    WRITES[1..].iter().for_each(|write| drop(cluster.write("put", "r-0", write)));
     cluster.await_tuples("r-0", "originate(_)", &WRITES);
     (0..4).for_each(|node| cluster.kill(&name(node)));
     for file in (0..4).map(|keeper| blocks_of_r0(&cluster, keeper)) {
@@ -307,8 +312,8 @@ fn an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_no
     let rules = cluster.file("case.rules", inquest_rules::STANDARD.to_owned() + rules);
     cluster.run(&["lab", "up", "--nodes", "16", "--program", &rules]).ok();
     cluster.end_turn();
-    ["budget(sky)", "run(sky)"].iter().for_each(|tuple| confirm(&cluster, "r-1", tuple));
-    eventually(|| cluster.run(&["drop", "r-1", "budget(sky)"]).tried());
+    ["budget(sky)", "run(sky)"].iter().for_each(|tuple| drop(cluster.write("put", "r-1", tuple)));
+    cluster.write("drop", "r-1", "budget(sky)");
     await_witnesses(&cluster, 1);
     (1..5).for_each(|node| cluster.kill(&name(node)));
     start(&cluster, 1..2);
@@ -354,6 +359,11 @@ fn assert_loss_shows(cluster: &Cluster, lost: &str, reason: &str) {
     assert!(cluster.ask(&history).answer().changes.iter().any(|it| it.tuple == WRITES[1]));
     // A burst that ends this soon after the loss may have begun within it. The last change did not.
     cluster.ask(&["why", "r-0", WRITES[1], "--last"]).ok();
+    // Nor did a burst that follows a quiet span.
+    sleep(QUIET + Duration::from_secs(1));
+    let later = "originate(10.3.0.0/16)";
+    cluster.write("put", "r-0", later);
+    cluster.ask(&["why", "r-0", later]).ok();
     eventually(|| {
         let faults = json!(cluster.faults()).to_string();
         assert!(!faults.contains("lied"), "{faults}");
@@ -373,13 +383,13 @@ fn with_a_sealed_write(nodes: usize) -> Cluster {
     let mut cluster = Cluster::with_links(&(star + if nodes > 5 { "r-0 r-4\n" } else { "" }));
     cluster.end_turn();
     assert_eq!(cluster.witnesses("r-0"), ["r-1", "r-2", "r-3"]);
-    confirm(&cluster, "r-0", SEALED);
+    cluster.write("put", "r-0", SEALED);
     cluster.await_tuples("r-0", "originate(_)", &[SEALED]);
     await_witnesses(&cluster, 0);
     cluster
 }
 
-/// Repeats a `put` until it is confirmed.
+/// Repeats a `put` until it is confirmed, for a cluster that is recovering from a fault.
 #[track_caller]
 fn confirm(cluster: &Cluster, node: &str, tuple: &str) {
     eventually(|| cluster.run(&["put", node, tuple]).tried());

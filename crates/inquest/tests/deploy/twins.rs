@@ -3,7 +3,6 @@
 use std::fs;
 use std::time::Duration;
 
-use inquest_check::FaultKind;
 use serde_json::json;
 
 use crate::site::{Site, Stream};
@@ -30,10 +29,7 @@ fn no_write_that_either_twin_confirmed_is_lost() {
     let standing = stream.receive().to_string();
     confirmed.retain(|tuple| !standing.contains(tuple));
     assert_eq!(confirmed, Vec::<String>::new());
-    // The twin that yields may leave a block that the log lacks, which shows as lost data.
-    for fault in site.faults() {
-        assert_eq!((fault.node, fault.kind), (site.node("r-0"), FaultKind::LostData), "{fault:?}");
-    }
+    site.assert_nobody_is_accused();
 }
 
 /// Gives the tuples that were confirmed. The twin that yields may never answer.
