@@ -1,12 +1,12 @@
 # Checks of the promises
 
-Every run of the last round of fixes, in order, on one machine with each node its own process and 5% liars. The runs shared five cores with
-one another and with builds, and the machine's load was 60 to 650. A run is *starved* where `status` alone took seconds. The commit is that of the binary,
+Every run between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had five cores,
+which were often saturated. A run is *starved* where `status` alone took seconds. The commit is that of the binary,
 a debug build unless marked "rel".
 
 ## An independent check
 
-It was written from the brief and the manual, and shares no code with `tools/history`. It has 20 nodes, or 40 for crashes. Its writes include those on the nodes'
+It was written from the promises and the manual, and shares no code with `tools/history`. It has 20 nodes, or 40 for crashes. Its writes include those on the nodes'
 sockets. After run 1 the load was lowered to fit the cores.
 
 | run | commit | seed | faults | confirmed writes | answers | verdict |
