@@ -42,18 +42,20 @@ the node still ran. Pausing before the kill makes it right and as strict. That c
 | 4f82169 | CI, 2 cores, no partitions | 13 | 163 | 841 | **Broken:** seven copies of a log. |
 | 4a06ffc | CI, 2 cores | 9 | 130 | 503 | Held. |
 | 4a06ffc | CI, 2 cores, no partitions | 13 | 175 | 791 | Held. |
+| f243ef9 | CI, three times | 12 in the first | 128 in the first | 581 in the first | Held. |
+| 0e0bca1 | 4102 | 88, on 8 nodes with `--short-retention 30`: restarts, then kills and empty disks after expiry | 1,054 | 2,669 | **Broken:** one question had a gap under an expired record; see below. Starved for a minute before any fault, when the horizon was up to 21 s behind and six checks failed. Restarts and padding, outside the checker's own steps, hastened expiry. |
 
 [The checker's own entry](../history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
 about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of the retention's end, though a gateway's seal may be 60 s old.
 
 ## What is still broken
 
-Each is in `EXPECTED_TO_FAIL` in `tools/history/judge.py`.
+The first and the last are in `EXPECTED_TO_FAIL` in `tools/history/judge.py`. The second fails a run that meets it.
 
 | what | shown by |
 |---|---|
 | After a boot with clocks ahead, events and the horizon bear that time. Questions about the time that was leapt over are refused, though it is before the horizon. | `--fault reboot-ahead` |
-| `why` checks ten minutes back, whatever the lookback. With a shorter lookback it meets expired blocks, and has a gap that says `retry` and never fills. The default lookback is 7 days. | `--short-retention 60` |
+| `why` about a route whose record has expired, and which came through a named liar, had a gap that says `retry` at a correct node. It was not traced. The gaps from checking ten minutes back, fixed in 4d5246e, did not return. | `--short-retention 30`, in one question among 137 answers of `why` after expiry |
 | A node that was quarantined just after other outages had its log on seven disks, for over 30 s. | The CI command without `nft` on the path, in one run of two |
 
-No run is of a commit after 4a06ffc. On saturated cores, `effects` and `why` can take over 120 s. That was seen only in the starved runs, and was not traced.
+No run is of a commit after f243ef9. On saturated cores, `effects` and `why` can take over 120 s. That was seen only in the starved runs, and was not traced.

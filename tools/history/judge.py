@@ -99,9 +99,6 @@ EXPECTED_TO_FAIL: dict[Check, str] = {
     seals.the_horizon_is_not_in_the_future: REBOOT_AHEAD,
     seals.the_sealed_past_is_not_refused: REBOOT_AHEAD,
     progress.service_goes_on: REBOOT_AHEAD,
-    # `why` checks ten minutes back, even if the lookback is shorter and those blocks have expired.
-    gaps.gaps_fill_after_healing: "expiry",
-    gaps.the_past_stays_answerable: "expiry",
 }
 
 
