@@ -99,11 +99,12 @@ impl Bench {
     }
 
     pub(super) async fn evict_outputs(&self, jobs: &mut [Job]) -> Result<()> {
-        for job in jobs.iter_mut().filter(|job| job.fate == Fate::Evicted) {
+        let evictions = jobs.iter_mut().filter(|job| job.fate == Fate::Evicted).map(async |job| {
             let evict = format!("evict({})", self.task_key(job, job.task));
             job.time = self.write_inputs(vec![(job.worker(job.task), true, evict)]).await?;
-        }
-        Ok(())
+            Ok(())
+        });
+        futures::future::try_join_all(evictions).await.map(drop)
     }
 
     pub(super) fn job_incidents(&self, jobs: Vec<Job>, died: Time) -> Result<Vec<Incident>> {

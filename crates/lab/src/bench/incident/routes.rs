@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::{Ask, Incident};
+use super::{Ask, Incident, staggered};
 use crate::bench::judge::{Expected, Mark};
 use crate::bench::plant::{Input, SPREAD};
 use crate::bench::sighting::Sighting;
@@ -181,10 +181,9 @@ impl Bench {
         let mut plots: Vec<_> = (0..all.plots.len()).collect();
         plots.retain(|&index| !all.plots[index].change.moves_every_prefix());
         let inputs = self.prepare(all, &plots).await?;
-        for (index, inputs) in plots.into_iter().zip(inputs) {
-            all.plots[index].time = self.write_inputs(inputs).await?;
-            tokio::time::sleep(BETWEEN_INCIDENTS).await;
-        }
+        let writes = inputs.into_iter().map(|inputs| self.write_inputs(inputs));
+        let times = staggered(writes, BETWEEN_INCIDENTS).await?;
+        plots.into_iter().zip(times).for_each(|(index, time)| all.plots[index].time = time);
         Ok(())
     }
 
