@@ -1,0 +1,57 @@
+"""The open bugs that need minutes of real processes to show. Each is expected to fail.
+
+    INQUEST=target/debug/inquest python3 tools/known_issues/test_known_issues.py
+
+A script exits 1 while its bug shows, 0 once that is fixed, and 2 if it could not be staged.
+"""
+
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+BUG = 1
+
+
+class KnownIssues(unittest.TestCase):
+    def holds(self, script: str, *arguments: str) -> None:
+        code = subprocess.call([sys.executable, Path(__file__).with_name(script), *arguments])
+        if code not in (0, BUG):
+            self.skipTest(f"{script} could not be staged")
+        self.assertEqual(code, 0)
+
+    @unittest.expectedFailure
+    def test_old_notary_backup_erases_state(self) -> None:
+        self.holds("old_notary_backup_erases_state.py")
+
+    @unittest.expectedFailure
+    def test_founders_found_again_1(self) -> None:
+        self.holds("founders_found_again.py", "1")
+
+    @unittest.expectedFailure
+    def test_founders_found_again_4(self) -> None:
+        self.holds("founders_found_again.py", "4")
+
+    @unittest.expectedFailure
+    def test_rollback_denies_retired_write(self) -> None:
+        self.holds("rollback_denies_retired_write.py")
+
+    @unittest.expectedFailure
+    def test_two_histories_stop_sealing(self) -> None:
+        self.holds("two_histories_stop_sealing.py")
+
+    @unittest.expectedFailure
+    def test_rollback_blames_restarted_node(self) -> None:
+        self.holds("rollback_blames_restarted_node.py")
+
+    @unittest.expectedFailure
+    def test_stranger_stops_small_fleet(self) -> None:
+        self.holds("stranger_stops_small_fleet.py")
+
+    @unittest.expectedFailure
+    def test_added_node_unsettles_the_past(self) -> None:
+        self.holds("added_node_unsettles_the_past.py")
+
+
+if __name__ == "__main__":
+    unittest.main()
