@@ -16,13 +16,15 @@ use inquest_rules::Program;
 use serde_json::{Value, json};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Below the ephemeral ports, and those of lab clusters.
+const FIRST_PORT: u16 = 9_600;
 
 pub struct Site {
     pub dir: Dir,
     folder: tempfile::TempDir,
-    /// A loopback address of its own, so that no other test's socket takes a stopped node's port.
-    host: Ipv4Addr,
-    ports: Vec<u16>,
+    /// Holds the first port of a loopback address, which makes that address this site's alone.
+    claim: TcpListener,
+    ports_taken: u16,
     metrics: BTreeMap<String, SocketAddr>,
     processes: BTreeMap<String, Child>,
     runtime: tokio::runtime::Runtime,
@@ -32,12 +34,11 @@ impl Site {
     /// Founds a cluster of `r-0`, `r-1` and so on, and starts none of it.
     pub fn new(nodes: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let [a, b, ..] = *SecretKey::generate().seed();
         let mut site = Self {
             dir: Dir::new(folder.path()),
             folder,
-            host: Ipv4Addr::new(127, a, b, 2),
-            ports: Vec::new(),
+            claim: claim_an_address(),
+            ports_taken: 0,
             metrics: BTreeMap::new(),
             processes: BTreeMap::new(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
@@ -59,12 +60,11 @@ impl Site {
         self.folder.path().join(name)
     }
 
+    /// Counted, and never tried: a process that another test is just starting would inherit the
+    /// trial's socket, and hold the port for a moment.
     pub fn free_address(&mut self) -> SocketAddr {
-        let mut free = std::iter::repeat_with(|| TcpListener::bind((self.host, 0))?.local_addr());
-        let address = free.find(|free| !self.ports.contains(&free.as_ref().unwrap().port()));
-        let address = address.unwrap().unwrap();
-        self.ports.push(address.port());
-        address
+        self.ports_taken += 1;
+        SocketAddr::new(self.claim.local_addr().unwrap().ip(), FIRST_PORT + self.ports_taken)
     }
 
     /// Runs a command that must succeed, and gives its JSON.
@@ -289,6 +289,14 @@ impl Drop for Site {
             }
         }
     }
+}
+
+fn claim_an_address() -> TcpListener {
+    let claim = |_| {
+        let [a, b, ..] = *SecretKey::generate().seed();
+        TcpListener::bind((Ipv4Addr::new(127, 255, a, b.min(254)), FIRST_PORT)).ok()
+    };
+    (0..100).find_map(claim).expect("a free loopback address")
 }
 
 pub struct Stream(pub BufReader<UnixStream>);
