@@ -65,6 +65,7 @@ function statesOf(fleet) {
   const ranked = [
     ["skewed", fleet.skewed],
     ["late", fleet.late],
+    ["short of copies", fleet.short_of_copies],
     ["silent", fleet.not_serving],
     ["overdue", fleet.overdue],
     ["lost data", atFault(fleet, "lost_data")],
@@ -89,7 +90,7 @@ function summary(fleet, states, earlier, failure) {
   const isTroubled =
     isStale ||
     !isKnown ||
-    fleet.overdue.length + fleet.not_serving.length + fleet.faults.length > 0;
+    [fleet.overdue, fleet.not_serving, fleet.short_of_copies, fleet.faults].flat().length > 0;
   const isLoose = liars.some((name) => states.get(name) === "lied");
   const tone = isLoose ? "faulty" : isTroubled ? "unverified" : "verified";
   const proven = count(liars.length, "proven liar");

@@ -160,6 +160,7 @@ export interface Fleet {
   /** Why each overdue node that replied is not recording. */
   waiting: Record<string, string>;
   not_serving: string[];
+  short_of_copies: string[];
   skewed: string[];
   faults: Fault[];
   faults_complete: boolean;

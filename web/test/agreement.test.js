@@ -88,6 +88,22 @@ test("the status asks for the token when that has changed", async () => {
   await giveToken();
 });
 
+test("a fleet with too few copies of a log does not look healthy", async () => {
+  /** @type {string[]} */
+  let short = [];
+  await page.route("**/api/status", async (route) => {
+    const fleet = await (await route.fetch()).json();
+    const well = { horizon_state: "current", faults_complete: true, overdue: [], not_serving: [] };
+    await route.fulfill({ json: { ...fleet, ...well, short_of_copies: short } });
+  });
+  await open(url, { verb: "status" });
+  await text("#fleet.verified");
+  short = ["r-3"];
+  await text("#fleet.unverified");
+  assert.match(await text("#nodes-map dl"), /Short of copies\s*r-3/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a false route that is listed as held comes with its liar", async () => {
   const tuple = "route(10.66.0.0/16)";
   await lab.run("lab", "lie", "r-7", "false-send", "--about", tuple);
