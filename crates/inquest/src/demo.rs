@@ -11,7 +11,10 @@ use anyhow::{Context, Result, ensure};
 use inquest_lab::cluster::{Blueprint, Interrupted, Lab, with_scratch};
 use inquest_lab::topology::Topology;
 use inquest_net::Dir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
+
+use crate::exit;
 
 const NODES: usize = 40;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -40,7 +43,9 @@ pub async fn run(args: Args, dir: &Dir) -> Result<()> {
     let blueprint = Blueprint::standard(Topology::parse(&(CORE.to_owned() + &spurs))?, 0);
     let parent =
         if dir.path() == Path::new(".") { std::env::temp_dir() } else { dir.path().into() };
-    println!("Starting {NODES} nodes that run routing and batch jobs, each in its own process.");
+    say(&format!(
+        "Starting {NODES} nodes that run routing and batch jobs, each in its own process."
+    ));
     let played = with_scratch(&parent, &blueprint, async |lab| {
         lab.bring_up().await?;
         let stage = Stage(lab);
@@ -52,7 +57,7 @@ pub async fn run(args: Args, dir: &Dir) -> Result<()> {
     });
     match played.await {
         Err(error) if !error.is::<Interrupted>() => return Err(error),
-        _ => println!("\nThe nodes are stopped and their folder is gone."),
+        _ => say("\nThe nodes are stopped and their folder is gone."),
     }
     Ok(())
 }
@@ -109,21 +114,18 @@ impl Stage {
             heading("Run `inquest demo --stay` to ask your own questions, here or on a web page.");
             return Ok(());
         }
-        let free_port = || {
-            Ok::<_, std::io::Error>(
-                std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string(),
-            )
-        };
-        let address = args.listen.clone().map_or_else(free_port, Ok)?;
-        heading(&format!("The web page is at http://{address}/ until you press Ctrl-C."));
-        println!(
-            "To ask from another terminal: export INQUEST_DIR={}",
-            self.0.dir.path().display()
-        );
+        let address = args.listen.as_deref().unwrap_or("127.0.0.1:0");
+        let mut serve = self.command(&["serve", "--listen", address, "--json"])?;
         // In a group of its own, so that Ctrl-C reaches only the demo, which then clears up.
-        let mut serve = self.command(&["serve", "--listen", &address])?;
-        let status = serve.stdout(Stdio::null()).process_group(0).status().await?;
-        ensure!(status.success(), "the web page has stopped");
+        let mut serve = serve.stdout(Stdio::piped()).process_group(0).spawn()?;
+        let mut line = String::new();
+        BufReader::new(serve.stdout.take().context("no pipe")?).read_line(&mut line).await?;
+        let started: serde_json::Value = serde_json::from_str(&line)?;
+        let url = started["url"].as_str().context("the web page did not start")?;
+        heading(&format!("The web page is at {url}/ until you press Ctrl-C."));
+        let dir = self.0.dir.path().display();
+        say(&format!("To ask from another terminal: export INQUEST_DIR={dir}"));
+        ensure!(serve.wait().await?.success(), "the web page has stopped");
         Ok(())
     }
 
@@ -131,8 +133,8 @@ impl Stage {
     async fn show(&self, args: &[&str]) -> Result<()> {
         let quoted =
             |arg: &&str| if arg.contains('(') { format!("'{arg}'") } else { (*arg).into() };
-        println!("\n$ inquest {}", args.iter().map(quoted).collect::<Vec<_>>().join(" "));
-        print!("{}", self.quietly(args).await?);
+        say(&format!("\n$ inquest {}", args.iter().map(quoted).collect::<Vec<_>>().join(" ")));
+        exit::print(&self.quietly(args).await?);
         Ok(())
     }
 
@@ -167,5 +169,9 @@ impl Stage {
 }
 
 fn heading(text: &str) {
-    println!("\n# {text}");
+    say(&format!("\n# {text}"));
+}
+
+fn say(line: &str) {
+    exit::print(&format!("{line}\n"));
 }

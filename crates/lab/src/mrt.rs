@@ -8,6 +8,7 @@ use std::io::Read;
 use std::net::IpAddr;
 use std::path::Path;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use bgpkit_parser::models::MrtMessage::Bgp4Mp;
 use bgpkit_parser::models::{Bgp4MpEnum, BgpState, ElemType, MrtRecord};

@@ -16,6 +16,8 @@ use inquest_net::Dir;
 use inquest_query::BadQuery;
 use serde_json::{Value, json};
 
+use crate::exit;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a cluster, and return once its links are sealed
@@ -95,7 +97,7 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
 }
 
 fn say(text: &str, value: &Value, json: bool) {
-    println!("{}", if json { value.to_string() } else { text.to_owned() });
+    exit::print(&if json { format!("{value}\n") } else { format!("{text}\n") });
 }
 
 async fn obey(command: Command, dir: &Dir, json: bool) -> Result<Outcome> {
@@ -148,7 +150,7 @@ async fn obey(command: Command, dir: &Dir, json: bool) -> Result<Outcome> {
             let broken = figures.broken_promises().join(", ");
             if !broken.is_empty() {
                 say(&figures.to_string(), &figures.to_json(), json);
-                eprintln!("error: these must be zero: {broken}");
+                exit::complain(&format!("error: these must be zero: {broken}"));
                 std::process::exit(1);
             }
             Ok((figures.to_string(), figures.to_json()))

@@ -8,6 +8,8 @@ use anyhow::{Result, ensure};
 use inquest_lab::lies::Kind;
 use inquest_lab::sim;
 
+use crate::exit;
+
 #[derive(clap::Args)]
 pub struct Simulate {
     /// How many runs, each with the next seed
@@ -42,10 +44,11 @@ impl Simulate {
         }
         let search = |most: u8| sim::search(most.into(), reach.unwrap_or(usize::MAX));
         if let Some(findings) = case.map(|case| case.run()).or_else(|| edits.map(search)) {
-            println!(
-                "{}",
-                if json { serde_json::to_string(&findings)? } else { findings.to_string() }
-            );
+            if json {
+                exit::print_json(&findings)?;
+            } else {
+                exit::print(&format!("{findings}\n"));
+            }
             ensure!(
                 findings.broken == 0,
                 "a promise broke; repeat a case with `inquest lab simulate --trace --case CASE`"
@@ -61,9 +64,10 @@ impl Simulate {
             }
         });
         if json {
-            println!("{}", serde_json::to_string(&summary)?);
+            exit::print_json(&summary)?;
         } else {
-            println!("{summary}\nfrom seed {seed}, in {:.1} s", started.elapsed().as_secs_f64());
+            let seconds = started.elapsed().as_secs_f64();
+            exit::print(&format!("{summary}\nfrom seed {seed}, in {seconds:.1} s\n"));
         }
         let lie = lie.map_or(String::new(), |kind| format!(" --lie {kind}"));
         let again = summary.broken.first().map(|report| report.seed);

@@ -69,9 +69,10 @@ fn a_node_goes_on_when_its_messages_cannot_be_written() {
 #[test]
 fn a_reader_that_has_gone_causes_no_panic() {
     let site = Site::new(1);
-    for (arguments, code) in [(["roster", "show"], 0), (["roster", "push"], 1)] {
+    let cases = [("roster show", 0), ("roster push", 1), ("lab simulate --runs 1 --seed 1", 0)];
+    for (line, code) in cases {
         let (_, pipe) = std::io::pipe().unwrap();
-        let mut command = site.command(&arguments);
+        let mut command = site.command(&line.split(' ').collect::<Vec<_>>());
         command.stdout(pipe.try_clone().unwrap()).stderr(pipe);
         assert_eq!(command.status().unwrap().code(), Some(code));
     }

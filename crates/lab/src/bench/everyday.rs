@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Result, ensure};
 use inquest_check::answer::Outcome;
 use inquest_check::{ChangeKind, Question, Scope, Subject};

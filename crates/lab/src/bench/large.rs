@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Result, ensure};
 use inquest_check::answer::Kind;
 use inquest_check::{Question, Subject};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Result, bail};
 use inquest_check::answer::Status;
 use inquest_check::{Answer, FaultKind, Question, Subject};

@@ -26,6 +26,7 @@ mod wrong;
 
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Result, ensure};
 pub use figures::Figures;
 use inquest_net::Dir;

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::Result;
 use futures::future::join_all;
 use inquest_roster::Time;

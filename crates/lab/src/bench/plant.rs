@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::Result;
 use inquest_check::answer::{Kind, Outcome};
 use inquest_check::{Question, Scope, Subject};

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Result, ensure};
 use inquest_check::answer::{Answer, Kind, Vertex};
 use inquest_check::{Question, Subject};

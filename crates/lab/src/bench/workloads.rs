@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Result, bail};
 use inquest_query::Asker;
 

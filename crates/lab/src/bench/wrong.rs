@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use anstream::eprintln;
 use anyhow::{Context, Result};
 use inquest_query::Asker;
 use inquest_query::screen::Screen;

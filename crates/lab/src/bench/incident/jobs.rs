@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::Result;
 use inquest_check::answer::Kind;
 use inquest_roster::{NodeId, Time};
