@@ -38,6 +38,21 @@ fn overlapping_changes_under_negation_keep_their_causes() {
 }
 
 #[test]
+fn overlapping_changes_in_a_pipeline_keep_their_causes() {
+    judge_stories(0..12, |_| World::pipeline());
+}
+
+#[test]
+fn overlapping_changes_in_a_quorum_keep_their_causes() {
+    judge_stories(0..5, |_| World::quorum());
+}
+
+#[test]
+fn overlapping_changes_under_generated_rules_keep_their_causes() {
+    judge_stories(0..20, World::generated);
+}
+
+#[test]
 fn of_two_changes_in_one_tick_the_idle_one_is_no_cause() {
     let mut stage = quiet(&LINE);
     stage.put(1, "link(r-0, 50)");

@@ -1,5 +1,7 @@
 //! Seeded stories of overlapping changes, and what would have come of any part of them.
 
+mod custom;
+
 use std::collections::BTreeMap;
 
 use inquest_roster::Time;
@@ -25,7 +27,7 @@ const NEGATION: &str = "
 struct Knob(usize, Vec<String>);
 
 pub struct World {
-    program: &'static str,
+    pub program: String,
     nodes: usize,
     fixed: Vec<(usize, String)>,
     /// Each with the chance that it is given to begin with.
@@ -59,7 +61,8 @@ pub struct Story {
 impl World {
     pub fn routing(random: &mut ChaCha8Rng, nodes: usize) -> Self {
         let subjects = (0..nodes).map(|node| (node, ROUTE)).collect();
-        let mut world = Self { program: STANDARD, nodes, fixed: vec![], knobs: vec![], subjects };
+        let mut world =
+            Self { program: STANDARD.into(), nodes, fixed: vec![], knobs: vec![], subjects };
         let mut links: Vec<_> =
             (1..nodes).map(|node| (random.random_range(0..node), node)).collect();
         links.extend((0..3).map(|_| (random.random_range(0..3), random.random_range(3..nodes))));
@@ -83,7 +86,7 @@ impl World {
     pub fn election() -> Self {
         let subjects = vec![(0, "leader(db)"), (1, "leader(db)"), (2, "favourite(db)")];
         let mut world =
-            Self { program: ELECTION, nodes: 7, fixed: vec![], knobs: vec![], subjects };
+            Self { program: ELECTION.into(), nodes: 7, fixed: vec![], knobs: vec![], subjects };
         for candidate in 0..2 {
             let bids = [1, 4, 7].map(|bid| format!("stand(db, {})", bid + candidate));
             world.knobs.push((Knob(candidate, bids.into()), 0.9));
@@ -99,7 +102,7 @@ impl World {
     pub fn negation() -> Self {
         let (fixed, subjects) =
             (vec![(0, "need(nut)".into())], vec![(0, "lacking(nut)"), (0, "cheap(nut)")]);
-        let mut world = Self { program: NEGATION, nodes: 4, fixed, knobs: vec![], subjects };
+        let mut world = Self { program: NEGATION.into(), nodes: 4, fixed, knobs: vec![], subjects };
         for seller in 1..3 {
             let prices = [3, 8, 9].map(|price| format!("stock(nut, {price})"));
             world.knobs.push((Knob(seller, prices.into()), 0.8));
@@ -121,7 +124,7 @@ impl Story {
     pub fn play(seed: u64, world: impl Fn(&mut ChaCha8Rng) -> World) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let world = world(random);
-        let (mut stage, mut now) = (Stage::of(world.nodes, world.program, &[]), BTreeMap::new());
+        let (mut stage, mut now) = (Stage::of(world.nodes, &world.program, &[]), BTreeMap::new());
         world.fixed.iter().for_each(|(node, tuple)| _ = stage.put(*node, tuple));
         for (knob, (Knob(node, tuples), chance)) in world.knobs.iter().enumerate() {
             if random.random_bool(*chance) {
