@@ -10,3 +10,7 @@ processes, and in none of 1,155 without them. The first guess, that an outgoing 
 `inquest demo` picked the port of its web page in the same way, and now lets the gateway pick it.
 
 **Test.** Every test in `deploy`. No test stages the race itself.
+
+**Others of the kind.** File locks are inherited in the same way. A test that had read a data folder could leave it locked for the node that it started next, so a folder
+is now unlocked before it is closed (`store/tests/lock.rs` fails without that). `lab start` tried a node's pid file only once, and said "already running" if another
+command was just looking at it. It now tries for as long as it waits for a dying node.

@@ -74,7 +74,7 @@ impl Disk for RealDisk {
     fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
         let handle = File::open(directory)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Box::new(handle)),
+            Ok(()) => Ok(Box::new(Locked(handle))),
             Err(TryLockError::WouldBlock) => Err(io::ErrorKind::WouldBlock.into()),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -86,6 +86,15 @@ impl Disk for RealDisk {
                 (space.f_blocks.saturating_mul(space.f_frsize) / 20).min(MAX_RESERVE_BYTES);
             space.f_bavail.saturating_mul(space.f_frsize) >= reserve
         })
+    }
+}
+
+/// Closing alone would leave the lock with any child process that is just being started.
+struct Locked(File);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        let _closed_anyway = self.0.unlock();
     }
 }
 

@@ -18,10 +18,9 @@ const KILL_WAIT: Duration = Duration::from_secs(30);
 
 /// Runs `inquest lab node NAME` from this same executable.
 pub async fn spawn(dir: &Dir, name: &str) -> Result<()> {
-    // A node that was killed a moment ago may not have let go yet.
-    let stopped = ended(dir, &[name], TERM_WAIT).await;
     let mut pid_file = open(&dir.pid_path(name))?;
-    ensure!(stopped && pid_file.try_lock().is_ok(), "{name} is already running");
+    // A node that was just killed may not have let go yet, nor a command that looks whether it runs.
+    ensure!(within(TERM_WAIT, || pid_file.try_lock().is_ok()).await, "{name} is already running");
     let log = open(&dir.log_path(name))?;
     let child = tokio::process::Command::new(std::env::current_exe()?)
         .args(["lab", "node", name, "--dir"])
@@ -81,8 +80,12 @@ fn signal(dir: &Dir, names: &[&str], signal: Signal) {
 }
 
 async fn ended(dir: &Dir, names: &[&str], patience: Duration) -> bool {
+    within(patience, || !names.iter().any(|name| is_running(dir, name))).await
+}
+
+async fn within(patience: Duration, holds: impl Fn() -> bool) -> bool {
     let started = Instant::now();
-    while names.iter().any(|name| is_running(dir, name)) {
+    while !holds() {
         if started.elapsed() > patience {
             return false;
         }
