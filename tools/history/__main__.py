@@ -106,7 +106,7 @@ def _drive(
     def meanwhile() -> None:
         if faults:
             if options.upgrade_from:
-                faults.upgrade()
+                faults.upgrade(options.upgrade_from)
             if options.short_retention:
                 faults.await_expiry()
             faults.make(options.seconds, options.fault, clients.aimed)

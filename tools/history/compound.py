@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 
 from .backups import WRITING_S, Backups
 from .checks import RECOVERY_S
+from .extremes import EXTREMES, Extremes
 from .faults import CLOCK_OFFSETS_S, FAKETIME, FEWEST_TO_LOSE_ONE, Faults, fake_clock, set_clock
 from .guards import Guards
 from .partitions import Partitions
@@ -29,7 +30,7 @@ BESIDE = ("every-clock", "kill", "pause")
 REBOOT_AHEAD_S = 60
 
 
-class CompoundFaults(Backups, RosterFaults, Partitions, Guards):
+class CompoundFaults(Backups, RosterFaults, Partitions, Guards, Extremes):
     """Also takes a kind such as `late-witnesses+every-clock`, for both at once."""
 
     has_lost_a_log = False
@@ -52,7 +53,7 @@ class CompoundFaults(Backups, RosterFaults, Partitions, Guards):
         """A reboot with clocks ahead would break the checks of time for the rest of a run."""
         beside = [kind for kind in BESIDE if kind in self.kinds]
         pairs = [f"{kind}+{self.random.choice(beside)}" for kind in AIMED]
-        return [*(kind for kind in self.kinds if kind != REBOOT_AHEAD), *pairs]
+        return [*(kind for kind in self.kinds if kind not in (REBOOT_AHEAD, *EXTREMES)), *pairs]
 
     def _make(self, kind: str, targets: list[str]) -> None:
         first, _, second = kind.partition("+")

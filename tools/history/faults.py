@@ -52,6 +52,14 @@ def flip_bit(path: Path, offset: int, bit: int) -> None:
         os.pwrite(file.fileno(), bytes([byte]), offset)
 
 
+def is_stopped(pid: int) -> bool:
+    try:
+        threads = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return all(thread.rpartition(") ")[2].startswith("T") for thread in threads)
+
+
 class Faults:
     def __init__(
         self, product: Product, setup: Setup, seed: int, longest_s: float, network: Network | None
@@ -82,11 +90,20 @@ class Faults:
         }
         return kinds | ({"restart-with-wrong-clock": self._wrong_clock} if FAKETIME else {})
 
-    def upgrade(self) -> None:
-        """Restarts one node after the other, which gives it this run's binary."""
+    def upgrade(self, older: Path) -> None:
+        """Restarts one node after the other, which gives it this run's binary.
+
+        Before each, the older release saves an answer, which this one must check at the end.
+        """
+        before = Product(older, self.folder, self.product.recorder, self.product.machine)
         for node in self.nodes:
+            saved = self.folder / f"older-{node}.json"
+            before.run("why", node, "route(_)", "--at=sealed", "--save", str(saved))
             self._make("restart", [node])
             self._await_sealed([node])
+        for saved in self.folder.glob("older-*.json"):
+            check = ("check", str(saved), "--roster", str(self.folder / "roster.json"))
+            self.product.attempt("a check of an older release's answer", *check, allowed=True)
 
     def await_expiry(self) -> None:
         """Waits until every correct node has deleted the first blocks of its log."""
@@ -182,7 +199,7 @@ class Faults:
 
     def _flipped_bits(self, nodes: list[str]) -> None:
         """Flips ten bits in a running node's files, which it then meets at a read or a start."""
-        self._signal(nodes, signal.SIGSTOP)
+        self._freeze(nodes)
         files = sorted(path for path in self._data(nodes[0]).rglob("*") if path.is_file())
         sizes = [path.stat().st_size for path in files]
         for path in self.random.choices(files, sizes, k=10):
@@ -210,6 +227,12 @@ class Faults:
             self._run_twin(nodes[0], folder, for_s)
         finally:
             resume.join()
+
+    def _freeze(self, nodes: list[str]) -> None:
+        """Returns once their files hold still. Threads run on for a while after SIGSTOP is sent."""
+        self._signal(nodes, signal.SIGSTOP)
+        while any(self._is_running(node) and not is_stopped(self._pid(node)) for node in nodes):
+            time.sleep(0.001)
 
     def _resume(self, nodes: list[str]) -> None:
         self._signal(nodes, signal.SIGCONT)
@@ -258,7 +281,12 @@ class Faults:
             self.product.recorder.fault(fault)
 
     def _rows(self) -> list[Json]:
-        rows = json.loads(self.product.run("status")[1] or "{}").get("nodes", [])
+        """The nodes in `status`, which can fail just after a fault."""
+        deadline = time.time() + RECOVERY_S
+        while not (rows := json.loads(self.product.run("status")[1] or "{}").get("nodes")):
+            if time.time() > deadline:
+                raise CommandFailed(f"`inquest status` has failed for {RECOVERY_S} s")
+            time.sleep(0.3)
         return [row for row in rows if row["name"] in self.nodes]
 
     def _witnesses(self, node: str) -> list[str]:
@@ -272,6 +300,9 @@ class Faults:
             if correct <= {r["name"] for r in self._rows() if seconds(r["sealed_until"]) > now}:
                 return
             time.sleep(0.3)
+
+    def _correct_node(self) -> str:
+        return self.random.choice([one for one in self.nodes if one not in self.setup.liars])
 
     def _forbidden_input(self) -> str:
         """No client gives it, so the judge objects if a ledger ever lists it."""
@@ -291,7 +322,7 @@ class Faults:
         flip_bit(path, max(0, path.stat().st_size - bytes_from_end), self.random.randrange(8))
 
     def _copy(self, nodes: list[str], copy: Path) -> None:
-        self._signal(nodes, signal.SIGSTOP)
+        self._freeze(nodes)
         shutil.copytree(self._data(nodes[0]), copy)
         self._resume(nodes)
 
@@ -323,7 +354,10 @@ class Faults:
     def _signal(self, nodes: list[str], number: int) -> None:
         for node in filter(self._is_running, nodes):
             with contextlib.suppress(ProcessLookupError):
-                os.kill(int((self.folder / "pids" / node).read_text()), number)
+                os.kill(self._pid(node), number)
+
+    def _pid(self, node: str) -> int:
+        return int((self.folder / "pids" / node).read_text())
 
     def _is_running(self, node: str) -> bool:
         """A node locks its pid file while it lives, so a stale pid is never signalled."""
@@ -332,6 +366,8 @@ class Faults:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
                 return True
+            # Closing is not enough, while a child that another thread starts has the file too.
+            fcntl.flock(file, fcntl.LOCK_UN)
         return False
 
     def _data(self, node: str) -> Path:

@@ -16,7 +16,7 @@ class Guards(Faults):
         return super()._kinds() | {"access": self._access}
 
     def _access(self, _: list[str]) -> None:
-        node = self.random.choice([one for one in self.nodes if one not in self.setup.liars])
+        node = self._correct_node()
         self._await_sealed(self.nodes)
         with tempfile.TemporaryDirectory(prefix="history-") as scratch:
             guest = Product(
@@ -66,6 +66,9 @@ class Guards(Faults):
         self.product.knock("a plain request", {}, allowed=True)
         self.product.knock("a foreign host's name", {"Host": "other.invalid"}, allowed=False)
         self.product.knock("a cross-site request", {"Sec-Fetch-Site": "cross-site"}, allowed=False)
+        if self.network:
+            serve = ("serve", "--listen", "0.0.0.0:0")
+            self.product.attempt("a gateway off loopback with no token", *serve, allowed=False)
         token = secrets.token_hex(16)
         locked = Product(
             self.product.binary, self.folder, self.product.recorder, self.product.machine

@@ -29,6 +29,9 @@ SETTLE = "settle"
 #: An application's session on a node's socket, with the `tuples` that it gave in that order. Its
 #: reply has when each was `logged`, those `confirmed`, and those `watched`.
 STREAM = "stream"
+#: An application that gives `batches` in a row, which put and drop the same `keys` of a `job`. Its
+#: reply has the id and time of each that was `logged`, and how many changes it `watched` in order.
+FLOOD = "flood"
 #: A look at a process or at what it printed. Anything wrong is its `error`.
 PROCESS = "process"
 #: A look at the disks. Its reply has the `keepers` of each log.

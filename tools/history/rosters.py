@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -42,12 +41,12 @@ class RosterFaults(Faults):
         self._start(nodes)
 
     def _move(self, nodes: list[str]) -> None:
-        """To another port of its machine."""
-        with socket.create_server((self.setup.machines[nodes[0]], 0)) as place:
-            self._stop(nodes, signal.SIGTERM)
-            address = "{}:{}".format(*place.getsockname())
+        """To the cluster's next port, which is below those that the system hands out."""
+        members = self.product.must("roster", "show")["nodes"]
+        port = 1 + max(int(member["address"].rpartition(":")[2]) for member in members)
+        self._stop(nodes, signal.SIGTERM)
         try:
-            self.product.must("roster", "move", nodes[0], address)
+            self.product.must("roster", "move", nodes[0], f"{self.setup.machines[nodes[0]]}:{port}")
         finally:
             self._start(nodes)
 

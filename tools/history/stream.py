@@ -3,15 +3,19 @@
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .record import STREAM, Call, Json
+from .record import FLOOD, STREAM, Call, Json
 
 #: All that applications give, as a pattern.
 STREAMED = "evict(stream, _)"
 #: A node that takes longer to greet or to log a write is not recording.
 LOGGING_S = 10
 CONFIRMING_S = 3
+#: Together, over twice the changes that a node queues.
+FLOOD_BATCHES, FLOOD_KEYS = 80, 1000
+FLOODING_S = 60
 
 
 def stream(path: Path, node: str, tuples: list[str]) -> Call:
@@ -48,6 +52,41 @@ def stream(path: Path, node: str, tuples: list[str]) -> Call:
     except (OSError, ValueError) as error:
         call.error = str(error)
     call.end = call.end or time.time()
+    return call
+
+
+def flood(path: Path, node: str, job: str) -> Call:
+    """Puts and drops the same keys in turn, as fast as the node reads them."""
+    reply: Json = {"logged": [], "watched": 0}
+    args = {"node": node, "job": job, "batches": FLOOD_BATCHES, "keys": FLOOD_KEYS}
+    call = Call(FLOOD, args, "", time.time(), 0, 1, reply)
+    keys = [f"evict({job}, t{number})" for number in range(FLOOD_KEYS)]
+    batches: list[Json] = [
+        {"id": number, "changes": [{("put", "drop")[number % 2]: key} for key in keys]}
+        for number in range(FLOOD_BATCHES)
+    ]
+    due = ((number % 2 == 0, key) for number in range(FLOOD_BATCHES) for key in keys)
+    try:
+        with (
+            socket.socket(socket.AF_UNIX) as link,
+            link.makefile("r") as lines,
+            ThreadPoolExecutor(1) as writer,
+        ):
+            link.settimeout(FLOODING_S)
+            link.connect(str(path))
+            writer.submit(_send, link, [{"watch": ["evict"]}, *batches])
+            for word in map(json.loads, lines):
+                if word["type"] == "logged" and not word["rejected"]:
+                    reply["logged"].append([word["id"], word["time"]])
+                for change in word["changes"] if word["type"] == "changes" else []:
+                    if change["values"][0] == job:
+                        reply["watched"] += (change["present"], change["tuple"]) == next(due, None)
+                if word["type"] in ("confirmed", "unconfirmed") and word["id"] == FLOOD_BATCHES - 1:
+                    call.code = 0
+                    break
+    except (OSError, ValueError) as error:
+        call.error = str(error)
+    call.end = time.time()
     return call
 
 

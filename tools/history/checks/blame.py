@@ -64,6 +64,17 @@ def distrust_has_a_name(history: History) -> Findings:
                 yield None if named or rebuilt else f"[{answer}] names nobody for {vertex}"
 
 
+def liars_spoil_no_correct_trail(history: History) -> Findings:
+    """A complete answer is all verified, unless a step is at or mentions a liar or a hurt disk."""
+    timeline = Timeline(history)
+    for answer in (one for one in history.answers() if one.complete and one.vertices):
+        unsound = {*history.setup.liars, *timeline.struck(LOSE_A_TAIL, answer.end)}
+        steps = " ".join(f"{vertex.node} {vertex.tuple}" for vertex in answer.vertices)
+        if not unsound & {*re.findall(r"r-\d+", steps)}:
+            doubted = [vertex for vertex in answer.vertices if vertex.status != "verified"]
+            yield f"[{answer}] doubts {doubted[0]}" if doubted else None
+
+
 def a_false_route_names_a_liar(history: History) -> Findings:
     """A complete `why` that shows a route whose cost is not that of its path names a liar on it.
 

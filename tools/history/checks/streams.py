@@ -2,7 +2,7 @@
 
 from math import inf
 
-from ..record import SETTLE, STREAM, History, seconds
+from ..record import FLOOD, SETTLE, STREAM, History, seconds
 from ..stream import STREAMED
 from ..timeline import Timeline
 from . import Findings
@@ -55,3 +55,18 @@ def a_watcher_sees_the_log(history: History) -> Findings:
         given, seen = call.args["tuples"], call.reply["watched"]
         held = seen == given[: len(seen)] and set(call.reply["confirmed"]) <= set(seen)
         yield None if held else f"[{call}] showed its watcher {seen}"
+
+
+def overload_drops_nothing(history: History) -> Findings:
+    """Each batch of a flood is logged in order, watched in order, and counted once."""
+    for call in history.of(FLOOD):
+        batches, logged = call.args["batches"], call.reply["logged"]
+        times = [time for _, time in logged]
+        held = [number for number, _ in logged] == [*range(batches)] and times == sorted(times)
+        held = held and call.reply["watched"] == batches * call.args["keys"]
+        told = f"logged {len(logged)} batches, and showed {call.reply['watched']} changes in order"
+        yield None if held else f"[{call}] {told} {call.error}"
+        for answer in history.of("history", "changes"):
+            if answer.complete and f"({call.args['job']}," in answer.args["tuple"]:
+                count = answer.reply["change_count"]
+                yield None if count == batches else f"[{answer}] counts {count}, not {batches}"

@@ -9,6 +9,7 @@ from ..clients import LEDGER, LINKS
 from ..record import (
     ATTEMPT,
     COPIES,
+    FLOOD,
     PROCESS,
     READ_BACK,
     SETTLE,
@@ -138,7 +139,12 @@ def _operations() -> dict[str, Call]:
     changes = [{"change": "appear", "tuple": one, "time": rfc3339(12)} for one in given]
     ledger = {"node": "r-0", "tuple": STREAMED, **_window(0, 205)}
     resets = {"complete": True, "keys": [{"node": "r-1", "tuple": "reset(r-3)"}]}
+    flood = {"node": "r-0", "job": "flood", "batches": 2, "keys": 3}
+    flooded = {"logged": [[0, rfc3339(13)], [1, rfc3339(14)]], "watched": 6}
+    counted = {"node": "r-0", "tuple": "evict(flood, t0)", **_window(13, 14)}
     return {
+        "flood": _call(FLOOD, flood, 13, flooded),
+        "counted": _answer("history", counted, 31, change_count=2),
         "stream": _call(STREAM, {"node": "r-0", "tuples": given}, 12, told),
         "streamed": _answer("history", ledger, 212, changes=changes, change_count=2),
         "process": _call(PROCESS, {"node": "r-0"}, 213, {}),

@@ -80,6 +80,23 @@ class JudgeTest(unittest.TestCase):
         self.calls["streamed"].reply |= {"changes": changes[:1], "change_count": 1}
         self.caught_by("logged_writes_stay")
 
+    def test_a_flood_that_is_reordered_or_cut_short(self) -> None:
+        (_, early), (_, late) = self.calls["flood"].reply["logged"]
+        for name, wrong in (
+            ("flood", {"logged": [[0, early]]}),
+            ("flood", {"logged": [[1, early], [0, late]]}),
+            ("flood", {"logged": [[0, late], [1, early]]}),
+            ("flood", {"watched": 5}),
+            ("counted", {"change_count": 1}),
+        ):
+            with mock.patch.dict(self.calls[name].reply, wrong):
+                self.caught_by("overload_drops_nothing")
+
+    def test_a_liar_that_spoils_a_trail_in_which_it_has_no_part(self) -> None:
+        self.calls["input"].code, self.calls["input"].reply["faults"] = 4, [dict(LIED)]
+        self.edit("input", 0, status="unverified", reason="r-7 lied")
+        self.caught_by("liars_spoil_no_correct_trail")
+
     def test_a_hurt_disk_excuses_only_a_write_that_was_neither_sealed_nor_confirmed(self) -> None:
         self.calls["streamed"].reply |= {"changes": [], "change_count": 0}
         for kind, start, is_caught in (("kill", 13, 1), ("old-copy", 50, 1), ("old-copy", 13, 0)):
