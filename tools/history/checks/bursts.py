@@ -55,14 +55,21 @@ def effects_are_of_the_write(history: History) -> Findings:
 
 
 def waits_fit_the_trail(history: History) -> Findings:
-    """The waits of a clean `why-late` are at its vertices, longest first, and none outlasts it."""
+    """The waits of a clean `why-late` are at its vertices, longest first, and none outlasts it.
+
+    But a node that stood still dates the change early, and reports a wait from then until it woke.
+    """
     for answer in history.of("why-late"):
         if answer.clean and (waits := answer.reply.get("waits")):
             times = {vertex.id: seconds(vertex.time) for vertex in answer.vertices}
             lengths = [wait["ms"] for wait in waits]
-            whole_ms = 1000 * (max(times.values()) - min(times.values()) + SKEW_S)
-            held = all(wait["vertex"] in times for wait in waits) and lengths[0] <= whole_ms
-            held = held and lengths == sorted(lengths, reverse=True)
+            held = lengths == sorted(lengths, reverse=True)
+            for wait in waits:
+                longest_s = max(times.values()) - min(times.values())
+                if _is_until_it_woke(wait, answer, changed := times[answer.reply["root"]]):
+                    now = max(answer.end, seconds(answer.reply["seal"]["horizon"]))
+                    longest_s = max(longest_s, now - changed)
+                held &= wait["vertex"] in times and wait["ms"] <= 1000 * (longest_s + SKEW_S)
             yield None if held else f"[{answer}] has the waits {waits[:3]}"
 
 
@@ -76,6 +83,11 @@ def leads_are_kept_apart(history: History) -> Findings:
             held = lead and lead.kind in kinds and lead.status == "unverified"
             held = held and name not in answer.reply["root_causes"]
             yield None if held else f"[{answer}] has the lead {lead or name}"
+
+
+def _is_until_it_woke(wait: Json, answer: Call, changed: float) -> bool:
+    is_its_own = wait["node"] == answer.args["node"] and wait["self_reported"]
+    return is_its_own and wait["kind"] == "in_flight" and seconds(wait["from"]) == changed
 
 
 def _bursts(listed: Call) -> list[Json]:

@@ -100,9 +100,11 @@ def _bursts() -> dict[str, Call]:
     burst = {"from": time, "to": time, "before": None, "after": LEARNED, "changes": 1}
     burst |= {"first": "r-1@2", "last": "r-1@2"}
     trail = {"root": "r-1@2", "root_causes": ["r-0@0"], "vertices": _trail()}
+    wait = {"vertex": "r-1@1", "ms": 1, "node": "r-1", "kind": "in_flight", "from": time}
+    wait["self_reported"] = False
     return {
         "changes": _answer("history", args, 61, changes=[change], change_count=1),
-        "late": _answer("why-late", args, 65, waits=[{"vertex": "r-1@1", "ms": 1}], **trail),
+        "late": _answer("why-late", args, 65, waits=[wait], **trail),
         "effects": _answer(
             "effects",
             {**args, "node": "r-0", "tuple": GIVEN[0]},

@@ -92,6 +92,15 @@ class JudgeTest(unittest.TestCase):
             with mock.patch.dict(self.calls[name].reply, wrong):
                 self.caught_by("overload_drops_nothing")
 
+    def test_only_a_node_that_stood_still_has_a_wait_past_the_trail(self) -> None:
+        wait = self.calls["late"].reply["waits"][0]
+        wait |= {"ms": 5000, "self_reported": True}
+        self.assertEqual(self.broken(), set())
+        others = {"self_reported": False, "node": "r-0", "kind": "unsent", "from": rfc3339(9)}
+        for name, value in (others | {"ms": 60_000}).items():
+            with mock.patch.dict(wait, {name: value}):
+                self.caught_by("waits_fit_the_trail")
+
     def test_a_liar_that_spoils_a_trail_in_which_it_has_no_part(self) -> None:
         self.calls["input"].code, self.calls["input"].reply["faults"] = 4, [dict(LIED)]
         self.edit("input", 0, status="unverified", reason="r-7 lied")
