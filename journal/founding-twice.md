@@ -1,19 +1,25 @@
-# A lone founder on an empty disk
+# Founders that sealed a second history
 
-**How it showed.** A cluster was founded with one node and grown to four. That node lost its disk, fell back to its first roster,
-sealed an empty log alone, and confirmed writes that no other node had.
+**How it showed.** A cluster was founded with one node, or four, and grew. The founders came back on empty or old disks with their first
+roster, sealed by themselves, and confirmed writes that no other node had.
 
-**Cause.** In its first roster it had nobody to ask, and it refused the later nodes' keys.
+**Cause.** Their roster named nobody who knew better, and they refused the later nodes' keys.
 
-**Fix.** Those nodes keep dialling it, and name the cluster in the handshake. A node with an empty log, in a roster of three or fewer, listens for 3 s before
-its notary runs. If it refuses a key meanwhile, it founds nothing until it gets a longer roster, and says so. Larger rosters have
-[other notaries to ask](notaries-on-old-disks.md).
+**Fix.**
 
-Letting strangers hand over the roster would need no operator, but opens the port to any key. A mark beside the key needs a
-writable folder, and goes with the same disk.
+- A node that is refused connects once more, with no key, and offers the roster versions that the other lacks. The root's signature is their
+  authority, so the port opens to nothing else.
+- A fleet that starts cold listens for 3 s before it votes, which is longer than a node waits to dial again. A notary greets back nobody
+  meanwhile. So one that is greeted back by more notaries than may lie has joined a running fleet, and stops listening.
+- A notary that learns of more nodes asks them too for later seals.
 
-**Test.** `a_lone_founder_on_an_empty_disk_waits_for_the_roster_of_its_grown_cluster`, in `crates/inquest/tests/deploy/founding.rs`.
+**The first fix** made up to three empty nodes wait while any unlisted key dialled them, until an operator pushed the roster. It missed old disks
+and larger rosters, and a revoked monitor that kept calling held up a wiped notary of three for good.
 
-**Cost.** The first start of up to three nodes takes 3 s more. The founder needs `roster push`, or a current `roster.json`.
+**Tests.** `crates/inquest/tests/deploy/founding.rs`, `crates/seal/tests/histories.rs`, and `a_node_that_is_refused_offers_…` in `crates/net/tests/connections.rs`.
 
-**What is left.** If every later node is down during those 3 s, the founder sees just what it saw on its first day.
+**Cost.** A cold start seals 3 s later, and so does every start of a cluster of one node. Whoever knows the cluster's identity can learn a node's roster version number.
+
+**What no fix can do.** If no later node can be heard in those 3 s, founders on old disks see exactly what they saw after a power cut at the time of
+the backup, and empty ones what they saw on their first day. Both must seal then. A mark beside the key goes with the same disk. Nobody dials a
+founder that has been retired or moved, or expects a key that has been replaced.

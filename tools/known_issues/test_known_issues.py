@@ -25,28 +25,12 @@ class KnownIssues(unittest.TestCase):
         self.holds("old_notary_backup_erases_state.py")
 
     @unittest.expectedFailure
-    def test_founders_found_again_1(self) -> None:
-        self.holds("founders_found_again.py", "1")
-
-    @unittest.expectedFailure
-    def test_founders_found_again_4(self) -> None:
-        self.holds("founders_found_again.py", "4")
-
-    @unittest.expectedFailure
     def test_rollback_denies_retired_write(self) -> None:
         self.holds("rollback_denies_retired_write.py")
 
     @unittest.expectedFailure
-    def test_two_histories_stop_sealing(self) -> None:
-        self.holds("two_histories_stop_sealing.py")
-
-    @unittest.expectedFailure
     def test_rollback_blames_restarted_node(self) -> None:
         self.holds("rollback_blames_restarted_node.py")
-
-    @unittest.expectedFailure
-    def test_stranger_stops_small_fleet(self) -> None:
-        self.holds("stranger_stops_small_fleet.py")
 
     @unittest.expectedFailure
     def test_added_node_unsettles_the_past(self) -> None:

@@ -8,6 +8,7 @@ mod client;
 mod dir;
 mod directory;
 mod mesh;
+mod offers;
 mod outbox;
 mod request;
 mod resolver;

@@ -12,17 +12,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use inquest_roster::{NodeId, Operator, PublicKey, Rosters, SecretKey};
+use inquest_roster::{Member, NodeId, Operator, PublicKey, Rosters, SecretKey};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Former, Party};
+use crate::offers::{self, MAX_OFFERED_BYTES};
 use crate::outbox::Outbox;
-use crate::tls::{Acceptor, Dialer, Stream, explain, is_unlisted};
+use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
 const MAX_DIALS: usize = 256;
@@ -44,6 +45,8 @@ pub trait Handler: Send + Sync + 'static {
     fn message_of_former(&self, from: NodeId, former: Former, lane: Lane, message: Bytes) -> bool;
     fn connected(&self, peer: NodeId);
     fn call(&self, call: Call);
+    /// From anybody at all: if it is correct, an encoded version number and the amendments after it.
+    fn offered(&self, offer: Bytes);
 }
 
 /// Cheap to clone, and usable from any thread.
@@ -58,6 +61,7 @@ struct Shared {
     acceptor: Acceptor,
     dials: Semaphore,
     operators: Semaphore,
+    offered_bytes: Semaphore,
     last_operator: AtomicU64,
     wire: Wire,
     peers: Mutex<HashMap<NodeId, Arc<Peer>>>,
@@ -99,6 +103,7 @@ impl Mesh {
             directory,
             dials: Semaphore::new(MAX_DIALS),
             operators: Semaphore::new(MAX_OPERATOR_CONNECTIONS),
+            offered_bytes: Semaphore::new(MAX_OFFERED_BYTES),
             last_operator: AtomicU64::new(0),
             wire: Wire::default(),
             peers: Mutex::default(),
@@ -126,16 +131,14 @@ impl Mesh {
             let (mesh, (place, displaced)) = (self.clone(), oneshot::channel());
             strangers.push_back(place);
             tokio::spawn(async move {
-                let accepted = tokio::select! {
-                    accepted = Box::pin(mesh.0.acceptor.accept(socket)) => accepted,
+                let listed = tokio::select! {
+                    listed = Box::pin(mesh.meet(socket)) => listed,
                     _ = displaced => return,
                 };
-                match accepted {
-                    Ok((key, stream)) => mesh.welcome(key, stream).await,
-                    Err(error) => {
-                        mesh.traffic().unlisted.fetch_add(is_unlisted(&error).into(), Relaxed);
-                        tracing::debug!("turned a connection away: {error}");
-                    }
+                match listed {
+                    Ok(Some((key, stream))) => mesh.welcome(key, stream).await,
+                    Ok(None) => {}
+                    Err(error) => tracing::debug!("turned a connection away: {error}"),
                 }
             });
         }
@@ -208,7 +211,11 @@ impl Mesh {
                 let dialed = Box::pin(self.0.dialer.dial(member)).await;
                 drop(permit);
                 match dialed {
-                    Ok(stream) => self.carry(node, member.key, &peer, stream, None).await,
+                    Ok(stream) => {
+                        if !self.carry(node, member.key, &peer, stream, None).await {
+                            let _ = self.offer_rosters(member, &directory.rosters).await;
+                        }
+                    }
                     Err(error) => tracing::debug!("{}: {}", member.name, explain(&error)),
                 }
             }
@@ -216,6 +223,27 @@ impl Mesh {
         }
         peer.state.lock().dialing = false;
         self.dial_if_needed(node, &peer);
+    }
+
+    /// The key that a new connection proves, unless it only brings roster versions.
+    async fn meet(&self, socket: TcpStream) -> io::Result<Option<(PublicKey, Stream)>> {
+        let Shared { acceptor, directory, handler, offered_bytes, .. } = &*self.0;
+        match acceptor.accept(socket).await? {
+            Accepted::Listed(key, stream) => Ok(Some((key, stream))),
+            Accepted::Offer(stream) => {
+                let known = directory.borrow().rosters.latest().version;
+                handler.offered(offers::take(stream, known, offered_bytes).await?);
+                Ok(None)
+            }
+        }
+    }
+
+    /// To a node that has hung up without a word, as one does whose roster lacks this node's key.
+    async fn offer_rosters(&self, member: &Member, rosters: &Rosters) -> io::Result<()> {
+        if rosters.latest().version == 0 {
+            return Ok(());
+        }
+        offers::give(Box::pin(self.0.dialer.dial_to_offer(member)).await?, rosters).await
     }
 
     async fn welcome(&self, key: PublicKey, stream: Stream) {
@@ -232,7 +260,7 @@ impl Mesh {
         }
     }
 
-    /// Carries messages both ways until the connection ends.
+    /// Carries messages both ways until the connection ends. Returns whether any came.
     async fn carry(
         &self,
         node: NodeId,
@@ -240,7 +268,7 @@ impl Mesh {
         peer: &Peer,
         stream: Stream,
         mut accepted: Option<watch::Receiver<()>>,
-    ) {
+    ) -> bool {
         let Shared { wire, handler, directory, .. } = &*self.0;
         peer.state.lock().connections += 1;
         wire.traffic.connections.fetch_add(1, Relaxed);
@@ -248,7 +276,9 @@ impl Mesh {
 
         let (reader, writer) = tokio::io::split(stream);
         let (opened, heard) = (Instant::now(), AtomicBool::new(false));
+        let mut has_spoken = false;
         let read = wire.read(reader, Lane::limit_between_nodes, |lane, message| {
+            has_spoken = true;
             heard.store(true, Relaxed);
             let former = directory.borrow().former(node);
             Ok(match former {
@@ -285,6 +315,7 @@ impl Mesh {
         if opened.elapsed() > LONGEST_BACKOFF {
             state.backoff = Duration::ZERO;
         }
+        has_spoken
     }
 
     async fn take_calls(&self, operator: Arc<Operator>, stream: Stream) {

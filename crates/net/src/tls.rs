@@ -11,7 +11,7 @@ use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoClientAuth, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
@@ -22,7 +22,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::directory::Directory;
 use crate::resolver::Resolver;
@@ -37,6 +37,9 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const UNSENT_BYTES: u32 = 128 << 10;
 /// rustls alone reads 4 KiB a system call.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+
+const MESSAGES: &str = "inquest/1";
+const OFFERS: &str = "inquest-roster/1";
 
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo.
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
@@ -57,15 +60,26 @@ impl Dialer {
 
     /// Succeeds only if the other end holds `member`'s key.
     pub async fn dial(&self, member: &Member) -> io::Result<Stream> {
-        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+        self.connect(member, MESSAGES).await
+    }
+
+    /// The same, to [offer](crate::offers) roster versions.
+    pub async fn dial_to_offer(&self, member: &Member) -> io::Result<Stream> {
+        self.connect(member, OFFERS).await
+    }
+
+    async fn connect(&self, member: &Member, protocol: &str) -> io::Result<Stream> {
+        let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(io::Error::other)?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Expect(member.key)))
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                self.key.clone(),
-            )));
-        config.alpn_protocols = protocols(self.cluster);
+            .with_custom_certificate_verifier(Arc::new(Expect(member.key)));
+        let own_key = AlwaysResolvesClientRawPublicKeys::new(self.key.clone());
+        let mut config = match protocol {
+            OFFERS => builder.with_no_client_auth(),
+            _ => builder.with_client_cert_resolver(Arc::new(own_key)),
+        };
+        config.alpn_protocols = vec![named(protocol, self.cluster)];
         config.resumption = Resumption::disabled();
 
         let connect =
@@ -77,36 +91,52 @@ impl Dialer {
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct Acceptor(TlsAcceptor);
+pub(crate) struct Acceptor {
+    cluster: Hash,
+    for_keys: Arc<ServerConfig>,
+    for_offers: Arc<ServerConfig>,
+}
+
+pub(crate) enum Accepted {
+    /// The other end has proved that it holds this key.
+    Listed(PublicKey, Stream),
+    /// Anybody at all, who may [offer](crate::offers) roster versions.
+    Offer(Stream),
+}
 
 impl Acceptor {
     pub fn new(key: SecretKey, directory: watch::Receiver<Arc<Directory>>) -> io::Result<Self> {
-        let cluster = directory.borrow().rosters.cluster();
-        let mut config = ServerConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(io::Error::other)?
-            .with_client_cert_verifier(Arc::new(Listed(directory)))
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(key))));
-        config.alpn_protocols = protocols(cluster);
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = 0;
-        Ok(Self(TlsAcceptor::from(Arc::new(config))))
+        let (cluster, key) = (directory.borrow().rosters.cluster(), certified(key));
+        let config = |verifier: Arc<dyn ClientCertVerifier>, protocol| {
+            let mut config = ServerConfig::builder_with_provider(provider())
+                .with_protocol_versions(&[&rustls::version::TLS13])
+                .map_err(io::Error::other)?
+                .with_client_cert_verifier(verifier)
+                .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key.clone())));
+            config.alpn_protocols = vec![named(protocol, cluster)];
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            io::Result::Ok(Arc::new(config))
+        };
+        let for_keys = config(Arc::new(Listed(directory)), MESSAGES)?;
+        Ok(Self { cluster, for_keys, for_offers: config(Arc::new(NoClientAuth), OFFERS)? })
     }
 
-    /// Gives the key that the other end has proved it holds.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, Stream)> {
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.0.accept(tuned(socket)?)).await??;
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
+        timeout(HANDSHAKE_TIMEOUT, self.shake_hands(socket)).await?
+    }
+
+    async fn shake_hands(&self, socket: TcpStream) -> io::Result<Accepted> {
+        let begun = LazyConfigAcceptor::new(Default::default(), tuned(socket)?).await?;
+        let offers = named(OFFERS, self.cluster);
+        if begun.client_hello().alpn().is_some_and(|mut all| all.any(|it| it == offers)) {
+            return Ok(Accepted::Offer(begun.into_stream(self.for_offers.clone()).await?.into()));
+        }
+        let stream = begun.into_stream(self.for_keys.clone()).await?;
         let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let key = presented.ok_or(Error::NoCertificatesPresented).and_then(key_in);
-        Ok((key.map_err(io::Error::other)?, stream.into()))
+        Ok(Accepted::Listed(key.map_err(io::Error::other)?, stream.into()))
     }
-}
-
-/// Whether [`Acceptor::accept`] failed for a key that the roster does not list.
-pub(crate) fn is_unlisted(error: &io::Error) -> bool {
-    let denied = Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
-    error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&denied)
 }
 
 /// Why a connection failed, in an operator's words.
@@ -149,8 +179,8 @@ fn provider() -> Arc<CryptoProvider> {
 }
 
 /// Naming the cluster keeps two clusters apart even if they share a key.
-fn protocols(cluster: Hash) -> Vec<Vec<u8>> {
-    vec![format!("inquest/1/{cluster}").into_bytes()]
+fn named(protocol: &str, cluster: Hash) -> Vec<u8> {
+    format!("{protocol}/{cluster}").into_bytes()
 }
 
 fn certified(key: SecretKey) -> Arc<CertifiedKey> {

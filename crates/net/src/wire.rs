@@ -63,8 +63,6 @@ pub struct Traffic {
     /// Messages that met a full queue, going out or coming in.
     pub dropped: AtomicU64,
     pub connections: AtomicU64,
-    /// Connections that named this cluster, and were refused for a key that the roster lacks.
-    pub unlisted: AtomicU64,
 }
 
 /// What the connections of one node or client share.

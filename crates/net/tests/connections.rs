@@ -35,6 +35,10 @@ impl Handler for Echo {
 
     fn connected(&self, _: NodeId) {}
 
+    fn offered(&self, offer: Bytes) {
+        let _ = self.0.send((NodeId(STRANGER.into()), offer));
+    }
+
     fn call(&self, call: Call) {
         match decode(&call.request) {
             Ok(Request::Custom(bytes)) if bytes.is_empty() => {
@@ -160,6 +164,19 @@ async fn an_unlisted_key_is_told_so() {
     let (rosters, ..) = pair().await;
     let error = echo(&Client::new(rosters, key(STRANGER)), "hello").await.unwrap_err();
     assert_eq!(error.to_string(), "unreachable: its roster does not list this key");
+}
+
+#[tokio::test]
+async fn a_node_that_is_refused_offers_the_versions_that_list_it_and_nothing_else() {
+    let (rosters, [one, other]) = roster_of_two().await;
+    let mut next = Roster { version: 1, ..rosters.latest().clone() };
+    next.nodes[1].key = key(STRANGER).public();
+    let later = rosters.extended(&key(ROOT), next).unwrap();
+    let (mut behind, ahead) = (start(key(0), &rosters, one), start(key(STRANGER), &later, other));
+    ahead.mesh.send(NodeId(0), Lane::Quick, "x".into());
+    let (from, offer) = behind.inbox.recv().await.unwrap();
+    assert_eq!(from, NodeId(STRANGER.into()));
+    assert_eq!(decode(&offer), Ok((0_u32, later.page_after(0))));
 }
 
 #[tokio::test]

@@ -18,8 +18,9 @@ use inquest_roster::{Amendment, Format, NodeId, decode, encode};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::bounded;
 use crate::faults::{FaultId, Faults};
-use crate::inboxes::{GossipJob, Inboxes};
+use crate::inboxes::{GossipJob, Inboxes, STRANGERS};
 use crate::roster::Adopter;
 
 /// A notary that these rounds miss catches up in a slow one.
@@ -116,7 +117,10 @@ pub(crate) fn keep(node: &Handles, evidence: &Evidence) -> Result<(), String> {
 impl Gossiper<'_> {
     fn take(&mut self, job: GossipJob) {
         match job {
-            GossipJob::Heard(from, bytes) => self.hear_within_share(from, &bytes),
+            GossipJob::Heard(from, bytes) => self.hear_within_share(from, || decode(&bytes).ok()),
+            GossipJob::Offered(bytes) => self.hear_within_share(STRANGERS, || {
+                bounded::decode(&bytes).map(|(known, versions)| Gossip::Amendments(known, versions))
+            }),
             GossipJob::Greet(peer) => self.tell_version(peer),
             GossipJob::Announce => {
                 self.node.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));
@@ -137,7 +141,7 @@ impl Gossiper<'_> {
         }
     }
 
-    fn hear_within_share(&mut self, from: NodeId, bytes: &[u8]) {
+    fn hear_within_share(&mut self, from: NodeId, read: impl FnOnce() -> Option<Gossip>) {
         let node = self.node;
         let knowledge = || (node.faults.count(), node.rosters.known().latest().version);
         let (known, started) = (knowledge(), Instant::now());
@@ -145,7 +149,7 @@ impl Gossiper<'_> {
         if owing > started + CREDIT {
             return;
         }
-        let heard = decode(bytes).map_err(|error| error.to_string());
+        let heard = read().ok_or_else(|| "unreadable".to_owned());
         let (share, most) = match &heard {
             Ok(Gossip::Evidence(id, _)) if self.node.faults.wants(id) => {
                 (SHARE_FOR_EVIDENCE, LONGEST_WAIT)
@@ -196,7 +200,7 @@ impl Gossiper<'_> {
             Gossip::Amendments(known, amendments) => {
                 node.rosters.amend(known, &amendments)?;
                 let reached = node.rosters.known().latest().version;
-                if reached > own {
+                if reached > own && from != STRANGERS {
                     self.send(from, &Gossip::WantAfter(reached));
                 }
             }

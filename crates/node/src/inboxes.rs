@@ -13,6 +13,8 @@ use crate::queue::FairQueue;
 
 /// The sender of such a batch may soon be waiting for its acknowledgement.
 const LARGE_BATCH_BYTES: usize = 32 << 10;
+/// No node has this number. All who have proved no key share one sender's room and time under it.
+pub(crate) const STRANGERS: NodeId = NodeId(u16::MAX);
 
 /// Each thread's queue.
 #[derive(Default)]
@@ -44,6 +46,8 @@ pub(crate) enum Job {
 
 pub(crate) enum GossipJob {
     Heard(NodeId, Bytes),
+    /// Roster versions from a node that this one does not list, or from anybody.
+    Offered(Bytes),
     Greet(NodeId),
     /// This node's witness or notary has found evidence.
     Found(Box<Evidence>),
@@ -121,6 +125,11 @@ impl Handler for Inboxes {
 
     fn connected(&self, peer: NodeId) {
         let _ = self.gossip.push(peer.0.into(), 0, GossipJob::Greet(peer));
+    }
+
+    fn offered(&self, offer: Bytes) {
+        let (sender, length) = (sender(STRANGERS, Lane::Gossip), offer.len());
+        let _ = self.gossip.push(sender, length, GossipJob::Offered(offer));
     }
 
     fn call(&self, call: Call) {

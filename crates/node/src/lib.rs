@@ -19,7 +19,6 @@ mod clock;
 mod config;
 mod driver;
 mod faults;
-mod founding;
 mod gauges;
 mod gossip;
 mod handler;

@@ -33,6 +33,8 @@ use crate::{
 const AUDITOR_THREAD: &str = "auditor";
 /// How long the last replies have to leave when the node stops.
 const FAREWELL: Duration = Duration::from_millis(50);
+/// Longer than a node waits before it dials again.
+const LISTEN_MS: u64 = 3_000;
 
 /// Runs a node until it fails or the process is told to stop.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -189,21 +191,17 @@ impl Node {
     }
 
     fn spawn_machines(&mut self, handles: &driver::Handles, all: proto::Node) -> io::Result<()> {
-        let is_new = all.shelf.log(handles.board.me)?.head().is_none();
         for (name, role, machine) in [
             ("owner", Role::Owner, all.owner),
             ("witness", Role::Witness, all.witness),
             ("notary", Role::Notary, all.notary),
             (AUDITOR_THREAD, Role::Auditor, all.auditor),
         ] {
-            let (handles, stopper) = (handles.clone(), self.stopper.clone());
+            let handles = handles.clone();
             self.spawn(name, move || {
                 // An audit can catch up after a burst, while a recorder that waits delays its peers.
                 if role == Role::Auditor {
                     host::run_only_when_idle();
-                }
-                if role == Role::Notary && is_new {
-                    crate::founding::await_quiet(&handles, &stopper);
                 }
                 driver::drive(&handles, role, machine)
             })?;
@@ -273,7 +271,7 @@ pub fn raise_open_file_limit() {
 }
 
 fn tuning() -> Tuning {
-    let tuning = Tuning { aside, ..Tuning::default() };
+    let tuning = Tuning { aside, listen_ms: LISTEN_MS, ..Tuning::default() };
     // The replay that is at work may hold twice as much again.
     let shares = |bytes| Tuning { state_bytes: bytes / 2, replay_bytes: bytes / 4, ..tuning };
     host::memory_bytes().map_or(tuning, shares)

@@ -16,7 +16,7 @@ use crate::{Quorum, Standing};
 pub(crate) struct Waking {
     /// The height and the last wish on this notary's own disk.
     saved: (u64, u32),
-    /// Each notary's first reply, which says the least.
+    /// Each notary's first reply, which says the least, unless it has left its history since.
     replies: BTreeMap<NodeId, Reach>,
     /// The latest lock that a reply has shown. It may be one that this notary has forgotten.
     pub lock: Option<Arc<Quorum>>,
@@ -37,9 +37,16 @@ impl Waking {
         self.replies.contains_key(&notary)
     }
 
+    /// One that has claimed to be beyond `height` may have been on another history.
+    pub fn wants_to_hear(&self, notary: NodeId, height: u64) -> bool {
+        self.replies.get(&notary).is_none_or(|reach| reach.height > height)
+    }
+
     pub fn hear(&mut self, notary: NodeId, standing: &Standing) {
         let &Standing { height, round, locked, .. } = standing;
-        self.replies.entry(notary).or_insert(Reach { height, round, locked });
+        if self.replies.get(&notary).is_none_or(|first| height < first.height) {
+            self.replies.insert(notary, Reach { height, round, locked });
+        }
     }
 
     /// Whether this notary cannot have voted in this round, or in any later one.

@@ -76,6 +76,7 @@ impl Node {
             shelf.log(me)?,
             tuning.aside,
             boot,
+            now.steady.plus_ms(tuning.listen_ms),
         );
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),

@@ -25,6 +25,7 @@ pub(super) struct NotaryMachine {
     folder: Folder,
     aside: Aside,
     boot: Boot,
+    listens_until: Time,
     /// The notary's clock, as of its last failure.
     anchor: Option<Anchor>,
     /// `None` before the first timer, and after a failed write.
@@ -65,12 +66,14 @@ impl NotaryMachine {
         own_log: LogStore,
         aside: Aside,
         boot: Boot,
+        listens_until: Time,
     ) -> Self {
         Self {
             credentials,
             folder,
             aside,
             boot,
+            listens_until,
             anchor: None,
             running: None,
             start_at: Time(0),
@@ -148,6 +151,7 @@ impl NotaryMachine {
         let rosters = self.credentials.cluster.rosters().clone();
         let mut notary =
             Notary::new(self.credentials.fresh_signer(), rosters, Saved { base, appended }, now);
+        notary.listen_until(self.listens_until);
         let anchor = Anchor::load(&self.folder)?;
         if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
             notary.continue_clock(clock);

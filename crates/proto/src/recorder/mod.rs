@@ -101,6 +101,8 @@ pub struct Tuning {
     pub state_bytes: usize,
     /// What a block may take, packed.
     pub block_bytes: usize,
+    /// How long a fleet that starts cold listens for nodes that its roster lacks.
+    pub listen_ms: u64,
 }
 
 /// Starts no thread, so that one seed gives one run.
@@ -114,6 +116,7 @@ impl Default for Tuning {
             reserve_bytes: 16 << 20,
             state_bytes: 1 << 31,
             block_bytes: MAX_PACKED_BYTES,
+            listen_ms: 0,
         }
     }
 }

@@ -35,7 +35,8 @@ impl Notary {
         let notaries = self.height.committee.notaries.clone();
         let (asked, wait_ms): (Vec<_>, _) = match &self.waking {
             Some(waking) => {
-                let unheard = notaries.iter().filter(|&&notary| !waking.has_heard(notary));
+                let height = self.height.number;
+                let unheard = notaries.iter().filter(|&&it| waking.wants_to_hear(it, height));
                 (unheard.collect(), self.height.intervals.repeat_ms())
             }
             None => {
@@ -82,7 +83,9 @@ impl Notary {
             locked: height.lock.is_some(),
             lock: height.lock.clone().filter(|_| theirs < (height.number, height.locked_round())),
         };
-        self.send(from, Message::Standing(Box::new(standing)));
+        if self.listens_until.is_none() {
+            self.send(from, Message::Standing(Box::new(standing)));
+        }
         self.tell_rollbacks(from, false);
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
             self.hello(from);
@@ -100,7 +103,9 @@ impl Notary {
         if let Some(waking) = &self.waking {
             let rank = |lock: &crate::Quorum| (lock.header.height, lock.votes.round);
             let best = waking.lock.as_deref().map(rank);
-            let later = standing.lock.clone().filter(|lock| Some(rank(lock)) > best);
+            // One that is earlier than the tip is past, or else of a history that was given up.
+            let is_open = |lock: &crate::Quorum| lock.header.time > self.tip.header().time;
+            let later = standing.lock.clone().filter(|it| Some(rank(it)) > best && is_open(it));
             if later.as_ref().is_some_and(|lock| !self.is_genuine(from, Phase::Prevote, lock)) {
                 return;
             }
@@ -115,6 +120,8 @@ impl Notary {
     }
 
     pub(super) fn adopt_shown_lock(&mut self) {
+        let time = self.tip.header().time;
+        self.waking.iter_mut().for_each(|it| _ = it.lock.take_if(|it| it.header.time <= time));
         let shown = self.waking.as_ref().and_then(|waking| waking.lock.clone());
         if let Some(lock) = shown.filter(|lock| lock.header.height == self.height.number)
             && self.takes_part()

@@ -30,6 +30,10 @@ impl Notary {
 
     pub(super) fn note_wish(&mut self, from: NodeId, height: u64, round: u32) {
         let wish = self.wishes.entry(from).or_default();
+        if height == self.height.number && wish.0 > height {
+            // It has come over from another history. If this is only a late message, it repeats.
+            *wish = Default::default();
+        }
         let news = *wish < (height, round);
         *wish = (height, round).max(*wish);
         if height > self.height.number {

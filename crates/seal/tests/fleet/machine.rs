@@ -28,6 +28,8 @@ pub struct Machine {
     pub clock_error_ms: i64,
     /// How long a write takes. Those that are under way at a crash are lost.
     pub write_ms: u64,
+    /// How long it listens for nodes that its roster lacks, when it starts.
+    pub listen_ms: u64,
     /// Whether the log stands still, as when its witnesses are gone.
     pub stuck: bool,
     /// How far its heads are behind when it reports them.
@@ -90,6 +92,7 @@ impl Machine {
             side: 0,
             clock_error_ms: 0,
             write_ms: 0,
+            listen_ms: 0,
             stuck: false,
             closes_early_ms: 0,
             witness: NodeId(0),
@@ -122,8 +125,10 @@ impl Machine {
         let incarnation = Incarnation(random.to_le_bytes());
         let signer = Signer::new(self.key.clone(), &self.rosters, self.node, incarnation);
         let (rosters, now) = (self.rosters.clone(), self.clocks(now_us));
+        let mut notary = Notary::new(signer.clone(), rosters.clone(), self.disk.clone(), now);
+        notary.listen_until(now.steady.plus_ms(self.listen_ms));
         self.process = Some(Process {
-            notary: Notary::new(signer.clone(), rosters.clone(), self.disk.clone(), now),
+            notary,
             reporter: Reporter::new(signer.clone(), rosters),
             signer,
             inbox: BTreeMap::new(),

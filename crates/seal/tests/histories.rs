@@ -1,0 +1,86 @@
+//! Notaries that could begin a second history, and those that have.
+
+mod fleet;
+
+use fleet::{Fleet, member, seeds};
+use inquest_roster::NodeId;
+use inquest_seal::Saved;
+
+const LISTEN_MS: u64 = 3_000;
+
+#[test]
+fn founders_on_old_or_empty_disks_listen_for_the_later_nodes_before_they_seal() {
+    for (seed, (founders, nodes)) in seeds(6).zip([(1, 4), (4, 12), (7, 20)].iter().cycle()) {
+        let mut fleet = Fleet::healthy(*founders, seed);
+        let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
+        fleet
+            .change_roster(|it| (*founders..*nodes).for_each(|n| it.nodes.push(member(NodeId(n)))));
+        fleet.start_all();
+        fleet.run(15_000);
+        crash_after_a_seal(&mut fleet);
+        let height = fleet.promises.height();
+        for (machine, disk) in fleet.machines.iter_mut().zip(backup) {
+            machine.disk = if seed % 2 == 0 { disk } else { Saved::default() };
+            (machine.rosters, machine.listen_ms) = (first.clone(), LISTEN_MS);
+        }
+        fleet.start_all();
+        fleet.run(LISTEN_MS - 100);
+        fleet.machines.iter_mut().for_each(|machine| machine.set_rosters(&fleet.rosters));
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+    }
+}
+
+#[test]
+fn a_notary_that_restarts_beside_running_ones_does_not_listen() {
+    for (nodes, down) in [(2, 0), (3, 0), (4, 1), (7, 2)] {
+        let mut fleet = Fleet::healthy(nodes, 1);
+        (1..=down).for_each(|node| fleet.machine(NodeId(node)).crash());
+        fleet.run(10_000);
+        fleet.machine(NodeId(0)).listen_ms = 60_000;
+        fleet.start(NodeId(0));
+        let height = fleet.promises.height();
+        fleet.run_until(10_000, |fleet| fleet.promises.height() > height + 2);
+    }
+}
+
+/// The two that were not restored have a seal that is higher, and earlier.
+#[test]
+fn any_quorum_of_notaries_on_two_histories_goes_on_with_the_later() {
+    for seed in seeds(6) {
+        let mut fleet = Fleet::healthy(7, seed);
+        let backup = back_up(&fleet);
+        fleet.run(20_000);
+        crash_after_a_seal(&mut fleet);
+        fleet.promises = Default::default();
+        for (node, disk) in (0..5).map(NodeId).zip(backup) {
+            fleet.machine(node).disk = disk;
+            fleet.start(node);
+        }
+        fleet.run(8_000);
+        crash_after_a_seal(&mut fleet);
+        let height = fleet.promises.height();
+
+        (5..7).for_each(|node| fleet.machine(NodeId(node)).is_watched = false);
+        let down = 1 + seed as u16 % 2;
+        (down..7).for_each(|node| fleet.start(NodeId(node)));
+        if seed % 3 == 2 {
+            // They have all finished starting by the time that the two groups meet.
+            (down..7).for_each(|node| fleet.machine(NodeId(node)).side = u8::from(node > 4));
+            fleet.run(10_000);
+            fleet.machines.iter_mut().for_each(|machine| machine.side = 0);
+        }
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+    }
+}
+
+fn back_up(fleet: &Fleet) -> Vec<Saved> {
+    fleet.machines.iter().map(|machine| machine.disk.clone()).collect()
+}
+
+/// Between two seals, when the nodes have heard of the last one and no vote is cast on the next.
+fn crash_after_a_seal(fleet: &mut Fleet) {
+    let height = fleet.promises.height();
+    fleet.run_until(2_000, |fleet| fleet.promises.height() > height);
+    fleet.run(400);
+    fleet.machines.iter_mut().for_each(|machine| machine.crash());
+}
