@@ -45,9 +45,12 @@ def stream(path: Path, node: str, tuples: list[str]) -> Call:
                         link.settimeout(CONFIRMING_S)
                 elif word["type"] == "confirmed":
                     reply["confirmed"].append(batches[word["id"]])
-                if len(reply["confirmed"]) == len(batches):
+                # A reply can overtake what is on its way to the watcher.
+                is_seen = {*reply["confirmed"]} <= {*reply["watched"]}
+                if is_seen and len(reply["confirmed"]) == len(batches):
                     break
-                if time.time() > (call.end + CONFIRMING_S if call.end else call.start + LOGGING_S):
+                due = call.end + CONFIRMING_S if call.end else call.start + LOGGING_S
+                if time.time() > due + (0 if is_seen else CONFIRMING_S):
                     break
     except (OSError, ValueError) as error:
         call.error = str(error)
@@ -65,7 +68,8 @@ def flood(path: Path, node: str, job: str) -> Call:
         {"id": number, "changes": [{("put", "drop")[number % 2]: key} for key in keys]}
         for number in range(FLOOD_BATCHES)
     ]
-    due = ((number % 2 == 0, key) for number in range(FLOOD_BATCHES) for key in keys)
+    due = [(number % 2 == 0, key) for number in range(FLOOD_BATCHES) for key in keys]
+    coming = iter(due)
     try:
         with (
             socket.socket(socket.AF_UNIX) as link,
@@ -80,9 +84,11 @@ def flood(path: Path, node: str, job: str) -> Call:
                     reply["logged"].append([word["id"], word["time"]])
                 for change in word["changes"] if word["type"] == "changes" else []:
                     if change["values"][0] == job:
-                        reply["watched"] += (change["present"], change["tuple"]) == next(due, None)
-                if word["type"] in ("confirmed", "unconfirmed") and word["id"] == FLOOD_BATCHES - 1:
+                        seen = (change["present"], change["tuple"])
+                        reply["watched"] += seen == next(coming, None)
+                if (len(reply["logged"]), reply["watched"]) == (len(batches), len(due)):
                     call.code = 0
+                if call.code == 0 or time.time() > call.start + FLOODING_S:
                     break
     except (OSError, ValueError) as error:
         call.error = str(error)

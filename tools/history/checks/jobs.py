@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from ..record import SUBMIT, Call, History, Json, seconds
 from ..timeline import Timeline
 from . import Findings
+from .writes import LOOKBACK
 
 CLIENTS_JOB = re.compile(r"\w+\((client-\d+-\d+)[,)]")
 #: How long a message may take between two running nodes before it counts as held up.
@@ -51,7 +52,7 @@ def an_eviction_is_the_cause(history: History) -> Findings:
     for answer, submit in _about_jobs(history, "why", "why-not"):
         job, at = submit.args, seconds(answer.args["to"])
         put, team = evictions.get(job["job"]), {job["node"], *job["workers"].values()}
-        if not put:
+        if not put or seconds(put.reply["time"]) < at - history.setup.retention_s * LOOKBACK:
             continue
         if not finished.get(job["job"], at) <= seconds(put.reply["time"]) < at - DELIVERY_S:
             continue
