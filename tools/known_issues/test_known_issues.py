@@ -32,10 +32,6 @@ class KnownIssues(unittest.TestCase):
     def test_rollback_blames_restarted_node(self) -> None:
         self.holds("rollback_blames_restarted_node.py")
 
-    @unittest.expectedFailure
-    def test_added_node_unsettles_the_past(self) -> None:
-        self.holds("added_node_unsettles_the_past.py")
-
 
 if __name__ == "__main__":
     unittest.main()

@@ -59,6 +59,8 @@ pub enum Subject {
         node: NodeId,
         pattern: Pattern,
     },
+    /// Which nodes were active at some time in the window.
+    Members,
 }
 
 /// The time that a question is about. Both ends are included.
@@ -88,6 +90,11 @@ impl Scope {
         self.from >= self.to
     }
 
+    /// The part of the window up to a time, or else that instant.
+    pub(crate) fn until(&self, end: Time) -> Self {
+        Self { from: self.from.min(end), to: self.to.min(end), ..*self }
+    }
+
     pub fn cutoff(&self) -> Time {
         self.from.minus_ms(self.lookback_ms)
     }
@@ -111,6 +118,7 @@ impl Subject {
             Self::History { .. } => "history",
             Self::Get { .. } => "get",
             Self::Find { .. } => "find",
+            Self::Members => "members",
         }
     }
 
@@ -127,6 +135,7 @@ impl Subject {
             Self::Effects { node, pattern } => (Some(*node), pattern.as_ref()),
             Self::Event { node, .. } => (Some(*node), None),
             Self::Find { pattern } => (None, Some(pattern)),
+            Self::Members => (None, None),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::amendment::Changes;
-use crate::{Amendment, Duties, Hash, NodeId, PublicKey, Roster, SecretKey, Signature};
+use crate::{Amendment, Duties, Hash, NodeId, PublicKey, Roster, SecretKey, Signature, Standing};
 
 /// A checked chain of roster versions. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -191,6 +191,15 @@ impl Rosters {
 
     pub fn versions(&self) -> impl DoubleEndedIterator<Item = &Roster> {
         self.versions.iter().map(|version| &version.roster)
+    }
+
+    /// The nodes that are active in some version from `first` on, and no longer in `last`.
+    pub fn left_between(&self, first: u32, last: u32) -> Vec<NodeId> {
+        let was_active =
+            |node| (first..last).flat_map(|it| self.version(it)).any(|it| it.is_active(node));
+        let members = self.version(last).into_iter().flat_map(Roster::members);
+        let excluded = members.filter(|(_, it)| it.standing != Standing::Active);
+        excluded.map(|(node, _)| node).filter(|&node| was_active(node)).collect()
     }
 
     /// The keys that `node` has been given after `version`, the earliest first.

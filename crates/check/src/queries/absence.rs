@@ -2,6 +2,7 @@
 //!
 //! These are plain reads of a node's index. `verdict::absences` has them checked.
 
+mod departed;
 mod history;
 mod holding;
 mod outset;
@@ -15,6 +16,7 @@ use inquest_log::{LinkKey, Reach, Read, Record, Unread};
 use inquest_roster::{NodeId, Position, Roster, Time};
 use inquest_rules::{Cause, Kind, Pattern, Tuple};
 
+pub(crate) use self::departed::Left;
 use self::history::{History, replaced_by, row_of};
 pub(crate) use self::holding::Holding;
 pub use self::outset::WhyNotQuery;

@@ -1,43 +1,104 @@
 //! Which nodes a question about the whole fleet covers.
+//!
+//! A roster bears no date, and the latest one says nothing of the past. So what counts is the roster
+//! that most logs were under at the time.
 
-use inquest_roster::{NodeId, Roster, Standing};
+use std::collections::BTreeMap;
+
+use inquest_log::Unread;
+use inquest_roster::{NodeId, Roster, Time};
+use itertools::Itertools;
 
 use super::graph::Graph;
-use crate::LogQuery;
 use crate::queries::Finding;
+use crate::{LogQuery, Task};
 
-impl Graph<'_> {
-    /// Every node but those that had retired before the window, or were in quarantine at its end.
-    ///
-    /// A quarantined node may be readmitted, and its log then covers the time in between. So that
-    /// this changes no answer, what counts is the roster that most logs were under at that time.
-    /// A log that began later has no say.
+/// What a log shows of the roster version that its node was under at some time.
+#[derive(Clone, Copy)]
+enum Vote {
+    Under(u32),
+    /// The log ends earlier, under this version.
+    AtLeast(u32),
+    Unread(Unread),
+}
+
+impl<'w> Graph<'w> {
+    /// The nodes that were active at the end of the window. Empty while a finding is wanted.
     pub fn fleet(&mut self) -> Vec<NodeId> {
-        let (cluster, seal, scope) = (self.cluster, self.seal, self.question.scope);
-        let reaches = |node, time| seal.row(node).is_some_and(|row| row.head.body.closed >= time);
-        let members = cluster.roster().members();
-        let members = members
-            .filter(|(node, it)| it.standing != Standing::Retired || reaches(*node, scope.from));
-        let mut nodes: Vec<_> = members.map(|(node, _)| node).collect();
-        let bars = |roster: &Roster, node| {
-            roster.member(node).is_some_and(|it| it.standing == Standing::Quarantined)
-        };
-        let was_barred = |node| cluster.rosters().versions().any(|roster| bars(roster, node));
-        if !nodes.iter().any(|&node| was_barred(node)) {
-            return nodes;
+        self.roster_at(self.question.scope.to).into_iter().flat_map(Roster::active).collect()
+    }
+
+    /// The nodes that were active in the window, and no longer at its end.
+    pub fn leavers(&mut self) -> Vec<NodeId> {
+        let (scope, rosters) = (self.question.scope, self.cluster.rosters());
+        let last = self.roster_at(scope.to).filter(|it| it.active().count() < it.nodes.len());
+        let Some(last) = last else { return Vec::new() };
+        let first = self.roster_at(scope.from);
+        first.map(|first| rosters.left_between(first.version, last.version)).unwrap_or_default()
+    }
+
+    /// Lists the fleet and its leavers, with a gap for each node of the fleet whose log ends early.
+    pub fn list_members(&mut self) {
+        self.members = self.fleet();
+        for node in self.members.clone() {
+            if self.seal.row(node).is_none_or(|row| row.head.body.closed < self.question.scope.to) {
+                self.unsealed(node, None);
+            }
         }
-        let mut rosters = Vec::new();
-        for &node in nodes.iter().filter(|&&node| reaches(node, scope.to)) {
-            let roster = match self.query(node, LogQuery::Version(scope.to), None) {
-                Some(Finding::Version(_, None)) => continue,
-                Some(&Finding::Version(version, _)) => cluster.rosters().version(version),
-                _ => None,
+        let leavers = self.leavers();
+        self.members.extend(leavers);
+    }
+
+    /// A roster with the members of a time. None while a finding is wanted.
+    ///
+    /// Each change of members holds once most of the nodes that it keeps have taken it up. An answer
+    /// is complete only with all of their logs, so no later node or roster can turn that vote.
+    fn roster_at(&mut self, time: Time) -> Option<&'w Roster> {
+        let versions = || self.cluster.rosters().versions();
+        let mut roster = versions().next()?;
+        let changes =
+            versions().tuple_windows().filter(|(old, new)| !old.active().eq(new.active()));
+        let changes = changes.map(|(_, new)| new).collect_vec();
+        let votes = if changes.is_empty() { BTreeMap::new() } else { self.votes(time)? };
+        for next in changes {
+            let (mut lead, mut is_opposed, mut unread) = (0_isize, false, Vec::new());
+            for node in roster.active().filter(|&node| next.is_active(node)) {
+                match votes.get(&node) {
+                    Some(&(Vote::Under(it) | Vote::AtLeast(it))) if it >= next.version => lead += 1,
+                    Some(Vote::Under(_)) => (lead, is_opposed) = (lead - 1, true),
+                    Some(&Vote::Unread(error)) => unread.push((node, error)),
+                    Some(Vote::AtLeast(_)) | None => {}
+                }
+            }
+            if lead.unsigned_abs() <= unread.len() {
+                for (node, error) in unread {
+                    self.unread(node, Task::Query(LogQuery::Version(time)), error, None);
+                }
+            }
+            if is_opposed && lead <= 0 {
+                break;
+            }
+            roster = next;
+        }
+        Some(roster)
+    }
+
+    /// A log that began later has no say, and nor has one that has lost that time.
+    fn votes(&mut self, time: Time) -> Option<BTreeMap<NodeId, Vote>> {
+        let (task, wanted) = (Task::Query(LogQuery::Version(time)), self.wanted.len());
+        let mut votes = BTreeMap::new();
+        for head in self.seal.rows().map(|row| &row.head) {
+            let vote = if head.body.closed < time {
+                Vote::AtLeast(head.roster_version)
+            } else {
+                match self.find(head.signer, &task) {
+                    Some(Ok(&Finding::Version(_, Some(version)))) => Vote::Under(version),
+                    Some(Err(error)) => Vote::Unread(error),
+                    _ => continue,
+                }
             };
-            rosters.push(roster.unwrap_or(cluster.roster()));
+            votes.insert(head.signer, vote);
         }
-        let is_barred =
-            |node| 2 * rosters.iter().filter(|it| bars(it, node)).count() > rosters.len();
-        nodes.retain(|&node| !was_barred(node) || !is_barred(node));
-        nodes
+        (self.wanted.len() == wanted).then_some(votes)
     }
 }

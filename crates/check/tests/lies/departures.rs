@@ -1,43 +1,186 @@
 //! Questions about nodes that have left the roster, or have yet to start.
 
-use inquest_check::Subject;
-use inquest_check::answer::Outcome;
-use inquest_roster::Standing;
+use inquest_check::answer::{Kind, Outcome};
+use inquest_check::{Answer, Question, Subject};
+use inquest_log::ResetReason;
+use inquest_roster::{Member, Standing};
 
-use crate::stage::{PREFIX, ROUTE, Stage};
+use crate::stage::{PREFIX, ROUTE, Stage, id, key};
+
+const EXCLUDED: [Standing; 2] = [Standing::Retired, Standing::Quarantined];
 
 /// Its log ends here, and a second later every other node takes up the roster without it.
-fn retire(stage: &mut Stage, node: usize) {
+fn exclude(stage: &mut Stage, node: usize, standing: Standing) {
     stage.nodes[node].is_dead = true;
     stage.close(1_000);
-    stage.amend(|roster| roster.nodes[node].standing = Standing::Retired);
-    (0..stage.nodes.len()).filter(|&other| other != node).for_each(|other| stage.upgrade(other));
+    stage.amend(|roster| roster.nodes[node].standing = standing);
+    for other in (0..stage.nodes.len()).filter(|&other| other != node) {
+        stage.upgrade(other);
+        if stage.nodes[other].incoming[node].is_some() {
+            stage.reset_for(other, node, ResetReason::Excluded);
+        }
+        stage.nodes[node].outgoing[other] = None;
+    }
     stage.wait(3);
 }
 
-#[test]
-#[should_panic(expected = "a complete answer denies the withdrawal")]
-fn known_issue_what_a_retired_node_withdrew_was_never_originated() {
-    let mut stage = Stage::new(&[]);
-    stage.put(1, &format!("originate({PREFIX})"));
-    stage.retract(1, &format!("originate({PREFIX})"));
+fn readmit(stage: &mut Stage, node: usize) {
+    stage.amend(|roster| roster.nodes[node].standing = Standing::Active);
+    (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
+    stage.nodes[node].is_dead = false;
+    stage.close(1_000);
+}
+
+fn withdrawn_at(node: usize, links: &[(usize, usize, u32)]) -> Stage {
+    let mut stage = Stage::new(links);
+    stage.put(node, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    stage.retract(node, &format!("originate({PREFIX})"));
     stage.wait(3);
-    assert_eq!(stage.why_not(0, ROUTE).outcome, Some(Outcome::Withdrawn));
-    retire(&mut stage, 1);
-    let answer = stage.why_not(0, ROUTE);
-    let is_right = !answer.complete || answer.outcome == Some(Outcome::Withdrawn);
-    assert!(is_right, "a complete answer denies the withdrawal");
+    stage
+}
+
+fn answer(stage: &Stage, question: &Question) -> Answer {
+    stage.walk(question.clone()).1.answer
+}
+
+#[track_caller]
+fn assert_cause(answer: &Answer, outcome: Outcome, node: &str, kind: Kind) {
+    assert!(answer.is_clean() && answer.outcome == Some(outcome), "{answer:#?}");
+    let cause = answer.vertices.iter().find(|it| it.id == answer.root_causes[0]).unwrap();
+    assert_eq!((&*cause.node, cause.kind), (node, kind));
 }
 
 #[test]
-#[should_panic(expected = "a complete answer lacks the node")]
-fn known_issue_find_loses_a_node_that_was_retired_before_its_last_second_was_sealed() {
-    let mut stage = Stage::new(&[]);
-    stage.put(1, &format!("originate({PREFIX})"));
+fn what_an_excluded_node_withdrew_stays_withdrawn() {
+    for standing in EXCLUDED {
+        for links in [&[][..], &[(0, 2, 1), (1, 2, 1)]] {
+            let mut stage = withdrawn_at(1, links);
+            exclude(&mut stage, 1, standing);
+            for asked in [ROUTE, "route(10.1.2.3)"] {
+                assert_cause(&stage.why_not(0, asked), Outcome::Withdrawn, "r-1", Kind::Retract);
+            }
+            let other = stage.why_not(0, "route(11.0.0.0/8)");
+            assert!(other.is_clean() && other.outcome == Some(Outcome::NeverOriginated));
+        }
+    }
+}
+
+#[test]
+fn what_only_an_excluded_node_had_is_unreachable() {
+    for (lookback_ms, kind) in [(60_000, Kind::Input), (6_000, Kind::Standing)] {
+        let mut stage = Stage::new(&[]);
+        stage.put(1, &format!("originate({PREFIX})"));
+        stage.wait(9);
+        exclude(&mut stage, 1, Standing::Retired);
+        stage.lookback_ms = lookback_ms;
+        assert_cause(&stage.why_not(0, ROUTE), Outcome::Unreachable, "r-1", kind);
+    }
+}
+
+#[test]
+fn an_excluded_node_is_asked_where_a_rule_takes_a_message_from_anyone() {
+    let rules = "
+        input offer(to: node, thing: int).
+        message offered(peer: node, thing: int).
+        derived known(thing: int).
+        rule tell: offered(To, Thing) :- offer(To, Thing).
+        rule hear: known(Thing) :- offered(_, Thing).";
+    let mut stage = Stage::of(5, rules, &[]);
+    stage.put(1, "offer(r-0, 7)");
+    stage.wait(1);
+    stage.retract(1, "offer(r-0, 7)");
     stage.wait(3);
-    let mut question = stage.question(Subject::Find { pattern: stage.pattern(ROUTE) });
-    (question.scope.from, question.scope.to) = (stage.now.plus_ms(100), stage.now.plus_ms(100));
-    retire(&mut stage, 1);
-    let answer = stage.walk(question).1.answer;
-    assert!(!answer.complete || answer.nodes == ["r-1"], "a complete answer lacks the node");
+    assert_cause(&stage.why_not(0, "known(7)"), Outcome::Withdrawn, "r-1", Kind::Retract);
+    exclude(&mut stage, 1, Standing::Retired);
+    assert_cause(&stage.why_not(0, "known(7)"), Outcome::Withdrawn, "r-1", Kind::Retract);
+    assert_eq!(stage.why_not(2, "offer(r-0, 7)").outcome, Some(Outcome::NeverOriginated));
+}
+
+#[test]
+fn an_unread_excluded_node_is_a_gap_until_the_lookback_has_passed() {
+    let mut stage = withdrawn_at(1, &[]);
+    exclude(&mut stage, 1, Standing::Retired);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(1)).then_some(reply));
+    let unread = stage.why_not(0, ROUTE);
+    assert_eq!((unread.complete, unread.outcome), (false, Some(Outcome::Unknown)));
+    stage.lookback_ms = 2_000;
+    assert!(stage.why_not(0, ROUTE).complete);
+}
+
+#[test]
+fn excluding_an_origin_withdraws_its_route() {
+    for standing in EXCLUDED {
+        let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+        exclude(&mut stage, 0, standing);
+        assert_cause(&stage.why_not(2, ROUTE), Outcome::Withdrawn, "r-1", Kind::Reset);
+        assert!(stage.why(2, ROUTE).is_clean());
+    }
+}
+
+#[test]
+fn a_readmission_changes_no_answer_about_the_quarantine() {
+    let mut stage = withdrawn_at(1, &[]);
+    exclude(&mut stage, 1, Standing::Quarantined);
+    let subjects = [
+        Subject::WhyNot { node: id(0), pattern: stage.pattern(ROUTE) },
+        Subject::Find { pattern: stage.pattern(ROUTE) },
+        Subject::Effects { node: id(0), pattern: None },
+        Subject::Members,
+    ];
+    let questions = subjects.map(|subject| stage.question(subject));
+    let before = questions.each_ref().map(|question| answer(&stage, question));
+    readmit(&mut stage, 1);
+    for (question, before) in questions.iter().zip(before) {
+        let after = answer(&stage, question);
+        assert!(before.complete && after.complete, "{after:#?}");
+        assert_eq!((after.digest, after.nodes), (before.digest, before.nodes));
+    }
+}
+
+/// The questions that go to every node.
+fn fleet_questions(stage: &Stage) -> [Question; 3] {
+    let find = Subject::Find { pattern: stage.pattern(ROUTE) };
+    let subjects = [find, Subject::Effects { node: id(0), pattern: None }, Subject::Members];
+    subjects.map(|subject| stage.question(subject))
+}
+
+#[test]
+fn a_node_that_is_excluded_before_its_last_second_is_sealed_is_a_gap_in_that_second() {
+    for standing in EXCLUDED {
+        let mut stage = Stage::new(&[]);
+        stage.put(1, &format!("originate({PREFIX})"));
+        stage.wait(3);
+        let (sealed, unsealed) = (fleet_questions(&stage), stage.now.plus_ms(100));
+        exclude(&mut stage, 1, standing);
+        assert_eq!(answer(&stage, &sealed[0]).nodes, ["r-1"]);
+        for (mut question, now) in sealed.into_iter().zip(fleet_questions(&stage)) {
+            assert!(answer(&stage, &question).complete);
+            question.scope.to = unsealed;
+            let gaps = answer(&stage, &question).missing;
+            assert!(!gaps.is_empty() && gaps.iter().all(|it| it.node == "r-1"), "{question:?}");
+            question.scope.to = now.scope.to;
+            assert!(answer(&stage, &question).complete && answer(&stage, &now).complete);
+        }
+    }
+}
+
+#[test]
+fn nodes_that_have_yet_to_start_are_gaps_only_since_they_were_added() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let past = fleet_questions(&stage);
+    let before = past.each_ref().map(|question| answer(&stage, question));
+    stage.close(1_000);
+    stage.amend(|roster| {
+        let (name, key) = ("r-5".to_owned(), key(5).public());
+        roster.nodes.push(Member { name, key, ..roster.nodes[0].clone() });
+    });
+    (0..5).for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    for ((question, before), now) in past.iter().zip(before).zip(fleet_questions(&stage)) {
+        let after = answer(&stage, question);
+        assert!(after.complete, "{after:#?}");
+        assert_eq!((after.digest, after.nodes), (before.digest, before.nodes));
+        assert_eq!(answer(&stage, &now).missing[0].node, "r-5");
+    }
 }

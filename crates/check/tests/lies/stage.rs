@@ -304,7 +304,10 @@ impl Stage {
 
     /// Ends the session from a peer that has been silent.
     pub fn reset(&mut self, node: usize, peer: usize) {
-        let reason = inquest_log::ResetReason::Silent;
+        self.reset_for(node, peer, inquest_log::ResetReason::Silent);
+    }
+
+    pub fn reset_for(&mut self, node: usize, peer: usize, reason: inquest_log::ResetReason) {
         let reset = self.log(node, Entry::Reset { peer: id(peer), reason });
         self.nodes[node].incoming[peer] = None;
         self.run(node, |engine, at, out| engine.reset(at, id(peer), reset, out));

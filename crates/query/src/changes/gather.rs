@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Row};
 use inquest_find::{CountRequest, Counts, KEYS_PER_TABLE, keepers};
 use inquest_net::{Client, Request, Response};
-use inquest_roster::{NodeId, Standing};
+use inquest_roster::NodeId;
 use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -31,25 +31,14 @@ pub(super) async fn gather(
     asker: &Asker,
     seal: &Certified,
     question: &ChangesQuestion,
-    is_asked: impl Fn(NodeId) -> bool,
+    nodes: impl IntoIterator<Item = NodeId>,
 ) -> Tally {
     let (cluster, scope, mut tally) = (asker.cluster(), question.scope, Tally::default());
     // Each turn says whether it is too late.
     let (turn, turns) = watch::channel(false);
     let (mut calls, liveness) = (FuturesUnordered::new(), &Liveness::default());
-    let members = cluster.roster().members();
-    for (node, member) in members.filter(|(node, _)| is_asked(*node)) {
-        let row = seal.row(node);
-        let closed = row.map(|row| row.head.body.closed);
-        // The log of a node that the roster has excluded ends there, and nothing is missing.
-        if member.standing == Standing::Active && closed < Some(scope.to) {
-            let reason = match closed {
-                Some(closed) => format!("it has sealed nothing after {closed}"),
-                None => "it has sealed nothing".to_owned(),
-            };
-            tally.gaps.insert(node, (reason, true));
-        }
-        if let Some(row) = row.filter(|_| closed >= Some(scope.from)) {
+    for node in nodes {
+        if let Some(row) = seal.row(node).filter(|row| row.head.body.closed >= scope.from) {
             let (turns, mut keepers) = (turns.clone(), keepers(&cluster, node, &row.holders));
             // Those that the roster excludes come last, so that they use up no turns.
             keepers.sort_by_key(|&keeper| !cluster.roster().is_active(keeper));

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inquest_check::{Cluster, LostSpan, Question, Scope, Subject, Verifier};
+use inquest_check::{Certified, Cluster, LostSpan, Question, Scope, Subject, Verifier};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
@@ -46,14 +46,16 @@ pub struct ChangesQuestion {
     pub scope: Scope,
 }
 
+/// The reason, and whether asking again can help.
+type Gaps = BTreeMap<NodeId, (String, bool)>;
+
 /// What the nodes said, and what is known of it.
 #[derive(Default)]
 struct Tally {
     /// Whether the keys are inputs and resets.
     is_local: bool,
     counts: BTreeMap<NodeId, NodeCounts>,
-    /// The reason, and whether asking again can help.
-    gaps: BTreeMap<NodeId, (String, bool)>,
+    gaps: Gaps,
     /// Whether each count that was checked is the sealed log's.
     checked: HashMap<(NodeId, Key), bool>,
 }
@@ -160,16 +162,17 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     let stalled = Time::now().ms_since(seal.time()) > 10_000;
     Verifier::new(asker.cluster(), seal.clone(), question.held())
         .map_err(|refused| AskError::Refused { refused, stalled })?;
-    let mut tally =
-        gather::gather(asker, &seal, question, |node| question.node.is_none_or(|it| it == node))
-            .await;
+    let (nodes, mut gaps) = members(asker, &seal, question).await?;
+    let mut tally = gather::gather(asker, &seal, question, nodes).await;
+    gaps.append(&mut tally.gaps);
+    tally.gaps = gaps;
     let table = asker.cluster().latest_program().table(question.pattern.table()).map(|it| it.kind);
     tally.is_local = table == Some(Kind::Input);
     tally.prove_leaders(asker, question.scope).await;
     let (cluster, seal) = (asker.cluster(), &seal);
     let count_again = |keys, nodes: BTreeSet<NodeId>| async move {
         let question = ChangesQuestion { keys, ..question.clone() };
-        gather::gather(asker, seal, &question, |node| nodes.contains(&node)).await
+        gather::gather(asker, seal, &question, nodes).await
     };
     if tally.recount(cluster.latest_program(), count_again).await {
         tally.prove_leaders(asker, question.scope).await;
@@ -181,6 +184,28 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
         }
     }
     Ok(tally.report(question, &cluster, seal))
+}
+
+/// The nodes to count at, and a gap for each that has not sealed all of its time in the window.
+async fn members(
+    asker: &Asker,
+    seal: &Certified,
+    question: &ChangesQuestion,
+) -> Result<(Vec<NodeId>, Gaps), AskError> {
+    let (cluster, scope) = (asker.cluster(), Scope { lookback_ms: 0, ..question.scope });
+    let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
+    let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
+    if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node)) {
+        return Ok((vec![node], Gaps::new()));
+    }
+    let members = Question { subject: Subject::Members, scope };
+    let answer = asker.walker().walk(cluster.clone(), seal, &members, &mut |_| {}).await?.answer;
+    let asked = |name: &str| {
+        cluster.roster().find(name).ok().filter(|&node| question.node.is_none_or(|it| it == node))
+    };
+    let gaps = answer.missing.into_iter();
+    let gaps = gaps.filter_map(|gap| Some((asked(&gap.node)?, (gap.reason, gap.retry))));
+    Ok((answer.nodes.iter().filter_map(|name| asked(name)).collect(), gaps.collect()))
 }
 
 impl Tally {

@@ -7,7 +7,7 @@ use inquest_rules::{Cause, Pattern};
 use super::Reason;
 use super::cures::{Goal, Toll, Way};
 use crate::WhyNotQuery;
-use crate::queries::{Absence, Fate, WhyNotFinding};
+use crate::queries::{Absence, Fate, WhyNotFinding, is_exclusion};
 use crate::verdict::graph::Graph;
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
@@ -24,6 +24,9 @@ impl<'w> Graph<'w> {
         // A vertex whatever the sender turns out to say, so that asking again only adds.
         let reset = belief.reset.and_then(|(peer, went)| Some((peer, self.reset_under(at, went)?)));
         let reset_of = |peer| reset.filter(|it| it.0 == peer).map(|(_, reset)| reset);
+        if pattern.peer().is_none() && !belief.senders.is_empty() {
+            self.why_not.open_to.insert(self.vertices[at].id.node());
+        }
         for (peer, sent) in &belief.senders {
             let unsent = self.absent_cause(at, *peer, sent);
             let sends = self.absence(*peer, sent, Some(at));
@@ -49,7 +52,13 @@ impl<'w> Graph<'w> {
             self.why_not.ways.push(way);
         }
         let peer = belief.excluded.filter(|_| belief.standing.is_empty())?;
-        let leaf = reset_of(peer).map_or((Reason::Excluded, at), |reset| (Reason::Unheard, reset));
+        let leaf = match reset_of(peer) {
+            Some(reset) if self.step_at(reset).is_some_and(|it| is_exclusion(&it.record)) => {
+                (Reason::Expelled, reset)
+            }
+            Some(reset) => (Reason::Unheard, reset),
+            None => (Reason::Excluded, at),
+        };
         self.why_not.ways.push(Way { leaves: vec![leaf], ..Way::to(at) });
         Some(format!("the roster excludes {}", self.cluster.roster().name(peer)))
     }

@@ -36,6 +36,8 @@ pub(in crate::verdict) enum Reason {
     Reset,
     /// The same, where the sender cannot say.
     Unheard,
+    /// The reset with which a node took up a roster that excludes the sender.
+    Expelled,
     /// The absence of a message from a node that the roster excludes.
     Excluded,
     /// A message, or the absence of one that waits for the end of a tick.
@@ -62,7 +64,7 @@ impl Reason {
             Self::Blocked | Self::Excluded | Self::Condition | Self::NeverWired => {
                 Outcome::Filtered
             }
-            Self::Ended | Self::Replaced | Self::Withdrawn => Outcome::Withdrawn,
+            Self::Ended | Self::Replaced | Self::Withdrawn | Self::Expelled => Outcome::Withdrawn,
             Self::Reset | Self::Unheard | Self::InFlight => Outcome::SentNotReceived,
             Self::KeptBack => Outcome::NeverSent,
             Self::NotChosen => Outcome::NotChosen,
@@ -220,7 +222,7 @@ impl Graph<'_> {
                     &[Toll::Invention, Toll::Invention]
                 }
                 Reason::Excluded if self.is_recursive() => &[Toll::Invention, Toll::Invention],
-                Reason::Excluded | Reason::Unheard => &[Toll::Unheard],
+                Reason::Excluded | Reason::Expelled | Reason::Unheard => &[Toll::Unheard],
                 Reason::Condition => &[Toll::Condition],
                 Reason::Withdrawn if is_source => &[Toll::Change, Toll::Source],
                 Reason::InFlight | Reason::NotChosen => &[Toll::Wait],
