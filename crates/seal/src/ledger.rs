@@ -10,7 +10,7 @@ use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::intervals::Intervals;
-use crate::{Holding, Report};
+use crate::{Holding, Report, has_lapsed};
 
 /// A row lists this many holders at most, present and earlier ones together.
 pub(crate) const MAX_HOLDERS: usize = 9;
@@ -204,9 +204,13 @@ impl Tip {
     }
 
     fn peaks_after(&self, head: &Signed<Head>, extension: &Extension) -> Option<Extension> {
-        let old = self.table().row(head.signer).map(|row| &row.head.body);
+        let Header { time, next_roster_version: version, .. } = *self.header();
+        let is_binding = |old: &&Signed<Head>| {
+            old.body.blocks >= head.body.blocks || !has_lapsed(old, time, &self.rosters, version)
+        };
+        let old = self.table().row(head.signer).map(|row| &row.head).filter(is_binding);
         let extends = self.versions_for(head.signer).contains(&head.roster_version)
-            && extension.proves(old, &head.body);
+            && extension.proves(old.map(|old| &old.body), &head.body);
         extends.then(|| extension.ending_at(&head.body))?
     }
 

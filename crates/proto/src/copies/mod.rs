@@ -6,6 +6,7 @@
 //! [`Audits`] replays what the witness has stored, and the spans of other logs that it is drawn for.
 
 mod audits;
+mod extension;
 mod fetch;
 mod message;
 mod recovery;
@@ -13,6 +14,7 @@ mod replicator;
 mod witness;
 
 pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPLAYS, Replays};
+pub(crate) use extension::extension;
 pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
 pub use recovery::{Loss, Recovery, Resume};

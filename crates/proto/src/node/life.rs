@@ -9,7 +9,7 @@ use inquest_roster::{NodeId, Signed, Signer, Time};
 use inquest_store::{Folder, Journal, LogStore};
 
 use super::lost_spans::LostSpans;
-use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume};
+use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume, extension};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
 use crate::salvage::{Salvage, carry_past_oversize, remnants};
 use crate::{Author, NEVER, Output, Phase, Status};
@@ -141,10 +141,10 @@ impl Life {
 
     /// Confirms the writes that are now saved. Gives the head to offer for sealing, with
     /// its proof against the `sealed` blocks, if either has moved. The next seal takes heads up to
-    /// the roster version `admitted`.
+    /// the roster version `admitted`, and needs no such proof if the row `has_lapsed`.
     pub fn confirm(
         &mut self,
-        (sealed, admitted): (u64, u32),
+        (sealed, has_lapsed, admitted): (u64, bool, u32),
         out: &mut Vec<Output>,
     ) -> io::Result<Option<(Copied, Extension)>> {
         if let Some(number) = self.keeper.replicator.broken_at() {
@@ -167,10 +167,7 @@ impl Life {
         if head.blocks <= sealed {
             return Ok(None);
         }
-        let pages = self.store.in_passing();
-        // Any head extends a seal without a row, and the log's first blocks may have expired.
-        let base = if sealed == 0 { head.blocks - 1 } else { sealed };
-        let extension = Log::new(head, &pages).extension(base).map_err(io::Error::other)?;
+        let extension = extension(&self.store, head, sealed, has_lapsed).map_err(io::Error::other)?;
         Ok(Some((Copied { head: signed.clone(), holders: copied.holders.clone() }, extension)))
     }
 

@@ -12,7 +12,7 @@ use inquest_check::seal::{Header, Row};
 use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
-use inquest_seal::{Reporter, ReporterOutput};
+use inquest_seal::{Reporter, ReporterOutput, has_lapsed};
 use inquest_store::{Folder, LogStore};
 
 use super::life::Life;
@@ -272,7 +272,11 @@ impl Owner {
             }
         }
         let admitted = self.seal.as_ref().map_or(0, |(header, _)| header.next_roster_version);
-        let sealed = (self.sealed_head().blocks, admitted);
+        let has_lapsed = self.seal.as_ref().is_some_and(|(header, row)| {
+            let rosters = self.credentials.cluster.rosters();
+            row.iter().any(|row| has_lapsed(&row.head, header.time, rosters, admitted))
+        });
+        let sealed = (self.sealed_head().blocks, has_lapsed, admitted);
         if let Stage::Writing(life) = &mut self.stage
             && let Some((Copied { head, holders }, extension)) = life.confirm(sealed, out)?
         {

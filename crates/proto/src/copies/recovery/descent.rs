@@ -2,6 +2,9 @@
 //!
 //! Nothing is written until all of it is in hand, so a stale tail from a lying witness cannot
 //! displace what the node's own disk has.
+//!
+//! The blocks that lead back to a [lapsed](inquest_seal::has_lapsed) head may have expired. A later log
+//! is then whole from its last snapshot, unless what is left of those blocks leads elsewhere.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,6 +26,10 @@ const MAX_TIMEOUTS: u32 = 3;
 pub(super) struct Descent {
     head: Head,
     sealed: Head,
+    /// Whether the log may extend `sealed` although no block shows that.
+    may_be_unlinked: bool,
+    /// If so, the block that it can be rebuilt from. Earlier ones are only looked at.
+    base: Option<u64>,
     /// The head of the next block to get.
     wanted: Head,
     /// The blocks that the store lacks, newest first.
@@ -61,13 +68,15 @@ enum Verdict {
 impl Descent {
     pub fn new(
         head: Head,
-        sealed: Head,
+        (sealed, has_lapsed): (Head, bool),
         named: Vec<NodeId>,
         sources: impl Iterator<Item = NodeId>,
     ) -> Self {
         Self {
             head,
             sealed,
+            may_be_unlinked: has_lapsed && head.closed > sealed.closed,
+            base: None,
             wanted: head,
             fetched: Vec::new(),
             sources: sources.map(|node| Source { node, timeouts: 0 }).collect(),
@@ -84,7 +93,8 @@ impl Descent {
 
     /// Where the log would go on from, once it is whole.
     pub fn resume(&self) -> Resume {
-        Resume { head: self.head, lost: false, sealed: self.sealed, base: self.wanted.blocks }
+        let base = self.base.unwrap_or(self.wanted.blocks);
+        Resume { head: self.head, lost: false, sealed: self.sealed, base }
     }
 
     /// Those that have shown a copy, and have yet to give the wanted block or say that they lack it.
@@ -122,6 +132,7 @@ impl Descent {
         Ok(match (self.verdict, self.sources.front()) {
             (Some(Verdict::Whole), _) => Progress::Whole,
             (Some(Verdict::Abandoned), _) => Progress::Abandoned,
+            (None, None) if self.base.is_some() => read.map(|()| Progress::Whole)?,
             (None, None) => read.map(|()| Progress::Lacks(self.wanted.blocks - 1))?,
             (None, Some(source)) => {
                 let (owner, head) = (store.owner(), self.wanted);
@@ -165,8 +176,9 @@ impl Descent {
             return;
         };
         for (block, info) in fetch.verified(rosters, blocks, SignedBlock::outline) {
+            let is_needed = self.base.is_none();
             self.take(&block.label, &info);
-            self.fetched.push(block);
+            self.fetched.extend(is_needed.then_some(block));
             if self.verdict.is_some() {
                 break;
             }
@@ -210,8 +222,12 @@ impl Descent {
         self.wanted = label.previous;
         if number == sealed.blocks && label.previous.root != sealed.root {
             self.verdict = Some(Verdict::Abandoned);
-        } else if info.is_self_contained() && is_linked {
+        } else if info.is_self_contained() && is_linked
+            || self.base.is_some() && number == sealed.blocks
+        {
             self.verdict = Some(Verdict::Whole);
+        } else if info.is_self_contained() && self.may_be_unlinked {
+            self.base.get_or_insert(number);
         }
     }
 

@@ -6,14 +6,13 @@
 use inquest_check::{Certified, Row};
 use inquest_log::{Head, Log};
 use inquest_roster::{COPIES, NodeId, Signed, Time};
+use inquest_seal::expiry_ms;
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
 use super::ageing::aged_until;
 use crate::copies::{CopyMessage, Span};
 
-/// Logs outlast the oldest time that a question can reach by a 32nd of that, and this much.
-const EXPIRY_MARGIN_MS: u64 = 60_000;
 /// A spare keeps its copy at least this long, since a witness that has failed often fails again.
 const LINGER_MS: u64 = 60_000;
 /// The time between two inquiries doubles up to this.
@@ -91,8 +90,7 @@ fn span_of(store: &LogStore, tail: &Signed<Head>, row: &Row) -> Span {
 pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context: &Context) {
     let sealed = seal.row(store.owner()).map_or(Time(0), |row| row.head.body.closed);
     let timing = context.cluster.rosters().latest().timing;
-    let reach_ms = timing.retention_ms.saturating_add(timing.lookback_ms);
-    let age_ms = reach_ms.saturating_add(reach_ms / 32 + EXPIRY_MARGIN_MS);
+    let age_ms = expiry_ms(&timing);
     let Some(head) = store.head().map(|head| head.body) else { return };
     let aged = |log| aged_until(log, age_ms, timing.block_ms);
     let Some(aged) = context.own.as_ref().and_then(aged).max(aged(store)) else { return };
