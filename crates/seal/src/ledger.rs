@@ -10,7 +10,7 @@ use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::intervals::Intervals;
-use crate::{Holding, Report, has_lapsed};
+use crate::{Holding, Report, Rollback, has_lapsed};
 
 /// A row lists this many holders at most, present and earlier ones together.
 pub(crate) const MAX_HOLDERS: usize = 9;
@@ -34,6 +34,8 @@ pub(crate) struct Tip {
     pub tree: Tree,
     /// Has the version whose notaries sign the next seal.
     pub rosters: Rosters,
+    /// Those that the notary knows. They bear on its votes, and not on how a seal follows.
+    pub rollbacks: Vec<Arc<Rollback>>,
 }
 
 /// What a leader adds to the table. Both lists are by ascending signer.
@@ -88,6 +90,7 @@ impl Tip {
             tree: seal.table.tree(),
             ledger: ledger.clone(),
             rosters: rosters.clone(),
+            rollbacks: Vec::new(),
         })
     }
 
@@ -102,6 +105,7 @@ impl Tip {
             ledger: Arc::new(Ledger { seal, peaks: draft.peaks }),
             tree: draft.tree,
             rosters: rosters.clone(),
+            rollbacks: Vec::new(),
         }
     }
 
@@ -192,11 +196,26 @@ impl Tip {
         least.unwrap_or(overdue).min(time).max(last.horizon)
     }
 
-    /// Whether the sealed roster has the signer as active, under the key that it claims to use.
+    /// The rollbacks in which `node` may have lost a later row than it has now.
+    pub fn rollbacks_since_row(&self, node: NodeId) -> impl Iterator<Item = &Arc<Rollback>> {
+        let closed = self.table().row(node).map_or(Time(0), |row| row.head.body.closed);
+        let later = self.rollbacks.iter().filter(move |it| closed < it.lost.header.time);
+        later.filter(move |it| it.may_concern(node, &self.rosters))
+    }
+
+    /// Whether the sealed roster has the signer as active, under the key that it claims to use. A
+    /// node that was retired, and never quarantined with that key, may get back a row that was lost.
     fn lists<T>(&self, statement: &Signed<T>) -> bool {
-        let member = |version| self.rosters.version(version)?.member(statement.signer);
-        let both = member(self.header().next_roster_version).zip(member(statement.roster_version));
-        both.is_some_and(|(now, then)| now.standing == Standing::Active && now.key == then.key)
+        let (node, sealed) = (statement.signer, self.header().next_roster_version);
+        let member = |version| self.rosters.version(version)?.member(node);
+        let may_be_rescued = || {
+            let mut since = (statement.roster_version..=sealed).filter_map(member);
+            self.rollbacks_since_row(node).next().is_some()
+                && since.all(|it| it.standing != Standing::Quarantined)
+        };
+        member(sealed).zip(member(statement.roster_version)).is_some_and(|(now, then)| {
+            now.key == then.key && (now.standing == Standing::Active || may_be_rescued())
+        })
     }
 
     fn peaks_of(&self, node: NodeId) -> Option<&Extension> {

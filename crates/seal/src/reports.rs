@@ -13,6 +13,7 @@ use inquest_roster::{NodeId, Rosters, Time};
 use crate::Report;
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, Tip, lacks_holding, sealed_blocks};
+use crate::rescues::Rescues;
 
 /// Every map has one entry for a node at most.
 #[derive(Default)]
@@ -25,6 +26,7 @@ pub(crate) struct Reports {
     watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
     /// When each notary last complained about the present leader.
     complained: BTreeMap<NodeId, Time>,
+    pub rescues: Rescues,
 }
 
 struct Direct {

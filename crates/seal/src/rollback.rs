@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
-use inquest_roster::{Rosters, Time};
+use inquest_roster::{NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
 
 /// How many rollbacks a node remembers.
@@ -29,6 +29,13 @@ impl Rollback {
         let goes_back = later.header.height <= lost.header.height || blocks(later) < blocks(lost);
         (lost.node == later.node && lost.header.time < later.header.time && goes_back)
             .then(|| Self { lost: lost.clone(), later: later.clone() })
+    }
+
+    /// Whether `node` was active under any roster that the lost seals may have been under.
+    pub fn may_concern(&self, node: NodeId, rosters: &Rosters) -> bool {
+        let last = self.lost.header.next_roster_version;
+        let first = self.later.row.as_ref().map_or(0, |row| row.head.roster_version.min(last));
+        (first..=last).any(|version| rosters.version(version).is_none_or(|it| it.is_active(node)))
     }
 
     pub(crate) fn is_genuine(&self, rosters: &Rosters) -> bool {

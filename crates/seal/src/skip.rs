@@ -38,7 +38,7 @@ impl Tip {
         let (header, certificate) = (later.header.clone(), later.certificate.clone());
         let seal = Arc::new(Seal { header, certificate, table: self.table().clone() });
         let ledger = Arc::new(Ledger { seal, peaks: self.ledger.peaks.clone() });
-        Self { ledger, tree: self.tree.clone(), rosters: rosters.clone() }
+        Self { ledger, tree: self.tree.clone(), rosters: rosters.clone(), rollbacks: Vec::new() }
     }
 
     pub fn excerpt(&self, node: NodeId) -> Arc<Excerpt> {

@@ -5,7 +5,7 @@ mod fleet;
 
 use fleet::{Fleet, Lie, seeds};
 use inquest_roster::NodeId;
-use inquest_seal::Saved;
+use inquest_seal::{Message, Saved};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -144,21 +144,35 @@ fn notaries_that_are_upgraded_in_turn_keep_sealing() {
     }
 }
 
-/// Only a node itself keeps its row, and can offer its head again.
 #[test]
-#[should_panic(expected = "the dead node keeps its row")]
-fn known_issue_a_dead_node_loses_its_row_when_every_notary_starts_empty() {
+fn a_dead_node_gets_its_row_back_when_every_notary_starts_empty() {
     let mut fleet = Fleet::healthy(20, 1);
     let notaries = fleet.notaries();
     let dead = (0..20).map(NodeId).find(|node| !notaries.contains(node)).unwrap();
     fleet.machine(dead).crash();
+    let head = fleet.machine(dead).last_report();
+    let offer = |fleet: &mut Fleet| {
+        for _ in 0..10 {
+            let now_us = fleet.now().0 * 1_000;
+            for &notary in &notaries {
+                fleet.machine(notary).deliver(now_us, NodeId(19), Message::Report(head.clone()));
+            }
+            fleet.run(1_000);
+        }
+        fleet.promises.latest().table.row(dead).map(|row| row.head.clone())
+    };
+    assert_ne!(
+        offer(&mut fleet),
+        Some(head.head.clone()),
+        "it was never sealed, and nothing is lost"
+    );
     crash_after_a_seal(&mut fleet, &notaries);
     let lost = fleet.promises.height();
     restore(&mut fleet, &notaries, vec![Saved::default(); notaries.len()]);
     fleet.promises.rows_may_go_back = true;
     notaries.iter().for_each(|&notary| fleet.start(notary));
     fleet.run_until(15_000, |fleet| fleet.promises.height() > lost + 2);
-    assert!(fleet.promises.latest().table.row(dead).is_some(), "the dead node keeps its row");
+    assert_eq!(offer(&mut fleet), Some(head.head.clone()));
 }
 
 fn back_up(fleet: &mut Fleet, nodes: &[NodeId]) -> Vec<Saved> {

@@ -17,6 +17,8 @@ pub(crate) fn extension(
     match sealed {
         0 => unlinked(),
         // Notaries of release 0.2.0 take only the first.
-        _ => log.extension(sealed).or_else(|unread| if has_lapsed { unlinked() } else { Err(unread) }),
+        _ => log
+            .extension(sealed)
+            .or_else(|unread| if has_lapsed { unlinked() } else { Err(unread) }),
     }
 }

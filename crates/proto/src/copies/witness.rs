@@ -9,6 +9,7 @@ mod orphan;
 mod refill;
 mod repair;
 mod replica;
+mod rescue;
 mod strays;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{COPIES, NodeId, Time};
+use inquest_seal::Report;
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
@@ -38,6 +40,8 @@ pub struct Witness {
     /// The node's own log is among them, to be repaired and expired like the rest.
     replicas: BTreeMap<NodeId, Replica>,
     seal: Option<(Certified, Time)>,
+    /// The time of the latest seal that is proven lost.
+    lost_seal: Option<Time>,
     next_seal_request: Time,
     next_upkeep: Time,
     /// What each node may still fetch from this one.
@@ -51,6 +55,8 @@ pub struct Witness {
 #[derive(Debug)]
 pub enum WitnessOutput {
     Send(NodeId, CopyMessage),
+    /// For a notary: the head of an owner that is gone.
+    Report(NodeId, Arc<Report>),
     Evidence(Box<Evidence>),
     /// For the node's [`Audits`](super::Audits).
     Grown(Grown),
@@ -68,6 +74,7 @@ struct Context<'a> {
     /// This node's own log.
     own: Option<LogStore>,
     seal: Option<&'a (Certified, Time)>,
+    lost_seal: Option<Time>,
     wants_seal: bool,
     backfill: &'a mut Backfill,
     out: &'a mut Vec<WitnessOutput>,
@@ -84,6 +91,7 @@ impl Witness {
             replicas: replicas.collect(),
             shelf,
             seal: None,
+            lost_seal: None,
             next_seal_request: now,
             next_upkeep: now.plus_ms(UPKEEP_MS),
             readers: BTreeMap::new(),
@@ -191,6 +199,10 @@ impl Witness {
     /// In place of the usual rate and allowance for old blocks, which are too much for a test.
     pub fn limit_backfill(&mut self, bytes: usize, now: Time) {
         self.backfill = Backfill::limited(bytes, now);
+    }
+
+    pub(crate) fn note_lost_seal(&mut self, time: Time) {
+        self.lost_seal = self.lost_seal.max(Some(time));
     }
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
@@ -303,9 +315,10 @@ impl Witness {
         work: impl FnOnce(&mut BTreeMap<NodeId, Replica>, &mut Refill, &mut Context),
     ) {
         let (me, cluster, seal) = (self.me, &*self.cluster, self.seal.as_ref());
-        let backfill = &mut self.backfill;
+        let (backfill, lost_seal) = (&mut self.backfill, self.lost_seal);
         let own = self.shelf.pages(me);
-        let mut context = Context { now, me, cluster, own, seal, wants_seal: false, backfill, out };
+        let mut context =
+            Context { now, me, cluster, own, seal, lost_seal, wants_seal: false, backfill, out };
         work(&mut self.replicas, &mut self.refill, &mut context);
         if context.wants_seal {
             self.request_seal(now, out);

@@ -167,7 +167,8 @@ impl Life {
         if head.blocks <= sealed {
             return Ok(None);
         }
-        let extension = extension(&self.store, head, sealed, has_lapsed).map_err(io::Error::other)?;
+        let extension =
+            extension(&self.store, head, sealed, has_lapsed).map_err(io::Error::other)?;
         Ok(Some((Copied { head: signed.clone(), holders: copied.holders.clone() }, extension)))
     }
 

@@ -30,6 +30,7 @@ use crate::{Conduct, Input, Machine, Now, Output, Role, Tuning};
 pub use boot::Boot;
 use notary::NotaryMachine;
 use owner::Owner;
+use rollbacks::Losses;
 
 /// How long a machine waits after its disk has failed, before it starts over.
 const RETRY_MS: u64 = 1_000;
@@ -73,7 +74,7 @@ impl Node {
         let notary = NotaryMachine::new(
             credentials(),
             data.subfolder("notary")?,
-            shelf.log(me)?,
+            Losses::load(shelf.log(me)?, data.clone())?,
             tuning.aside,
             boot,
             now.steady.plus_ms(tuning.listen_ms),

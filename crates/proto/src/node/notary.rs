@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use inquest_check::{Evidence, Seal};
 use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved};
-use inquest_store::{Folder, Journal, LogStore};
+use inquest_store::{Folder, Journal};
 
 use super::boot::{Anchor, Boot};
 use super::rollbacks::Losses;
@@ -36,6 +36,8 @@ pub(super) struct NotaryMachine {
     /// Whether a save has failed since the last seal.
     failing: bool,
     losses: Losses,
+    /// The time of the latest lost seal that the witness has been told of.
+    lost_seal: Option<Time>,
     /// When to say next for whom a notary without a seal waits.
     complain_at: Option<Time>,
 }
@@ -63,7 +65,7 @@ impl NotaryMachine {
     pub fn new(
         credentials: Credentials,
         folder: Folder,
-        own_log: LogStore,
+        losses: Losses,
         aside: Aside,
         boot: Boot,
         listens_until: Time,
@@ -79,7 +81,8 @@ impl NotaryMachine {
             start_at: Time(0),
             announced: Time(0),
             failing: false,
-            losses: Losses::new(own_log),
+            losses,
+            lost_seal: None,
             complain_at: None,
         }
     }
@@ -99,6 +102,11 @@ impl NotaryMachine {
         let mut said = NotaryOutput::default();
         match input {
             Input::Message { from, message: Message::Seal(message) } => {
+                if let inquest_seal::Message::Seen(Some(own)) = &message
+                    && from == self.credentials.me
+                {
+                    self.losses.see(own);
+                }
                 running.notary.receive(now, from, message, &mut said)
             }
             Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
@@ -117,6 +125,11 @@ impl NotaryMachine {
             let admission = Evidence::LostSpan(self.credentials.fresh_signer().sign(span));
             out.push(Output::Evidence(Box::new(admission)));
             out.push(Output::Local(Input::RolledBack(span)));
+        }
+        let lost_seal = running.notary.rollbacks().iter().map(|it| it.lost.header.time).max();
+        if lost_seal > self.lost_seal {
+            self.lost_seal = lost_seal;
+            out.extend(lost_seal.map(|time| Output::Local(Input::LostSeal(time))));
         }
         if *self.complain_at.get_or_insert(now.steady.plus_ms(COMPLAIN_MS[0])) <= now.steady {
             self.complain_at = Some(now.steady.plus_ms(COMPLAIN_MS[1]));

@@ -191,7 +191,7 @@ impl Owner {
                 self.credentials.cluster = cluster;
             }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
-            Input::Seal(_) | Input::Grown(_) => {}
+            Input::Seal(_) | Input::LostSeal(_) | Input::Grown(_) => {}
         }
         Ok(())
     }

@@ -6,33 +6,68 @@
 //! the same log, and no row is left to tell the two apart.
 //!
 //! If the clocks were behind after the restore, the log has other blocks with the lost times. So a
-//! start at any time that the lost seals covered leaves the same doubt.
+//! start leaves the same doubt if the restored notaries sealed it before they passed the lost seal.
+//! One that they had not sealed by then is of the lost history, and leaves none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use inquest_check::LostSpan;
-use inquest_log::{Log, Read};
-use inquest_roster::{Rosters, Time};
+use inquest_check::seal::Excerpt;
+use inquest_log::{BlockInfo, Head, Log, Read};
+use inquest_roster::{Rosters, Time, decode, encode};
 use inquest_seal::Rollback;
-use inquest_store::LogStore;
+use inquest_store::{Folder, LogStore};
+use serde::{Deserialize, Serialize};
 
+const FILE: &str = "rollbacks";
 /// How often the log is tried again, while it does not reach over a lost seal.
 const RETRY_MS: u64 = 100;
 /// How much later one node's row can end than another's in the same seal.
 const KEPT_SLACK_MS: u64 = 2_000;
+const MAX_STANDSTILLS: usize = 64;
+/// How many starts in a row are taken into one span.
+const MAX_STARTS: usize = 64;
 
 pub(super) struct Losses {
     store: LogStore,
-    /// The times of the lost seals that the log has been held against.
+    data: Folder,
+    memory: Memory,
+    /// The time of the latest seal that the node has seen in this run, and where its row ended there.
+    seen: (Time, Time),
+    /// The times of the lost seals that have been dealt with in this run.
     settled: BTreeSet<Time>,
     next_try: Time,
 }
 
+/// Saved with each verdict.
+#[derive(Default, Serialize, Deserialize)]
+struct Memory {
+    /// Where the node's row ended whenever it was overdue, and the time of the last seal with that row.
+    standstills: Vec<(Time, Time)>,
+    /// What the log was found to lack, by the time of the lost seal.
+    verdicts: BTreeMap<Time, Option<LostSpan>>,
+}
+
 impl Losses {
     /// `store` is the node's own log.
-    pub fn new(store: LogStore) -> Self {
-        Self { store, settled: BTreeSet::new(), next_try: Time(0) }
+    pub fn load(store: LogStore, data: Folder) -> io::Result<Self> {
+        let memory = data.load(FILE)?.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
+        let (seen, settled) = Default::default();
+        Ok(Self { store, data, memory, seen, settled, next_try: Time(0) })
+    }
+
+    /// Takes the node's row in a seal that is later than any before.
+    pub fn see(&mut self, excerpt: &Excerpt) {
+        let closed = excerpt.row.as_ref().map_or(Time(0), |row| row.head.body.closed);
+        self.seen = (excerpt.header.time, closed);
+        if closed < excerpt.header.horizon {
+            let standstills = &mut self.memory.standstills;
+            standstills.pop_if(|(last, _)| *last == closed);
+            standstills.push((closed, excerpt.header.time));
+            standstills.drain(..standstills.len().saturating_sub(MAX_STANDSTILLS));
+        }
     }
 
     /// The spans to admit, each once in a run.
@@ -47,11 +82,12 @@ impl Losses {
             return spans;
         }
         for rollback in rollbacks {
-            let lost = &rollback.lost.header;
-            if !self.settled.contains(&lost.time) {
+            let lost = rollback.lost.header.time;
+            if !self.settled.contains(&lost) {
                 self.next_try = now.plus_ms(RETRY_MS);
-                if let Ok(span) = self.missing(rollback, rosters) {
-                    self.settled.insert(lost.time);
+                let known = self.memory.verdicts.get(&lost).copied();
+                if let Some(span) = known.or_else(|| self.judge(rollback, rosters)) {
+                    self.settled.insert(lost);
                     spans.extend(span);
                 }
             }
@@ -59,26 +95,66 @@ impl Losses {
         spans
     }
 
-    fn missing(&self, rollback: &Rollback, rosters: &Rosters) -> Read<Option<LostSpan>> {
-        let lost = &rollback.lost.header;
-        let roster = rosters.version(lost.next_roster_version);
-        if roster.is_some_and(|roster| !roster.is_active(self.store.owner())) {
-            return Ok(None);
+    /// None while it is too soon to tell. A log counts as whole only once it is sealed again.
+    fn judge(&mut self, rollback: &Rollback, rosters: &Rosters) -> Option<Option<LostSpan>> {
+        let (lost, (seen, closed)) = (rollback.lost.header.time, self.seen);
+        (seen > lost).then_some(())?;
+        let later = self.memory.standstills.iter().filter(|&&(_, until)| until > lost);
+        let sealed = later.map(|&(closed, _)| closed).min().unwrap_or(lost);
+        let span = missing(&self.store, rollback, sealed, rosters).ok()?;
+        (span.is_some() || closed > lost).then_some(())?;
+        self.memory.verdicts.insert(lost, span);
+        if let Err(error) = self.data.save(FILE, &encode(&self.memory)) {
+            tracing::error!("{error}");
         }
-        let head = self.store.head().map_or(inquest_log::Head::EMPTY, |head| head.body);
-        let pages = self.store.in_passing();
-        let log = Log::new(&head, &pages);
-        let block = log.block_by_time(lost.horizon)?;
-        let before = block.number.checked_sub(1).map(|number| log.block(number)).transpose()?;
-        let is_start = before.is_none_or(|before| before.incarnation != block.incarnation);
-        let span = LostSpan { from: block.opened, until: block.closed };
-        if is_start && block.closed > lost.time {
-            return Ok(Some(span));
-        }
-        let kept = rollback.later.row.as_ref().map(|row| row.head.body.closed);
-        let Some(kept) = kept.filter(|&kept| kept < lost.horizon) else { return Ok(None) };
-        let first = log.block_by_time(kept.minus_ms(KEPT_SLACK_MS))?;
-        let span = LostSpan { from: first.opened, until: block.closed.max(lost.time) };
-        Ok((first.incarnation != block.incarnation).then_some(span))
+        Some(span)
     }
+}
+
+/// The restored notaries had `sealed` the log up to that time at most, when they passed the lost seal.
+fn missing(
+    store: &LogStore,
+    rollback: &Rollback,
+    sealed: Time,
+    rosters: &Rosters,
+) -> Read<Option<LostSpan>> {
+    let lost = &rollback.lost.header;
+    if !rollback.may_concern(store.owner(), rosters) {
+        return Ok(None);
+    }
+    let head = store.head().map_or(Head::EMPTY, |head| head.body);
+    let pages = store.in_passing();
+    let log = Log::new(&head, &pages);
+    let block = log.block_by_time(lost.horizon)?;
+    let mut from = if block.closed > lost.time { start_of_absence(&log, &block)? } else { None };
+    let kept = rollback.later.row.as_ref().map(|row| row.head.body.closed);
+    if let Some(kept) = kept.filter(|&kept| kept < lost.horizon) {
+        let (since, until) =
+            (kept.minus_ms(KEPT_SLACK_MS), from.unwrap_or(lost.horizon).min(sealed));
+        if since < until {
+            let first = log.block_by_time(since)?;
+            if first.incarnation != log.block_by_time(until)?.incarnation {
+                from = Some(first.opened);
+            }
+        }
+    }
+    Ok(from.map(|from| LostSpan { from, until: block.closed.max(lost.time) }))
+}
+
+/// When the node stopped, if it was not recording as `block` began. A start closes one block, and the
+/// next only once that is sealed.
+fn start_of_absence(log: &Log, block: &BlockInfo) -> Read<Option<Time>> {
+    let is_start = |block: &BlockInfo| match block.number.checked_sub(1) {
+        Some(before) => Read::Ok(log.block(before)?.incarnation != block.incarnation),
+        None => Ok(true),
+    };
+    let mut from = is_start(block)?.then_some(block.opened);
+    for number in (0..block.number).rev().take(MAX_STARTS) {
+        let earlier = log.block(number)?;
+        if !is_start(&earlier)? {
+            break;
+        }
+        from = Some(earlier.opened);
+    }
+    Ok(from)
 }

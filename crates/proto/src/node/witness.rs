@@ -14,12 +14,16 @@ impl Machine for Witness {
                 self.receive(now.steady, from, message, &mut outputs);
             }
             Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
+            Input::LostSeal(time) => self.note_lost_seal(time),
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}
         }
         out.extend(outputs.into_iter().map(|output| match output {
             WitnessOutput::Send(to, message) => {
                 Output::Send { to, message: Message::Copy(message) }
+            }
+            WitnessOutput::Report(to, report) => {
+                Output::Send { to, message: Message::Seal(inquest_seal::Message::Report(report)) }
             }
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
             WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),

@@ -130,6 +130,7 @@ impl Notary {
             self.height.streak = last.streak.saturating_add(1);
         }
         let before = std::mem::replace(&mut self.tip, tip);
+        self.tip.rollbacks = self.rollbacks().to_vec();
         (self.tip_changes, self.skip, self.current) = (changes, skip, true);
         self.forget_shown();
         self.clocks.observe_seal(self.tip.header().time, self.now);

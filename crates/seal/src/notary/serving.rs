@@ -11,10 +11,13 @@ const MAX_REPORTS_PER_MESSAGE: usize = 64;
 
 impl Notary {
     pub(super) fn on_report(&mut self, from: NodeId, report: Arc<Report>) {
-        if from == report.head.signer
-            && self.is_seated()
-            && self.reports.accept(report, &self.tip, &self.rosters, self.now.steady)
-        {
+        let (tip, rosters, now) = (&self.tip, &self.rosters, self.now.steady);
+        let report = match self.is_seated() {
+            true if from == report.head.signer => Some(report),
+            true => self.reports.rescues.take(report, tip, rosters, now),
+            false => None,
+        };
+        if report.is_some_and(|report| self.reports.accept(report, tip, rosters, now)) {
             self.forward_soon();
         }
     }

@@ -8,7 +8,7 @@ use inquest_check::seal::{Row, Seal};
 use inquest_log::{Extension, Head, Log, Packer, PageSet};
 use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
 use inquest_seal::{
-    Message, Notary, NotaryOutput, Now, Reporter, ReporterOutput, Rollback, Save, Saved,
+    Message, Notary, NotaryOutput, Now, Report, Reporter, ReporterOutput, Rollback, Save, Saved,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -142,6 +142,16 @@ impl Machine {
 
     pub fn crash(&mut self) {
         self.process = None;
+    }
+
+    /// Closes a block that only its witnesses hear of, and gives what they can offer in its name.
+    pub fn last_report(&mut self) -> Arc<Report> {
+        let signer =
+            Signer::new(self.key.clone(), &self.rosters, self.node, Incarnation::default());
+        let block = self.log.close(self.log.head().closed.plus_ms(1), signer.incarnation, 0);
+        self.extension.push(&block);
+        let (head, extension) = (signer.sign(block.head), self.extension.clone());
+        Arc::new(Report { head, extension, holding: None })
     }
 
     /// Goes on from `sealed` with none of its pages.
