@@ -4,6 +4,8 @@
 //! So each is judged here: every confirmed write is in the sealed log or, if it has no copy left, in
 //! an admitted gap. And nobody is called a liar.
 
+mod mixes;
+mod notaries;
 mod restored;
 
 use std::collections::BTreeSet;
@@ -127,12 +129,16 @@ fn known_issue_a_fleet_restored_with_clocks_behind_starts_cold_beside_a_newer_no
 
 impl Trial {
     fn new(seed: u64) -> Self {
+        Self::choosing(seed, |_| node_id(seeded(seed, "owner", 0).random_range(0..NODES)))
+    }
+
+    fn choosing(seed: u64, owner: impl Fn(&World) -> NodeId) -> Self {
         println!("seed {seed}");
         let names = (0..NODES).map(|index| format!("r-{index}")).collect();
         let topology = Topology { names, links: Vec::new() };
         let mut world =
             setup::world(seed, &Plan { topology, skews: Vec::new(), timeline: Vec::new() });
-        let owner = node_id(seeded(seed, "owner", 0).random_range(0..NODES));
+        let owner = owner(&world);
         world.host(owner).snapshot_floor = Some(64);
         let mut trial = Self { world, owner, expired: 0, dropped: Vec::new() };
         trial.recover();

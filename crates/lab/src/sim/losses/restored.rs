@@ -103,7 +103,7 @@ fn a_branch_that_is_shown_to_a_wiped_node_makes_no_gap_of_its_earlier_past() {
 }
 
 impl Trial {
-    fn sealed_until(&self) -> Time {
+    pub(super) fn sealed_until(&self) -> Time {
         self.world.history.latest_seal().unwrap().row(self.owner).unwrap().head.body.closed
     }
 

@@ -1,0 +1,151 @@
+//! Rows that a restore of the notaries has taken back, while the logs that they named are whole.
+
+use inquest_roster::{COPIES, NodeId, Standing};
+
+use super::Trial;
+use crate::sim::plan::{Action, Stop};
+
+/// The owner's witnesses are restored too, and have the old blocks again.
+#[test]
+fn a_backup_that_is_older_than_retention_costs_a_running_node_nothing() {
+    let mut trial = Trial::of_plain_node(11);
+    trial.back_up_all();
+    trial.age();
+    trial.confirm_writes();
+    let witnesses = trial.witnesses().into_iter().filter(|node| !trial.notaries().contains(node));
+    for witness in witnesses.collect::<Vec<_>>() {
+        trial.world.act(Action::Stop(witness, Stop::Restore));
+    }
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
+    trial.confirm_writes();
+    trial.assert_nothing_is_lost();
+    assert_eq!(trial.admitted_spans(trial.owner).len(), 0);
+}
+
+#[test]
+fn nor_does_it_cost_a_node_whose_only_sound_copy_is_with_a_late_witness() {
+    for (seed, is_wiped) in [(12, false), (13, true)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let late = trial.witnesses().into_iter().find(|node| !trial.notaries().contains(node));
+        trial.back_up_all();
+        trial.age();
+        trial.confirm_writes();
+        trial.world.host(trial.owner).backup.take_if(|_| is_wiped);
+        trial.restore_all_but(late.unwrap());
+        trial.recover();
+        trial.confirm_writes();
+        trial.assert_nothing_is_lost();
+        assert_eq!(trial.admitted_spans(trial.owner).len(), 0);
+    }
+}
+
+#[test]
+fn a_dead_node_gets_its_row_back_from_a_witness() {
+    for (seed, stop) in [(14, Stop::Restore), (15, Stop::Wipe)] {
+        let mut trial = Trial::of_plain_node(seed);
+        trial.back_up_all();
+        trial.confirm_writes();
+        trial.world.act(Action::Stop(trial.owner, Stop::Wipe));
+        trial.stop_notaries(stop);
+        trial.start_all_but_the_owner();
+        trial.assert_nothing_is_lost();
+        trial.recover();
+        trial.assert_nothing_is_lost();
+    }
+}
+
+#[test]
+fn so_does_a_node_that_was_retired_after_the_backup() {
+    for (seed, stop) in [(16, Stop::Restore), (17, Stop::Wipe)] {
+        let mut trial = Trial::of_plain_node(seed);
+        trial.back_up_all();
+        trial.confirm_writes();
+        trial.retire_owner();
+        trial.stop_notaries(stop);
+        trial.start_all_but_the_owner();
+        trial.assert_nothing_is_lost();
+    }
+}
+
+/// Its witnesses hold writes that were never confirmed.
+#[test]
+fn the_row_of_a_node_that_was_retired_before_the_backup_stays() {
+    let mut trial = Trial::of_plain_node(18);
+    trial.retire_while_overdue();
+    trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+    let sealed = trial.sealed_until();
+    trial.back_up_all();
+    trial.run(5_000);
+    trial.stop_notaries(Stop::Restore);
+    trial.start_all_but_the_owner();
+    assert_eq!(trial.sealed_until(), sealed);
+}
+
+#[test]
+fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
+    for (seed, stop) in [(19, Stop::Restore), (20, Stop::Wipe)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let restart = |trial: &mut Trial| {
+            for node in [trial.owner, trial.notaries()[0]] {
+                trial.world.act(Action::Stop(node, Stop::Kill));
+                trial.recover();
+            }
+        };
+        trial.back_up_all();
+        trial.run(4_000);
+        restart(&mut trial);
+        trial.confirm_writes();
+        trial.stop_notaries(stop);
+        trial.recover();
+        restart(&mut trial);
+        let published = &trial.world.history.published;
+        assert!(published.iter().all(|(.., evidence)| evidence.lost_span().is_none()));
+    }
+}
+
+impl Trial {
+    /// The owner is no notary, and nor is one of its witnesses.
+    pub(super) fn of_plain_node(seed: u64) -> Self {
+        Self::choosing(seed, |world| {
+            let duties = world.cluster.rosters().duties();
+            let witnesses = |node| duties.witness_line(node).take(COPIES);
+            let seats = |node| witnesses(node).filter(|&it| duties.is_notary(it)).count();
+            world
+                .nodes()
+                .filter(|&node| !duties.is_notary(node) && seats(node) == 2)
+                .nth(2)
+                .unwrap()
+        })
+    }
+
+    pub(super) fn notaries(&self) -> Vec<NodeId> {
+        self.world.cluster.rosters().duties().notaries().to_vec()
+    }
+
+    pub(super) fn retire_owner(&mut self) {
+        let owner = self.owner;
+        self.world.amend(|roster| roster.nodes[owner.index()].standing = Standing::Retired);
+        self.world.act(Action::Stop(owner, Stop::Kill));
+        self.run(6_000);
+    }
+
+    /// Those of every roster version, so that no table is left.
+    fn stop_notaries(&mut self, stop: Stop) {
+        let rosters = self.world.cluster.rosters().clone();
+        let is_seated = |node| {
+            rosters.versions().any(|it| rosters.duties_at(it.version).unwrap().is_notary(node))
+        };
+        for notary in self.world.nodes().filter(|&node| is_seated(node)) {
+            self.world.act(Action::Stop(notary, stop));
+        }
+        self.run(1_000);
+        self.world.history.seals.clear();
+    }
+
+    fn start_all_but_the_owner(&mut self) {
+        let owner = self.owner;
+        self.world.nodes().filter(|&node| node != owner).for_each(|node| self.world.start(node));
+        self.run(50_000);
+    }
+}
