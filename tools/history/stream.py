@@ -78,7 +78,9 @@ def flood(path: Path, node: str, job: str) -> Call:
         ):
             link.settimeout(FLOODING_S)
             link.connect(str(path))
-            writer.submit(_send, link, [{"watch": ["evict"]}, *batches])
+            _send(link, [{"watch": ["evict"]}])
+            any(word["type"] == "state" and not word["more"] for word in map(json.loads, lines))
+            writer.submit(_send, link, batches)
             for word in map(json.loads, lines):
                 if word["type"] == "logged" and not word["rejected"]:
                     reply["logged"].append([word["id"], word["time"]])
