@@ -80,6 +80,8 @@ def leads_are_kept_apart(history: History) -> Findings:
         for name in answer.reply.get("leads", []):
             lead = by_id.get(name)
             kinds = LEAD_KINDS | ({"absent"} if answer.verb == "why-not" else set())
+            # An input from before the lookback is shown as standing.
+            kinds |= {"standing"} if lead and lead.self_reported else set()
             held = lead and lead.kind in kinds and lead.status == "unverified"
             held = held and name not in answer.reply["root_causes"]
             yield None if held else f"[{answer}] has the lead {lead or name}"

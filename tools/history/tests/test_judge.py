@@ -697,3 +697,9 @@ class JudgeTest(unittest.TestCase):
         ):
             self.history.faults[1:] = [outage]
             self.assertEqual("gaps_fill_after_healing" in self.broken(), is_caught)
+
+    def test_a_standing_lead_must_be_an_input(self) -> None:
+        self.edit("lie", 1, kind="standing", self_reported=True)
+        self.assertNotIn("leads_are_kept_apart", self.broken())
+        self.edit("lie", 1, self_reported=False)
+        self.caught_by("leads_are_kept_apart")
