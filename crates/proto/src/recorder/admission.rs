@@ -79,6 +79,7 @@ impl Scribe {
     }
 
     pub fn begin(&mut self, source: Option<Source>, adds: bool, spent: Spent) -> Attempt {
+        self.drop_overtaken_allowances();
         let whole = self.budget(adds);
         let mut budget = spent.left_of(whole);
         let is_short = budget.visits < whole.visits / 2 || budget.memory < whole.memory / 2;

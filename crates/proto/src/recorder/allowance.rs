@@ -6,7 +6,9 @@
 //! correct one refuses more inputs, and a liar is cut off by its neighbours.
 //!
 //! A liar can name any allowance. So one counts only against a source that is heavy by this node's own
-//! measure, and always leaves a quarter more than what stood when the peer first named one.
+//! measure, and always leaves a quarter more than what stood when the peer first named one. It is
+//! void if nothing stands, or far more than it allows: a correct peer would not name the first, and
+//! has to cut the link for the second whatever this node does.
 
 use inquest_roster::{NodeId, Time};
 
@@ -39,8 +41,12 @@ impl Recorder {
     pub(super) fn take_allowance(&mut self, now: Moment, from: NodeId, messages: u64, hops: u8) {
         let until = now.steady.plus_ms(LASTS_MS);
         let Scribe { allowances, engine, .. } = &mut self.scribe;
-        let first = || engine.count_sends(from) as u64 * 5 / 4;
-        let least = allowances.get(&from).map_or_else(first, |last| last.least);
+        let sends = engine.count_sends(from) as u64;
+        if sends == 0 || is_overtaken(messages, sends) {
+            allowances.remove(&from);
+            return;
+        }
+        let least = allowances.get(&from).map_or(a_quarter_more(sends), |last| last.least);
         allowances.insert(from, Allowance { messages: messages.max(least), least, hops, until });
     }
 
@@ -71,6 +77,12 @@ impl Recorder {
 }
 
 impl Scribe {
+    /// Call it between steps.
+    pub fn drop_overtaken_allowances(&mut self) {
+        let sends = |peer| self.engine.count_sends(peer) as u64;
+        self.allowances.retain(|&peer, it| !is_overtaken(it.messages, sends(peer)));
+    }
+
     /// Whether the open step, by which `source` has added `growth`, sends a peer more than it allows.
     pub fn exceeds_allowance(&self, source: Source, growth: f64) -> bool {
         let is_exceeded = |(&peer, allowance): (&NodeId, &Allowance)| {
@@ -80,4 +92,12 @@ impl Scribe {
         };
         self.room.share(source) + growth >= HELD_SHARE && self.allowances.iter().any(is_exceeded)
     }
+}
+
+fn is_overtaken(allowed: u64, sends: u64) -> bool {
+    sends > a_quarter_more(allowed)
+}
+
+fn a_quarter_more(messages: u64) -> u64 {
+    messages.saturating_add(messages / 4)
 }

@@ -291,6 +291,42 @@ fn a_false_allowance_does_not_cut_off_a_large_table_that_changes_little() {
     assert!(wire.ends[1].recorder.scribe.fullness() > 0.5 && wire.holds(2, &route(10_999)));
 }
 
+/// The liar names nothing or little from the start, whether its victim is a peer or the application.
+#[test]
+fn an_allowance_that_no_correct_node_would_name_stops_no_source() {
+    for (source, messages) in [(0, 0), (1, 0), (0, 500), (1, 500)] {
+        let mut wire = Wire::line(3, 0);
+        wire.run(100);
+        shrink_blocks(&mut wire, 1);
+        for start in (0..11_000).step_by(100) {
+            let (now, lie) = (wire.moment(1), LinkMessage::Allowance { messages, hops: 0 });
+            wire.ends[1].recorder.receive(now, NodeId(2), lie, &mut Vec::new());
+            wire.write(source, originations(start..start + 100), true);
+            wire.run(100);
+        }
+        wire.run(1_000);
+        assert!(
+            !is_barred(&wire, 1, 0) && wire.ends[1].refusals.is_empty(),
+            "r-{source} is stopped"
+        );
+        assert!(wire.ends[1].recorder.scribe.fullness() > 0.5 && wire.holds(2, &route(10_999)));
+    }
+}
+
+#[test]
+fn an_allowance_is_void_once_it_is_left_far_behind_though_it_has_not_lapsed() {
+    let mut wire = Wire::line(3, 0);
+    wire.run(100);
+    shrink_blocks(&mut wire, 1);
+    wire.write(0, originations(0..100), true);
+    wire.run(500);
+    let (now, lie) = (wire.moment(1), LinkMessage::Allowance { messages: 100, hops: 0 });
+    wire.ends[1].recorder.receive(now, NodeId(2), lie, &mut Vec::new());
+    wire.write(0, originations(100..11_000), true);
+    wire.run(10_000);
+    assert!(!is_barred(&wire, 1, 0) && wire.holds(2, &route(10_999)));
+}
+
 /// `r-2` stands for a hub, which is full long before the origin's neighbour has much.
 #[test]
 #[should_panic(expected = "a correct relay is cut off")]
