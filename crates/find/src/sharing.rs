@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use inquest_check::Cut;
 use inquest_log::{Page, Touched};
 
 use crate::{Job, Kept};
@@ -28,15 +29,15 @@ impl Job {
     /// Runs the check, and keeps what it finds if that is little.
     pub(crate) fn check_and_share(&mut self) {
         self.check.accept_added();
-        let is_spent = || (self.is_spent)() || self.pages.is_over_share();
+        let limit = || self.pages.is_over_share().then_some(Cut::TooLarge).or_else(&self.limit);
         let tasks = self.check.pending().len();
         let is_shared = self.is_shared && (1..=MAX_TASKS).contains(&tasks);
         let Some(cache) = self.pages.cache().filter(|_| is_shared) else {
-            return self.check.run(&self.pages, &is_spent);
+            return self.check.run(&self.pages, &limit);
         };
         let touched = Touched::new(&self.pages);
         self.check.collected = Some(Vec::new());
-        self.check.run(&touched, &is_spent);
+        self.check.run(&touched, &limit);
         let collected = self.check.collected.take().unwrap_or_default();
         if (1..=MAX_FINDINGS).contains(&collected.len()) {
             let (basis, pages): (_, Arc<[Arc<Page>]>) =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
+use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -21,7 +22,7 @@ use crate::gateway::Gateway;
 use crate::source::Queued;
 use crate::status::SharedStatus;
 use crate::transfer::Room;
-use crate::{Cause, Problem};
+use crate::{Cause, Problem, deadline};
 
 const MAX_QUESTION_BYTES: usize = 64 << 10;
 
@@ -37,10 +38,12 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/changes", get(changes))
         .route("/api/tables", get(tables))
         .route("/api/horizon", get(horizon))
-        .route("/api/export", post(export))
         .route("/api/proof", post(proof))
         .route("/api/present", post(present))
         .route("/api/{verb}", get(ask))
+        .route_layer(from_fn(deadline::enforce))
+        // An upload has its own time limit.
+        .route("/api/export", post(export))
         .method_not_allowed_fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES))
         .layer(Extension(Arc::<SharedStatus>::default()))

@@ -5,6 +5,7 @@
 
 mod admission;
 mod api;
+mod deadline;
 mod format;
 mod gateway;
 mod guard;

@@ -11,6 +11,7 @@ use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
 use tracing::{Instrument, debug, debug_span};
 
+use crate::allowance::Deadlines;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
 use crate::sources::Sources;
@@ -140,11 +141,14 @@ impl Asker {
             newest.clone()
         };
         debug!(height = seal.height(), "sealed");
-        let mut inquiry = walker.walk(cluster.clone(), &seal, &question, &mut watch).await;
+        let deadlines = Deadlines::starting_now();
+        let mut inquiry =
+            walker.walk(cluster.clone(), &seal, &question, deadlines, &mut watch).await;
         if inquiry.as_ref().is_ok_and(|it| pinned.release_for(&it.answer, &seal, &newest, &cluster))
+            && deadlines.allow_another_attempt()
         {
             drop(inquiry);
-            inquiry = walker.walk(cluster, &newest, &question, &mut watch).await;
+            inquiry = walker.walk(cluster, &newest, &question, deadlines, &mut watch).await;
         }
         let inquiry = inquiry?;
         if is_dated {
@@ -208,7 +212,8 @@ impl Asker {
     /// The text of a saved answer, under this operator's signature.
     pub fn save(&self, answer: &Answer, proof: &Proof) -> String {
         // Pages that came after a log was given up may fill a gap, and the file must match its proof.
-        let fuller = (!answer.complete).then(|| proof.check(&self.cluster()).ok()).flatten();
+        let may_differ = !answer.complete && !proof.was_only_cut();
+        let fuller = may_differ.then(|| proof.check(&self.cluster()).ok()).flatten();
         let fuller = fuller.map(|mut fuller| {
             fuller.answer.stats = Stats { nodes: fuller.answer.stats.nodes, ..answer.stats };
             fuller.answer

@@ -210,6 +210,9 @@ impl<'a> Race<'a> {
                 }
             }
         }
+        if job.is_spent() {
+            return (job, advanced);
+        }
         let silent: Vec<_> = self.calls.iter().map(|call| call.source).collect();
         let in_vain = silent.iter().chain(self.failed.iter().filter(|_| !advanced));
         self.fetcher.dead_ends.lock().extend(in_vain.map(|&source| (log, source)));
@@ -220,7 +223,7 @@ impl<'a> Race<'a> {
     /// Starts calls as they fall due. None once no reply is worth waiting for.
     async fn next_reply(&mut self, job: &Job) -> Option<Reply> {
         let sources = &self.fetcher.sources;
-        loop {
+        while !job.is_spent() {
             let now = Instant::now();
             self.calls.iter_mut().for_each(Call::watch);
             let working = self.calls.iter().filter(|call| call.is_late_and_up()).count();
@@ -247,6 +250,7 @@ impl<'a> Race<'a> {
                 return reply;
             }
         }
+        None
     }
 
     /// A node that probably has no copy gets no head start.

@@ -5,7 +5,6 @@
 //! again. Waiting questions so hold nothing, and none waits for a question of a larger class.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -20,8 +19,6 @@ pub(crate) const LARGE: usize = 2;
 /// What a byte that was moved, and a finding, take in memory.
 const PER_BYTE: u64 = 10;
 const PER_FINDING: u64 = 1 << 10;
-/// How long a question may wait for slots in all.
-pub(crate) const MAX_WAIT: Duration = Duration::from_secs(50);
 
 pub(crate) struct Budget([Arc<Semaphore>; CLASSES.len()]);
 
@@ -45,11 +42,9 @@ impl Budget {
         Ok(Slot(Some((class, permit))))
     }
 
-    /// First come, first served. None if that takes longer than `patience`, which it uses up.
-    pub async fn take(&self, class: usize, patience: &mut Duration) -> Option<Slot> {
-        let deadline = Instant::now() + *patience;
+    /// First come, first served. None if the turn does not come by the `deadline`.
+    pub async fn take(&self, class: usize, deadline: Instant) -> Option<Slot> {
         let permit = timeout_at(deadline, self.0[class].clone().acquire_owned()).await.ok()?;
-        *patience = deadline - Instant::now();
         Some(Slot(Some((class, permit.expect("the slots are never closed")))))
     }
 }
@@ -70,9 +65,13 @@ impl Slot {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures_util::FutureExt;
 
     use super::*;
+
+    const MAX_WAIT: Duration = Duration::from_secs(50);
 
     #[test]
     fn a_growing_question_moves_up_one_slot_at_a_time() {
@@ -91,14 +90,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn waits_for_slots_add_up_to_a_deadline() {
         let (budget, last, started) = (Budget::default(), CLASSES.len() - 1, Instant::now());
-        let (other, mut patience) = (budget.try_take(last, true), MAX_WAIT);
+        let (other, deadline) = (budget.try_take(last, true), started + MAX_WAIT);
         let leaves = tokio::time::sleep(MAX_WAIT / 2).map(|()| drop(other));
-        let (first, ()) = tokio::join!(budget.take(last, &mut patience), leaves);
-        assert!(first.is_some() && budget.take(last, &mut patience).await.is_none());
+        let (first, ()) = tokio::join!(budget.take(last, deadline), leaves);
+        assert!(first.is_some() && budget.take(last, deadline).await.is_none());
         assert_eq!(started.elapsed(), MAX_WAIT);
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn large_questions_stay_within_the_budget_and_leave_room_for_middling_ones() {
         let budget = Budget::default();
         let fill = |is_large| -> Vec<_> {
@@ -109,8 +108,8 @@ mod tests {
         assert_eq!(large.iter().chain(&middling).map(most).sum::<u64>(), 6 << 30);
         assert_eq!(middling.len(), 32 + 16);
 
-        let (class, mut patience) = (budget.try_take(0, true).err().unwrap(), MAX_WAIT);
-        let mut waiting = Box::pin(budget.take(class, &mut patience));
+        let class = budget.try_take(0, true).err().unwrap();
+        let mut waiting = Box::pin(budget.take(class, Instant::now() + MAX_WAIT));
         assert!((&mut waiting).now_or_never().is_none());
         large.swap_remove(1);
         assert!(budget.try_take(1, true).is_err(), "the one that waited goes first");

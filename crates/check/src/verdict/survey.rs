@@ -4,6 +4,8 @@
 //! have come to the same. Any other record is checked again there, in its turn. The survey also finds
 //! nearly all that a verdict still needs, which saves building the graph for each round of a dispute.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Derivation, Tuple};
 use itertools::Itertools;
@@ -46,15 +48,17 @@ pub(super) struct Passed<'w> {
     compared: Vec<Compared<'w>>,
     read: SmallVec<[NodeId; 8]>,
     has_asked_fleet: bool,
+    pub work: usize,
 }
 
 impl<'w> Survey<'w> {
     /// `places` are in order, and each has been read.
     pub fn of(blank: &Graph<'w>, places: Vec<Place>) -> Self {
+        let work = AtomicUsize::new(0);
         let run = |places: &[Place]| {
             let (mut graph, mut wanted, mut unfinished) = (blank.blank(), Vec::new(), Vec::new());
             let survey = |&place: &Place| {
-                let surveyed = graph.survey(place);
+                let surveyed = graph.survey(place, &work);
                 unfinished.extend((!graph.wanted.is_empty()).then_some(place));
                 wanted.append(&mut graph.wanted);
                 surveyed
@@ -103,17 +107,25 @@ impl<'w> Graph<'w> {
         self.compared.extend(passed.compared.iter().map(|it| Compared { under: Some(at), ..*it }));
         self.read.extend(&passed.read);
         self.has_asked_fleet |= passed.has_asked_fleet;
+        self.work += passed.work;
     }
 
-    fn survey(&mut self, place @ (node, _): Place) -> Surveyed<'w> {
+    /// Once all cores together have done a verdict's `work`, the other records are left to the graph.
+    fn survey(&mut self, place @ (node, _): Place, work: &AtomicUsize) -> Surveyed<'w> {
         let step = self.step_of(place).expect("it has been read");
-        let passed = self.check_alone(node, step);
+        let passed = self.check_alone(node, step, work);
         let causes = if self.forward { None } else { self.plain_causes(node, step) };
         Surveyed { step, time: step.record.time, before: step.before.as_ref(), causes, passed }
     }
 
-    fn check_alone(&mut self, node: NodeId, step: &'w Step) -> Option<Passed<'w>> {
-        let query = step.replay().filter(|_| !step.is_misplaced)?;
+    fn check_alone(
+        &mut self,
+        node: NodeId,
+        step: &'w Step,
+        work: &AtomicUsize,
+    ) -> Option<Passed<'w>> {
+        let is_due = !step.is_misplaced && self.can_afford(work.load(Relaxed));
+        let query = step.replay().filter(|_| is_due)?;
         self.read.clear();
         let (trust, replay) = self.verify_replay(node, query, None);
         let passed = Passed {
@@ -121,7 +133,9 @@ impl<'w> Graph<'w> {
             compared: self.compared.drain(..).collect(),
             read: self.read.drain().collect(),
             has_asked_fleet: std::mem::take(&mut self.has_asked_fleet),
+            work: std::mem::take(&mut self.work),
         };
+        work.fetch_add(passed.work, Relaxed);
         if self.wanted.is_empty() && self.is_blank() {
             return (trust == Trust::Verified).then_some(passed);
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use inquest_check::{Answer, Question, Subject};
-use inquest_find::{Job, Progress, serve};
+use inquest_check::{Answer, Cut, Question, Subject};
+use inquest_find::{Job, Progress, Walk, serve};
 
 use crate::stage::{ROUTE, Stage, id};
 
@@ -13,7 +13,7 @@ fn cut_after(stage: &Stage, question: &Question, looks: usize) -> (Answer, usize
     let taken = Arc::new(AtomicUsize::new(0));
     let answer = limited(stage, question, |job| {
         let taken = taken.clone();
-        job.limit(move || taken.fetch_add(1, Relaxed) >= looks);
+        job.limit(move || (taken.fetch_add(1, Relaxed) >= looks).then_some(Cut::TooLarge));
     });
     (answer, taken.load(Relaxed))
 }
@@ -23,41 +23,113 @@ fn limited(stage: &Stage, question: &Question, limit: impl Fn(&mut Job)) -> Answ
     let mut walk = stage.start(question.clone());
     let verdict = walk.drive(|jobs| {
         for job in jobs {
-            let node = &stage.nodes[job.node().index()];
             limit(job);
-            job.work();
-            while !job.is_done() {
-                let request = job.request(job.node());
-                let reply = serve(&stage.cluster, &node.signer, &node.pages, &request);
-                assert_ne!(job.accept(job.node(), &reply, 0), Progress::None);
-            }
+            complete(stage, job);
         }
     });
-    let offline = walk.proof().check(&stage.cluster).unwrap().answer;
-    assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
+    assert_checks_offline(stage, &walk, &verdict.answer);
     verdict.answer
 }
 
-#[test]
-fn wherever_a_question_is_cut_it_says_so_and_its_proof_gives_the_same_answer() {
-    let stage = Stage::converged(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (0, 3, 5)]);
+fn complete(stage: &Stage, job: &mut Job) {
+    let node = &stage.nodes[job.node().index()];
+    job.work();
+    while !job.is_done() {
+        let reply = serve(&stage.cluster, &node.signer, &node.pages, &job.request(job.node()));
+        assert_ne!(job.accept(job.node(), &reply, 0), Progress::None);
+    }
+}
+
+fn assert_checks_offline(stage: &Stage, walk: &Walk, answer: &Answer) {
+    let offline = walk.proof().check(&stage.cluster).unwrap().answer;
+    assert_eq!(&Answer { stats: answer.stats, ..offline }, answer);
+}
+
+fn assert_only_lacks_what_is_too_large(answer: &Answer) {
+    assert!(answer.faults.is_empty(), "{:?}", answer.faults);
+    assert!(answer.missing.iter().all(|it| !it.retry && it.reason.contains("too large")));
+}
+
+fn ring() -> Stage {
+    Stage::converged(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (0, 3, 5)])
+}
+
+fn questions(stage: &Stage) -> [Question; 5] {
     let (node, pattern) = (id(3), stage.pattern(ROUTE));
-    for subject in [
+    [
         Subject::Burst { node, pattern: pattern.clone() },
         Subject::WhyStill { node, pattern: pattern.clone() },
         Subject::WhyNot { node, pattern: stage.pattern("route(10.99.0.0/16)") },
         Subject::Effects { node: id(0), pattern: Some(pattern.clone()) },
         Subject::Find { pattern },
-    ] {
-        let question = stage.question(subject);
+    ]
+    .map(|subject| stage.question(subject))
+}
+
+#[test]
+fn wherever_a_question_is_cut_it_says_so_and_its_proof_gives_the_same_answer() {
+    let stage = ring();
+    for question in questions(&stage) {
         let (whole, looks) = cut_after(&stage, &question, usize::MAX);
         assert!(whole.complete && !cut_after(&stage, &question, 0).0.complete);
         for looks in (0..looks).step_by(looks / 40 + 1) {
             let (answer, _) = cut_after(&stage, &question, looks);
-            assert!(answer.faults.is_empty(), "{:?}", answer.faults);
-            assert!(answer.missing.iter().all(|it| !it.retry && it.reason.contains("too large")));
+            assert_only_lacks_what_is_too_large(&answer);
             if answer.complete {
                 assert_eq!(Answer { stats: whole.stats, ..answer }, whole, "at {looks}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_walk_that_runs_out_of_time_has_its_verdict_at_the_next_try_and_may_be_asked_again() {
+    let stage = ring();
+    for question in questions(&stage) {
+        for tries in 0.. {
+            let mut walk = stage.start(question.clone());
+            let is_answered = (0..tries).any(|_| {
+                let is_answered = walk.conclude().is_some();
+                while let Some(jobs) = Some(walk.jobs()).filter(|jobs| !jobs.is_empty()) {
+                    for mut job in jobs {
+                        complete(&stage, &mut job);
+                        walk.finish(job);
+                    }
+                }
+                is_answered
+            });
+            walk.cut(Cut::OutOfTime);
+            let answer = walk.conclude().expect("no round follows a cut").answer;
+            assert!(answer.faults.is_empty(), "{:?}", answer.faults);
+            assert!(answer.missing.iter().all(|it| it.retry && it.reason.contains("out of time")));
+            assert_checks_offline(&stage, &walk, &answer);
+            assert!(walk.proof().was_only_cut());
+            if is_answered {
+                assert!(answer.complete && tries > 1);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_verdict_stops_comparing_at_its_limit_and_at_the_same_place_on_any_number_of_cores() {
+    let stage = ring();
+    for question in questions(&stage) {
+        let whole = limited(&stage, &question, |_| {});
+        let within = |most, prepare: fn(Walk) -> Walk| {
+            let mut walk = prepare(stage.start(question.clone()).comparing_at_most(most));
+            let verdict = walk.drive(|jobs| jobs.iter_mut().for_each(|job| complete(&stage, job)));
+            Answer { stats: whole.stats, ..verdict.answer }
+        };
+        for most in (0..).step_by(3) {
+            let answer = within(most, |walk| walk);
+            assert_only_lacks_what_is_too_large(&answer);
+            assert_eq!(within(most, Walk::as_if_large), answer, "at {most}");
+            if answer.complete {
+                assert!(most > 0);
+                assert_eq!(answer, whole);
+                break;
             }
         }
     }
@@ -85,6 +157,6 @@ fn a_question_whose_findings_grow_with_its_square_ends_in_a_gap() {
     let question = stage.question(Subject::Why { node: id(1), pattern, change: None });
     assert!(limited(&stage, &question, |_| {}).complete);
     let answer = limited(&stage, &question, |job| job.list_at_most(5 * STEPS));
-    assert!(!answer.complete && answer.faults.is_empty() && answer.vertices.len() > 4);
-    assert!(answer.missing.iter().all(|gap| !gap.retry && gap.reason.contains("too large")));
+    assert!(!answer.complete && answer.vertices.len() > 4);
+    assert_only_lacks_what_is_too_large(&answer);
 }

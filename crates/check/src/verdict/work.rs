@@ -1,0 +1,56 @@
+//! Bounds the work of one try at the verdict, and words the gaps that limits leave.
+//!
+//! An account is read once for each step that rests on it, and again for each moment that is in
+//! doubt, so the work can be far more than the findings list. It is counted in messages, in the
+//! graph's own order. An offline check therefore stops at the same place.
+
+use inquest_roster::NodeId;
+
+use super::graph::{Graph, Trust};
+use crate::{Cut, Task};
+
+/// How many messages one verdict goes through: a few seconds of work.
+pub(crate) const MAX_COMPARED: usize = 32_000_000;
+
+const OUT_OF_TIME: &str =
+    "the question ran out of time here, since it is too large or the asker is too busy";
+const TOO_LARGE_TO_FOLLOW: &str = "its part is too large to follow; narrow the question";
+const TOO_LARGE_TO_COMPARE: &str =
+    "its part is too large to compare with its peers' logs; narrow the question";
+
+impl Graph<'_> {
+    /// Counts one pass over so many of a node's messages. Past the limit, lists a gap instead.
+    pub fn charge(
+        &mut self,
+        node: NodeId,
+        messages: usize,
+        under: Option<usize>,
+    ) -> Result<(), Trust> {
+        self.work = self.work.saturating_add(1 + messages);
+        if self.can_afford(0) {
+            return Ok(());
+        }
+        if self.gaps.last().is_none_or(|it| {
+            (it.node, it.under, &*it.reason) != (node, under, TOO_LARGE_TO_COMPARE)
+        }) {
+            self.gap(node, under, TOO_LARGE_TO_COMPARE, false);
+        }
+        Err(Trust::listed("what it rests on is too much to compare"))
+    }
+
+    /// Lists a task that a limit has ended.
+    pub fn too_large(&mut self, node: NodeId, task: &Task, under: Option<usize>) {
+        match self.cut_before(node, task) {
+            Some(Cut::OutOfTime) => self.gap(node, under, OUT_OF_TIME, true),
+            _ => self.gap(node, under, TOO_LARGE_TO_FOLLOW, false),
+        }
+    }
+
+    pub fn cut_before(&self, node: NodeId, task: &Task) -> Option<Cut> {
+        self.logs.get(&node)?.cut_before(task)
+    }
+
+    pub fn can_afford(&self, work: usize) -> bool {
+        self.work.saturating_add(work) <= self.verifier.max_compared
+    }
+}
