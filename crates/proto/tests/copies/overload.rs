@@ -5,6 +5,10 @@ use std::rc::Rc;
 
 use inquest_proto::copies::CopyMessage;
 use inquest_roster::NodeId;
+use inquest_store::MemoryDisk;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{Fleet, running};
 
@@ -96,6 +100,36 @@ fn disks_that_fill_and_empty_one_after_another_leave_six_copies_unless_three_are
     assert_recovers(&mut fleet, 15_000, 7);
     assert!(is_within_budget(&fleet));
     fleet.run_until(400_000, |fleet| most_copies(fleet) == 4);
+}
+
+/// As in a quarantine, the owner runs on unheard, and comes back on an empty disk.
+#[test]
+fn an_owner_that_is_shut_out_just_after_other_outages_has_at_most_six_copies() {
+    for seed in 0..8 {
+        let (mut fleet, mut random) = (running(10, seed), ChaCha8Rng::seed_from_u64(seed));
+        let run = |fleet: &mut Fleet, ms: u64| {
+            for _ in 0..ms / 500 {
+                fleet.run(500);
+                assert!(most_copies(fleet) <= 6, "{} copies, seed {seed}", most_copies(fleet));
+            }
+        };
+        for _ in 0..6 {
+            let away = [(); 2].map(|()| random.random_range(1..6));
+            away.into_iter().for_each(|node| fleet.kill(node));
+            run(&mut fleet, *[500, 2_000, 5_000, 12_000].choose(&mut random).unwrap());
+            away.into_iter().for_each(|node| fleet.start(node));
+            run(&mut fleet, random.random_range(500..3_000));
+        }
+        fleet.meddler =
+            Box::new(|from, to, message| (from.0.min(to.0) > 0).then_some((from, to, message)));
+        fleet.without_seals = vec![0];
+        run(&mut fleet, if seed % 2 == 0 { 4_000 } else { 40_000 });
+        fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
+        fleet.without_seals.clear();
+        fleet.restart_on(0, MemoryDisk::new(seed));
+        run(&mut fleet, 20_000);
+        assert!(fleet.is_current(0));
+    }
 }
 
 #[test]

@@ -327,6 +327,22 @@ fn an_allowance_is_void_once_it_is_left_far_behind_though_it_has_not_lapsed() {
     assert!(!is_barred(&wire, 1, 0) && wire.holds(2, &route(10_999)));
 }
 
+/// `r-1` sees just what it would if `r-2` were correct and had half its room, and `r-0` flooded.
+#[test]
+#[should_panic(expected = "a correct source is cut off")]
+fn known_issue_a_liar_that_poses_as_a_smaller_node_gets_a_heavy_source_cut_off() {
+    let mut wire = Wire::line(3, 0);
+    wire.run(100);
+    shrink_blocks(&mut wire, 1);
+    for start in (0..11_000).step_by(100) {
+        let (now, lie) = (wire.moment(1), LinkMessage::Allowance { messages: 7_000, hops: 0 });
+        wire.ends[1].recorder.receive(now, NodeId(2), lie, &mut Vec::new());
+        wire.write(0, originations(start..start + 100), true);
+        wire.run(100);
+    }
+    assert!(!is_barred(&wire, 1, 0), "a correct source is cut off");
+}
+
 /// `r-2` stands for a hub, which is full long before the origin's neighbour has much.
 #[test]
 #[should_panic(expected = "a correct relay is cut off")]
