@@ -13,4 +13,12 @@ owner whose spares filled up too gets on as well. A spare that declines at once 
 **Cost.** Three copies that cannot grow, three that do and the owner's are seven. Six is not possible there unless a witness deletes sealed history. The spares
 delete theirs once the witnesses are back.
 
+Why no deletion helps: a confirmed write is on three witnesses, which are three spares here. For six, a full witness must delete its copy before the third
+spare starts. If it does so at once, all older history has two witnesses. If it waits until a spare holds that history, nothing is confirmed for as long as
+30 days of log take at 8 MB/s. Three silent witnesses cannot be told to delete at all.
+
+**After a quarantine.** One recorded run counted seven disks for a quarantined node. The history checker then counted folders, and a spare that has deleted its
+copy keeps an empty one, so the count could only grow. It now counts blocks. That run was not kept, so this is the likely cause and not a proven one.
+`an_owner_that_is_shut_out_just_after_other_outages_…` plays such sequences, with two witnesses away at a time.
+
 **Tests.** `an_owner_gets_past_witnesses_that_stay_full_…` and `an_owner_gets_past_spares_that_have_filled_up_too` in `proto/tests/copies/overload.rs`.

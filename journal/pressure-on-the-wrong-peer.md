@@ -13,5 +13,10 @@ tells its own source a thirty-second less. The tightest allowance is the origin'
 
 **Tests.** `a_flood_that_correct_nodes_pass_on_…`, `a_peer_that_fills_the_memory_…` and their neighbours in `proto/src/recorder/tests/capacity.rs`.
 
-**Still open.** A liar can name any allowance, so one binds only a source that has filled a quarter of the node's own state. A hub that is full before the origin's neighbours are a
-quarter full still cuts correct relays. And a liar can keep a source that heavy from growing by more than a quarter.
+**Still open, and why.** Take a line O, R, H, in which O gives R more and more, and H tells R that it has room for N messages. Either O floods and H is correct and small,
+or O is correct and H lies. R gets the same messages in both cases. It cannot leave out a send, which a replay would prove, and H cannot skip one. So once R has more than N
+to pass on, it must drop O, or go on and be dropped by a full H. The first cuts a correct link if H lies, and the second if O does. No rule at R is right in both. H's log
+would not settle it, since a liar can really fill its state. Only a limit for each origin that the whole fleet can hold would, and the roster knows neither rooms nor links.
+
+So the line is drawn at a quarter of R's state. Below it R goes on, and a hub that is full by then cuts a correct relay. Above it R drops or refuses O, and a liar
+can pose as a smaller node. Each side has a `known_issue_` test in `capacity.rs`.

@@ -16,5 +16,7 @@ the count depends on how tasks are spread over threads, so `check` would not hav
 
 **Tests.** `check/tests/lies/cut_short.rs`, and the unit tests of `query/src/allowance.rs`.
 
+The verdict had no bound yet: see [verdict-without-a-bound.md](verdict-without-a-bound.md).
+
 **Cost.** A question that needed over 60 s, as some did at an overloaded gateway, is now partial. Confirmations are fetched last, so a cut answer
 verifies little.
