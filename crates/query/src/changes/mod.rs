@@ -24,6 +24,7 @@ use jiff::Zoned;
 use tokio::time::{Instant, timeout_at};
 
 pub use self::report::{ChangedKey, ChangedTuple, Changes};
+use crate::allowance::Deadlines;
 use crate::typed::read_in_cluster_time;
 use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
 
@@ -199,7 +200,11 @@ async fn members(
         return Ok((vec![node], Gaps::new()));
     }
     let members = Question { subject: Subject::Members, scope };
-    let answer = asker.walker().walk(cluster.clone(), seal, &members, &mut |_| {}).await?.answer;
+    let answer = asker
+        .walker()
+        .walk(cluster.clone(), seal, &members, Deadlines::starting_now(), &mut |_| {})
+        .await?
+        .answer;
     let asked = |name: &str| {
         cluster.roster().find(name).ok().filter(|&node| question.node.is_none_or(|it| it == node))
     };
