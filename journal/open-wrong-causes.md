@@ -1,32 +1,8 @@
 # Open: answers that name the wrong causes
 
-These three bugs are not fixed. They showed on four correct nodes under custom rules, in answers that were complete and verified. The suspected
-places come from reading the code, and no fix was tried. Paths are under `crates/check/src`. The first two have tests that are expected to fail, in
-`crates/check/tests/lies/wrong_causes.rs`.
+This bug showed on four correct nodes under custom rules, in answers that were complete and verified. Paths are under `crates/check/src`.
 
-## A why-not misses the only change
-
-```
-input up(peer: node). input down(peer: node). input price(k: text -> n: int). input wanted(k: text).
-message offer(peer: node, k: text -> n: int).
-derived best(k: text -> n: int) prefer min n.
-derived dear(k: text). derived buy(k: text).
-rule tell: offer(P, K, N) :- down(P), price(K, N).
-rule pick: best(K, N) :- up(P), offer(P, K, N).
-rule judge: dear(K) :- best(K, N), N > 3.
-rule act: buy(K) :- wanted(K), not dear(K).
-```
-
-1. Put `up(r-0)`, `up(r-1)` and `wanted(x)` at r-2, `down(r-2)` and `price(x, 2)` at r-0, and `down(r-2)` and `price(x, 5)` at r-1.
-2. Six seconds later, drop `price(x)` at r-0. `best(x)` goes from 2 to 5, which ends `buy(x)`.
-3. Ask `why-not r-2 'buy(x)'`. The causes are three old inputs, without the drop. 0.2.0 names the drop.
-
-`why-not r-2 'dear(x)' --gone` has the same hole, also in 0.2.0.
-
-Suspected: `Holding::read` in `queries/absence/holding.rs` collects supports and negations, but no absent better rival. For a key with a selection,
-the absence of its earlier, better value could be a way, as `held_up_by_absence` in `verdict/absences/still.rs` makes one for a `not`.
-
-## Rules for the other two
+## The rules
 
 ```
 input up(peer: node). input down(peer: node).
@@ -55,19 +31,6 @@ rule f1: fin(K,N) :- up(P), m2(P,K,N), v(K,L), N <= L + 2.
 
 Put `down(r-2)` at r-0 and r-1, `up(r-0)`, `up(r-1)` and `down(r-3)` at r-2, and `up(r-2)` at r-3. Put a story's inputs, wait seven seconds, make its
 changes, and wait six more. Ask `why-not` at the end, and `why` over a window that holds all the changes. The tables leave out the key: `w 5` is `w(k, 5)`.
-
-## The first cause of a why-not can cure nothing
-
-| r-0 | r-1 | r-2 | r-3 | Changes | Question | Answer |
-|---|---|---|---|---|---|---|
-| a, b, v 1, w 5 | a, c, v 6, w 5 | a, b | v 4 | r-0 puts w 2 | `why-not r-2 big(k)` | r-1's `a` and `down` come before the change. |
-| v 2, w 2 | a, b, c, v 4, w 4 | b, ok 2 | v 6 | r-2 puts item 1, r-0 puts b | `why-not r-2 all(k)` | It names the absent `ok 1`, but not the new member. |
-| v 2, w 1 | b, v 1, w 4 | b, item 2, ok 1, ok 2 | v 2 | r-1 drops b; 0.4 s apart, r-2 puts item 1 and r-0 puts c | `why-not r-2 big(k)` | It names `N > 3`, but not the drop that alone fails it. |
-
-The first row is the bug: r-1's offer of 5 is blocked, but would lose to 2 anyway. A useless first cause showed in 4 and 6 of 230 answers, in two runs of 80 random
-stories. The other rows are omissions from the same stories, with no suspected place and no test.
-
-Suspected: `queries/absence/ways.rs` adds `contest` only to ways with a missing tuple. Blocked ways may need it too.
 
 ## A why names too much or too little in a burst
 

@@ -6,6 +6,7 @@ mod departed;
 mod history;
 mod holding;
 mod outset;
+mod premises;
 mod sweep;
 mod ways;
 
@@ -21,6 +22,7 @@ use self::history::{History, replaced_by, row_of};
 pub(crate) use self::holding::Holding;
 pub use self::outset::WhyNotQuery;
 pub(crate) use self::outset::{Fate, Outset, WhyNotFinding};
+pub(crate) use self::premises::{LastChange, Premises};
 use self::sweep::{Instant, Sweep};
 pub(crate) use self::ways::{Contest, Hindrance, Way};
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, under_prefix};

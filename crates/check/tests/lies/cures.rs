@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use inquest_check::answer::Outcome;
+use inquest_check::answer::{Outcome, Vertex};
 use inquest_check::{Answer, Subject};
-use inquest_rules::Cause;
+use inquest_rules::{Cause, Kind};
 use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 
@@ -31,68 +31,196 @@ fn under_negation_the_causes_are_the_cures() {
     judge_stories(200, |_| World::negation());
 }
 
+#[test]
+fn in_a_pipeline_the_causes_are_the_cures() {
+    judge_stories(100, |_| World::pipeline());
+}
+
+#[test]
+fn under_counts_the_causes_are_the_cures() {
+    judge_stories(100, |_| World::quorum());
+}
+
+#[test]
+fn under_generated_rules_the_causes_are_the_cures() {
+    judge_stories(150, World::generated);
+}
+
+#[test]
+fn under_recursion_the_causes_are_the_cures() {
+    judge_stories(60, |_| World::widest("shut"));
+}
+
+#[test]
+fn under_recursion_through_a_negation_the_causes_are_the_cures() {
+    judge_stories(60, |_| World::widest("closed"));
+}
+
 /// The last change of an input.
 struct Input {
     node: usize,
     id: String,
     now: Option<String>,
     before: Option<String>,
+    /// What else it has been.
+    earlier: Vec<Option<String>>,
+}
+
+/// An input is set to a tuple, or taken back.
+#[derive(Clone)]
+struct Edit {
+    node: usize,
+    key: String,
+    to: Option<String>,
+}
+
+/// A why-not, or one with `--gone` if the tuple stands.
+struct Case<'a> {
+    story: &'a Story,
+    inputs: &'a [Input],
+    node: usize,
+    asked: &'a str,
+    stands: bool,
 }
 
 fn judge_stories(count: u64, world: impl Fn(&mut ChaCha8Rng) -> World) {
-    let mut cured = 0;
+    let (mut cured, mut wrong) = (0, Vec::new());
     for seed in 0..count {
         let story = Story::play(seed, &world);
         let inputs = inputs_of(&story);
-        let subjects = story.world.subjects.iter().zip(story.outcome(|_| true));
-        for (&(node, key), _) in subjects.filter(|(_, value)| value.is_none()).take(4) {
-            let subject = Subject::WhyNot { node: id(node), pattern: story.stage.pattern(key) };
-            let mut question = story.stage.question(subject);
-            let answer = story.stage.walk(question.clone()).1.answer;
-            let context = format!("seed {seed}, r-{node} {key}: {}", describe(&story, &answer));
-            let appears = |undone: &[&String]| {
-                let state = inputs.iter().filter_map(|it| {
-                    let tuple = if undone.contains(&&it.id) { &it.before } else { &it.now };
-                    Some((it.node, tuple.clone()?))
-                });
-                !story.settled(state)[node].select(&story.stage.pattern(key)).is_empty()
-            };
-            cured += usize::from(judge(&story, &inputs, &answer, appears, &context));
-
-            question.scope.from = story.start;
-            let window = story.stage.walk(question).1.answer;
-            if window.outcome != Some(Outcome::Happened) {
-                assert_eq!(window.root_causes, answer.root_causes, "{context}");
+        let values = story.outcome(|_| false).into_iter().zip(story.outcome(|_| true));
+        let subjects = story.world.subjects.iter().zip(values).collect_vec();
+        let (absent, standing): (Vec<_>, Vec<_>) = subjects.iter().partition(|it| it.1.1.is_none());
+        let changed = standing.iter().filter(|(_, (first, last))| first != last).take(2);
+        let mut questions = Vec::new();
+        questions.extend(absent.iter().take(4).map(|&&(&(node, key), _)| (node, key, false)));
+        questions.extend(standing.iter().take(4).map(|&&(&(node, key), _)| (node, key, true)));
+        for &&(&(node, key), (ref first, ref last)) in changed {
+            let values = [(first, false), (last, true)].into_iter();
+            let values = values.filter_map(|(it, stands)| Some((node, it.as_deref()?, stands)));
+            questions.extend(values.filter(|it| it.1 != key));
+        }
+        for (node, asked, stands) in questions {
+            let case = Case { story: &story, inputs: &inputs, node, asked, stands };
+            match case.judge() {
+                Ok(has_cure) => cured += u64::from(has_cure),
+                Err(flaw) => wrong.push(format!("seed {seed}, r-{node} {asked}: {flaw}")),
             }
         }
     }
-    assert!(cured as u64 > count / 5, "only {cured} questions had a cure");
+    assert!(wrong.is_empty(), "{} wrong answers:\n{}", wrong.len(), wrong.join("\n"));
+    assert!(cured > count / 5, "only {cured} questions had a cure");
 }
 
-/// Returns whether undoing one change of the story would have been enough.
-fn judge(
-    story: &Story,
-    inputs: &[Input],
-    answer: &Answer,
-    appears: impl Fn(&[&String]) -> bool,
-    context: &str,
-) -> bool {
-    assert!(answer.is_clean() && !answer.root_causes.is_empty(), "{context}");
-    let stands = |id: &String| inputs.iter().any(|input| input.id == *id);
-    let named = answer.root_causes.iter().filter(|id| id.contains('@')).collect_vec();
-    assert!(named.iter().all(|id| stands(id)), "a cause was undone; {context}");
-
-    let changes = story.changes.iter().map(|change| &change.id);
-    let cures = changes.filter(|id| stands(id) && appears(&[id])).collect_vec();
-    assert!(cures.iter().all(|cure| named.contains(cure)), "it omits one of {cures:?}; {context}");
-
-    // The first cause is no bystander: with some of the others, it makes the difference.
-    if let Some((&first, others)) = named.split_first().filter(|_| !cures.is_empty()) {
-        let mut subsets = others.iter().copied().take(8).powerset();
-        let decides = |some: Vec<_>| !appears(&some) && appears(&[&some[..], &[first]].concat());
-        assert!(subsets.any(decides), "{first} is a bystander; {context}");
+impl Case<'_> {
+    /// Returns whether undoing one change of the story would have been enough.
+    fn judge(&self) -> Result<bool, String> {
+        let Self { story, node, stands, .. } = *self;
+        let (node, pattern) = (id(node), story.stage.pattern(self.asked));
+        let mut question = story.stage.question(match stands {
+            true => Subject::WhyStill { node, pattern },
+            false => Subject::WhyNot { node, pattern },
+        });
+        let answer = story.stage.walk(question.clone()).1.answer;
+        question.scope.from = story.start;
+        let window = story.stage.walk(question).1.answer;
+        let is_alike =
+            window.outcome == Some(Outcome::Happened) || window.root_causes == answer.root_causes;
+        let has_cure = is_alike.then(|| self.judge_causes(&answer));
+        let has_cure = has_cure.unwrap_or(Err("a window has other causes".to_owned()));
+        has_cure.map_err(|flaw| format!("{flaw}; {}", describe(story, &answer)))
     }
-    !cures.is_empty()
+
+    fn judge_causes(&self, answer: &Answer) -> Result<bool, String> {
+        let named = &answer.root_causes;
+        let input = |id: &String| self.inputs.iter().find(|input| input.id == *id);
+        let changes = self.story.changes.iter().filter_map(|change| input(&change.id));
+        let cures = changes.filter(|it| self.is_cured_by(&[&self.edit(it, &it.before)]));
+        let cures = cures.map(|it| &it.id).collect_vec();
+        if !answer.is_clean() || named.is_empty() {
+            return Err("it is not clean, or has no cause".to_owned());
+        } else if let Some(id) = named.iter().find(|id| id.contains('@') && input(id).is_none()) {
+            return Err(format!("{id} was undone"));
+        } else if let Some(cure) = cures.iter().find(|cure| !named.contains(cure)) {
+            return Err(format!("it omits {cure}"));
+        } else if cures.is_empty() {
+            return Ok(false);
+        }
+        let edits = named.iter().map(|id| match input(id) {
+            Some(input) => self.other_values(input),
+            None => self.inventions(answer.vertices.iter().find(|it| it.id == *id).unwrap()),
+        });
+        let edits = edits.collect_vec();
+        let is_enough = |at: usize| edits[at].iter().any(|edit| self.is_cured_by(&[edit]));
+        let program = self.story.stage.cluster.latest_program();
+        let is_tried = program.needs_trials(self.story.stage.pattern(self.asked).table());
+        if is_tried && !is_enough(0) {
+            return Err(format!("{} comes first and is no cure", named[0]));
+        }
+        // Each cause makes the difference with some of the others. Of routes, the first does. What
+        // holds a tuple up is a cause although something else would take its place.
+        let judged = if is_tried { named.len() } else { 1 };
+        for at in (0..judged).filter(|_| !self.stands) {
+            let others = (0..named.len()).filter(|&other| other != at).flat_map(|it| &edits[it]);
+            let decides = |some: Vec<&Edit>| {
+                let with = |edit| self.is_cured_by(&[&some[..], &[edit]].concat());
+                edits[at].iter().any(with) && !self.is_cured_by(&some)
+            };
+            if !(0..3).flat_map(|size| others.clone().combinations(size)).any(decides) {
+                return Err(format!("{} is a bystander", named[at]));
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_cured_by(&self, edits: &[&Edit]) -> bool {
+        let standing = self.inputs.iter().map(|input| self.edit(input, &input.now));
+        let state = standing.chain(edits.iter().copied().cloned());
+        let state: BTreeMap<_, _> = state.map(|it| ((it.node, it.key), it.to)).collect();
+        let given = state.into_iter().filter_map(|((node, _), tuple)| Some((node, tuple?)));
+        let asked = self.story.stage.pattern(self.asked);
+        self.story.settled(given)[self.node].select(&asked).is_empty() == self.stands
+    }
+
+    fn edit(&self, input: &Input, to: &Option<String>) -> Edit {
+        let tuple = input.now.as_ref().or(input.before.as_ref()).unwrap();
+        Edit { node: input.node, key: self.key_of(tuple), to: to.clone() }
+    }
+
+    fn key_of(&self, tuple: &str) -> String {
+        format!("{:?}", self.story.stage.tuple(tuple).key())
+    }
+
+    /// What an input has been, and what it would be with a very low or a very high number.
+    fn other_values(&self, input: &Input) -> Vec<Edit> {
+        let tuple = input.now.as_ref().or(input.before.as_ref()).unwrap();
+        let has_value = !self.story.stage.tuple(tuple).value().is_empty();
+        let key = tuple.rsplit_once(',').filter(|_| has_value);
+        let extremes = key.into_iter().flat_map(|(key, _)| with_extremes(key)).map(Some);
+        let values = input.earlier.iter().cloned().chain(extremes).unique();
+        values.filter(|it| *it != input.now).map(|to| self.edit(input, &to)).collect()
+    }
+
+    /// The inputs that would end an absence.
+    fn inventions(&self, absence: &Vertex) -> Vec<Edit> {
+        let cluster = &self.story.stage.cluster;
+        let (program, node) = (cluster.latest_program(), absence.node[2..].parse().unwrap());
+        let key = absence.tuple.trim_end_matches([')', '_', ' ', ',']);
+        let is_input = |text: &String| {
+            let tuple = program.parse_tuple(text, cluster.roster()).ok();
+            let tuple = tuple.filter(|it| program.validate(it, true).is_ok());
+            tuple.is_some_and(|it| program.table(it.table()).unwrap().kind == Kind::Input)
+        };
+        let tuples = with_extremes(key).into_iter().chain([absence.tuple.clone()]);
+        tuples
+            .filter(is_input)
+            .map(|it| Edit { node, key: self.key_of(&it), to: Some(it) })
+            .collect()
+    }
+}
+
+fn with_extremes(key: &str) -> [String; 2] {
+    [0, 1 << 20].map(|number| format!("{key}, {number})"))
 }
 
 fn inputs_of(story: &Story) -> Vec<Input> {
@@ -104,10 +232,12 @@ fn inputs_of(story: &Story) -> Vec<Input> {
                 continue;
             };
             let key = (node, event.tuple.key().to_vec());
-            let before = inputs.remove(&key).and_then(|input| input.now);
+            let (before, mut earlier) =
+                inputs.remove(&key).map(|input| (input.now, input.earlier)).unwrap_or_default();
+            earlier.insert(0, before.clone());
             let now = event.present.then(|| program.show(&event.tuple, roster));
             let id = format!("r-{node}@{}", record.position);
-            inputs.insert(key, Input { node, id, now, before });
+            inputs.insert(key, Input { node, id, now, before, earlier });
         }
     }
     inputs.into_values().collect()

@@ -1,6 +1,7 @@
 //! Seeded stories of overlapping changes, and what would have come of any part of them.
 
 mod custom;
+mod spreading;
 
 use std::collections::BTreeMap;
 

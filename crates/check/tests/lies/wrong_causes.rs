@@ -1,8 +1,10 @@
-//! Open bugs in the causes of a why-not. See `journal/open-wrong-causes.md`.
+//! The causes of a why-not where a selection lies between them and the question.
 
-use inquest_check::Answer;
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Subject};
+use inquest_roster::Standing;
 
-use crate::stage::Stage;
+use crate::stage::{Reading, Stage, id};
 
 /// `r-2` takes the lowest offer of `r-0` and `r-1` that is not blocked.
 const RULES: &str = "input up(peer: node). input down(peer: node).
@@ -37,8 +39,7 @@ fn describe(answer: &Answer) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "the only change is not a cause")]
-fn known_issue_the_loss_of_a_better_rival_is_a_cause() {
+fn the_loss_of_a_better_rival_is_a_cause() {
     let mut stage = market(&[(2, "wanted(x)"), (0, "price(x, 2)"), (1, "price(x, 5)")]);
     assert!(holds(&stage, "buy(x)"));
     let change = format!("r-0@{}", stage.retract(0, "price(x, 2)"));
@@ -48,12 +49,14 @@ fn known_issue_the_loss_of_a_better_rival_is_a_cause() {
     let answer = stage.why_not(2, "buy(x)");
     assert!(answer.is_clean());
     let causes = describe(&answer);
-    assert!(answer.root_causes.contains(&change), "the only change is not a cause: {causes:?}");
+    assert_eq!(answer.root_causes[0], change, "the only change is not the cause: {causes:?}");
+    let answer = stage.ask(Subject::WhyStill { node: id(2), pattern: stage.pattern("dear(x)") });
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NeverRetracted));
+    assert_eq!(answer.root_causes[0], change, "{:?}", describe(&answer));
 }
 
 #[test]
-#[should_panic(expected = "the first cause cures nothing")]
-fn known_issue_a_block_on_a_rival_that_would_lose_does_not_come_first() {
+fn a_block_on_a_rival_that_would_lose_does_not_come_first() {
     let mut stage = market(&[(0, "price(x, 5)"), (1, "price(x, 5)"), (1, "closed(x)")]);
     assert!(holds(&stage, "dear(x)"));
     let change = format!("r-0@{}", stage.put(0, "price(x, 2)"));
@@ -66,5 +69,64 @@ fn known_issue_a_block_on_a_rival_that_would_lose_does_not_come_first() {
     stage.wait(1);
     assert!(!holds(&stage, "dear(x)"), "lifting the block is no cure");
     let causes = describe(&answer);
-    assert_eq!(answer.root_causes[0], change, "the first cause cures nothing: {causes:?}");
+    assert_eq!(answer.root_causes, [change], "a cause cures nothing: {causes:?}");
+}
+
+#[test]
+fn a_better_rival_can_be_lost_in_a_reset() {
+    for is_retired in [false, true] {
+        let mut stage = market(&[(2, "wanted(x)"), (0, "price(x, 2)"), (1, "price(x, 5)")]);
+        stage.nodes[0].outgoing[2] = None;
+        if is_retired {
+            stage.amend(|roster| roster.nodes[0].standing = Standing::Retired);
+            (1..3).for_each(|node| stage.upgrade(node));
+        }
+        stage.reset(2, 0);
+        stage.wait(2);
+        let causes = describe(&stage.why_not(2, "buy(x)"));
+        assert!(causes[0].starts_with("r-2 Reset"), "{is_retired}: {causes:?}");
+    }
+}
+
+#[test]
+fn a_liar_that_keeps_back_a_better_rival_is_named() {
+    let mut stage = market(&[(2, "wanted(x)"), (1, "price(x, 5)")]);
+    let (tuple, cause) = (stage.tuple("price(x, 2)"), inquest_rules::Cause::Input);
+    stage.forge(0, inquest_rules::Event { tuple, present: true, cause });
+    stage.wait(2);
+    let answer = stage.why_not(2, "buy(x)");
+    assert!(answer.names_a_liar(), "{:?}", describe(&answer));
+    assert!(answer.named().iter().all(|fault| fault.starts_with("r-0 ")));
+}
+
+#[test]
+fn a_new_member_is_named_beside_the_choice_that_it_lacks() {
+    let rules = "input plan(k: text). input item(k: text, i: int). choice ok(k: text, i: int).
+        derived all(k: text).
+        allow check: ok(K, I) :- item(K, I).
+        rule done: all(K) :- plan(K), every item(K, I) has ok(K, I).";
+    let mut stage = Stage::of(1, rules, &[]);
+    ["plan(x)", "item(x, 1)", "ok(x, 1)"].into_iter().for_each(|it| _ = stage.put(0, it));
+    stage.wait(2);
+    stage.put(0, "item(x, 2)");
+    stage.wait(2);
+    let answer = stage.why_not(0, "all(x)");
+    assert!(answer.is_clean());
+    assert_eq!(describe(&answer), ["r-0 Input item(x, 2)", "r-0 Absent ok(x, 2)"]);
+}
+
+#[test]
+fn in_a_large_fleet_the_loss_of_a_better_rival_is_a_cause() {
+    let mut stage = Stage::of(96, RULES, &[]);
+    stage.put(2, "wanted(x)");
+    for seller in 3..96 {
+        stage.put(2, &format!("up(r-{seller})"));
+        stage.put(seller, "down(r-2)");
+        stage.put(seller, &format!("price(x, {})", if seller == 70 { 2 } else { seller + 1 }));
+    }
+    stage.wait(2);
+    let change = format!("r-70@{}", stage.retract(70, "price(x, 2)"));
+    stage.wait(2);
+    let answer = stage.why_not(2, "buy(x)");
+    assert!(answer.is_clean() && answer.root_causes[0] == change, "{:?}", describe(&answer));
 }

@@ -1,4 +1,4 @@
-//! Which obstacles tell where a tuple got furthest, and which tables can spread through a fleet.
+//! Which obstacles tell where a tuple got furthest, and what a table can rest on.
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
@@ -28,6 +28,46 @@ impl Program {
         reached != 0
     }
 
+    /// Whether a why-not about the table runs the rules again with each change undone.
+    ///
+    /// Two kinds of table do without, unless they also rest on a negated rule or the like. For one
+    /// that rests on itself, as routes do, it would take the whole fleet each time. For one that rests
+    /// on choices which lead to more choices, as jobs do, no rule says what would have been chosen.
+    pub fn needs_trials(&self, table: TableId) -> bool {
+        let Some(table) = self.table(table).filter(|table| !is_given(table)) else { return false };
+        let read = self.reads_under([table]);
+        let reads = |test: &dyn Fn(Role, &Table) -> bool| read.iter().any(|it| test(it.0, it.1));
+        let allowing = self.reads_under(self.tables.iter().filter(|it| it.kind == Kind::Choice));
+        let leads_to_choice = |table: &Table| allowing.iter().any(|it| it.1.id == table.id);
+        if reads(&|role, it| role == Role::Negated && !is_given(it)) {
+            true
+        } else if reads(&|_, it| it.id == table.id) {
+            reads(&|role, _| role == Role::Gathered)
+        } else if reads(&|_, it| it.kind == Kind::Choice && leads_to_choice(it)) {
+            !table.preferences.is_empty() || reads(&|_, it| !it.preferences.is_empty())
+        } else {
+            true
+        }
+    }
+
+    /// What the rules for some tables read, and the rules for those, down to inputs and choices.
+    fn reads_under<'a>(
+        &'a self,
+        tables: impl IntoIterator<Item = &'a Table>,
+    ) -> Vec<(Role, &'a Table)> {
+        let (mut queue, mut read) = (Vec::from_iter(tables), Vec::new());
+        let mut reached: HashSet<_> = queue.iter().map(|table| table.id).collect();
+        while let Some(head) = queue.pop() {
+            let rules = self.writers_of(head.head_space());
+            for (role, atom) in rules.flat_map(|rule| rule.body.reads()) {
+                let table = self.table_at(atom.space);
+                read.push((role, table));
+                queue.extend((!is_given(table) && reached.insert(table.id)).then_some(table));
+            }
+        }
+        read
+    }
+
     /// Whether some rule needs a tuple of this table to be absent.
     pub fn is_negated(&self, table: TableId) -> bool {
         let mut reads = self.rules.iter().flat_map(|rule| rule.body.reads());
@@ -45,9 +85,7 @@ impl Program {
             self.drop_turned_away(me, pattern, reader, ways);
         }
         for way in ways {
-            let is_given = |missing: &Pattern| {
-                matches!(self.table_at(missing.space()).kind, Kind::Input | Kind::Choice)
-            };
+            let is_given = |missing: &Pattern| is_given(self.table_at(missing.space()));
             if way.missing().any(is_given) && self.has_subject(me, pattern, reader, way) {
                 for obstacle in &mut way.obstacles {
                     if let Obstacle::Missing(missing) = obstacle
@@ -120,6 +158,10 @@ impl Program {
             (atom.slots(), atom.pattern(table, atom.given(way.bound), &env))
         })
     }
+}
+
+fn is_given(table: &Table) -> bool {
+    matches!(table.kind, Kind::Input | Kind::Choice)
 }
 
 /// The variables of the head that say what a question is about, and the one that names a message's

@@ -12,6 +12,8 @@ use crate::{Scope, View};
 
 /// How many changes of one key are read.
 const MAX_CHANGES: usize = 4096;
+/// How many are read where all of their values are wanted.
+const RECENT: usize = 64;
 
 pub(super) type Row = (Position, Tuple);
 
@@ -97,6 +99,11 @@ impl<'a> History<'a> {
         }
         let last: BTreeMap<_, _> = changes.iter().map(|change| (&change.key, change)).collect();
         Ok(last.into_values().filter(|it| !it.live && belongs(inputs, it)).cloned().collect())
+    }
+
+    /// The last changes to some keys, oldest first.
+    pub fn recent(&mut self, keys: &Pattern, snapshots: usize) -> Read<Vec<Version>> {
+        self.newest(keys, self.end, RECENT, Reach { snapshots, ..Reach::ALL })
     }
 
     /// The newest changes under a prefix before `end`, oldest first.

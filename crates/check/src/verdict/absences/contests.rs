@@ -27,10 +27,7 @@ impl Graph<'_> {
     /// The goal of winning it.
     pub(super) fn selection(&mut self, at: usize, contest: &Contest) -> Goal {
         let node = self.vertices[at].id.node();
-        let mut standing = |keys| {
-            let stands = !self.holding(node, keys, Some(at))?.held.is_empty();
-            stands.then(|| self.still_vertex(at, node, keys))
-        };
+        let mut standing = |keys| self.standing_vertex(at, node, keys);
         let winner = standing(&contest.winner);
         let loser = contest.loser.iter().filter_map(standing).collect();
         self.why_not.selections.push(Selection { winner, loser, contest: contest.clone() });

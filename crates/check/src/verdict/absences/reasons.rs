@@ -139,6 +139,7 @@ impl Graph<'_> {
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
         let leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+        let leaves = self.try_causes(root, leaves, &ways);
         let has_lost = ways
             .iter()
             .filter(|way| way.goal == Goal::Vertex(root))
@@ -267,7 +268,7 @@ impl Graph<'_> {
         shown.copied().sorted_by_cached_key(order).collect()
     }
 
-    fn is_about_staying(&self) -> bool {
+    pub(super) fn is_about_staying(&self) -> bool {
         matches!(self.question.subject, Subject::WhyStill { .. })
     }
 
@@ -279,7 +280,7 @@ impl Graph<'_> {
         !self.gaps.is_empty() || self.vertices.iter().any(|it| it.trust != Trust::Verified)
     }
 
-    fn pattern_of(&self, at: usize) -> Option<&Pattern> {
+    pub(super) fn pattern_of(&self, at: usize) -> Option<&Pattern> {
         match &self.vertices[at].id {
             Id::Absent(_, pattern) | Id::Still(_, pattern) => Some(pattern),
             _ => None,

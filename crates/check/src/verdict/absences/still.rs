@@ -1,6 +1,6 @@
 //! Why a tuple never went away: what held it up, down to inputs and to withdrawals in flight.
 
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Position};
 use inquest_rules::{Kind, Pattern};
 
 use super::Reason;
@@ -17,12 +17,12 @@ impl<'w> Graph<'w> {
         node: NodeId,
         asked: &'w Pattern,
     ) -> Option<()> {
-        let went = self.why_not_query(node, WhyNotQuery::Went(Box::new(asked.clone())), None);
+        let went = self.went(node, asked);
         let (pattern, _) = self.resolve(node, asked)?;
         let holding = self.holding(node, pattern, None);
         self.verify_patterns(node, asked.address().then_some(asked), self.question.scope.from);
-        if let WhyNotFinding::Went(Some(position)) = went? {
-            self.happened(node, *position);
+        if let Some(position) = went? {
+            self.happened(node, position);
             return self.question_state(node, pattern);
         }
         let keys = Box::new(pattern.clone());
@@ -30,18 +30,35 @@ impl<'w> Graph<'w> {
             let root = self.add(Id::Absent(node, keys), Body::Absence, None);
             (self.root, self.why_not.settled) = (Some(root), Some(Outcome::NeverHeld));
             self.verify_absence(root, pattern, true);
+        } else if pattern != asked && self.went(node, pattern)?.is_some() {
+            // Another prefix covered the address meanwhile, so only the address never went.
+            self.why_not.in_force = Some(pattern);
+            self.root =
+                Some(self.add(Id::Still(node, Box::new(asked.clone())), Body::Absence, None));
         } else {
             self.root = Some(self.add(Id::Still(node, keys), Body::Absence, None));
         }
         Some(())
     }
 
+    /// The last record of the window that took a match away, if that is known.
+    fn went(&mut self, node: NodeId, pattern: &Pattern) -> Option<Option<Position>> {
+        match self.why_not_query(node, WhyNotQuery::Went(Box::new(pattern.clone())), None)? {
+            WhyNotFinding::Went(position) => Some(*position),
+            _ => None,
+        }
+    }
+
     pub(in crate::verdict) fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
         // What holds the tuple up is shown as of the window's end. That it never went is not.
         let scope = self.question.scope;
         let from = if self.root == Some(at) { scope.from } else { scope.to };
-        let trust = self.verify_span(node, pattern, from, scope.to, Some(at));
+        let in_force = self.why_not.in_force.filter(|_| self.root == Some(at));
+        let trust = self.verify_span(node, in_force.unwrap_or(pattern), from, scope.to, Some(at));
         self.vertices[at].trust.lower_to(trust);
+        if let Some(prefix) = in_force {
+            return self.held_up_by(at, node, prefix);
+        }
         let Some(holding) = self.holding(node, pattern, Some(at)) else {
             return self.why_not.ways.push(Way::to(at).at_a_cost(Toll::Unknown));
         };
@@ -74,6 +91,17 @@ impl<'w> Graph<'w> {
 
     pub(super) fn still_vertex(&mut self, at: usize, node: NodeId, keys: &Pattern) -> usize {
         self.deeper(at, Id::Still(node, Box::new(keys.clone())))
+    }
+
+    /// The same, if there is such a tuple.
+    pub(super) fn standing_vertex(
+        &mut self,
+        at: usize,
+        node: NodeId,
+        keys: &Pattern,
+    ) -> Option<usize> {
+        let stands = !self.holding(node, keys, Some(at))?.held.is_empty();
+        stands.then(|| self.still_vertex(at, node, keys))
     }
 
     pub(super) fn holding(
@@ -116,7 +144,7 @@ impl<'w> Graph<'w> {
         self.why_not.ways.push(way);
     }
 
-    fn is_given(&self, pattern: &Pattern) -> bool {
+    pub(super) fn is_given(&self, pattern: &Pattern) -> bool {
         matches!(self.kind_of(pattern), Some(Kind::Input | Kind::Choice))
     }
 }

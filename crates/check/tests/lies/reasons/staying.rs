@@ -37,6 +37,19 @@ fn it_went_only_if_a_match_ended_in_the_window() {
 }
 
 #[test]
+fn an_address_stays_although_its_prefix_went_for_a_moment() {
+    let mut stage = Stage::converged(&DIAMOND);
+    play(&mut stage, &[(0, "originate(10.1.0.0/16)")]);
+    let start = stage.now;
+    play(&mut stage, &[(0, "-originate(10.1.0.0/16)")]);
+    play(&mut stage, &[(0, "originate(10.1.0.0/16)")]);
+    let answer = since(&stage, start, gone(&stage, 3, "route(10.1.1.1)"));
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NeverRetracted));
+    assert!(answer.vertices[0].tuple.starts_with("route(10.1.1.1"), "{:?}", answer.vertices[0]);
+    assert_eq!(causes(&answer)[0], "r-0 Input originate(10.1.0.0/16)");
+}
+
+#[test]
 fn an_absence_can_hold_a_tuple_up() {
     let rules = "input peer(node: node). input serves(service: text). input drain(service: text).
         input want(service: text). message up(peer: node, service: text).

@@ -1,0 +1,116 @@
+//! What it takes to run the rules for some keys again, as of the end of a window.
+
+use std::collections::BTreeMap;
+
+use inquest_log::{Read, Record};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Cause, Pattern, Tuple};
+use itertools::Itertools;
+
+use super::super::changes::{SNAPSHOTS_FOR_ALL, superseded};
+use super::super::state::held_before;
+use super::history::{History, replaced_by, row_of};
+use super::sweep::Instant;
+use super::{is_given, senders};
+use crate::{Scope, View};
+
+/// How many earlier values of one input are tried.
+const MAX_EARLIER: usize = 8;
+
+#[derive(Debug)]
+pub(crate) enum Premises {
+    /// Inputs or choices.
+    Given { rows: Vec<Tuple>, changes: Vec<LastChange>, unsearched: Option<Time> },
+    Believed {
+        rows: Vec<Tuple>,
+        /// Each peer that could have sent one, with the keys as that peer has them.
+        senders: Vec<(NodeId, Pattern)>,
+        /// Those that went in a reset, and have not come back.
+        dropped: Vec<Tuple>,
+    },
+    /// The keys that the rules read. They only say what to fetch.
+    Derived(Vec<Pattern>),
+}
+
+/// The record that gave an input its value, or took it back.
+#[derive(Debug)]
+pub(crate) struct LastChange {
+    pub position: Position,
+    pub time: Time,
+    pub key: Tuple,
+    pub now: Option<Tuple>,
+    /// What else the key has held, newest first. None stands for no tuple.
+    pub earlier: Vec<Option<Tuple>>,
+}
+
+impl Premises {
+    pub(super) fn read(view: &View, scope: &Scope, keys: &Pattern) -> Read<Self> {
+        let (end, is_given) = (view.position_after(scope.to)?, is_given(view, keys));
+        if !is_given && (!keys.is_message() || keys.is_outgoing()) {
+            let mut state = Instant::new(view, scope, end)?;
+            state.program.evaluate(view.node(), keys, &mut state)?;
+            return Ok(Self::Derived(state.read));
+        }
+        let (mut history, mut last) =
+            (History::new(view, scope, end), held_before(view, keys, end)?);
+        let rows = last.iter().filter_map(row_of).map(|(_, row)| row).collect();
+        for retraction in history.retractions(keys, SNAPSHOTS_FOR_ALL)? {
+            last.push(view.cause(retraction.position)?);
+        }
+        if !is_given {
+            let is_reset = |it: &&Record| {
+                it.entry.event().is_some_and(|it| matches!(it.cause, Cause::Reset { .. }))
+            };
+            let mut dropped = Vec::new();
+            for reset in last.iter().filter(is_reset) {
+                dropped.extend(LastChange::of(view, reset)?.and_then(|it| it.earlier[0].clone()));
+            }
+            return Ok(Self::Believed { rows, senders: senders(view, scope, keys)?, dropped });
+        }
+        let mut changes = BTreeMap::new();
+        for record in &last {
+            changes.extend(LastChange::of(view, record)?.map(|it| (it.key.key().to_vec(), it)));
+        }
+        let table = view.cluster.latest_program().table(keys.table());
+        if table.is_some_and(|table| table.columns.iter().any(|column| !column.is_key)) {
+            for version in history.recent(keys, SNAPSHOTS_FOR_ALL)?.iter().rev() {
+                if let Some(change) = changes.get_mut(&version.key[..]) {
+                    let before = replaced_by(view, version)?.as_ref().and_then(row_of);
+                    change.earlier.push(before.map(|(_, row)| row));
+                }
+            }
+        }
+        let changes = changes.into_values().map(LastChange::with_each_value_once).collect();
+        Ok(Self::Given { rows, changes, unsearched: history.unsearched })
+    }
+
+    /// The keys that these depend on, each with its node.
+    pub fn sources(&self, node: NodeId) -> Vec<(NodeId, Pattern)> {
+        match self {
+            Self::Given { .. } => Vec::new(),
+            Self::Believed { senders, .. } => senders.clone(),
+            Self::Derived(read) => read.iter().map(|keys| (node, keys.clone())).collect(),
+        }
+    }
+}
+
+impl LastChange {
+    fn of(view: &View, record: &Record) -> Read<Option<Self>> {
+        let (&Record { position, time, .. }, Some(event)) = (record, record.entry.event()) else {
+            return Ok(None);
+        };
+        let before = match position >= view.floor {
+            true => superseded(view, position, event)?,
+            false => None,
+        };
+        let (key, now) = (event.tuple.key_only(), event.present.then(|| event.tuple.clone()));
+        Ok(Some(Self { position, time, key, now, earlier: vec![before] }))
+    }
+
+    /// Every key was once absent.
+    fn with_each_value_once(mut self) -> Self {
+        let known = std::mem::take(&mut self.earlier).into_iter().unique().take(MAX_EARLIER);
+        self.earlier = known.chain([None]).unique().filter(|it| *it != self.now).collect();
+        self
+    }
+}

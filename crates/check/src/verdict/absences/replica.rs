@@ -1,0 +1,327 @@
+//! The part of the computation that some keys depend on, run again with other inputs.
+//!
+//! It starts from the inputs and beliefs that the logs have at the end of the window. A cell is the
+//! tuples under some keys at one node. It is read when a rule first asks for it, and a change spreads
+//! from each cell to those that have read it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use foldhash::{HashMap, HashSet};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::{Facts, Kind, Pattern, TableId, Tuple};
+use itertools::Itertools;
+
+use crate::WhyNotQuery;
+use crate::queries::{LastChange, Premises, WhyNotFinding};
+use crate::verdict::graph::Graph;
+
+/// How many cells and rows all trials of one answer may read.
+const MAX_WORK: usize = 1 << 27;
+/// And one of them. Routes can go through a great many paths before they settle.
+const MAX_WORK_IN_ONE: usize = 1 << 22;
+/// What it costs to run the rules for a cell, in rows.
+const WORK_PER_CELL: usize = 32;
+
+type Rows = Rc<[Tuple]>;
+
+pub(super) struct Replica<'g, 'w> {
+    pub graph: &'g mut Graph<'w>,
+    /// The vertex that gaps are listed under.
+    root: usize,
+    /// The first is the one that was asked about.
+    cells: Vec<Cell<'w>>,
+    index: HashMap<(NodeId, Pattern), usize>,
+    by_table: HashMap<(NodeId, TableId), Vec<usize>>,
+    /// The beliefs whose senders have not been read.
+    unheard: Vec<usize>,
+    /// The cells that the last trial changed.
+    changed: HashMap<usize, Rows>,
+    work: usize,
+}
+
+struct Cell<'w> {
+    node: NodeId,
+    keys: Pattern,
+    premises: Option<&'w Premises>,
+    /// In key order. None if a log that it depends on could not be read.
+    rows: Option<Rows>,
+    /// For beliefs, the cells of the senders that could be read.
+    sends: Vec<usize>,
+    readers: BTreeSet<usize>,
+}
+
+/// One key of one node is otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Edit {
+    pub node: NodeId,
+    pub key: Tuple,
+    pub to: Option<Tuple>,
+}
+
+/// Why a trial has no result.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stop {
+    Unread,
+    TooLong,
+}
+
+/// A tuple that a trial brings about, or ends.
+pub(super) enum Difference {
+    Comes(NodeId, Pattern),
+    Goes(NodeId, Pattern),
+}
+
+struct Reading<'r, 'g, 'w> {
+    replica: &'r mut Replica<'g, 'w>,
+    reader: usize,
+    is_trial: bool,
+    is_whole: bool,
+}
+
+impl<'g, 'w> Replica<'g, 'w> {
+    pub fn new(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern) -> Self {
+        let node = graph.vertices[root].id.node();
+        let (cells, index, by_table, unheard, changed, work) = Default::default();
+        let mut replica = Self { graph, root, cells, index, by_table, unheard, changed, work };
+        replica.cell(node, keys);
+        replica.hear_senders();
+        replica
+    }
+
+    /// What was asked about, as it is.
+    pub fn asked(&self) -> Option<Rows> {
+        self.cells[0].rows.clone()
+    }
+
+    /// Whether a trial that is no cure proves anything. A change might also have allowed a choice.
+    pub fn is_whole(&self) -> bool {
+        let is_choice = |cell: &Cell| self.graph.kind_of(&cell.keys) == Some(Kind::Choice);
+        self.cells.iter().all(|cell| cell.rows.is_some() && !is_choice(cell))
+    }
+
+    /// The last change of each input that has been read. Before any trial, no other can matter by
+    /// itself.
+    pub fn last_changes(&self) -> Vec<(NodeId, &'w LastChange)> {
+        let changes = self.cells.iter().flat_map(|cell| match cell.premises {
+            Some(Premises::Given { changes, .. }) => {
+                changes.iter().map(|it| (cell.node, it)).collect()
+            }
+            _ => Vec::new(),
+        });
+        changes.unique_by(|(node, change)| (*node, change.position)).collect()
+    }
+
+    pub fn last_change(&mut self, node: NodeId, key: &Pattern) -> Option<&'w LastChange> {
+        let cell = self.cell(node, key);
+        match self.cells[cell].premises? {
+            Premises::Given { changes, .. } => changes.first(),
+            _ => None,
+        }
+    }
+
+    /// For each belief that is not what its sender's rules give, the edit that would make it so. A
+    /// sender that cannot say is taken to stand by what was dropped in a reset.
+    pub fn undelivered(&self) -> Vec<Edit> {
+        let mut edits = Vec::new();
+        for cell in &self.cells {
+            let Some(Premises::Believed { rows, dropped, .. }) = cell.premises else { continue };
+            let heard: HashSet<_> = cell.sends.iter().map(|&it| self.cells[it].node).collect();
+            let (believed, sent) = (by_key(rows.iter().cloned()), self.sent_to(cell, false));
+            let differing = believed
+                .keys()
+                .chain(sent.keys())
+                .filter(|&key| heard.contains(&key.peer()) && believed.get(key) != sent.get(key));
+            let edit =
+                |key: Tuple, to: Option<&Tuple>| Edit { node: cell.node, key, to: to.cloned() };
+            edits.extend(differing.map(|key| edit(key.clone(), sent.get(key))));
+            let unheard = dropped.iter().filter(|it| !heard.contains(&it.peer()));
+            edits.extend(unheard.map(|it| edit(it.key_only(), Some(it))));
+        }
+        edits.into_iter().unique().collect()
+    }
+
+    /// What was asked about, once the fleet has settled after some edits.
+    pub fn trial(&mut self, edits: &[&Edit]) -> Result<Rows, Stop> {
+        let limit = MAX_WORK.min(self.work + MAX_WORK_IN_ONE);
+        self.changed.clear();
+        let mut queue: VecDeque<_> =
+            edits.iter().flat_map(|it| self.holders(it)).unique().collect();
+        let mut queued: HashSet<_> = queue.iter().copied().collect();
+        let mut is_known = true;
+        while let Some(at) = queue.pop_front() {
+            if self.work > limit {
+                return Err(Stop::TooLong);
+            }
+            queued.remove(&at);
+            let first_new = self.cells.len();
+            let rows = self.run(at, edits);
+            self.hear_senders();
+            let mut next = Vec::from_iter(first_new..self.cells.len());
+            is_known &= rows.is_some() || self.cells[at].rows.is_none();
+            if let Some(rows) =
+                rows.filter(|rows| self.rows(at, true).is_some_and(|it| it != *rows))
+            {
+                self.changed.insert(at, rows);
+                next.extend(&self.cells[at].readers);
+            }
+            queue.extend(next.into_iter().filter(|&next| queued.insert(next)));
+        }
+        self.rows(0, true).filter(|_| is_known).ok_or(Stop::Unread)
+    }
+
+    /// How an edit of the last trial reached what was asked about: from just below that, down to the
+    /// edited key.
+    pub fn path_from(&self, edit: &Edit) -> Vec<Difference> {
+        let mut queue = VecDeque::from(self.holders(edit));
+        let mut below: HashMap<_, _> = queue.iter().map(|&at| (at, None)).collect();
+        while let Some(at) = queue.pop_front() {
+            for &reader in &self.cells[at].readers {
+                if !below.contains_key(&reader)
+                    && self.rows(reader, true) != self.rows(reader, false)
+                {
+                    below.insert(reader, Some(at));
+                    queue.push_back(reader);
+                }
+            }
+        }
+        let step = |at: &usize| below.get(at).copied().flatten();
+        let between = std::iter::successors(step(&0), step).filter(|at| step(at).is_some());
+        between.filter_map(|at| self.difference(at)).collect()
+    }
+
+    fn difference(&self, at: usize) -> Option<Difference> {
+        let (node, names) = (self.cells[at].node, self.graph.cluster.latest_program());
+        let before = by_key(self.rows(at, false)?.iter().cloned());
+        let after = by_key(self.rows(at, true)?.iter().cloned());
+        Some(match after.iter().find(|&(key, row)| before.get(key) != Some(row)) {
+            Some((key, row)) if before.contains_key(key) => {
+                Difference::Comes(node, names.pattern_of(row)?)
+            }
+            Some((key, _)) => Difference::Comes(node, names.pattern_of_key(key.key())?),
+            None => {
+                let gone = before.keys().find(|key| !after.contains_key(key))?;
+                Difference::Goes(node, names.pattern_of_key(gone.key())?)
+            }
+        })
+    }
+
+    fn holders(&self, edit: &Edit) -> Vec<usize> {
+        let cells = self.by_table.get(&(edit.node, edit.key.table())).into_iter().flatten();
+        cells.copied().filter(|&at| self.cells[at].keys.matches_key(edit.key.key())).collect()
+    }
+
+    /// Recurses once for each derived table, since none depends on itself.
+    fn cell(&mut self, node: NodeId, keys: &Pattern) -> usize {
+        let (at, keys) = (self.cells.len(), keys.keys_only());
+        let known = *self.index.entry((node, keys.clone())).or_insert(at);
+        if known != at {
+            return known;
+        }
+        let query = WhyNotQuery::Premises(Box::new(keys.clone()));
+        let premises = match self.graph.why_not_query(node, query, Some(self.root)) {
+            Some(WhyNotFinding::Premises(premises)) => Some(premises),
+            _ => None,
+        };
+        self.by_table.entry((node, keys.table())).or_default().push(at);
+        let (rows, sends, readers) = Default::default();
+        self.cells.push(Cell { node, keys, premises, rows, sends, readers });
+        self.cells[at].rows = match premises {
+            Some(Premises::Given { rows, unsearched, .. }) => {
+                self.graph.unsearched = self.graph.unsearched.max(*unsearched);
+                Some(rows[..].into())
+            }
+            Some(Premises::Believed { rows, .. }) => {
+                self.unheard.push(at);
+                Some(rows[..].into())
+            }
+            Some(Premises::Derived(_)) => self.derive(at, false),
+            None => None,
+        };
+        at
+    }
+
+    fn hear_senders(&mut self) {
+        while let Some(at) = self.unheard.pop() {
+            let Some(Premises::Believed { senders, .. }) = self.cells[at].premises else {
+                continue;
+            };
+            for (sender, keys) in senders {
+                let send = self.cell(*sender, keys);
+                if self.cells[send].rows.is_some() {
+                    self.cells[send].readers.insert(at);
+                    self.cells[at].sends.push(send);
+                }
+            }
+        }
+    }
+
+    fn rows(&self, at: usize, is_trial: bool) -> Option<Rows> {
+        self.changed.get(&at).filter(|_| is_trial).or(self.cells[at].rows.as_ref()).cloned()
+    }
+
+    /// What a cell has, given the other cells as a trial has left them so far.
+    fn run(&mut self, at: usize, edits: &[&Edit]) -> Option<Rows> {
+        let cell = &self.cells[at];
+        let mut rows = by_key(cell.rows.as_ref()?.iter().cloned());
+        self.work += WORK_PER_CELL + rows.len() + cell.sends.len();
+        if matches!(cell.premises?, Premises::Derived(_)) {
+            return self.derive(at, true);
+        }
+        let mut own = edits.iter().filter(|it| it.node == cell.node).collect_vec();
+        own.retain(|edit| cell.keys.matches_key(edit.key.key()));
+        own.iter().for_each(|edit| set(&mut rows, &edit.key, edit.to.as_ref()));
+        // A belief that has not kept up with its sender would not follow it now.
+        let (sent, resent) = (self.sent_to(cell, false), self.sent_to(cell, true));
+        for key in sent.keys().chain(resent.keys()).unique() {
+            if rows.get(key) == sent.get(key) {
+                set(&mut rows, key, resent.get(key));
+            }
+        }
+        Some(rows.into_values().sorted_by(|one, other| one.key().cmp(other.key())).collect())
+    }
+
+    /// What the senders of some beliefs stand by, as the receiver would have it.
+    fn sent_to(&self, beliefs: &Cell, is_trial: bool) -> BTreeMap<Tuple, Tuple> {
+        by_key(beliefs.sends.iter().flat_map(|&send| {
+            let (sender, rows) = (self.cells[send].node, self.rows(send, is_trial));
+            rows.iter().flat_map(|it| it.iter()).map(|row| row.mirrored(sender)).collect_vec()
+        }))
+    }
+
+    fn derive(&mut self, at: usize, is_trial: bool) -> Option<Rows> {
+        let (node, keys) = (self.cells[at].node, self.cells[at].keys.clone());
+        let program = self.graph.program_at(node, self.graph.question.scope.to, Some(self.root))?;
+        let mut reading = Reading { replica: self, reader: at, is_trial, is_whole: true };
+        let Ok(candidates) = program.evaluate(node, &keys, &mut reading);
+        let tuples = candidates.into_iter().map(|it| it.tuple);
+        reading.is_whole.then(|| tuples.dedup_by(|one, other| one.key() == other.key()).collect())
+    }
+}
+
+impl Facts for Reading<'_, '_, '_> {
+    type Error = Infallible;
+
+    /// It goes on past a cell that is not known, so that the others are fetched at the same time.
+    fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Infallible> {
+        let at = self.replica.cell(self.replica.cells[self.reader].node, pattern);
+        self.replica.cells[at].readers.insert(self.reader);
+        let rows = self.replica.rows(at, self.is_trial);
+        self.is_whole &= rows.is_some();
+        let rows = rows.unwrap_or_default();
+        self.replica.work += 1 + rows.len();
+        Ok((0..).zip(rows.iter().cloned()).collect())
+    }
+}
+
+fn by_key(rows: impl Iterator<Item = Tuple>) -> BTreeMap<Tuple, Tuple> {
+    rows.map(|row| (row.key_only(), row)).collect()
+}
+
+fn set(rows: &mut BTreeMap<Tuple, Tuple>, key: &Tuple, to: Option<&Tuple>) {
+    match to {
+        Some(row) => rows.insert(key.clone(), row.clone()),
+        None => rows.remove(key),
+    };
+}
