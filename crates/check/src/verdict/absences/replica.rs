@@ -18,7 +18,7 @@ use crate::queries::{LastChange, Premises, WhyNotFinding};
 use crate::verdict::graph::Graph;
 
 /// How many cells and rows all trials of one answer may read.
-const MAX_WORK: usize = 1 << 27;
+const MAX_WORK: usize = 1 << 25;
 /// And one of them. Routes can go through a great many paths before they settle.
 const MAX_WORK_IN_ONE: usize = 1 << 22;
 /// What it costs to run the rules for a cell, in rows.
