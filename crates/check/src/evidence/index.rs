@@ -29,7 +29,7 @@ pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Fo
         && view.log.changes(&key, position..position + 1, 1)? == [own]
         && !view.log.changes(&key, position..before, 1)?.is_empty();
     Ok((!agrees).then(|| {
-        let words = Words(view.cluster);
+        let words = Words::new(view.cluster);
         let found = words::positions(found.map(|found| found.position).as_slice());
         let lookup = format!(
             "before position {before}, its index passes over that, and has {found} standing"
@@ -60,7 +60,7 @@ pub(super) fn misindexed(view: &View, key: &[u8], before: Position) -> Found {
         (conflict, _) => conflict,
     };
     Ok(conflict.map(|conflict| {
-        let key = Words(view.cluster).key(key);
+        let key = Words::new(view.cluster).key(key);
         let found = words::positions(found.map(|found| found.position).as_slice());
         let lookup = format!("before position {before}, its index has {found} standing for {key}");
         let deed = format!("committed to a state of {key} that its log does not give");
@@ -80,7 +80,7 @@ fn unexplained(found: &Option<Version>, expected: &Option<Version>) -> Option<St
 
 /// How an entry, or the snapshot's copy of its record, differs from the record.
 fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<String>> {
-    let words = Words(view.cluster);
+    let words = Words::new(view.cluster);
     if entry.position >= before {
         return Ok(Some(format!("record {} lies in the future", entry.position)));
     }

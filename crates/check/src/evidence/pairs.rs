@@ -32,7 +32,7 @@ pub(super) fn commitments(
     Unproven::unless(both[0].incarnation == both[1].incarnation && one.to == other.to)?;
     Unproven::unless((first.from, first.until) == (second.from, second.until))?;
     Unproven::unless(first.hash != second.hash)?;
-    let words = Words(cluster);
+    let words = Words::new(cluster);
     let statements = [(&both[0], first.hash), (&both[1], second.hash)]
         .map(|(signed, hash)| format!("{} gives them the hash {hash}", words.commitment(signed)));
     let deed = format!("gave {} two accounts of what it had sent", words.node(one.to));

@@ -55,7 +55,7 @@ pub(super) fn superseded(view: &View, position: Position, cause: Position) -> Fo
     }
     let cited = view.cause(cause)?;
     let Some((key, _)) = cited.entry.key() else { return Ok(None) };
-    let words = Words(view.cluster);
+    let words = Words::at(view, position)?;
     let by_then = match view.log.version(&key, position)? {
         Some(version) if version.position == cause => return Ok(None),
         Some(version) => format!("record {} had taken its place", version.position),
@@ -82,7 +82,7 @@ pub(super) fn disallowed(view: &View, position: Position) -> Found {
     };
     let (program, _) = view.rules_at(position)?;
     let Some(choice) = program.pattern_of(tuple) else { return Ok(None) };
-    let words = Words(view.cluster);
+    let words = Words::new(view.cluster);
     let unmet = match program.obstacles(view.node(), &choice, &mut view.facts(position))?.first() {
         None => return Ok(None),
         Some(Obstacle::Blocked { by, .. }) => {
@@ -117,7 +117,7 @@ pub(super) fn misreplaced(view: &View, position: Position) -> Found {
     } else {
         return Ok(None);
     };
-    let words = Words(view.cluster);
+    let words = Words::at(view, position)?;
     let deed = format!("{}, and misstates what it held until then", words.assertion(&record.entry));
     Ok(Some(Finding::lie(deed, [words.record(&record), conflict]).disproving(position)))
 }
@@ -147,7 +147,7 @@ fn not_sent_again(view: &View, held: &Record, before: Position) -> Found {
     let Some(sent) = sent else { return Ok(None) };
     let open = view.log.version(&LinkKey::Outgoing.of(sent.peer()), before)?;
     Ok(open.filter(|open| open.position > held.position).map(|open| {
-        let words = Words(view.cluster);
+        let words = Words::new(view.cluster);
         let peer = words.node(sent.peer());
         let statements = [
             format!("{}, and that still stood before position {before}", words.record(held)),
@@ -167,7 +167,7 @@ fn differs(
     owed: Option<&Derivation>,
     held: Option<&Record>,
 ) -> Read<Finding> {
-    let words = Words(view.cluster);
+    let words = Words::at(view, before - 1)?;
     let key = words.tuple(subject);
     let given = owed.map(|owed| words.statement(&owed.tuple));
     let kept = held.and_then(|held| held.entry.event()).map(|event| words.statement(&event.tuple));

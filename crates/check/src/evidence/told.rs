@@ -13,12 +13,12 @@ use crate::View;
 
 pub(super) fn sent_otherwise(view: &View, batch: &Batch, position: Position) -> Found {
     let Batch { commitment, messages } = batch;
-    let (to, words) = (commitment.body.to, Words(view.cluster));
     let Some(span) = commitment.body.sent else { return Ok(None) };
     if position != span.session && !(span.from..span.until).contains(&position) {
         return Ok(None);
     }
     let record = view.log.record(position)?;
+    let (to, words) = (commitment.body.to, Words::at(view, position)?);
     let sent = record.entry.event().filter(|e| e.tuple.is_outgoing() && e.tuple.peer() == to);
     let logged = sent.map(|event| Message {
         tuple: event.tuple.mirrored(view.node()),
@@ -72,7 +72,7 @@ pub(super) fn false_ack(view: &View, commitment: &Signed<Commitment>) -> Found {
     if logged == Some(cursor) && is_whole()? || !own(view, commitment) {
         return Ok(None);
     }
-    let words = Words(view.cluster);
+    let words = Words::new(view.cluster);
     let (peer, Cursor { session, until }) = (words.node(to), cursor);
     let statements = [
         format!(
@@ -114,7 +114,7 @@ pub(super) fn unreached(view: &View, commitment: &Signed<Commitment>) -> Found {
     } else {
         view.log.block(head.blocks.checked_sub(1).ok_or(Unread::Unsealed)?)?
     };
-    let words = Words(view.cluster);
+    let words = Words::new(view.cluster);
     let statements = [
         format!("by {}, its log had {claimed} records", words.commitment(commitment)),
         format!("its log has {reached} records up to that time"),

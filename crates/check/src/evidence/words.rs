@@ -1,30 +1,45 @@
 //! Records and statements in words.
 
-use inquest_log::{Commitment, Entry, Message, Record};
+use inquest_log::{Commitment, Entry, Message, Read, Record};
 use inquest_roster::{NodeId, Position, Signed};
-use inquest_rules::{Cause, Tuple};
+use inquest_rules::{Cause, Program, Tuple};
 
-use crate::Cluster;
+use crate::{Cluster, View};
 
 /// How many positions a sentence lists before it says how many more there are.
 const MAX_LISTED: usize = 8;
 
 #[derive(Clone, Copy)]
-pub(super) struct Words<'a>(pub &'a Cluster);
+pub(super) struct Words<'a> {
+    cluster: &'a Cluster,
+    /// The rules whose sentences it uses.
+    program: &'a Program,
+}
 
-impl Words<'_> {
+impl<'a> Words<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, program: cluster.latest_program() }
+    }
+
+    /// With the sentences of the rules that a record was logged under, so that new rules reword no
+    /// fault. A block can name a version that does not exist.
+    pub fn at(view: &View<'a>, position: Position) -> Read<Self> {
+        let (cluster, version) = (view.cluster, view.log.block_at(position)?.roster_version);
+        Ok(Self { cluster, program: cluster.program(version).unwrap_or(cluster.latest_program()) })
+    }
+
     pub fn node(self, node: NodeId) -> String {
-        self.0.roster().name(node)
+        self.cluster.roster().name(node)
     }
 
     /// Tables keep their numbers through upgrades, so the latest program can show any tuple.
     pub fn tuple(self, tuple: &Tuple) -> String {
-        self.0.latest_program().show(tuple, self.0.roster())
+        self.cluster.latest_program().show(tuple, self.cluster.roster())
     }
 
     /// The tuple in the program's own sentence, if it has one.
     pub fn sentence(self, tuple: &Tuple) -> String {
-        let sentence = self.0.latest_program().sentence(tuple, self.0.roster());
+        let sentence = self.program.sentence(tuple, self.cluster.roster());
         sentence.map_or_else(|| self.tuple(tuple), |sentence| format!("\"{sentence}\""))
     }
 
@@ -108,7 +123,7 @@ impl Words<'_> {
             let (count, from, until, session) = (span.count, span.from, span.until, span.session);
             format!(" for {count} messages at positions {from}..{until} of session {session}")
         });
-        let is_former = self.0.key_was_replaced(commitment, self.0.roster().version);
+        let is_former = self.cluster.key_was_replaced(commitment, self.cluster.roster().version);
         let key = if is_former { ", under a key that has since been replaced" } else { "" };
         format!(
             "{}'s commitment to {} of {time}{span}{key}",
