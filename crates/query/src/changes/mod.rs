@@ -57,6 +57,8 @@ struct Tally {
     is_local: bool,
     counts: BTreeMap<NodeId, NodeCounts>,
     gaps: Gaps,
+    /// A key whose sum is not known may have changed this often, so no lesser one is ranked.
+    least_ranked: u64,
     /// Whether each count that was checked is the sealed log's.
     checked: HashMap<(NodeId, Key), bool>,
 }

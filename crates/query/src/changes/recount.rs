@@ -19,8 +19,16 @@ const MAX_ROUNDS: usize = 8;
 /// For each node that left keys out, how often one of those can have changed.
 type Bounds = BTreeMap<NodeId, u64>;
 
+/// A key that some node may have left out.
+struct ShortSum {
+    key: Key,
+    /// By the sum so far.
+    place: usize,
+    most: u64,
+}
+
 impl Tally {
-    /// Makes the listed sums whole, and the first of them the fleet's greatest, or else lists a gap.
+    /// Makes the listed sums whole, and the fleet's greatest, or else lists a gap.
     /// `count` asks some nodes about some keys. True if it was called.
     pub(super) async fn recount<F: Future<Output = Self>>(
         &mut self,
@@ -48,6 +56,9 @@ impl Tally {
             let reason = "so many keys changed about as often that the busiest may be missing, or \
                           a sum short; narrow the window or the tuple";
             self.gaps.entry(fullest).or_insert((reason.to_owned(), false));
+        } else {
+            let short = self.short_sums(&bounds, &settled).into_iter().map(|it| it.most);
+            self.least_ranked = short.fold(total(bounds.values()), u64::max);
         }
         !settled.is_empty()
     }
@@ -63,16 +74,21 @@ impl Tally {
 
     /// The keys whose sums may be short, and that are shown or could be first. Likeliest first.
     fn doubtful(&self, bounds: &Bounds, settled: &HashSet<Key>) -> Vec<Key> {
-        let (tuples, all) = (self.by_tuple(), total(bounds.values()));
-        let leader = tuples.first().map_or(0, |nodes| sum(nodes));
-        let open = tuples.iter().enumerate().filter_map(|(place, nodes)| {
-            let key = &nodes[0].1.key;
+        let leader = self.by_tuple().first().map_or(0, |nodes| sum(nodes));
+        let short = self.short_sums(bounds, settled).into_iter();
+        let open = short.filter(|it| it.place < MAX_TUPLES || it.most > leader);
+        open.sorted_by_key(|it| Reverse(it.most)).map(|it| it.key).collect()
+    }
+
+    fn short_sums(&self, bounds: &Bounds, settled: &HashSet<Key>) -> Vec<ShortSum> {
+        let all = total(bounds.values());
+        let short = self.by_tuple().into_iter().enumerate().filter_map(|(place, nodes)| {
+            let key = nodes[0].1.key.clone();
             let unknown = all - total(nodes.iter().filter_map(|(node, _)| bounds.get(node)));
-            let most = sum(nodes).saturating_add(unknown);
-            let matters = unknown > 0 && (place < MAX_TUPLES || most > leader);
-            (matters && !settled.contains(key)).then(|| (Reverse(most), key.clone()))
+            let most = sum(&nodes).saturating_add(unknown);
+            (unknown > 0 && !settled.contains(&key)).then_some(ShortSum { key, place, most })
         });
-        open.sorted_by_key(|(most, _)| *most).map(|(_, key)| key).collect()
+        short.collect()
     }
 
     fn merge(&mut self, again: Self) {

@@ -78,6 +78,11 @@ impl Tally {
         tuples
     }
 
+    /// The first of those, down to where a busier key could be missing.
+    pub(super) fn ranked(&self) -> impl Iterator<Item = Vec<Listed<'_>>> {
+        self.by_tuple().into_iter().take_while(|nodes| sum(nodes) >= self.least_ranked)
+    }
+
     pub(super) fn report(
         &self,
         question: &ChangesQuestion,
@@ -104,7 +109,7 @@ impl Tally {
         };
         let counts = || self.counts.values().map(|it| &it.counts);
         let keys = at_most_per_table(self.listed(), MAX_KEYS, |(_, it)| it.key[0]);
-        let tuples = at_most_per_table(self.by_tuple(), MAX_TUPLES, |nodes| nodes[0].1.key[0]);
+        let tuples = at_most_per_table(self.ranked(), MAX_TUPLES, |nodes| nodes[0].1.key[0]);
         Changes {
             version: ANSWER_VERSION,
             complete: self.gaps.is_empty(),

@@ -109,6 +109,21 @@ async fn a_busiest_key_that_no_node_lists_leaves_a_gap() {
 }
 
 #[tokio::test]
+async fn no_key_is_ranked_while_a_busier_one_is_missing() {
+    let times = |node, prefix| match prefix {
+        900 => 90,
+        901 => 10,
+        999 => 5,
+        _ if prefix / 100 == node => 6,
+        _ => 0,
+    };
+    let (tally, cluster) = recounted(times).await;
+    let ranked = tally.ranked().map(|nodes| nodes[0].1.key.clone()).collect_vec();
+    assert!(tally.gaps.is_empty());
+    assert_eq!(ranked, [900, 901].map(|prefix| route(&cluster, prefix)));
+}
+
+#[tokio::test]
 async fn liars_cannot_put_keys_of_their_choice_at_the_top() {
     let (sealed, mut tally) = (Sealed(Arc::new(cluster())), Tally::default());
     let key = |number| route(&sealed.0, number);
