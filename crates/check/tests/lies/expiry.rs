@@ -4,7 +4,7 @@ use inquest_check::Subject;
 use inquest_log::Log;
 use inquest_roster::Time;
 
-use crate::stage::{PREFIX, Stage, id};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
 /// Ends a block with enough records for a snapshot at `r-0` and `r-1`.
 fn snapshot(stage: &mut Stage) {
@@ -92,4 +92,23 @@ fn a_lookback_of_under_ten_minutes_needs_nothing_that_has_expired() {
         let answer = stage.why(node, &format!("{table}({PREFIX})"));
         assert!(answer.is_clean(), "{table}: {:?}", answer.missing);
     }
+}
+
+#[test]
+fn an_expired_record_that_rests_on_a_lie_leaves_no_gap() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    let withdrawal = stage.tell(0, 1);
+    stage.admit(1, &withdrawal);
+    stage.forge_receive(1, &withdrawal.messages[0]);
+    stage.wait(80);
+    (0..200).for_each(|_| stage.flush(2));
+    snapshot(&mut stage);
+    let kept_from = stage.now;
+    stage.wait(10);
+    stage.lookback_ms = 500;
+    expire(&mut stage, kept_from);
+    let answer = stage.ask(Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) });
+    assert_eq!(answer.named(), ["r-1 inconsistent"]);
+    assert!(answer.complete, "{:?}", answer.missing);
 }
