@@ -1,7 +1,7 @@
 //! One run: start, turmoil, healing, questions, judgement.
 
 use inquest_check::{Certified, Question, Row, Subject};
-use inquest_roster::{Hash, NodeId, Time};
+use inquest_roster::{COPIES, Hash, NodeId, Time};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -81,6 +81,18 @@ pub(super) fn run(seed: u64, only: Option<Kind>) -> Report {
     Report { placement, ..run.judge(seed, kind, healed) }
 }
 
+/// Whether only liars hold a log, since its correct witnesses were replaced while their disks were full.
+fn awaits_full_witness(world: &World, plan: &Plan, owner: NodeId) -> bool {
+    let seal = world.history.latest_seal().filter(|seal| !seal.is_overdue(owner));
+    let Some(row) = seal.and_then(|seal| seal.row(owner)) else { return false };
+    let was_full = |node| {
+        plan.timeline.iter().any(|(_, it)| matches!(*it, Action::FillDisk(full, _) if full == node))
+    };
+    let mut usual = world.cluster.rosters().duties().witness_line(owner).take(COPIES);
+    row.holders.iter().take(COPIES).chain([&owner]).all(|&node| world.is_liar(node))
+        && usual.any(|witness| !world.is_liar(witness) && was_full(witness))
+}
+
 impl Run {
     fn expect(&mut self, limit_ms: u64, what: &str, done: impl Fn(&World) -> bool) {
         if !self.world.run_while_waiting(limit_ms, done) {
@@ -113,6 +125,9 @@ impl Run {
         if kind.is_none_or(convergence::leaves_log_alone) {
             self.expect(RECOVERY_LIMIT_MS, "routes to equal the oracle's", |world| {
                 convergence::holds(world, plan)
+            });
+            self.expect(RECOVERY_LIMIT_MS, "a witness that was full to be taken back", |world| {
+                world.nodes().all(|owner| !awaits_full_witness(world, plan, owner))
             });
         }
         let settled = self.world.now;

@@ -124,17 +124,13 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (62_003_362, "an index had one state for a lookup, and another for a replay"),
         (57_004_581, "a link that had run out before the lookback hid a dropped message"),
         (20_001_408, "a witness skipped the blocks that it could not replay until a repair"),
+        (58_007_614, "the one correct witness of a stonewaller had not been taken back yet"),
+        (91_000_314, "the judge saw no link from a repeated input to the one that it repeats"),
+        (91_001_057, "a lead's trail went through a send that its receiver disproves"),
     ];
     for (seed, case) in cases {
         assert_eq!(run(seed, None).violations, [], "{case}");
     }
-}
-
-/// The answer is partial and not false, but the faults of the run do not account for its gap.
-#[test]
-#[should_panic(expected = "neither it nor its witnesses served its log")]
-fn known_issue_a_log_is_not_served_in_a_run_with_stonewallers() {
-    assert_eq!(run(58_007_614, None).violations, []);
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::{Answer, Subject};
+use inquest_roster::{NodeId, Position};
+use inquest_rules::Cause;
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -85,14 +87,15 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
 }
 
 /// Whether the rules read the key of `cause` for that of `effect`, it is the same message at its
-/// sender, or it is a reset, a new session or a change of rules at the same node.
+/// sender, it is the input that `effect` repeats, or it is a reset, a new session or a change of rules
+/// at the same node.
 fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
-    let (Some((from, cause)), Some((node, effect))) =
+    let (Some((from, cause)), Some((node, position))) =
         (record_of(truth, &cause.id), record_of(truth, &effect.id))
     else {
         return false;
     };
-    let Some(effect) = truth.event(node, effect).map(|event| &event.tuple) else { return false };
+    let Some(effect) = truth.event(node, position).map(|event| &event.tuple) else { return false };
     match truth.event(from, cause) {
         None => from == node,
         Some(send) if from != node => {
@@ -100,10 +103,20 @@ fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
                 && send.tuple.peer() == node
                 && send.tuple.mirrored(from).key() == effect.key()
         }
+        Some(given) if given.cause == Cause::Input && given.tuple == *effect => {
+            given.present && is_renewed_until(truth, node, cause, position)
+        }
         Some(read) => {
             let programs = (0..).map_while(|version| truth.cluster.program(version));
             let mut affected = programs.flat_map(|program| program.affected(node, read));
             affected.any(|keys| keys.matches_key(effect.key()))
         }
     }
+}
+
+/// Whether all records of a key from `first` up to a later one, `last`, say the same.
+fn is_renewed_until(truth: &Truth, node: NodeId, first: Position, last: Position) -> bool {
+    let Some(given) = truth.event(node, first) else { return false };
+    let later = (first..=last).filter_map(|at| truth.event(node, at));
+    first < last && later.filter(|it| it.tuple.key() == given.tuple.key()).all(|it| it == given)
 }
