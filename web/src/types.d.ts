@@ -96,6 +96,7 @@ export interface Answer {
   more_changes: boolean;
   checked_from?: string;
   searched_from?: string;
+  limits?: string[];
   nearest: Change[];
   vertices: Vertex[];
   missing: Gap[];

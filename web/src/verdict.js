@@ -36,6 +36,7 @@ export function verdict(graph, select) {
       ? states(burst.before, burst.after, true)
       : graph.root && graph.root.kind !== "absent" && beforeAndAfter(graph.root),
     facts([
+      ["Limit", notes(answer.limits ?? [])],
       ["Note", notes(reply.notes)],
       ["Longest wait", longestWait(graph)],
       [

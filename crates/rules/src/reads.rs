@@ -6,7 +6,7 @@ use inquest_roster::NodeId;
 
 use crate::expr::{Env, Slots};
 use crate::rule::{Check, Rule};
-use crate::{Kind, Pattern, Program, Tuple};
+use crate::{Kind, Pattern, Program, Table, Tuple};
 
 impl Program {
     /// The inputs and received messages that the rules read for these keys, directly or through
@@ -34,6 +34,23 @@ impl Program {
             }
         }
         sources.into_iter().collect()
+    }
+
+    /// Whether these keys follow from inputs alone, with no choice and no loop through messages.
+    pub fn is_layered(&self, keys: &Pattern) -> bool {
+        let mut layered = BTreeSet::new();
+        loop {
+            let follows = |table: &&Table| {
+                let mut read = self.writers_of(table.head_space()).flat_map(|it| it.body.reads());
+                table.kind != Kind::Choice
+                    && read.all(|(_, atom)| layered.contains(&self.table_at(atom.space).id))
+            };
+            let next: BTreeSet<_> = self.tables().iter().filter(follows).map(|it| it.id).collect();
+            if next == layered {
+                return layered.contains(&keys.table());
+            }
+            layered = next;
+        }
     }
 
     /// The key of `read`, and those of its values that can decide whether a rule gives a tuple that

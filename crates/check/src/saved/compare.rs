@@ -89,6 +89,7 @@ fn facts(mut answer: Answer) -> Answer {
         }
     }
     answer.missing.iter_mut().for_each(|gap| gap.reason.clear());
+    answer.limits.iter_mut().for_each(String::clear);
     for burst in answer.bursts.iter_mut().flatten() {
         (burst.sentence_before, burst.sentence_after) = (None, None);
     }

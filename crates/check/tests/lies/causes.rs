@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use inquest_check::answer::Kind;
 use inquest_check::{Answer, Question, Scope, Subject};
+use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
@@ -39,17 +40,17 @@ fn overlapping_changes_under_negation_keep_their_causes() {
 
 #[test]
 fn overlapping_changes_in_a_pipeline_keep_their_causes() {
-    judge_stories(0..12, |_| World::pipeline());
+    judge_stories(0..150, |_| World::pipeline());
 }
 
 #[test]
 fn overlapping_changes_in_a_quorum_keep_their_causes() {
-    judge_stories(0..5, |_| World::quorum());
+    judge_stories(0..150, |_| World::quorum());
 }
 
 #[test]
 fn overlapping_changes_under_generated_rules_keep_their_causes() {
-    judge_stories(0..20, World::generated);
+    judge_stories(0..150, World::generated);
 }
 
 #[test]
@@ -146,16 +147,76 @@ fn known_issue_a_better_offer_that_never_came_is_not_explained() {
     assert!(is_shown, "the stalled node is not shown");
 }
 
-/// Dropping the voter lowers both counts, and each is weighed without the other.
+/// Dropping a voter lowers both counts.
 #[test]
-#[should_panic(expected = "it blames a bystander")]
-fn known_issue_a_count_can_name_a_change_that_cancels_out() {
-    judge_stories(207..208, |_| World::election());
+fn a_change_that_cancels_out_in_a_count_is_no_cause() {
+    for seed in [159, 207, 214, 367, 403] {
+        judge_stories(seed..seed + 1, |_| World::election());
+    }
+}
+
+#[test]
+fn a_peer_that_never_sent_anything_can_hold_a_cause() {
+    judge_stories(256..257, |_| World::election());
+    judge_stories(280..281, |_| World::quorum());
+}
+
+#[test]
+fn overlapping_changes_under_a_loop_keep_their_causes() {
+    judge_stories(0..100, |_| World::relay());
+}
+
+#[test]
+fn a_search_that_skips_passing_offers_says_so() {
+    for (offers, limits) in [(10, 0), (70, 1)] {
+        let mut stage = quiet(&LINE);
+        for cost in 2..offers {
+            stage.put(1, &format!("link(r-0, {cost})"));
+            stage.settle();
+        }
+        stage.wait(1);
+        let answer = burst(&stage, 2, ROUTE);
+        assert!(answer.is_clean(), "{answer:#?}");
+        assert_eq!(answer.limits.len(), limits, "{:?}", answer.limits);
+        assert!(answer.limits.iter().all(|it| it.starts_with("r-2 heard over 64 passing offers")));
+    }
+}
+
+#[test]
+fn a_rerun_of_too_many_changes_says_so() {
+    let rules = "input on(k: text). input item(i: int). derived size(k: text -> n: int).
+        rule add: size(K, N) :- on(K), N = count item(_).";
+    for (items, limits) in [(128, 0), (129, 1)] {
+        let mut stage = Stage::of(1, rules, &[]);
+        stage.put(0, "on(k)");
+        stage.wait(7);
+        (0..items).for_each(|item| _ = stage.put(0, &format!("item({item})")));
+        stage.wait(1);
+        let answer = burst(&stage, 0, "size(k)");
+        assert!(answer.is_clean() && answer.root_causes.len() == items, "{:?}", answer.root_causes);
+        assert_eq!(answer.limits.len(), limits, "{:?}", answer.limits);
+    }
+}
+
+/// The second origin is dearer, so its withdrawal changes nothing that `r-1` hears.
+#[test]
+#[should_panic(expected = "the withdrawal of the fallback is not shown")]
+fn known_issue_under_a_loop_a_change_that_no_message_showed_is_missed() {
+    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
+    stage.put(3, ORIGIN);
+    stage.wait(7);
+    let fallback = format!("r-3@{}", stage.retract(3, ORIGIN));
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let answer = burst(&stage, 1, ROUTE);
+    let is_shown = answer.vertices.iter().any(|it| it.id == fallback);
+    assert!(is_shown, "the withdrawal of the fallback is not shown");
 }
 
 fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World) {
     let (mut mistakes, mut judged) = (Vec::new(), 0);
-    for seed in seeds {
+    for seed in more_seeds().unwrap_or(seeds) {
         let story = Story::play(seed, &world);
         let parts = 0..1 << story.changes.len();
         let outcomes: Vec<_> = parts.map(|part| story.outcome(|at| part >> at & 1 == 1)).collect();
@@ -163,13 +224,19 @@ fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World) {
             let values = outcomes.iter().map(|outcome| outcome[index].as_deref()).collect();
             let judge = Judge { story: &story, node, key, values };
             judged += judge.decisive().count();
-            let told =
-                |what| format!("seed {seed}, r-{node} {key}: {what}, in {:?}", story.changes);
+            let told = |what| format!("seed {seed}, r-{node} {key}: {what}, in {story}");
             mistakes.extend(judge.why().into_iter().chain(judge.effects()).map(told));
         }
     }
     assert!(mistakes.is_empty(), "{} mistakes:\n{}", mistakes.len(), mistakes.join("\n"));
     assert!(judged > 0);
+}
+
+/// For a longer hunt, as with `INQUEST_STORIES=1000..5000`.
+fn more_seeds() -> Option<Range<u64>> {
+    let seeds = std::env::var("INQUEST_STORIES").ok()?;
+    let (first, end) = seeds.split_once("..").unwrap();
+    Some(first.parse().unwrap()..end.parse().unwrap())
 }
 
 struct Judge<'a> {
@@ -203,6 +270,13 @@ impl Judge<'_> {
             "it omits what ended the old value"
         } else if unnamed.any(|at| without(at) != new && !is_shown(at)) {
             "it omits what the new value needs"
+        } else if self
+            .needed()
+            .any(|at| without(at) == old && !is_named(at) && !changes[at].is_undoing)
+        {
+            "it omits a change without which the old value would stand"
+        } else if self.needed().any(|at| !is_shown(at)) {
+            "it hides a change without which the new value would not hold"
         } else if (0..changes.len())
             .any(|at| is_named(at) && (0..=all).all(|it| !self.moves(at, it)))
         {
@@ -225,7 +299,15 @@ impl Judge<'_> {
             answer.root.as_ref() == Some(&change.id)
                 && !at_node.any(|it| it.tuple.starts_with(self.key.trim_end_matches(')')))
         };
-        self.decisive().find(lacks_it).map(|at| format!("it is no effect of {}", changes[at].id))
+        let all = self.values.len() - 1;
+        let alone = self
+            .needed()
+            .filter(|&at| !changes[at].is_undoing && self.values[0] != self.values[all]);
+        self.decisive()
+            .chain(alone)
+            .unique()
+            .find(lacks_it)
+            .map(|at| format!("it is no effect of {}", changes[at].id))
     }
 
     /// The changes that moved the value, whichever of those that raced them came first.
@@ -240,6 +322,14 @@ impl Judge<'_> {
             };
             (0..self.values.len()).filter(is_possible).all(|made| self.moves(at, made))
         })
+    }
+
+    /// The changes without which the key would have settled at something else. Under rules
+    /// with a loop, only decisive ones are sure to be found.
+    fn needed(&self) -> impl Iterator<Item = usize> {
+        let Story { stage, changes, .. } = self.story;
+        let is_layered = stage.cluster.latest_program().is_layered(&stage.pattern(self.key));
+        (0..changes.len()).filter(move |&at| is_layered && self.moves(at, self.values.len() - 1))
     }
 
     fn moves(&self, change: usize, others: usize) -> bool {

@@ -4,6 +4,7 @@ mod custom;
 mod spreading;
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use inquest_roster::Time;
 use inquest_rules::{Engine, STANDARD};
@@ -47,6 +48,8 @@ pub struct Change {
     pub id: String,
     /// Changes of one round race one another. Between rounds, the fleet settles.
     pub round: usize,
+    /// It gave its input the value that it had before the story.
+    pub is_undoing: bool,
     knob: usize,
 }
 
@@ -145,7 +148,8 @@ impl Story {
             let write = if new.is_some() { Stage::put } else { Stage::retract };
             let id = format!("r-{node}@{}", write(&mut stage, *node, &tuple));
             now.extend(new.map(|new| (knob, new.clone())));
-            changes.push(Change { node: *node, tuple, present: new.is_some(), id, round, knob });
+            let (present, is_undoing) = (new.is_some(), new == first.get(&knob));
+            changes.push(Change { node: *node, tuple, present, id, round, is_undoing, knob });
             match random.random_range(0..4) {
                 0 => {}
                 1 => tick(&mut stage, random),
@@ -199,6 +203,18 @@ impl Story {
             }
         }
         engines
+    }
+}
+
+impl fmt::Display for Story {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for Change { id, present, tuple, round, .. } in &self.changes {
+            write!(f, "{id} {}{tuple} (round {round}), ", if *present { '+' } else { '-' })?;
+        }
+        write!(f, "from")?;
+        self.first
+            .iter()
+            .try_for_each(|(&knob, it)| write!(f, " {}:{it}", self.world.knobs[knob].0.0))
     }
 }
 

@@ -52,6 +52,9 @@ impl<'a> Screen<'a> {
             let hint = "`inquest history --from` goes further back";
             self.line("OLDER", format!("changes before {from} were not searched; {hint}"));
         }
+        for limit in &self.answer.limits {
+            self.line("LIMIT", limit.clone());
+        }
         self.trust();
         self.line("ASKED", repeat_command(&self.answer.question));
         self.text

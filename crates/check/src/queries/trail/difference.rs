@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 use inquest_log::{Entry, Key, Read, Record};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Cause, Event, Pattern, Program};
+use inquest_rules::{Cause, Event, Pattern, Program, Tuple};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,8 @@ use crate::{Claim, LogQuery, Scope, View};
 /// Changes this close together race one another, so either may be the one that sets a value off.
 pub(crate) const RACE_MS: u64 = 250;
 /// A value that stood for less is a step of a hunt, if its node went through more than so many.
-const SETTLED_MS: u64 = 200;
-const FEW_VALUES: usize = 64;
+pub(crate) const SETTLED_MS: u64 = 200;
+pub(crate) const FEW_VALUES: usize = 64;
 
 /// One half of the question why a key's value differs across a period.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,7 +84,9 @@ pub(crate) struct Transition {
     /// None if it had no value before, or has that one again.
     pub old: Option<Difference>,
     pub new: Difference,
-    pub is_as_before: bool,
+    pub keys: Pattern,
+    pub before: Option<Tuple>,
+    pub after: Option<Tuple>,
     /// The times of the first and the last change.
     pub from: Time,
     pub to: Time,
@@ -126,12 +128,17 @@ impl Transition {
             Difference { position, wanted, side, period }
         };
         let old = held(view, event.tuple.key(), first.position)?;
-        let is_as_before = tuple_of(&old) == tuple_in(&last);
-        let old = old.as_ref().filter(|_| !is_as_before);
+        let Some(keys) = view.cluster.latest_program().pattern_of_key(event.tuple.key()) else {
+            return Ok(None);
+        };
+        let (before, after) = (tuple_of(&old).cloned(), tuple_in(&last).cloned());
+        let old = old.as_ref().filter(|_| before != after);
         Ok(Some(Self {
             old: old.map(|(position, tuple)| about(*position, Some(tuple), Side::Ended)),
             new: about(last.position, tuple_in(&last), Side::Began),
-            is_as_before,
+            keys,
+            before,
+            after,
             from: first.time,
             to: last.time,
         }))
@@ -308,7 +315,7 @@ impl Comparison<'_> {
             return Ok(Default::default());
         }
         let cited: HashSet<_> = winner.into_iter().flat_map(|winner| winner.support).collect();
-        let (mut earlier, is_hunt) = self.earlier_values(&state, record.position)?;
+        let (mut earlier, is_sampled) = self.earlier_values(&state, record.position)?;
         let mut next = Vec::new();
         while !earlier.is_empty() {
             let swaps: Vec<_> = earlier.iter_mut().filter_map(Vec::pop).collect();
@@ -321,7 +328,7 @@ impl Comparison<'_> {
                 });
             }
         }
-        Ok((next.into_iter().unique().collect(), is_hunt))
+        Ok((next.into_iter().unique().collect(), is_sampled))
     }
 
     /// For each key that the rules read, the other values that it had in the period, latest first.
@@ -336,7 +343,7 @@ impl Comparison<'_> {
         }
         let is_hunt =
             records.values().map(|it| it.len().saturating_sub(1)).sum::<usize>() > FEW_VALUES;
-        let mut earlier = Vec::new();
+        let (mut earlier, mut is_sampled) = (Vec::new(), false);
         for (key, records) in records {
             let (records, first) =
                 (records.values().collect_vec(), held(self.view, &key, self.start)?);
@@ -351,12 +358,13 @@ impl Comparison<'_> {
                     || next.time.ms_since(record.time) >= SETTLED_MS
             };
             let between = records.array_windows().enumerate().filter(counts);
+            is_sampled |= between.clone().count() < records.len() - 1;
             let values = [first.clone()].into_iter().chain(between.map(|(_, [it, _])| held_in(it)));
             let swap = |other| Swap { key: key.clone(), actual: actual.clone(), other };
             let values = values.rev().unique_by(|it| tuple_of(it).cloned()).map(swap);
             earlier.push(values.filter(Swap::is_real).collect());
         }
-        Ok((earlier, is_hunt))
+        Ok((earlier, is_sampled))
     }
 
     /// All that a record which still stands rests on.

@@ -6,9 +6,12 @@ use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position, Time};
 use itertools::Itertools;
 
+use crate::LogQuery;
 use crate::queries::{Differed, Difference, Flaw, Period, Side, Transition};
 
 pub(super) type Place = (NodeId, Position);
+/// Records down to a cause, each with the replays that check what was compared there.
+pub(super) type Way<'w> = Vec<(Place, &'w [LogQuery])>;
 
 /// The comparisons, each with the one that first led to it.
 #[derive(Default)]
@@ -35,13 +38,15 @@ pub(super) struct Weighed {
     pub ended: HashSet<Place>,
     pub needed: HashSet<Place>,
     pub met: HashSet<Place>,
+    /// The changes that make no difference, whichever others are made.
+    pub bystanders: HashSet<Place>,
     /// A change that was not met has no bearing on the value.
     pub is_whole: bool,
     /// False if an application may have made a choice because of a change that it then undid.
     pub can_tell: bool,
 }
 
-impl Search<'_> {
+impl<'w> Search<'w> {
     /// `old` and `new` are the comparisons that it started from.
     pub fn weigh(
         &self,
@@ -62,7 +67,7 @@ impl Search<'_> {
         let mut ended = places(&enders);
         // With only two values to have, what the new one needs is what ended the old one.
         let wanted = change.old.as_ref().and_then(|old| old.wanted.as_ref());
-        if wanted.is_none_or(|it| it.keys_only() == *it) && !change.is_as_before {
+        if wanted.is_none_or(|it| it.keys_only() == *it) && change.before != change.after {
             ended.extend(places(&needed));
         }
         let found = || self.nodes.iter().map(|compared| compared.found);
@@ -72,6 +77,7 @@ impl Search<'_> {
             roots: roots.filter(|&at| !self.nodes[at].found.is_resend).collect(),
             needed: places(&needed),
             met: (0..self.nodes.len()).filter_map(|at| self.cause(at)).collect(),
+            bystanders: HashSet::default(),
             is_whole: found().all(|it| !it.is_sampled && it.flaw.is_none()),
             can_tell: !ended.is_empty() && !found().any(|it| it.is_choice),
             ended,
@@ -84,6 +90,17 @@ impl Search<'_> {
 
     pub fn cause(&self, at: usize) -> Option<Place> {
         self.nodes[at].found.cause.map(|(position, _)| (self.nodes[at].node, position))
+    }
+
+    /// None unless the comparison has a cause.
+    pub fn way_to(&self, end: usize) -> Option<Way<'w>> {
+        let mut way = vec![(self.cause(end)?, &[][..])];
+        for at in std::iter::successors(Some(end), |&at| self.nodes[at].parent) {
+            let Compared { node, found, .. } = self.nodes[at];
+            way.extend(found.shown.map(|shown| ((node, shown), &found.checks[..])));
+        }
+        way.reverse();
+        Some(way)
     }
 
     /// The record whose check names the node at which a comparison came to nothing.

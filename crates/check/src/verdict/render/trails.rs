@@ -7,7 +7,7 @@ use super::super::graph::{Body, Graph, Id};
 use super::super::waits::Wait;
 use super::{describe_link, kind_of};
 use crate::answer::{self, Folded, InFlight, Replaced, Retry, event_id};
-use crate::queries::{Burst, Follow, Work};
+use crate::queries::{Burst, FEW_VALUES, Follow, SETTLED_MS, Work};
 use crate::{Answer, Subject};
 
 /// How many of a fold's changes are listed by id.
@@ -60,6 +60,7 @@ impl Graph<'_> {
         if self.trails.digested.is_some() {
             answer.leads = Some(named(&self.trails.leads));
         }
+        answer.limits = self.hunts().into_iter().chain(self.trails.limits.clone()).collect();
         let retries = self.trails.retries.iter();
         answer.retries = retries.map(|&(at, earlier)| self.retry(at, earlier, ids)).collect();
         match self.question.subject {
@@ -79,6 +80,18 @@ impl Graph<'_> {
             }
             _ => {}
         }
+    }
+
+    fn hunts(&self) -> Option<String> {
+        let first = self.roster().name(*self.trails.hunts.first()?);
+        let nodes = match self.trails.hunts.len() - 1 {
+            0 => first,
+            more => format!("{first} and {more} more"),
+        };
+        Some(format!(
+            "{nodes} heard over {FEW_VALUES} passing offers; what ended those that stood for less \
+             than {SETTLED_MS} ms was not searched"
+        ))
     }
 
     fn burst(&self, burst: &Burst, ids: &[String]) -> answer::Burst {

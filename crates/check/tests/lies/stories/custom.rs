@@ -41,6 +41,14 @@ const QUORUM: &str = "
     rule pass: enough(K) :- spare(K, N), N > 0.
     rule tell: total(P, K, N) :- down(P), spare(K, N).
     rule ring: alarm(K) :- up(P), total(P, K, N), v(K, L), N < L.";
+const RELAY: &str = "
+    message pass(peer: node, k: text -> n: int, path: path).
+    derived far(k: text -> n: int, path: path) prefer max n, min len(path).
+    derived near(k: text).
+    rule own: far(K, N, [me]) :- v(K, N), not c(K).
+    rule hear: far(K, N - 1, [me] + Path) :- up(P), pass(P, K, N, Path), me not in Path, b(K).
+    rule relay: pass(P, K, N, Path) :- down(P), far(K, N, Path), every item(K, I) has ok(K, I).
+    rule close: near(K) :- far(K, N, _), N > 2, not a(K).";
 const GENERATED: [&str; 5] = ["d0(k)", "d1(k)", "d2(k)", "d3(k)", "d4(k)"];
 
 impl World {
@@ -56,6 +64,16 @@ impl World {
     pub fn quorum() -> Self {
         let subjects = vec![(2, "tally(k)"), (2, "spare(k)"), (2, "enough(k)"), (3, "alarm(k)")];
         Self::chain(QUORUM, subjects, ["c v", "c v", "b w item ok", "v"])
+    }
+
+    /// A table that depends on itself through messages, which also go back up the chain.
+    pub fn relay() -> Self {
+        let subjects = (1..4).cartesian_product(["far(k)", "near(k)"]).collect();
+        let mut world = Self::chain(RELAY, subjects, ["c v", "a b c v", "a b item ok", "a b v"]);
+        for (from, to) in [(2, 1), (3, 2)] {
+            world.fixed.extend([(from, format!("down(r-{to})")), (to, format!("up(r-{from})"))]);
+        }
+        world
     }
 
     /// Another program for each seed. Each table reads inputs, earlier tables and their messages.

@@ -1,0 +1,55 @@
+//! What the keys of a pattern held over a period.
+
+use std::collections::BTreeMap;
+
+use inquest_log::{Key, Read};
+use inquest_roster::{Position, Time};
+use inquest_rules::{Cause, Pattern, Tuple};
+
+use super::what_if::tuple_in;
+use super::{Period, history};
+use crate::View;
+
+#[derive(Debug, Default)]
+pub(crate) struct Course {
+    pub first: Option<Tuple>,
+    /// Oldest first, without renewals.
+    pub turns: Vec<Turn>,
+}
+
+/// A record that gave its key another value, or none.
+#[derive(Debug)]
+pub(crate) struct Turn {
+    pub position: Position,
+    pub time: Time,
+    pub tuple: Option<Tuple>,
+    pub is_reset: bool,
+}
+
+impl Course {
+    pub(super) fn of(view: &View, keys: &Pattern, period: Period) -> Read<BTreeMap<Key, Self>> {
+        let end = view.position_after(period.until)?;
+        let start = view.search_start(period.since, period.until)?.max(view.floor).min(end);
+        let mut courses = BTreeMap::new();
+        for (key, record) in view.live(keys, start)? {
+            courses.insert(key, Self { first: tuple_in(&record).cloned(), turns: Vec::new() });
+        }
+        for record in history(view, keys, start..end)? {
+            let Some(event) = record.entry.event() else { continue };
+            let course: &mut Self = courses.entry(event.tuple.key().into()).or_default();
+            if course.last() != tuple_in(&record) {
+                course.turns.push(Turn {
+                    position: record.position,
+                    time: record.time,
+                    tuple: tuple_in(&record).cloned(),
+                    is_reset: matches!(event.cause, Cause::Reset { .. }),
+                });
+            }
+        }
+        Ok(courses)
+    }
+
+    pub fn last(&self) -> Option<&Tuple> {
+        self.turns.last().map_or(self.first.as_ref(), |turn| turn.tuple.as_ref())
+    }
+}
