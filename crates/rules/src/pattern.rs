@@ -148,7 +148,7 @@ impl Pattern {
     /// Whether an address stands where a prefix is expected. As it is, the pattern then matches
     /// only the host route; see [`Self::covering`].
     pub fn address(&self) -> bool {
-        self.address_column.is_some()
+        self.host().is_some()
     }
 
     /// A pattern for each prefix that holds the address, longest first. Without an address, itself.
@@ -350,6 +350,17 @@ mod tests {
                 assert_eq!(decode(&encode(&made)), Ok(made));
             }
             assert_eq!(one.with_peer(NodeId(7)).peer(), one.is_message().then_some(NodeId(7)));
+        }
+    }
+
+    /// A search for an address searches for each of these in turn.
+    #[test]
+    fn nothing_that_covers_a_pattern_is_an_address() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+        for column in 0..5 {
+            let nonsense = Spelled { address_column: Some(column), ..any_spelled(&mut rng) };
+            let pattern = Pattern::try_from(nonsense).unwrap();
+            assert!(!pattern.covering().iter().any(Pattern::address));
         }
     }
 }
