@@ -120,7 +120,7 @@ impl Recorder {
             return false;
         }
         self.catch_up.put_off_from = now.clock.minus_ms(self.stall_ms());
-        while self.unpark(now, self.first_expiry().min(self.first_put_off()).minus_ms(1), out) {}
+        while self.unpark(now, self.next_to_take(), out) {}
         if self.first_expiry() > now.clock && self.first_put_off() < NEVER {
             // Their senders sign them again.
             let hold_ms = self.hold_ms();
@@ -152,6 +152,13 @@ impl Recorder {
                 out.push(Output::Send { to, message });
             }
         }
+    }
+
+    /// Up to which date parked batches can be logged. That is one date at a time, since a batch
+    /// that moves its cursor voids the renewals at hand.
+    fn next_to_take(&self) -> Time {
+        let parked = self.links.values().filter_map(|link| link.receiver.first_parked());
+        parked.fold(self.first_expiry().min(self.first_put_off()).minus_ms(1), Time::min)
     }
 
     /// The date of the first parked messages, for as long as it hopes to log them at the right time.

@@ -5,6 +5,7 @@ mod accuser;
 mod capacity;
 mod forger;
 mod links;
+mod mid_tick;
 mod padding;
 mod restarts;
 mod runaway;
