@@ -40,6 +40,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/api/horizon", get(horizon))
         .route("/api/proof", post(proof))
         .route("/api/present", post(present))
+        .route("/api/leads", post(leads))
         .route("/api/{verb}", get(ask))
         .route_layer(from_fn(deadline::enforce))
         // An upload has its own time limit.
@@ -142,19 +143,22 @@ async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
 }
 
 async fn proof(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    let (question, known_seals): (Question, Vec<_>) = decode(&body).map_err(|_| {
-        let fix = "use the same version of inquest as the gateway";
-        Problem::new(Cause::Usage, "the body is not an encoded question", fix)
-    })?;
+    let (question, known_seals): (Question, Vec<_>) = decoded(&body, "question")?;
     gateway.answer(question, move |_, inquiry| format::proven(inquiry, &known_seals)).await
 }
 
 async fn present(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    let node = decode(&body).map_err(|_| {
-        let fix = "use the same version of inquest as the gateway";
-        Problem::new(Cause::Usage, "the body is not an encoded node", fix)
-    })?;
-    Ok(inquest_roster::encode(&gateway.present(node).await?))
+    Ok(inquest_roster::encode(&gateway.present(decoded(&body, "node")?).await?))
+}
+
+async fn leads(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
+    Ok(inquest_roster::encode(&gateway.asker.leads(decoded(&body, "window")?).await))
+}
+
+fn decoded<T: DeserializeOwned>(body: &[u8], what: &str) -> Result<T, Problem> {
+    let fix = "use the same version of inquest as the gateway";
+    decode(body)
+        .map_err(|_| Problem::new(Cause::Usage, format!("the body is not an encoded {what}"), fix))
 }
 
 async fn status(State(gateway): Shared, Extension(status): Status) -> Result<Response, Problem> {

@@ -65,9 +65,6 @@ impl From<AskError> for Problem {
             AskError::Refused { refused: Refused::TooNew { .. }, .. } => {
                 (Cause::TooNew, "ask about an earlier time, or ask again later")
             }
-            AskError::Refused { refused: Refused::Skipped { .. }, .. } => {
-                (Cause::TooNew, "ask about now, or about a time that the cluster has given")
-            }
             AskError::Refused { refused: Refused::TooOld { .. }, .. } => {
                 (Cause::TooOld, "ask about a later time")
             }

@@ -15,6 +15,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
+use inquest_net::Lead;
 use inquest_query::{Size, in_lane};
 use inquest_roster::{NodeId, Rosters, Time, decode, encode};
 use itertools::Itertools;
@@ -114,8 +115,23 @@ impl Remote {
     /// The gateway's word for [`Asker::present`](inquest_query::Asker::present). It can only make a
     /// question later. A gateway that has no such route leaves the asker's clock to decide.
     pub async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
-        match self.call(Method::POST, "/api/present", encode(&node)).await {
-            Err(RemoteError::Refused(problem)) if problem.cause == Cause::NotFound => Ok(Time(0)),
+        self.post_if_routed("/api/present", encode(&node)).await
+    }
+
+    /// The same for [`Asker::leads`](inquest_query::Asker::leads).
+    pub async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], RemoteError> {
+        self.post_if_routed("/api/leads", encode(&times)).await
+    }
+
+    async fn post_if_routed<T: Default + serde::de::DeserializeOwned>(
+        &self,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<T, RemoteError> {
+        match self.call(Method::POST, path, body).await {
+            Err(RemoteError::Refused(problem)) if problem.cause == Cause::NotFound => {
+                Ok(T::default())
+            }
             reply => decode(&reply?).map_err(|_| self.garbled()),
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Answer, Cluster, Question};
+use inquest_net::Lead;
 use inquest_query::{Changes, ChangesQuestion, STALE_MS, Source};
 use inquest_roster::{NodeId, Time};
 
@@ -25,6 +26,10 @@ impl Source for Queued<'_> {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
         self.0.present(node).await
+    }
+
+    async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], Problem> {
+        Ok(self.0.asker.leads(times).await)
     }
 
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, Problem> {
@@ -65,6 +70,10 @@ impl Source for Remote {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
         self.present(node).await
+    }
+
+    async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], RemoteError> {
+        self.leads(times).await
     }
 
     /// No proof comes with it, so no count is taken as verified.

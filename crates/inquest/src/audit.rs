@@ -8,7 +8,7 @@ use inquest_check::answer::Accusation;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
-use inquest_query::{Asker, Audit, Query, resolve};
+use inquest_query::{Asker, Audit, Query, read_in_cluster_time, resolve};
 use inquest_rules::find_node;
 use jiff::Zoned;
 use serde_json::json;
@@ -32,13 +32,14 @@ pub struct Args {
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let mut query = Query::from(args.window);
-    query.pin_sealed(&asker).await?;
-    query.notes(&Zoned::now()).iter().for_each(|note| exit::complain(&format!("note: {note}")));
-    let mut scope = query.scope(&asker.cluster(), &Zoned::now())?;
+    let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
+    let (now, about) = (Zoned::now(), |&scope: &_| Some((Some(node), scope)));
+    let dated = read_in_cluster_time(&asker, &mut query, &now, Query::scope, about).await??;
+    let (mut scope, notes) = dated.covering_both(|scope| scope);
+    notes.iter().for_each(|note| exit::complain(&format!("note: {note}")));
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
         scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
     }
-    let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
     let Audit { from, to, blocks, records, faults, missing } = asker.audit(node, scope).await?;
 
     let cluster = asker.cluster();

@@ -12,6 +12,7 @@ mod offers;
 mod outbox;
 mod request;
 mod resolver;
+mod shifts;
 mod tls;
 mod wire;
 
@@ -21,4 +22,5 @@ pub use dir::{Dir, DirError, read_key, read_rosters, read_text, write_key, write
 pub use directory::Former;
 pub use mesh::{Handler, Mesh};
 pub use request::{Change, Holdings, Refusal, Request, Response, Status, Written};
+pub use shifts::{Lead, Shift, ShiftKind, Shifts};
 pub use wire::{Lane, MAX_MESSAGE_BYTES, Traffic};

@@ -55,6 +55,8 @@ pub enum Request {
     /// Whether the node has all of `owner`'s log up to `head` that has not expired. Gives
     /// [`Response::Done`] if so.
     HasWhole { owner: NodeId, head: Head },
+    /// Gives [`Response::Shifts`].
+    Shifts,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -87,6 +89,7 @@ pub enum Response {
     Liars(Vec<(NodeId, u8)>),
     Amendments(Vec<Amendment>),
     Holdings(Holdings),
+    Shifts(crate::Shifts),
 }
 
 /// A node's own word on what is on its disk.

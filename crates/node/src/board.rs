@@ -10,6 +10,8 @@ use inquest_roster::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::shifts::ShiftLog;
+
 pub(crate) struct Board {
     pub me: NodeId,
     pub cluster: watch::Sender<Arc<Cluster>>,
@@ -21,13 +23,23 @@ pub(crate) struct Board {
     pub seal: watch::Sender<Option<Certified>>,
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,
+    pub shifts: Mutex<ShiftLog>,
 }
 
 impl Board {
-    pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32) -> Self {
+    pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
         let (status, replays, refilling, seal) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
-        Self { me, cluster, status, replays, refilling, seal, sealed_version }
+        Self {
+            me,
+            cluster,
+            status,
+            replays,
+            refilling,
+            seal,
+            sealed_version,
+            shifts: shifts.into(),
+        }
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {

@@ -37,6 +37,10 @@ impl Clock {
     }
 }
 
+pub(crate) fn uptime_ms() -> u64 {
+    uptime().as_millis() as u64
+}
+
 /// Unlike an [`Instant`], this goes on while the machine is suspended, so waking is no clock step.
 fn uptime() -> Duration {
     use rustix::time::{ClockId, clock_gettime};

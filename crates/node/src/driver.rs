@@ -163,6 +163,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Standing { id, tuples } => node.subscribers.start(id, tuples),
             Output::Changed(changes) => node.subscribers.publish(&changes),
             Output::Status(status) => {
+                node.board.shifts.lock().follow(&status);
                 let (before, _) = (node.board.obstacle(), node.board.status.send_replace(*status));
                 match node.board.obstacle() {
                     now if now == before => {}

@@ -127,6 +127,7 @@ impl RequestHandler {
                 let amended = self.gossip.rosters.amend(*known, amendments);
                 amended.map_or_else(invalid, |()| self.holdings())
             }
+            Request::Shifts => Response::Shifts(board.shifts.lock().describe()),
             Request::Holdings => self.holdings(),
             Request::HasWhole { owner, head } => match self.has_whole(*owner, head) {
                 true => Response::Done,

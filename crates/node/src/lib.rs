@@ -29,6 +29,7 @@ pub mod monitor;
 mod queue;
 mod roster;
 mod serving;
+mod shifts;
 mod start;
 mod stop;
 mod stream;

@@ -24,6 +24,7 @@ use crate::clock::Clock;
 use crate::faults::Faults;
 use crate::gauges::Gauges;
 use crate::inboxes::Inboxes;
+use crate::shifts::ShiftLog;
 use crate::stop::Stopper;
 use crate::{
     App, Config, Plainly, RequestHandler, Serving, driver, gossip, handler, metrics, roster,
@@ -80,7 +81,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     let mesh = Mesh::new(key.clone(), cluster.rosters().clone(), sealed, inboxes.clone())?;
 
     let clock = Clock::new();
-    let (seed, conduct) = (rand::random(), hooks.conduct);
+    let (seed, conduct, boot) = (rand::random(), hooks.conduct, clock.boot());
     let setup = proto::Config {
         me,
         key: key.clone(),
@@ -88,10 +89,13 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         seed,
         conduct,
         tuning: tuning(),
-        boot: clock.boot(),
+        boot,
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;
-    let (board, shelf) = (Arc::new(Board::new(me, cluster, sealed)), machines.shelf.clone());
+    let shelf = machines.shelf.clone();
+    let log_end = shelf.log(me)?.head().map(|head| head.body.closed);
+    let shifts = ShiftLog::open(folder.clone(), boot.id, log_end);
+    let board = Arc::new(Board::new(me, cluster, sealed, shifts));
     let faults = Faults::open(folder.subfolder("evidence")?)?;
     let driving =
         driver::Handles { clock, mesh, inboxes, writes, subscribers: Arc::default(), board };

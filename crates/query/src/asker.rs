@@ -6,12 +6,15 @@ use inquest_check::{
     Answer, BadProgram, Certified, Cluster, Evidence, Proof, Question, Refused, Subject,
     save_answer,
 };
-use inquest_net::{CallError, Change, Client, Dir, DirError, Refusal, Request, Response, Written};
+use inquest_net::{
+    CallError, Change, Client, Dir, DirError, Lead, Refusal, Request, Response, Written,
+};
 use inquest_roster::{NodeId, SecretKey, Time};
 use rand::seq::IndexedRandom;
 use tracing::{Instrument, debug, debug_span};
 
 use crate::allowance::Deadlines;
+use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
 use crate::sources::Sources;
@@ -35,6 +38,7 @@ struct Inner {
     key: SecretKey,
     seals: Seals,
     pinned: Pinned,
+    leads: Leads,
     walker: Walker,
 }
 
@@ -71,7 +75,7 @@ impl Asker {
     fn new(client: Client, key: SecretKey, dir: Option<Dir>) -> Result<Self, AskError> {
         let seals = Seals::new(Cluster::new(client.rosters())?, dir);
         let (pinned, walker) = (Pinned::default(), Walker::new(client.clone()));
-        Ok(Self(Arc::new(Inner { client, key, seals, pinned, walker })))
+        Ok(Self(Arc::new(Inner { client, key, seals, pinned, leads: Leads::default(), walker })))
     }
 
     pub fn client(&self) -> &Client {
@@ -102,6 +106,11 @@ impl Asker {
             tokio::spawn(async move { asker.seal().await });
         }
         self.0.seals.covering(self.client(), time, SEAL_WAIT).await.ok_or(AskError::NoSeal)
+    }
+
+    /// How far the cluster's time was ahead at each of these real times.
+    pub async fn leads(&self, times: [Time; 2]) -> [Lead; 2] {
+        self.0.leads.at(self.client(), times).await
     }
 
     pub(crate) fn check_retention(&self, from: Time, seal: &Certified) -> Result<(), AskError> {
@@ -150,12 +159,7 @@ impl Asker {
             drop(inquiry);
             inquiry = walker.walk(cluster, &newest, &question, deadlines, &mut watch).await;
         }
-        let inquiry = inquiry?;
-        if is_dated {
-            crate::leaps::check(&inquiry, &newest, Time::now())
-                .map_err(|refused| AskError::Refused { refused, stalled: false })?;
-        }
-        Ok(inquiry)
+        inquiry
     }
 
     /// Learns the present key and address of a node. [`Asker::write`] cannot do that after a failure,

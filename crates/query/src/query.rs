@@ -155,7 +155,7 @@ impl Query {
         for time in times {
             if time.as_ref().is_some_and(|time| time.trim().eq_ignore_ascii_case("sealed")) {
                 if horizon.is_none() {
-                    horizon = Some(source.newest_sealed().await?.to_string());
+                    horizon = Some(format!("{} cluster", source.newest_sealed().await?));
                 }
                 time.clone_from(&horizon);
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Answer, Cluster, Question};
+use inquest_net::Lead;
 use inquest_roster::{NodeId, Time};
 
 use crate::{AskError, Asker, BadQuery, Changes, ChangesQuestion};
@@ -25,6 +26,12 @@ pub trait Source: Sync {
         &self,
         node: Option<NodeId>,
     ) -> impl Future<Output = Result<Time, Self::Error>> + Send;
+
+    /// See [`Asker::leads`].
+    fn leads(
+        &self,
+        times: [Time; 2],
+    ) -> impl Future<Output = Result<[Lead; 2], Self::Error>> + Send;
 
     fn changes(
         &self,
@@ -64,6 +71,10 @@ impl Source for Asker {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
         self.present(node).await
+    }
+
+    async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], AskError> {
+        Ok(self.leads(times).await)
     }
 
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, AskError> {

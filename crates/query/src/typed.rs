@@ -1,22 +1,21 @@
 //! From typed words to a question, and from its answer back to whoever typed them. The command line
 //! and the gateway both go this way.
 
-use std::time::Duration;
-
-use inquest_check::{Answer, Cluster, Question, Subject};
-use inquest_roster::{NodeId, Time};
+use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
 use crate::screen::{Screen, printable};
 use crate::spelling::{self, may_be_about_a_typo};
-use crate::{BadQuery, Query, Source, Verb, resolve};
+use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
 
 /// A question with the words that it was read from.
 #[derive(Clone)]
 pub struct Typed {
     pub question: Question,
     query: Query,
+    /// See [`Dated::if_real`].
+    if_real: Option<Scope>,
     notes: Vec<String>,
 }
 
@@ -33,11 +32,11 @@ impl Typed {
         }
         let read =
             |query: &Query, cluster: &Cluster, now: &Zoned| query.question(verb, cluster, now);
-        let end = |question: &Question| {
+        let about = |question: &Question| {
             let is_dated = !matches!(question.subject, Subject::Event { .. });
-            is_dated.then_some((question.subject.about().0, question.scope.to))
+            is_dated.then_some((question.subject.about().0, question.scope))
         };
-        let mut question = read_in_cluster_time(source, &mut query, now, read, end).await?;
+        let mut question = read_in_cluster_time(source, &mut query, now, read, about).await?;
         if let (Err(BadQuery::NoNode(_)), Some(typed)) = (&question, query.tuple.clone()) {
             let home = match query.question(Verb::Find, &source.cluster(), now) {
                 Ok(find) => spelling::home(source, &typed, &find).await,
@@ -46,12 +45,17 @@ impl Typed {
             question = match home {
                 Ok(node) => {
                     query.node = node.map(|node| source.cluster().roster().name(node));
-                    read_in_cluster_time(source, &mut query, now, read, end).await?
+                    read_in_cluster_time(source, &mut query, now, read, about).await?
                 }
                 Err(mistake) => Err(mistake),
             };
         }
-        Ok(question.map(|question| Self { question, notes: query.notes(now), query }))
+        Ok(question.map(|Dated { read, if_real, notes }| Self {
+            question: read,
+            query,
+            if_real,
+            notes,
+        }))
     }
 
     /// The notes for an answer, or a refusal if it shows that the question was mistyped.
@@ -62,6 +66,10 @@ impl Typed {
     ) -> Result<Vec<String>, BadQuery> {
         if let Some(notes) = self.review_at_once(answer, &source.cluster())? {
             return Ok(notes);
+        }
+        self.check_clock(source, answer).await?;
+        if !may_be_about_a_typo(answer) {
+            return Ok(self.notes.clone());
         }
         let typed = self.query.tuple.as_deref().unwrap_or_default();
         Ok([self.notes.clone(), spelling::check(source, typed, &self.question, answer).await?]
@@ -75,7 +83,25 @@ impl Typed {
         cluster: &Cluster,
     ) -> Result<Option<Vec<String>>, BadQuery> {
         self.check_event(answer, cluster)?;
-        Ok((!may_be_about_a_typo(answer)).then(|| self.notes.clone()))
+        Ok((self.if_real.is_none() && !may_be_about_a_typo(answer)).then(|| self.notes.clone()))
+    }
+
+    /// Refuses a time that could be the cluster's or a real one, unless that makes no difference.
+    async fn check_clock(&self, source: &impl Source, answer: &Answer) -> Result<(), BadQuery> {
+        let Some(scope) = self.if_real else { return Ok(()) };
+        let other = source.answer(Question { scope, ..self.question.clone() }).await.ok();
+        let other = other.filter(|other| other.complete || !answer.complete);
+        if other.is_some_and(|other| substance(&other) == substance(answer)) {
+            return Ok(());
+        }
+        let dated = self.question.scope;
+        let lead_ms = scope.from.ms_since(dated.from).max(scope.to.ms_since(dated.to));
+        let reason = format!(
+            "that time is ambiguous: the cluster's time was {} s ahead then. End it with ` cluster` \
+             if an answer gave it, or with ` real` if a clock did",
+            lead_ms / 1_000
+        );
+        Err(BadQuery::Mistaken { reason, meant: None })
     }
 
     /// Refuses an event that is not a change of the tuple that was typed beside its id.
@@ -99,24 +125,10 @@ impl Typed {
     }
 }
 
-/// Reads a query whose window may end at the newest sealed instant, or at the cluster's present,
-/// which can be ahead of `now`. `end` gives the node that is asked and the end of the window.
-pub(crate) async fn read_in_cluster_time<S: Source, T>(
-    source: &S,
-    query: &mut Query,
-    now: &Zoned,
-    read: impl Fn(&Query, &Cluster, &Zoned) -> Result<T, BadQuery>,
-    end: impl Fn(&T) -> Option<(Option<NodeId>, Time)>,
-) -> Result<Result<T, BadQuery>, S::Error> {
-    query.pin_sealed(source).await?;
-    let first = resolve(source, |cluster| read(query, cluster, now)).await;
-    match first.as_ref().ok().and_then(end) {
-        Some((node, to)) if to == Time::from(now.timestamp()) => {
-            let ahead = Duration::from_millis(source.present(node).await?.ms_since(to));
-            Ok(read(query, &source.cluster(), &now.saturating_add(ahead)))
-        }
-        _ => Ok(first),
-    }
+/// What an answer says, whatever its window.
+fn substance(answer: &Answer) -> impl PartialEq + '_ {
+    let Answer { tuples, nodes, changes, change_count, outcome, root, root_causes, .. } = answer;
+    (tuples, nodes, changes, change_count, outcome, root, root_causes, answer.vertices.len())
 }
 
 /// An answer as a client prints it, with what was noticed about the way in which it was asked.

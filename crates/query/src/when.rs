@@ -15,6 +15,15 @@ pub struct When {
     pub last: Time,
     /// What was assumed in reading it, if that could surprise.
     pub note: Option<String>,
+    /// Whose time it is, if the words tell.
+    pub(crate) clock: Option<Clock>,
+}
+
+/// These differ only after the cluster has followed fast clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Clock {
+    Real,
+    Cluster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,10 +50,20 @@ impl When {
     /// `now` also gives the zone of a time that names none.
     pub fn parse(text: &str, now: &Zoned) -> Result<Self, BadTime> {
         let typed = inquest_rules::unpasted(text);
-        match relative(&typed, now).or_else(|| unix(&typed)) {
-            Some(time) => Ok(Self { first: time, last: time, note: None }),
-            None => Stamp::read(&typed)
-                .and_then(|stamp| stamp.when(now))
+        let (typed, clock) = match typed.trim_end().rsplit_once(' ') {
+            Some((time, word)) if word.eq_ignore_ascii_case("real") => (time, Some(Clock::Real)),
+            Some((time, word)) if word.eq_ignore_ascii_case("cluster") => {
+                (time, Some(Clock::Cluster))
+            }
+            _ => (&typed[..], None),
+        };
+        let (typed, instant) =
+            (typed.trim_end(), |time, clock| Self { first: time, last: time, note: None, clock });
+        let relative = relative(typed, now).map(|time| instant(time, clock.or(Some(Clock::Real))));
+        match relative.or_else(|| Some(instant(unix(typed)?, clock))) {
+            Some(when) => Ok(when),
+            None => Stamp::read(typed)
+                .and_then(|stamp| Ok(Self { clock, ..stamp.when(now)? }))
                 .map_err(|reason| BadTime { text: text.to_owned(), reason }),
         }
     }

@@ -27,6 +27,12 @@ impl Time {
         self.0.saturating_sub(earlier.0)
     }
 
+    /// Negative if `other` is later.
+    pub fn ms_after(self, other: Self) -> i64 {
+        let signed = |ms| i64::try_from(ms).unwrap_or(i64::MAX);
+        signed(self.ms_since(other)) - signed(other.ms_since(self))
+    }
+
     /// The inverse of its `Display`.
     pub fn parse(text: &str) -> Option<Self> {
         text.parse::<jiff::Timestamp>().ok().map(Self::from)

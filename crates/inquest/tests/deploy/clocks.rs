@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use inquest_roster::Time;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::site::{Site, eventually};
 
@@ -71,22 +71,44 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     set_clocks(&site, 0.0);
     site.put("r-0", "originate(10.2.0.0/16)");
     let real = Time::now().to_string();
-    site.refuse(&["get", "r-0", "originate(_)", "--at", &real], "bears a later date");
-    site.refuse(&["find", "originate(_)", "--at", &real], "bears a later date");
+    for question in [&["get", "r-0"][..], &["find"]] {
+        let answer = site.run(&[question, &["originate(10.2.0.0/16)", "--at", &real]].concat());
+        assert_eq!(answer["tuples"], json!(["originate(10.2.0.0/16)"]));
+    }
+    let changes = site.run(&["changes", "originate(_)", "--from", &before, "--to", &real]);
+    assert!(changes.to_string().contains("10.2.0.0/16"), "{changes}");
     assert_eq!(site.run(&past)["digest"], digest);
+
+    // A window that starts at a date goes on to the cluster's present.
+    let first = site.run(&["put", "r-0", "originate(10.3.0.0/16)"]);
+    site.put("r-0", "originate(10.4.0.0/16)");
+    let since = ["history", "r-0", "originate(_)", "--from", first["time"].as_str().unwrap()];
+    assert_eq!(site.run(&since)["change_count"], 2);
 }
 
-/// Nothing records that the clocks were wrong, and a short leap looks like any restart.
 #[test]
-#[should_panic(expected = "the write is denied")]
-fn known_issue_a_small_lead_denies_a_write_at_its_real_time() {
+fn a_small_lead_denies_no_write_at_its_real_time() {
+    const TUPLE: &str = "originate(10.2.0.0/16)";
     let mut site = running_with_clocks([0.0; 4]);
     site.sealed_now();
-    reboot(&mut site, 28.0);
+    reboot(&mut site, 15.0);
     set_clocks(&site, 0.0);
-    site.put("r-0", "originate(10.2.0.0/16)");
-    let answer = site.run(&["get", "r-0", "originate(_)", "--at", &Time::now().to_string()]);
-    assert_ne!(answer["tuples"], Value::Array(Vec::new()), "the write is denied");
+    let written = site.run(&["put", "r-0", "originate(10.1.0.0/16)"]);
+    let leapt_to = Time::parse(written["time"].as_str().unwrap()).unwrap();
+    let held = |at: &str| site.run(&["get", "r-0", "originate(_)", "--at", at])["tuples"].clone();
+    assert_eq!(held(&format!("{} real", Time::now())), json!(["originate(10.1.0.0/16)"]));
+
+    // From here on, the cluster has shown each time before.
+    eventually("the end of the leap", || Time::now() > leapt_to);
+    site.put("r-0", TUPLE);
+    let time = Time::now().to_string();
+    site.refuse(&["get", "r-0", TUPLE, "--at", &time], "is ambiguous");
+    assert_eq!(held(&format!("{time} real"))[1], TUPLE);
+    assert_eq!(held(&format!("{time} cluster")), json!(["originate(10.1.0.0/16)"]));
+    assert_eq!(
+        site.run(&["get", "r-0", "originate(10.1.0.0/16)", "--at", &time])["complete"],
+        true
+    );
 }
 
 #[test]

@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::report::{ChangedKey, ChangedTuple, Changes};
 use crate::allowance::Deadlines;
-use crate::typed::read_in_cluster_time;
+use crate::dating::read_in_cluster_time;
 use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
 
 /// Resets are listed like a table of this name, and can be asked for by it.
@@ -143,13 +143,14 @@ pub async fn ask_changes<S: Source>(
     mut query: Query,
     now: &Zoned,
 ) -> Result<Result<Changes, BadQuery>, S::Error> {
-    let end = |question: &ChangesQuestion| Some((question.node, question.scope.to));
-    let question = match read_in_cluster_time(source, &mut query, now, Query::changes, end).await? {
-        Ok(question) => question,
-        Err(mistake) => return Ok(Err(mistake)),
-    };
+    let about = |question: &ChangesQuestion| Some((question.node, question.scope));
+    let (question, notes) =
+        match read_in_cluster_time(source, &mut query, now, Query::changes, about).await? {
+            Ok(dated) => dated.covering_both(|question| &mut question.scope),
+            Err(mistake) => return Ok(Err(mistake)),
+        };
     let mut changes = source.changes(&question).await?;
-    changes.notes.extend(query.notes(now));
+    changes.notes.extend(notes);
     if let Some(typed) = query.tuple.filter(|_| changes.keys.is_empty() && !question.keys.resets) {
         match spelling::check_unchanged(source, &typed, &question.held()).await {
             Ok(notes) => changes.notes = changes.notes.into_iter().chain(notes).unique().collect(),

@@ -28,6 +28,10 @@ impl Source for Sealed {
         Err("not asked for")
     }
 
+    async fn leads(&self, _: [Time; 2]) -> Result<[inquest_net::Lead; 2], Self::Error> {
+        Err("not asked for")
+    }
+
     async fn changes(&self, _: &ChangesQuestion) -> Result<Changes, Self::Error> {
         Err("not asked for")
     }

@@ -44,7 +44,12 @@ impl Stamp {
             let date = date.ok_or(Reason::Unreadable)?;
             let next = date.tomorrow().map_err(|_| Reason::Unreadable)?;
             let (first, end) = (self.zone.start_of(date, now)?, self.zone.start_of(next, now)?);
-            return Ok(When { first: first.into(), last: Time::from(end).minus_ms(1), note: None });
+            return Ok(When {
+                first: first.into(),
+                last: Time::from(end).minus_ms(1),
+                note: None,
+                clock: None,
+            });
         };
         let (first, note) = match date {
             Some(date) => (self.only_instant(date.to_datetime(clock), now)?, None),
@@ -52,7 +57,7 @@ impl Stamp {
         };
         let first = Time::from(first);
         let last = if self.has_seconds { first } else { first.plus_ms(MINUTE_MS - 1) };
-        Ok(When { first, last, note })
+        Ok(When { first, last, note, clock: None })
     }
 
     fn take(&mut self, word: &str) -> Option<()> {
