@@ -4,6 +4,7 @@
 //! This is a machine of its own because replaying a large block can take seconds. A witness that
 //! spent them without acknowledging would be replaced, and its successor would have to do the same.
 
+mod arrears;
 mod draw;
 mod live;
 mod span;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Fetch;
 use crate::auditor::{self, Auditor};
+use arrears::Arrears;
 pub use draw::DRAW_EVERY;
 use draw::Draws;
 pub use live::Grown;
@@ -39,6 +41,7 @@ pub struct Audits {
     data: Folder,
     max_bytes: usize,
     live: BTreeMap<NodeId, LiveReplay>,
+    arrears: Arrears,
     draws: Draws,
     /// With the time at which each may start.
     waiting: VecDeque<(Span, Time)>,
@@ -83,7 +86,7 @@ pub struct Replays {
 
 impl Audits {
     /// Between blocks, the replays together keep at most `max_bytes`, beside one that is making up
-    /// and one that was drawn.
+    /// and one that was drawn or is in arrears.
     pub fn new(
         cluster: Arc<Cluster>,
         me: NodeId,
@@ -94,6 +97,7 @@ impl Audits {
         Self {
             cluster,
             shelf,
+            arrears: Arrears::load(data.clone()),
             data,
             max_bytes,
             live: BTreeMap::new(),
@@ -169,7 +173,8 @@ impl Audits {
         }
     }
 
-    /// Replays one block of each copy that has one waiting. Drawn spans get the time that is left.
+    /// Replays one block of each copy that has one waiting. Drawn spans get the time that is left,
+    /// and then arrears.
     pub fn tick(&mut self, now: Time, out: &mut Vec<AuditOutput>) {
         self.live.retain(|_, replay| !replay.is_over(now));
         let mut found = Vec::new();
@@ -181,11 +186,16 @@ impl Audits {
             }
             self.shed(now);
         }
-        out.extend(found.into_iter().map(|evidence| AuditOutput::Evidence(Box::new(evidence))));
+        self.arrears.follow(&self.live, &self.shelf);
         self.draws.tick(now, self.cluster.rosters(), out);
         if !self.live.values().any(LiveReplay::has_work) {
             self.work_on_span(now, out);
+            match self.drawn {
+                Some(_) => self.arrears.pause(),
+                None => self.arrears.step(now, &self.cluster, &self.live, &mut found),
+            }
         }
+        out.extend(found.into_iter().map(|evidence| AuditOutput::Evidence(Box::new(evidence))));
     }
 
     pub fn describe(&self) -> Replays {
@@ -194,6 +204,7 @@ impl Audits {
             bytes: live()
                 .map(LiveReplay::weight)
                 .chain(self.drawn.iter().map(SpanReplay::weight))
+                .chain([self.arrears.weight()])
                 .sum(),
             waiting_blocks: live().map(LiveReplay::waiting_blocks).fold(0, u64::saturating_add),
             replayed_spans: self.replayed_spans,
@@ -205,7 +216,8 @@ impl Audits {
         let waiting = || self.waiting.front().map(|&(_, start)| start);
         let drawn = self.drawn.as_ref().map(SpanReplay::next_deadline).or_else(waiting);
         let live = self.live.values().map(LiveReplay::next_deadline);
-        live.chain(drawn).fold(self.draws.next_deadline(), Time::min)
+        let arrears = self.arrears.has_work().then_some(Time(0));
+        live.chain(drawn).chain(arrears).fold(self.draws.next_deadline(), Time::min)
     }
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {

@@ -95,6 +95,22 @@ fn a_witness_that_was_away_proves_a_lie_from_before_the_last_snapshot() {
 }
 
 #[test]
+fn a_witness_that_was_long_away_proves_a_lie_from_hundreds_of_blocks_back() {
+    let mut fleet = running(4, 0);
+    fleet.looks_away = vec![0, 2, 3];
+    fleet.run(5_000);
+    fleet.kill(1);
+    let before = fleet.tail(0, 0).blocks;
+    lie(&mut fleet, 0);
+    while fleet.tail(0, 0).blocks < before + 600 {
+        fleet.nodes[0].extra.push(Entry::Flush);
+        fleet.run(200);
+    }
+    fleet.start(1);
+    fleet.run_until(20_000, |fleet| accused(fleet) == [0]);
+}
+
+#[test]
 fn a_lie_in_a_block_that_its_witness_has_damaged_is_proven_after_the_repair() {
     for seed in 0..4 {
         let mut fleet = running(8, seed);

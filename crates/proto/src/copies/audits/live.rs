@@ -19,7 +19,7 @@ use crate::auditor::Auditor;
 const MAX_WAIT_BLOCKS: u64 = 256;
 /// How far back a new replay starts, if the copy reaches that far. This node may have been away, or
 /// have stopped before it had replayed all that it stored.
-const LOOK_BACK_BLOCKS: u64 = 128;
+pub(super) const LOOK_BACK_BLOCKS: u64 = 128;
 /// The state of a replay is dropped once its copy has not grown for this long.
 const IDLE_MS: u64 = 30_000;
 /// How long a replay waits after its state has been dropped for want of memory.
@@ -41,7 +41,11 @@ pub(super) struct LiveReplay {
     store: LogStore,
     grown: Grown,
     heard: Time,
+    max_bytes: usize,
+    /// It has replayed all from `first` to `next`, and goes no further than `until`.
+    first: u64,
     next: u64,
+    until: u64,
     /// The recent blocks before the first one that was replayed.
     skipped: Range<u64>,
     /// Where the whole part of the copy began when those were last looked for.
@@ -70,7 +74,10 @@ impl LiveReplay {
         Self {
             auditor: Auditor::new(grown.owner).with_limit(max_bytes),
             store,
+            max_bytes,
+            first: grown.start(),
             next: grown.start(),
+            until: u64::MAX,
             skipped: blocks.saturating_sub(LOOK_BACK_BLOCKS)..grown.start(),
             whole_from: u64::MAX,
             grown,
@@ -88,14 +95,34 @@ impl LiveReplay {
         let stuck = self.next < self.store.whole_from()
             && self.next.saturating_add(MAX_WAIT_BLOCKS) < grown.start();
         if rolled_back || stuck {
-            self.next = grown.start();
+            (self.first, self.next) = (grown.start(), grown.start());
         }
         if replace(&mut self.whole_from, self.store.whole_from()) > self.whole_from
             && let Some(start) = self.skipped.clone().find(|&number| self.can_start_at(number))
         {
-            (self.next, self.skipped.end) = (start, start);
+            (self.first, self.next, self.skipped.end) = (start, start, start);
         }
         (self.grown, self.heard) = (grown, now);
+    }
+
+    pub fn covered(&self) -> Range<u64> {
+        self.first..self.next
+    }
+
+    /// A replay of the blocks from `from` to this one's first, or of those that have not expired,
+    /// once the copy has them.
+    pub fn passed_over(&self, from: u64) -> Option<Self> {
+        // The oldest block that is kept has the snapshot for the next.
+        let tries = 1 + usize::from(from <= self.store.floor());
+        let owed = from.max(self.store.floor())..self.first;
+        let first = owed.take(tries).find(|&number| self.can_start_at(number))?;
+        let grown = Grown { base: first, unpacked: Weak::new(), ..self.grown };
+        let replay = Self::new(self.store.clone(), grown, self.max_bytes, self.heard);
+        Some(Self { first, next: first, until: self.first, ..replay })
+    }
+
+    pub fn end_rest(&mut self) {
+        self.rests_until = None;
     }
 
     pub fn weight(&self) -> usize {
@@ -195,6 +222,6 @@ impl LiveReplay {
     }
 
     fn stored_blocks(&self) -> u64 {
-        self.store.head().map_or(0, |head| head.body.blocks)
+        self.store.head().map_or(0, |head| head.body.blocks).min(self.until)
     }
 }

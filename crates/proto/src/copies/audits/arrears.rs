@@ -1,0 +1,86 @@
+//! The blocks of each copy that its live replay has passed over, as after an absence of this node.
+
+use std::collections::BTreeMap;
+
+use inquest_check::{Cluster, Evidence};
+use inquest_roster::{NodeId, Time, decode, encode};
+use inquest_store::{Folder, Shelf};
+
+use super::live::{LOOK_BACK_BLOCKS, LiveReplay};
+
+const FILE: &str = "replayed";
+
+pub(super) struct Arrears {
+    data: Folder,
+    /// For each log, the first block that has yet to be replayed here.
+    next: BTreeMap<NodeId, u64>,
+    saved: BTreeMap<NodeId, u64>,
+    /// One log at a time is made up.
+    replay: Option<(NodeId, LiveReplay)>,
+    has_work: bool,
+}
+
+impl Arrears {
+    pub fn load(data: Folder) -> Self {
+        let next = data.load(FILE).ok().flatten().and_then(|bytes| decode(&bytes).ok());
+        let next: BTreeMap<_, _> = next.unwrap_or_default();
+        Self { data, saved: next.clone(), next, replay: None, has_work: false }
+    }
+
+    /// Takes note of how far the live replays have come.
+    pub fn follow(&mut self, live: &BTreeMap<NodeId, LiveReplay>, shelf: &Shelf) {
+        self.next.retain(|&owner, _| shelf.pages(owner).is_some());
+        for (&owner, replay) in live {
+            let covered = replay.covered();
+            let next = self.next.entry(owner).or_insert(covered.start);
+            if covered.start <= *next {
+                *next = covered.end;
+            }
+        }
+        // A new replay looks back over what a restart forgets.
+        let is_due = self.next.iter().any(|(owner, next)| {
+            self.saved.get(owner).is_none_or(|saved| saved.abs_diff(*next) >= LOOK_BACK_BLOCKS / 2)
+        });
+        if is_due {
+            self.saved.clone_from(&self.next);
+            let _saved_again_soon = self.data.save(FILE, &encode(&self.next));
+        }
+    }
+
+    /// Replays a block, if any is owed and the copy has it.
+    pub fn step(
+        &mut self,
+        now: Time,
+        cluster: &Cluster,
+        live: &BTreeMap<NodeId, LiveReplay>,
+        found: &mut Vec<Evidence>,
+    ) {
+        self.replay.take_if(|(_, replay)| !replay.has_work());
+        if self.replay.is_none() {
+            let owed = |(owner, live): (&NodeId, &LiveReplay)| {
+                Some((*owner, live.passed_over(*self.next.get(owner)?)?))
+            };
+            self.replay = live.iter().find_map(owed);
+        }
+        self.has_work = false;
+        if let Some((owner, replay)) = &mut self.replay {
+            replay.step(now, cluster, found);
+            replay.end_rest();
+            let next = replay.covered().end;
+            self.has_work = self.next.insert(*owner, next) != Some(next);
+        }
+    }
+
+    /// Frees the memory, until the next step.
+    pub fn pause(&mut self) {
+        (self.replay, self.has_work) = (None, false);
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_work
+    }
+
+    pub fn weight(&self) -> usize {
+        self.replay.as_ref().map_or(0, |(_, replay)| replay.weight())
+    }
+}
