@@ -107,10 +107,9 @@ impl Edit {
         );
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
-        let answering = draft.roster.active().filter(|node| survey.running.contains_key(node));
-        let is_upgraded = 2 * answering.count() > draft.roster.active().count()
-            && !survey.has_old_release(&draft.roster);
-        let format = if is_upgraded { Format::LATEST } else { base.format() };
+        // Two versions of the first format with one number would make correct nodes look like liars.
+        let format =
+            if survey.has_old_release(&draft.roster) { base.format() } else { Format::LATEST };
         let next = base.extended_in(format, &root, draft.roster)?;
 
         let mut notes = String::new();

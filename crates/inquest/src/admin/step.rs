@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_net::{Request, Response};
-use inquest_roster::{COPIES, Duties, NodeId, Roster, Rosters, Standing};
+use inquest_roster::{COPIES, Duties, Format, NodeId, Roster, Rosters, Standing};
 
 use super::names;
 use super::survey::Survey;
@@ -16,6 +16,7 @@ pub struct Step<'a> {
     survey: &'a Survey,
     old: &'a Roster,
     new: &'a Roster,
+    format: Format,
     /// Those of the version in office, and of the new one.
     duties: [&'a Duties; 2],
     leaving: Vec<NodeId>,
@@ -39,6 +40,11 @@ pub enum Obstacle {
          every node first"
     )]
     OldRelease,
+    #[error(
+        "while nodes run an earlier release, {0} notaries must answer, or the others may have \
+         another version of this number; start {1}, or upgrade the nodes that run"
+    )]
+    FirstFormat(usize, String),
     #[error("this change would leave too few running notaries to seal; start or retire {0} first")]
     Incoming(String),
     #[error(
@@ -62,7 +68,16 @@ impl<'a> Step<'a> {
         };
         let duties = [survey.in_office(), version]
             .map(|it| rosters.duties_at(it).unwrap_or(rosters.duties()));
-        Self { survey, old, new, duties, leaving: only_in(old, new), joining: only_in(new, old) }
+        let format = rosters.up_to(version).map_or(rosters.format(), |it| it.format());
+        Self {
+            survey,
+            old,
+            new,
+            format,
+            duties,
+            leaving: only_in(old, new),
+            joining: only_in(new, old),
+        }
     }
 
     /// Whether it only takes out nodes that are down.
@@ -87,6 +102,13 @@ impl<'a> Step<'a> {
         }
         if !is_urgent && 2 * absent.len() >= seats {
             return Err(Obstacle::Minority(seats - absent.len(), seats, down()));
+        }
+        if survey.has_old_release(new) && self.format > Format::First {
+            return Err(Obstacle::OldRelease);
+        }
+        // Any two quorums share a correct notary, which takes only one version of each number.
+        if survey.has_old_release(new) && new.version > old.version && !has_quorum {
+            return Err(Obstacle::FirstFormat(office.quorum(), down()));
         }
         if old.nodes == new.nodes {
             return Ok(());

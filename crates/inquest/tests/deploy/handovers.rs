@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use inquest_roster::{Format, Rosters};
 use serde_json::{Value, json};
 
 use crate::site::{Site, eventually};
@@ -171,7 +172,22 @@ fn a_second_version_with_one_number_is_refused() {
 
 #[test]
 fn a_node_that_ran_under_another_version_of_one_number_is_not_accused_and_can_return() {
-    let (mut site, all) = (Site::running(4), names(0..4));
+    assert_fork_accuses_nobody(Site::running(4));
+}
+
+#[test]
+fn nor_in_a_cluster_that_an_earlier_release_has_founded() {
+    let mut site = Site::new(4);
+    let root = inquest_net::read_key(&site.dir.root_key_path()).unwrap();
+    let first = Rosters::found(&root, site.dir.rosters().unwrap().latest().clone()).unwrap();
+    fs::write(site.dir.roster_path(), first.to_json()).unwrap();
+    names(0..4).iter().for_each(|name| site.start(name));
+    names(0..4).iter().for_each(|name| site.await_ready(name));
+    assert_fork_accuses_nobody(site);
+}
+
+fn assert_fork_accuses_nobody(mut site: Site) {
+    let all = names(0..4);
     let first = fs::read(site.dir.roster_path()).unwrap();
     let rules = inquest_rules::STANDARD.replace("route(Prefix, me, 0,", "route(Prefix, me, 1,");
     assert_ne!(rules, inquest_rules::STANDARD);
@@ -181,6 +197,7 @@ fn a_node_that_ran_under_another_version_of_one_number_is_not_accused_and_can_re
     fs::rename(site.dir.roster_path(), site.path("r-3.json")).unwrap();
     fs::write(site.dir.roster_path(), first).unwrap();
     sign_offline(&mut site, &[], "hold", &["7".into()]);
+    assert_eq!(site.dir.rosters().unwrap().format(), Format::LATEST);
     for name in &all[..3] {
         fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
     }
