@@ -275,3 +275,17 @@ fn a_node_that_was_paused_logs_a_message_when_it_takes_it() {
         wire.audit();
     }
 }
+
+/// No renewal may leave the message out for that long, and a reset would be dated back as well.
+#[test]
+#[should_panic(expected = "it is dated before it was taken")]
+fn known_issue_a_message_that_waited_out_a_long_pause_of_both_ends_keeps_its_date() {
+    let mut wire = converged(4, 0);
+    wire.write(0, originations(10..11), true);
+    wire.run(1);
+    let (logged, paused) = (wire.records(1).len(), wire.now);
+    pause_all(&mut wire, 50_000);
+    wire.run(3_000);
+    let taken = wire.records(1).split_off(logged).into_iter().find(|it| it.entry.event().is_some());
+    assert!(taken.unwrap().time >= paused.plus_ms(50_000), "it is dated before it was taken");
+}
