@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::time::Instant;
 
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Replays;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::shifts::ShiftLog;
+use crate::waking::Waking;
 
 pub(crate) struct Board {
     pub me: NodeId,
@@ -24,22 +26,15 @@ pub(crate) struct Board {
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
+    pub waking: Mutex<Waking>,
 }
 
 impl Board {
     pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
         let (status, replays, refilling, seal) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
-        Self {
-            me,
-            cluster,
-            status,
-            replays,
-            refilling,
-            seal,
-            sealed_version,
-            shifts: shifts.into(),
-        }
+        let (shifts, waking) = (shifts.into(), Waking::new(Instant::now()).into());
+        Self { me, cluster, status, replays, refilling, seal, sealed_version, shifts, waking }
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inquest_net::{Lane, Mesh};
@@ -164,6 +164,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Changed(changes) => node.subscribers.publish(&changes),
             Output::Status(status) => {
                 node.board.shifts.lock().follow(&status);
+                node.board.waking.lock().note_running(Instant::now());
                 let (before, _) = (node.board.obstacle(), node.board.status.send_replace(*status));
                 match node.board.obstacle() {
                     now if now == before => {}

@@ -188,6 +188,9 @@ impl Gossiper<'_> {
             }
             Gossip::Latest(version) => {
                 self.amending.insert(from);
+                if version <= own {
+                    node.rosters.board.waking.lock().note_compared();
+                }
                 match version.cmp(&own) {
                     Ordering::Greater => self.send(from, &Gossip::WantAfter(own)),
                     Ordering::Less => self.tell_version(from),

@@ -34,6 +34,7 @@ mod start;
 mod stop;
 mod stream;
 mod subscription;
+mod waking;
 
 pub use app::{App, Applied, Ticket};
 pub use config::Config;

@@ -7,7 +7,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use inquest_net::{Call, Refusal, Request, Responder, Response};
+use inquest_net::{Call, Handler, Refusal, Request, Responder, Response};
 
 use crate::RequestHandler;
 use crate::handler::Answer;
@@ -21,6 +21,7 @@ const MAX_PATIENT_THREADS: usize = 2;
 const LINGER: Duration = Duration::from_secs(30);
 /// All but two threads give way to the recorder when cores are short, though not so far as to starve.
 const NICENESS: i32 = 5;
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 pub trait Serving: Send + Sync {
     /// Decides what becomes of the response that a correct node gives. Must not block for long.
@@ -134,6 +135,11 @@ impl<'a> Crew<'a> {
             {
                 return refuse(call, Refusal::ReadOnly);
             }
+            (Request::Read(_) | Request::Blocks { .. } | Request::Count(_), _)
+                if may_be_behind(handler) =>
+            {
+                return put_off(handler.clone(), call);
+            }
             (Request::Read(read), Some(patient)) if read.can_wait => {
                 call.responder.give_way();
                 let queued = patient.calls.push(call.connection, call.request.len(), call);
@@ -156,6 +162,25 @@ impl<'a> Crew<'a> {
             }
         }
     }
+}
+
+fn may_be_behind(handler: &RequestHandler) -> bool {
+    let has_peers = || !handler.gossip.mesh.connected_peers().is_empty();
+    handler.board.waking.lock().may_be_behind(Instant::now(), has_peers)
+}
+
+/// Queues the call again later. If its operator has been revoked by then, it counts as abandoned.
+fn put_off(handler: RequestHandler, call: Call) {
+    let Ok(permit) = handler.waiting.clone().try_acquire_owned() else {
+        return call.responder.send(&Response::Refused(Refusal::Busy));
+    };
+    handler.runtime.clone().spawn(async move {
+        while may_be_behind(&handler) {
+            tokio::time::sleep(LOOK_AGAIN).await;
+        }
+        handler.inboxes.call(call);
+        drop(permit);
+    });
 }
 
 fn send(handler: &RequestHandler, responder: Responder, reply: Reply) {

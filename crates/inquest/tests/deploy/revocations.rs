@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inquest_net::{CallError, Client, Request, read_key};
 use inquest_roster::SecretKey;
@@ -82,6 +82,17 @@ fn an_older_roster_file_lets_nobody_back_in() {
     site.start("r-0");
     eventually("r-0", || site.status("r-0").is_some());
     assert!(is_shut_out(&site, &bob, "r-0"));
+}
+
+#[test]
+fn a_starting_node_serves_no_log_before_its_peers_could_tell_of_a_revocation() {
+    let mut site = Site::new(4);
+    let (bob, owner) = (allow(&site, "bob"), site.node("r-0"));
+    let started = Instant::now();
+    site.start("r-0");
+    let read = Request::Blocks { owner, from: 0, until: 1 };
+    eventually("the blocks", || site.call_as(bob.clone(), "r-0", &read).is_ok());
+    assert!(started.elapsed() >= Duration::from_millis(1_500));
 }
 
 #[test]
