@@ -15,7 +15,7 @@ from .extremes import EXTREMES, Extremes
 from .faults import CLOCK_OFFSETS_S, FAKETIME, FEWEST_TO_LOSE_ONE, Faults, fake_clock, set_clock
 from .guards import Guards
 from .partitions import Partitions
-from .product import CommandFailed
+from .product import HAS_LEAPT, CommandFailed
 from .record import REBOOT_AHEAD
 from .rosters import RosterFaults
 
@@ -146,6 +146,7 @@ class CompoundFaults(Backups, RosterFaults, Partitions, Guards, Extremes):
         self._stop(self.nodes)
         for node in self.nodes:
             (self._data(node) / "notary" / "clock").unlink(missing_ok=True)
+        (self.folder / HAS_LEAPT).touch()
         set_clock(self.folder / "fleet.clock", REBOOT_AHEAD_S)
         self._start(self.nodes)
         time.sleep(2 * WRITING_S)

@@ -99,8 +99,6 @@ EXPECTED_TO_FAIL: dict[Check, str] = {
     operations.copies_stay_within_six: "quarantine",
     writes.recorded_time_is_true: REBOOT_AHEAD,
     seals.the_horizon_is_not_in_the_future: REBOOT_AHEAD,
-    seals.the_sealed_past_is_not_refused: REBOOT_AHEAD,
-    progress.service_goes_on: REBOOT_AHEAD,
 }
 
 

@@ -38,6 +38,8 @@ SAMPLED = 0.1
 MOST_KEPT = 40
 #: In the record's folder.
 FIRST_ROSTER = "first-roster.json"
+#: In the cluster's folder, once its time has leapt ahead.
+HAS_LEAPT = "fleet.leapt"
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -83,7 +85,7 @@ class Product:
         command = ("get" if "node" in args else "find") if verb == READ_BACK else verb
         words = [command, *(args[name] for name in ("node", "tuple") if name in args)]
         words += args.get("tuples", [])
-        words += [f"--{name}={args[name]}" for name in ("from", "to") if name in args]
+        words += [f"--{name}={value}" for name, value in self._window(args).items()]
         words += [f"--{flag}" for flag in ("gone", "last") if args.get(flag)]
         words += [f"--gateway={self.gateway}"] if relayed else []
         with tempfile.TemporaryDirectory(prefix="history-") as scratch:
@@ -118,6 +120,7 @@ class Product:
     def fetch(self, verb: str, args: Json, *, save: bool = False) -> Call:
         """Asks through the gateway, which keeps pages, seals and findings between questions."""
         query = {name: "true" if value is True else value for name, value in args.items()}
+        query |= self._window(args)
         query |= {"format": "saved"} if save else {}
         url = f"{self.gateway}/api/{verb}?{urllib.parse.urlencode(query)}"
         call = Call(verb, args, self.machine, time.time(), 0, 0, through_gateway=True)
@@ -210,6 +213,11 @@ class Product:
         former = bool(said.get("former_key") or said.get("former_notaries"))
         found = {"digest": said.get("digest"), "former": former, "edited": edited}
         return {"file": name, "code": code, "error": error, **found}
+
+    def _window(self, args: Json) -> dict[str, str]:
+        """The checks go by the cluster's dates, which after a leap ahead are not real times."""
+        clock = " cluster" if (self.folder / HAS_LEAPT).exists() else ""
+        return {name: f"{args[name]}{clock}" for name in ("from", "to") if name in args}
 
     def _command(self, *words: str) -> list[str]:
         return [str(self.binary), *words, "--dir", str(self.folder), "--json"]
