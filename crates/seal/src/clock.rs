@@ -45,6 +45,8 @@ struct Reading {
 const MAX_ROUND_TRIP_MS: u64 = 1_000;
 /// A notary's clock gains or loses a millisecond in this many, at most.
 const SLEW_PERIOD_MS: u64 = 10;
+/// Of a pause, only this much counts: the wall clock may have stepped at its very end.
+const MAX_UNSEEN_MS: u64 = 2_000;
 /// A notary keeps its clock this near the median, so that wrong ones cannot add up to a majority.
 const MAX_OFFSET_MS: u64 = 1_000;
 /// No leader can date a seal this far ahead of a correct clock.
@@ -90,6 +92,7 @@ impl Clocks {
 
     /// Moves this notary's clock toward the wall clock, as far as the time since the last call allows.
     pub fn slew(&mut self, now: Now) {
+        self.slewed = self.slewed.max(now.steady.minus_ms(MAX_UNSEEN_MS));
         let step_ms = now.steady.ms_since(self.slewed) / SLEW_PERIOD_MS;
         self.slewed = self.slewed.plus_ms(step_ms * SLEW_PERIOD_MS);
         self.set(within(now.wall, self.own(now), step_ms), now);
@@ -169,4 +172,17 @@ impl Reading {
 /// The time nearest to `wanted` that is at most `reach_ms` from `centre`.
 fn within(wanted: Time, centre: Time, reach_ms: u64) -> Time {
     wanted.clamp(centre.minus_ms(reach_ms), centre.plus_ms(reach_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_at_the_end_of_a_long_pause_moves_the_clock_little() {
+        let mut clocks = Clocks::start(Now { steady: Time(0), wall: Time(0) }, None, 0);
+        let woken = Now { steady: Time(600_000), wall: Time(3_600_000) };
+        clocks.slew(woken);
+        assert_eq!(clocks.own(woken), Time(600_200));
+    }
 }
