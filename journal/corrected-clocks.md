@@ -8,11 +8,10 @@
 **Fix.** A notary whose wall clock has been over 3 s ahead for a minute, or for 20 s after a start, tells the others. All go as far as a quorum has gone.
 `notary/clock` stays, because it keeps restarts during a short accident from sealing that time, but nobody has to delete it any more.
 
-While the seal is ahead of the asker's clock, a question that ends in a leap of about that size is refused, with the leap's two ends.
+Questions about such times are in [real times after fast clocks](real-times-after-fast-clocks.md).
 
 **Tests.** `crates/seal/tests/clock_steps.rs`, and `a_start_with_fast_clocks_hides_no_history_and_denies_no_write`.
 
 **Cost.** An accident that keeps a quorum of clocks ahead for over a minute is now sealed in full. It used to cost a tenth of its length.
 
-**What is left.** Logs cannot be dated back, so a lead still takes ten times its size to undo. A real time after the leap's end, or any time once the lead is gone,
-is taken as the cluster's. Nothing records that the clocks were wrong: the header has no room for it that release 0.2.0 would accept.
+**What is left.** Logs cannot be dated back, so a lead still takes ten times its size to undo.

@@ -4,8 +4,8 @@
 
 **Cause.** A new replay began at the snapshot that the owner named as its base, and that was later than the lie.
 
-**Fix.** It begins 128 blocks back, or as far towards that as the copy allows, and goes back again when an older part of the copy arrives. A lie that is
-older still is left to the spares, the drawn replays and questions.
+**Fix.** It begins 128 blocks back, or as far towards that as the copy allows, and goes back again when an older part of the copy arrives. For older
+blocks see [the next bug](lie-from-a-long-absence.md).
 
 **Test.** `a_witness_that_was_away_proves_a_lie_from_before_the_last_snapshot` in `proto/tests/copies/draws.rs`.
 

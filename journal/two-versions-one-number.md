@@ -11,5 +11,4 @@ accepted that very version. A change is refused if half of the notaries are sile
 
 **Tests.** `what_is_signed_under_one_version_never_passes_under_another_of_that_number`, `a_second_version_with_one_number_is_refused`.
 
-**Cost.** Release 0.2.0 cannot read the format. So an older cluster moves to it with its first change after the upgrade, and two versions of the first
-format with one number can still be confused.
+**Cost.** Release 0.2.0 cannot read the format. An older cluster has [its own fix](forks-in-the-first-format.md).
