@@ -186,7 +186,7 @@ impl Audits {
             }
             self.shed(now);
         }
-        self.arrears.follow(&self.live, &self.shelf);
+        self.arrears.follow(now, &self.live, &self.shelf);
         self.draws.tick(now, self.cluster.rosters(), out);
         if !self.live.values().any(LiveReplay::has_work) {
             self.work_on_span(now, out);

@@ -6,15 +6,17 @@ use inquest_check::{Cluster, Evidence};
 use inquest_roster::{NodeId, Time, decode, encode};
 use inquest_store::{Folder, Shelf};
 
-use super::live::{LOOK_BACK_BLOCKS, LiveReplay};
+use super::live::LiveReplay;
 
 const FILE: &str = "replayed";
+/// What a restart forgets is only replayed twice.
+const SAVE_EVERY_MS: u64 = 60_000;
 
 pub(super) struct Arrears {
     data: Folder,
     /// For each log, the first block that has yet to be replayed here.
     next: BTreeMap<NodeId, u64>,
-    saved: BTreeMap<NodeId, u64>,
+    save_at: Time,
     /// One log at a time is made up.
     replay: Option<(NodeId, LiveReplay)>,
     has_work: bool,
@@ -24,12 +26,13 @@ impl Arrears {
     pub fn load(data: Folder) -> Self {
         let next = data.load(FILE).ok().flatten().and_then(|bytes| decode(&bytes).ok());
         let next: BTreeMap<_, _> = next.unwrap_or_default();
-        Self { data, saved: next.clone(), next, replay: None, has_work: false }
+        Self { data, next, save_at: Time(0), replay: None, has_work: false }
     }
 
     /// Takes note of how far the live replays have come.
-    pub fn follow(&mut self, live: &BTreeMap<NodeId, LiveReplay>, shelf: &Shelf) {
-        self.next.retain(|&owner, _| shelf.pages(owner).is_some());
+    pub fn follow(&mut self, now: Time, live: &BTreeMap<NodeId, LiveReplay>, shelf: &Shelf) {
+        self.next.retain(|owner, _| live.contains_key(owner) || shelf.pages(*owner).is_some());
+        let has_new_log = live.keys().any(|owner| !self.next.contains_key(owner));
         for (&owner, replay) in live {
             let covered = replay.covered();
             let next = self.next.entry(owner).or_insert(covered.start);
@@ -37,12 +40,8 @@ impl Arrears {
                 *next = covered.end;
             }
         }
-        // A new replay looks back over what a restart forgets.
-        let is_due = self.next.iter().any(|(owner, next)| {
-            self.saved.get(owner).is_none_or(|saved| saved.abs_diff(*next) >= LOOK_BACK_BLOCKS / 2)
-        });
-        if is_due {
-            self.saved.clone_from(&self.next);
+        if has_new_log || !live.is_empty() && self.save_at <= now {
+            self.save_at = now.plus_ms(SAVE_EVERY_MS);
             let _saved_again_soon = self.data.save(FILE, &encode(&self.next));
         }
     }

@@ -19,7 +19,7 @@ use crate::auditor::Auditor;
 const MAX_WAIT_BLOCKS: u64 = 256;
 /// How far back a new replay starts, if the copy reaches that far. This node may have been away, or
 /// have stopped before it had replayed all that it stored.
-pub(super) const LOOK_BACK_BLOCKS: u64 = 128;
+const LOOK_BACK_BLOCKS: u64 = 128;
 /// The state of a replay is dropped once its copy has not grown for this long.
 const IDLE_MS: u64 = 30_000;
 /// How long a replay waits after its state has been dropped for want of memory.
