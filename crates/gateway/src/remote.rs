@@ -118,7 +118,7 @@ impl Remote {
         self.post_if_routed("/api/present", encode(&node)).await
     }
 
-    /// The same for [`Asker::leads`](inquest_query::Asker::leads).
+    /// The gateway's word for [`Asker::leads`](inquest_query::Asker::leads).
     pub async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], RemoteError> {
         self.post_if_routed("/api/leads", encode(&times)).await
     }

@@ -44,6 +44,8 @@ impl Source for Queued<'_> {
 impl Source for Remote {
     type Error = RemoteError;
 
+    const MAY_LIE: bool = true;
+
     fn cluster(&self) -> Arc<Cluster> {
         self.cluster()
     }

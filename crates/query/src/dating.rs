@@ -21,6 +21,23 @@ pub struct Dated<T> {
     /// The window if its times were real ones, where they could be either.
     pub if_real: Option<Scope>,
     pub notes: Vec<String>,
+    pub(crate) unconfirmed: Unconfirmed,
+}
+
+/// Times that were taken for dates without asking, and whether the last is still to come.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unconfirmed(Option<([Time; 2], bool)>);
+
+impl Unconfirmed {
+    /// A source that may lie can have such times refused, but not moved.
+    pub async fn check(self, source: &impl Source) -> Result<(), BadQuery> {
+        let Some((times, is_future)) = self.0 else { return Ok(()) };
+        let [from, to] = source.leads(times).await.unwrap_or_default();
+        match from.ms.max(to.ms) {
+            lead_ms if lead_ms > 0 && (!is_future || to.is_skipped) => Err(ambiguous(lead_ms)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl<T> Dated<T> {
@@ -50,7 +67,12 @@ pub async fn read_in_cluster_time<S: Source, T>(
     let first = resolve(source, |cluster| read(query, cluster, now)).await;
     let (cluster, mut notes) = (source.cluster(), query.notes(now));
     let Some((node, typed)) = first.as_ref().ok().and_then(&about) else {
-        return Ok(first.map(|read| Dated { read, if_real: None, notes }));
+        return Ok(first.map(|read| Dated {
+            read,
+            if_real: None,
+            notes,
+            unconfirmed: Unconfirmed::default(),
+        }));
     };
     let instant = Time::from(now.timestamp());
     let is_open = query.at.is_none() && query.to.is_none();
@@ -64,7 +86,12 @@ pub async fn read_in_cluster_time<S: Source, T>(
         None => Some(Clock::Cluster),
     });
     let mut leads = [Lead::default(); 2];
-    if clocks != [Some(Clock::Cluster); 2] {
+    let mut unconfirmed = Unconfirmed::default();
+    if S::MAY_LIE && !clocks.contains(&Some(Clock::Real)) {
+        let end = if clocks[1] == Some(Clock::Cluster) { typed.from } else { typed.to };
+        let may_be_real = clocks != [Some(Clock::Cluster); 2];
+        unconfirmed.0 = may_be_real.then_some(([typed.from, end], typed.to > instant));
+    } else if clocks != [Some(Clock::Cluster); 2] {
         leads = source.leads([typed.from, typed.to]).await?;
     }
     if typed.to > instant && !leads[1].is_skipped && !clocks.contains(&Some(Clock::Real)) {
@@ -72,7 +99,7 @@ pub async fn read_in_cluster_time<S: Source, T>(
     }
     let is_real = leads[usize::from(typed.to != instant)].is_skipped;
     let [dated, if_real] = [is_real, true].map(|is_real| {
-        [0, 1].map(|end| match clocks[end].map_or(is_real, |clock| clock == Clock::Real) {
+        [0, 1].map(|end| match clocks[end].map_or(is_real, |clock| clock != Clock::Cluster) {
             true => leads[end].ms,
             false => 0,
         })
@@ -80,7 +107,7 @@ pub async fn read_in_cluster_time<S: Source, T>(
     if if_real == [0; 2] {
         let now = now.saturating_add(Duration::from_millis(present.ms_since(instant)));
         let read = if is_present { read(query, &cluster, &now) } else { first };
-        return Ok(read.map(|read| Dated { read, if_real: None, notes }));
+        return Ok(read.map(|read| Dated { read, if_real: None, notes, unconfirmed }));
     }
 
     let read_ahead = |[from_ms, to_ms]: [u64; 2]| {
@@ -98,5 +125,14 @@ pub async fn read_in_cluster_time<S: Source, T>(
     }
     let other = (if_real != dated).then(|| read_ahead(if_real).ok()).flatten();
     let if_real = other.and_then(|other| Some(about(&other)?.1));
-    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes }))
+    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes, unconfirmed }))
+}
+
+pub(crate) fn ambiguous(lead_ms: u64) -> BadQuery {
+    let reason = format!(
+        "that time is ambiguous: the cluster's time was {} s ahead then. End it with ` cluster` if \
+         an answer gave it, or with ` real` if a clock did",
+        lead_ms / 1_000
+    );
+    BadQuery::Mistaken { reason, meant: None }
 }

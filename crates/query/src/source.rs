@@ -11,6 +11,9 @@ use crate::{AskError, Asker, BadQuery, Changes, ChangesQuestion};
 pub trait Source: Sync {
     type Error: Send;
 
+    /// If so, its word on a [lead](Source::leads) moves a window only where the query asks for that.
+    const MAY_LIE: bool = false;
+
     fn cluster(&self) -> Arc<Cluster>;
 
     /// The newest sealed instant. Getting it also brings [`Source::cluster`] up to date.

@@ -5,6 +5,7 @@ use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
+use crate::dating::{Unconfirmed, ambiguous};
 use crate::screen::{Screen, printable};
 use crate::spelling::{self, may_be_about_a_typo};
 use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
@@ -16,6 +17,7 @@ pub struct Typed {
     query: Query,
     /// See [`Dated::if_real`].
     if_real: Option<Scope>,
+    unconfirmed: Unconfirmed,
     notes: Vec<String>,
 }
 
@@ -50,10 +52,11 @@ impl Typed {
                 Err(mistake) => Err(mistake),
             };
         }
-        Ok(question.map(|Dated { read, if_real, notes }| Self {
+        Ok(question.map(|Dated { read, if_real, notes, unconfirmed }| Self {
             question: read,
             query,
             if_real,
+            unconfirmed,
             notes,
         }))
     }
@@ -64,6 +67,7 @@ impl Typed {
         source: &impl Source,
         answer: &Answer,
     ) -> Result<Vec<String>, BadQuery> {
+        self.unconfirmed.check(source).await?;
         if let Some(notes) = self.review_at_once(answer, &source.cluster())? {
             return Ok(notes);
         }
@@ -95,13 +99,7 @@ impl Typed {
             return Ok(());
         }
         let dated = self.question.scope;
-        let lead_ms = scope.from.ms_since(dated.from).max(scope.to.ms_since(dated.to));
-        let reason = format!(
-            "that time is ambiguous: the cluster's time was {} s ahead then. End it with ` cluster` \
-             if an answer gave it, or with ` real` if a clock did",
-            lead_ms / 1_000
-        );
-        Err(BadQuery::Mistaken { reason, meant: None })
+        Err(ambiguous(scope.from.ms_since(dated.from).max(scope.to.ms_since(dated.to))))
     }
 
     /// Refuses an event that is not a change of the tuple that was typed beside its id.

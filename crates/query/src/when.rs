@@ -23,6 +23,8 @@ pub struct When {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Clock {
     Real,
+    /// Real, as a relative time is.
+    Asker,
     Cluster,
 }
 
@@ -59,7 +61,7 @@ impl When {
         };
         let (typed, instant) =
             (typed.trim_end(), |time, clock| Self { first: time, last: time, note: None, clock });
-        let relative = relative(typed, now).map(|time| instant(time, clock.or(Some(Clock::Real))));
+        let relative = relative(typed, now).map(|time| instant(time, clock.or(Some(Clock::Asker))));
         match relative.or_else(|| Some(instant(unix(typed)?, clock))) {
             Some(when) => Ok(when),
             None => Stamp::read(typed)

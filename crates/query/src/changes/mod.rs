@@ -144,12 +144,15 @@ pub async fn ask_changes<S: Source>(
     now: &Zoned,
 ) -> Result<Result<Changes, BadQuery>, S::Error> {
     let about = |question: &ChangesQuestion| Some((question.node, question.scope));
-    let (question, notes) =
+    let (unconfirmed, (question, notes)) =
         match read_in_cluster_time(source, &mut query, now, Query::changes, about).await? {
-            Ok(dated) => dated.covering_both(|question| &mut question.scope),
+            Ok(dated) => (dated.unconfirmed, dated.covering_both(|question| &mut question.scope)),
             Err(mistake) => return Ok(Err(mistake)),
         };
     let mut changes = source.changes(&question).await?;
+    if let Err(mistake) = unconfirmed.check(source).await {
+        return Ok(Err(mistake));
+    }
     changes.notes.extend(notes);
     if let Some(typed) = query.tuple.filter(|_| changes.keys.is_empty() && !question.keys.resets) {
         match spelling::check_unchanged(source, &typed, &question.held()).await {
