@@ -120,8 +120,13 @@ fn summary(fleet: &Fleet) -> String {
     let notaries = fleet.nodes.iter().filter(|node| node.notary).count();
     let barred = fleet.nodes.iter().filter(|node| node.standing == Standing::Quarantined);
     let barred: Vec<_> = barred.map(|node| node.name.clone()).collect();
+    let older = fleet.table_height.map(|height| {
+        format!(
+            "\nOLDER   no notary in reach has that seal, so the lines below are from seal {height}"
+        )
+    });
     let lines = [
-        horizon(fleet),
+        horizon(fleet) + &older.unwrap_or_default(),
         format!(
             "NODES   {}, of which {notaries} notaries (roster version {roster_version})",
             fleet.nodes.len()

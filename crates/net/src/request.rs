@@ -1,6 +1,7 @@
 //! What an operator can ask of a node, and what comes back.
 
 use bytes::Bytes;
+use inquest_check::seal::Excerpt;
 use inquest_check::{Evidence, Seal};
 use inquest_log::{Head, Packed};
 use inquest_roster::{Amendment, Hash, NodeId, Time};
@@ -57,6 +58,9 @@ pub enum Request {
     HasWhole { owner: NodeId, head: Head },
     /// Gives [`Response::Shifts`].
     Shifts,
+    /// The node's row in the latest seal that it has seen, if that is later than `after`. Gives
+    /// [`Response::Seen`].
+    Seen { after: Time },
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -90,6 +94,7 @@ pub enum Response {
     Amendments(Vec<Amendment>),
     Holdings(Holdings),
     Shifts(crate::Shifts),
+    Seen(Option<Box<Excerpt>>),
 }
 
 /// A node's own word on what is on its disk.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Instant;
 
+use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Replays;
 use inquest_proto::{Phase, Status};
@@ -23,6 +24,8 @@ pub(crate) struct Board {
     pub refilling: Mutex<Option<Vec<NodeId>>>,
     /// The latest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
+    /// The node's row in the latest seal that it has seen, in this run or an earlier one.
+    pub seen: Mutex<Option<Arc<Excerpt>>>,
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
@@ -31,10 +34,10 @@ pub(crate) struct Board {
 
 impl Board {
     pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
-        let (status, replays, refilling, seal) = Default::default();
+        let (status, replays, refilling, seal, seen) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
         let (shifts, waking) = (shifts.into(), Waking::new(Instant::now()).into());
-        Self { me, cluster, status, replays, refilling, seal, sealed_version, shifts, waking }
+        Self { me, cluster, status, replays, refilling, seal, seen, sealed_version, shifts, waking }
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {

@@ -183,6 +183,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 }
                 newer
             })),
+            Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),
         }

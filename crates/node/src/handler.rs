@@ -128,6 +128,10 @@ impl RequestHandler {
                 amended.map_or_else(invalid, |()| self.holdings())
             }
             Request::Shifts => Response::Shifts(board.shifts.lock().describe()),
+            Request::Seen { after } => {
+                let seen = board.seen.lock().clone().filter(|seen| seen.header.time > *after);
+                Response::Seen(seen.map(|seen| Box::new(Arc::unwrap_or_clone(seen))))
+            }
             Request::Holdings => self.holdings(),
             Request::HasWhole { owner, head } => match self.has_whole(*owner, head) {
                 true => Response::Done,

@@ -118,6 +118,8 @@ pub enum Output {
     Refilling(Vec<NodeId>),
     /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),
+    /// The node's row in the latest seal that it has seen, at a start and with each later one.
+    Seen(Arc<inquest_check::seal::Excerpt>),
     /// Proof of a fault, to be kept and passed on.
     Evidence(Box<Evidence>),
     /// For the driver to hand to [another machine](Input::roles) of this node.

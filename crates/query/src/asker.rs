@@ -99,6 +99,10 @@ impl Asker {
         self.0.seals.latest(self.client()).await.ok_or(AskError::NoSeal)
     }
 
+    pub(crate) fn has_fresh_seal(&self) -> bool {
+        self.0.seals.is_fresh()
+    }
+
     /// A seal whose horizon covers `time`, if one comes soon, and otherwise the newest.
     pub async fn seal_for(&self, time: Time) -> Result<Certified, AskError> {
         if self.0.seals.take_refresh() {

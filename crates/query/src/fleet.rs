@@ -36,6 +36,9 @@ pub struct Fleet {
     pub horizon_lead_ms: u64,
     pub horizon_state: HorizonState,
     pub seal_height: u64,
+    /// The earlier seal that the rest is from, while only nodes have that one, and not its table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table_height: Option<u64>,
     pub roster_version: u32,
     /// The fleet's total of sealed events, on each node's own word.
     pub events: u64,
@@ -92,11 +95,13 @@ impl Asker {
     pub async fn status(&self) -> Result<Fleet, AskError> {
         let sealed = async {
             let seal = self.seal().await?;
-            Ok::<_, AskError>((tokio::join!(self.unserved(&seal), self.waiting(&seal)), seal))
+            let asked =
+                tokio::join!(self.unserved(&seal), self.waiting(&seal), self.seen_after(&seal));
+            Ok::<_, AskError>((asked, seal))
         };
         let (sealed, (offered, faults_complete), reports) =
             tokio::join!(sealed, self.offered_evidence(), self.own_reports());
-        let (((unserved, waiting), seal), cluster) = (sealed?, self.cluster());
+        let (((unserved, waiting, later), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let short = reports.iter().filter(|(_, it)| it.is_short_of_copies);
@@ -116,11 +121,12 @@ impl Asker {
             roster.members().map(|(node, _)| describe(&cluster, &seal, node, &skews)).collect();
         let skewed = skews.iter().filter(|(_, skew_ms)| skew_ms.unsigned_abs() >= SKEWED_MS);
         let now = Time::now();
-        let (lag_ms, lead_ms) = (now.ms_since(seal.horizon()), seal.horizon().ms_since(now));
+        let latest = later.as_ref().unwrap_or(&seal.seal().header);
+        let (lag_ms, lead_ms) = (now.ms_since(latest.horizon), latest.horizon.ms_since(now));
         let hour_ago = seal.time().minus_ms(3_600_000);
         let late = seal.rows().filter(|row| row.was_late(hour_ago, seal.time()));
         Ok(Fleet {
-            horizon: seal.horizon().to_string(),
+            horizon: latest.horizon.to_string(),
             horizon_lag_ms: lag_ms,
             horizon_lead_ms: lead_ms,
             horizon_state: match (lag_ms > STALE_MS, lead_ms > 0) {
@@ -128,7 +134,8 @@ impl Asker {
                 (_, true) => HorizonState::Ahead,
                 _ => HorizonState::Current,
             },
-            seal_height: seal.height(),
+            seal_height: latest.height,
+            table_height: later.is_some().then(|| seal.height()),
             roster_version: roster.version,
             events: nodes.iter().fold(0, |sum, node| sum.saturating_add(node.events)),
             overdue: roster

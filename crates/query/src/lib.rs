@@ -15,6 +15,7 @@ mod fetch;
 mod fleet;
 mod hedge;
 mod lane;
+mod last_seen;
 mod latency;
 mod leads;
 mod liveness;

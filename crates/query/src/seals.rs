@@ -253,7 +253,7 @@ impl Seals {
         true
     }
 
-    fn is_fresh(&self) -> bool {
+    pub fn is_fresh(&self) -> bool {
         let known = self.known.lock();
         let fresh_ms = FRESH_MS + 2 * known.cluster.roster().timing.seal_ms;
         known.seal.as_ref().is_some_and(|seal| Time::now().0.abs_diff(seal.time().0) <= fresh_ms)

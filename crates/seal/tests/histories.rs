@@ -73,6 +73,36 @@ fn any_quorum_of_notaries_on_two_histories_goes_on_with_the_later() {
     }
 }
 
+/// The founders are cut off when they come back, and the others go on sealing without them.
+#[test]
+fn founders_that_have_sealed_alone_join_a_fleet_that_never_stopped() {
+    for seed in seeds(8) {
+        let mut fleet = Fleet::healthy(4, seed);
+        let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
+        fleet.change_roster(|it| (4..20).for_each(|n| it.nodes.push(member(NodeId(n)))));
+        fleet.start_all();
+        fleet.run(15_000);
+        for (machine, disk) in fleet.machines.iter_mut().zip(backup) {
+            machine.disk = if seed % 2 == 0 { disk } else { Saved::default() };
+            (machine.rosters, machine.side, machine.is_watched) = (first.clone(), 1, false);
+            machine.crash();
+        }
+        fleet.promises.votes_may_repeat = true;
+        fleet.start_all();
+        fleet.run(10_000 + seed * 130);
+        assert!(fleet.machine(NodeId(0)).latest().is_some_and(|it| it.header.roster_version == 0));
+
+        for machine in &mut fleet.machines {
+            machine.side = 0;
+            machine.set_rosters(&fleet.rosters);
+        }
+        fleet.run(15_000);
+        let height = fleet.promises.height();
+        fleet.machines.iter_mut().for_each(|machine| machine.is_watched = true);
+        fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
+    }
+}
+
 fn back_up(fleet: &Fleet) -> Vec<Saved> {
     fleet.machines.iter().map(|machine| machine.disk.clone()).collect()
 }

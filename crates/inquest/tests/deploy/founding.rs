@@ -3,12 +3,15 @@
 use std::fs;
 use std::process::Command;
 
+use inquest_check::FaultKind;
 use inquest_net::Request;
 use inquest_roster::{COPIES, SecretKey};
+use serde_json::Value;
 
 use crate::site::{Site, eventually};
 
 const SEALED: &str = "originate(10.0.0.0/16)";
+const LATER: &str = "originate(10.1.0.0/16)";
 
 #[test]
 fn a_cluster_that_is_founded_again_has_another_identity() {
@@ -49,23 +52,84 @@ fn a_key_that_keeps_calling_in_vain_does_not_hold_up_a_notary_on_an_empty_disk()
         assert!(site.call_as(SecretKey::generate(), "r-2", &Request::Status).is_err());
         site.page("r-2", "/ready").starts_with("HTTP/1.1 200")
     });
-    site.put("r-0", "originate(10.1.0.0/16)");
+    site.put("r-0", LATER);
 }
 
-/// The cluster grows, and its founders come back with their first roster. Nobody pushes a later one.
+#[test]
+fn a_founder_that_sealed_alone_on_an_empty_disk_admits_that_and_takes_its_writes_back() {
+    founder_seals_alone(false);
+}
+
+#[test]
+fn so_does_one_that_sealed_alone_on_an_old_disk() {
+    founder_seals_alone(true);
+}
+
+/// Nobody can tell the founder better while the later nodes are down.
+fn founder_seals_alone(from_backup: bool) {
+    let (mut site, names) = grown(1, 4, from_backup);
+    names.iter().for_each(|name| site.kill(name));
+    lose_disk(&site, "r-0");
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.put("r-0", LATER);
+
+    names[1..].iter().for_each(|name| site.start(name));
+    eventually("both writes", || {
+        let output = site.command(&["get", "r-0", "originate(_)"]).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        output.status.success() && text.contains(SEALED) && text.contains(LATER)
+    });
+    let faults = site.faults();
+    let founder = (site.node("r-0"), FaultKind::LostData);
+    assert!(!faults.is_empty() && faults.iter().all(|it| (it.node, it.kind) == founder));
+}
+
+#[test]
+fn status_shows_no_earlier_horizon_while_only_a_notary_on_an_old_disk_runs() {
+    let mut site = Site::running(8);
+    let names: Vec<_> = (0..8).map(|number| format!("r-{number}")).collect();
+    back_up(&mut site, "r-0");
+    let backed_up = site.sealed_now();
+    eventually("later seals", || site.status("r-7").unwrap().horizon > backed_up.plus_ms(4_000));
+    let seen = site.status("r-7").unwrap();
+    // r-7 is no notary.
+    names[..7].iter().for_each(|name| site.kill(name));
+    lose_disk(&site, "r-0");
+    site.start("r-0");
+    eventually("the horizon that r-7 has seen", || {
+        let output = site.command(&["status", "--json"]).output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        status["seal_height"].as_u64() >= Some(seen.seal_height)
+            && status["horizon"].as_str() >= Some(&seen.horizon.to_string())
+            && status["table_height"].as_u64().is_some_and(|table| table < seen.seal_height)
+    });
+}
+
+/// The founders come back with their first roster. Nobody pushes a later one.
 fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
-    let names: Vec<_> = (0..nodes).map(|number| format!("r-{number}")).collect();
-    let (founders, later) = names.split_at(founders);
-    let (mut site, owner) = (Site::running(founders.len()), founders.last().unwrap());
-    if from_backup {
-        site.kill(owner);
-        let copied =
-            Command::new("cp").arg("-a").args(["nodes", "backup"].map(|it| site.path(it))).status();
-        assert!(copied.unwrap().success());
-        site.start(owner);
-        site.await_ready(owner);
+    let (mut site, names) = grown(founders, nodes, from_backup);
+    let (owner, founders) = (&names[founders - 1], &names[..founders]);
+    let height = site.status(owner).unwrap().seal_height;
+    for name in founders {
+        site.kill(name);
+        lose_disk(&site, name);
     }
-    for name in later {
+    founders.iter().for_each(|name| site.start(name));
+    let seal_height = || site.status(owner).map_or(0, |status| status.seal_height);
+    eventually("a seal", || seal_height() > 0);
+    assert!(seal_height() >= height, "a second history");
+    site.await_holding(owner, SEALED, true);
+}
+
+/// A cluster that has grown. Its last founder has a write, which three of the later nodes keep.
+fn grown(founders: usize, nodes: usize, with_backup: bool) -> (Site, Vec<String>) {
+    let names: Vec<_> = (0..nodes).map(|number| format!("r-{number}")).collect();
+    let (mut site, owner) = (Site::running(founders), &names[founders - 1]);
+    if with_backup {
+        back_up(&mut site, owner);
+    }
+    for name in &names[founders..] {
         let address = site.free_address().to_string();
         site.run(&["roster", "add", name, &address]);
         site.start(name);
@@ -73,22 +137,26 @@ fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
     }
     eventually("three copies at later nodes", || {
         let holders = site.status(owner).unwrap().holders;
-        holders.iter().filter(|holder| holder.index() >= founders.len()).count() == COPIES
+        holders.iter().filter(|holder| holder.index() >= founders).count() == COPIES
     });
     site.put(owner, SEALED);
-    let height = site.status(owner).unwrap().seal_height;
+    (site, names)
+}
 
-    for name in founders {
-        site.kill(name);
-        let folder = site.path(&format!("nodes/{name}"));
-        fs::remove_dir_all(&folder).unwrap();
-        if from_backup {
-            fs::rename(site.path(&format!("backup/{name}")), folder).unwrap();
-        }
+fn back_up(site: &mut Site, name: &str) {
+    site.kill(name);
+    let paths = [format!("nodes/{name}"), format!("{name}.backup")].map(|it| site.path(&it));
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    site.start(name);
+    site.await_ready(name);
+}
+
+/// Puts the node's backup in its place, if it has one.
+fn lose_disk(site: &Site, name: &str) {
+    let (folder, backup) =
+        (site.path(&format!("nodes/{name}")), site.path(&format!("{name}.backup")));
+    fs::remove_dir_all(&folder).unwrap();
+    if backup.exists() {
+        fs::rename(backup, folder).unwrap();
     }
-    founders.iter().for_each(|name| site.start(name));
-    let seal_height = || site.status(owner).map_or(0, |status| status.seal_height);
-    eventually("a seal", || seal_height() > 0);
-    assert!(seal_height() >= height, "a second history");
-    site.await_holding(owner, SEALED, true);
 }

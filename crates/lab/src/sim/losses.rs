@@ -4,6 +4,7 @@
 //! So each is judged here: every confirmed write is in the sealed log or, if it has no copy left, in
 //! an admitted gap. And nobody is called a liar.
 
+mod histories;
 mod mixes;
 mod notaries;
 mod restored;
@@ -112,19 +113,6 @@ fn a_spare_keeps_and_gives_back_a_history_that_is_too_long_to_set_aside() {
     trial.assert_nothing_is_lost();
     let copy = trial.world.host(spare).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
     assert!(copy.has(&first.body) && copy.has(&packer.head()));
-}
-
-/// No notary is deciding seals when the late one shows its own, so it passes for one that they missed.
-#[test]
-#[should_panic(expected = "none of its witnesses can give its whole log")]
-fn known_issue_a_fleet_restored_with_clocks_behind_starts_cold_beside_a_newer_notary() {
-    let mut trial = Trial::new(0);
-    trial.back_up_all();
-    trial.run(40_000);
-    trial.world.act(Action::StepEveryClock(-3_600_000));
-    trial.restore_all_but(trial.world.cluster.rosters().duties().notaries()[0]);
-    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::PowerLoss)));
-    trial.recover();
 }
 
 impl Trial {

@@ -8,6 +8,7 @@
 //!
 //! They share the shelf of logs and nothing else, so recording never waits for the other two.
 
+mod abandoned;
 mod boot;
 mod life;
 mod lost_spans;
@@ -75,6 +76,7 @@ impl Node {
             credentials(),
             data.subfolder("notary")?,
             Losses::load(shelf.log(me)?, data.clone())?,
+            abandoned::Abandoned::new(shelf.log(me)?, data.subfolder("notary")?),
             tuning.aside,
             boot,
             now.steady.plus_ms(tuning.listen_ms),

@@ -8,6 +8,7 @@ use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved};
 use inquest_store::{Folder, Journal};
 
+use super::abandoned::Abandoned;
 use super::boot::{Anchor, Boot};
 use super::rollbacks::Losses;
 use super::{Credentials, RETRY_MS};
@@ -35,6 +36,9 @@ pub(super) struct NotaryMachine {
     announced: Time,
     /// Whether a save has failed since the last seal.
     failing: bool,
+    abandoned: Abandoned,
+    /// The time of the last [`Output::Seen`].
+    seen: Time,
     losses: Losses,
     /// The time of the latest lost seal that the witness has been told of.
     lost_seal: Option<Time>,
@@ -66,11 +70,14 @@ impl NotaryMachine {
         credentials: Credentials,
         folder: Folder,
         losses: Losses,
+        abandoned: Abandoned,
         aside: Aside,
         boot: Boot,
         listens_until: Time,
     ) -> Self {
         Self {
+            abandoned,
+            seen: Time(0),
             credentials,
             folder,
             aside,
@@ -99,6 +106,8 @@ impl NotaryMachine {
                 self.running.insert(running)
             }
         };
+        // The seal on its disk comes first, since this input may replace it.
+        let mut spans = self.abandoned.see(running.notary.seen());
         let mut said = NotaryOutput::default();
         match input {
             Input::Message { from, message: Message::Seal(message) } => {
@@ -121,7 +130,13 @@ impl NotaryMachine {
         let accuse = |votes| Output::Evidence(Box::new(Evidence::TwoVotes(Box::new(votes))));
         out.extend(said.double_votes.into_iter().map(accuse));
         let cluster = self.credentials.cluster.clone();
-        for span in self.losses.take(now.steady, running.notary.rollbacks(), cluster.rosters()) {
+        spans.extend(self.abandoned.see(running.notary.seen()));
+        spans.extend(self.losses.take(now.steady, running.notary.rollbacks(), cluster.rosters()));
+        if let Some(seen) = running.notary.seen().filter(|it| it.header.time > self.seen) {
+            self.seen = seen.header.time;
+            out.push(Output::Seen(seen.clone()));
+        }
+        for span in spans {
             let admission = Evidence::LostSpan(self.credentials.fresh_signer().sign(span));
             out.push(Output::Evidence(Box::new(admission)));
             out.push(Output::Local(Input::RolledBack(span)));

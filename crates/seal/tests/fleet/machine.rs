@@ -43,7 +43,7 @@ pub struct Machine {
     pub fetched: Option<u64>,
     pub rosters: Rosters,
     /// The version in office, by the latest seal that it has been shown.
-    sealed_version: u32,
+    pub sealed_version: u32,
     log: Packer,
     pages: PageSet,
     extension: Extension,

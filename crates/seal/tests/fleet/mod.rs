@@ -2,6 +2,7 @@
 //! `examples/scale.rs`. Every run checks the promises in [`promises`] as it goes.
 #![allow(dead_code, unused_imports, reason = "the tests and the example each use a part")]
 
+pub mod changes;
 mod lie;
 mod machine;
 mod promises;

@@ -18,6 +18,8 @@ pub struct Promises {
     /// Whether a test has taken the last tables from every notary, so that rows may start again from
     /// an earlier one.
     pub rows_may_go_back: bool,
+    /// Whether a test lets notaries seal a second history, where they vote at the same heights again.
+    pub votes_may_repeat: bool,
     votes: BTreeMap<(NodeId, u64, u32, Phase), Hash>,
 }
 
@@ -46,7 +48,8 @@ impl Promises {
                 sends.first().map(|(at_us, ..)| Time(at_us / 1_000)),
             );
         }
-        for (.., message) in sends.iter().filter(|_| machine.lie.is_none()) {
+        let is_checked = !self.votes_may_repeat;
+        for (.., message) in sends.iter().filter(|_| machine.lie.is_none() && is_checked) {
             match message {
                 Message::Vote(vote) => self.no_second_vote(vote.signer, vote.body),
                 Message::Propose(_) if self.proposers.last() != Some(&machine.node) => {

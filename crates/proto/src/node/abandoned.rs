@@ -1,0 +1,94 @@
+//! Notices that a seal which this node once saw had a head that its log has since left behind.
+//!
+//! Founders that sealed by themselves leave such a head when they rejoin. Their seals prove nothing
+//! to the others, but the node confirmed writes on them. So it admits that span, and takes the
+//! writes back from the blocks that it has set aside.
+
+use std::io;
+use std::sync::Arc;
+
+use inquest_check::LostSpan;
+use inquest_check::seal::Excerpt;
+use inquest_log::Head;
+use inquest_roster::{Signed, Time, decode, encode};
+use inquest_store::{Folder, LogStore};
+
+const FILE: &str = "earlier-rows";
+const MAX_KEPT: usize = 8;
+
+pub(super) struct Abandoned {
+    store: LogStore,
+    folder: Folder,
+    /// The node's head in the latest seal that it has seen.
+    sealed: Option<Signed<Head>>,
+    /// The last sealed heads of earlier incarnations that are not known to be in the log, each with
+    /// its span if it is known not to be. None until they are loaded.
+    earlier: Option<Vec<(Head, Option<LostSpan>)>>,
+}
+
+impl Abandoned {
+    /// `store` is the node's own log.
+    pub fn new(store: LogStore, folder: Folder) -> Self {
+        Self { store, folder, sealed: None, earlier: None }
+    }
+
+    /// Takes the node's row in the latest seal. Gives the spans to admit, each once in a run.
+    pub fn see(&mut self, seen: Option<&Arc<Excerpt>>) -> Vec<LostSpan> {
+        let sealed = seen.and_then(|seen| seen.row.as_ref()).map(|row| &row.head);
+        let news = sealed.filter(|&head| Some(head) != self.sealed.as_ref());
+        // A failure changes nothing, so the next call tries again.
+        news.and_then(|head| self.try_see(head).ok()).unwrap_or_default()
+    }
+
+    fn try_see(&mut self, sealed: &Signed<Head>) -> io::Result<Vec<LostSpan>> {
+        let before = match &self.earlier {
+            Some(earlier) => earlier.clone(),
+            None => self.folder.load(FILE)?.and_then(|it| decode(&it).ok()).unwrap_or_default(),
+        };
+        let mut earlier = before.clone();
+        let ended = self.sealed.iter().filter(|last| last.incarnation != sealed.incarnation);
+        earlier.extend(ended.map(|last| (last.body, None)));
+        if !earlier.is_empty() && self.store.has(&sealed.body) {
+            earlier.retain_mut(|(head, span)| self.judge(head, &sealed.body, span));
+        }
+        earlier.drain(..earlier.len().saturating_sub(MAX_KEPT));
+        if earlier != before {
+            self.folder.save(FILE, &encode(&earlier))?;
+        }
+        let news = earlier.iter().filter(|it| self.earlier.is_none() || !before.contains(it));
+        let spans = news.filter_map(|(_, span)| *span).collect();
+        (self.sealed, self.earlier) = (Some(sealed.clone()), Some(earlier));
+        Ok(spans)
+    }
+
+    /// Whether `head` is still worth keeping, now that the store has the `sealed` one.
+    fn judge(&self, head: &Head, sealed: &Head, span: &mut Option<LostSpan>) -> bool {
+        if span.is_some() || sealed.closed <= head.closed {
+            return true;
+        }
+        match self.is_in_log(head, sealed) {
+            Some(true) => return false,
+            None => return head.blocks > self.store.floor(),
+            Some(false) => {}
+        }
+        let mut branch = std::iter::successors(Some(*head), |head| {
+            self.store.block_of(head).map(|block| block.label.previous)
+        });
+        let fork = branch.find(|head| self.is_in_log(head, sealed) == Some(true));
+        *span = Some(LostSpan { from: fork.map_or(Time(0), |it| it.closed), until: sealed.closed });
+        true
+    }
+
+    /// None while that cannot be told. What is stored below a gap may be of either branch.
+    fn is_in_log(&self, head: &Head, sealed: &Head) -> Option<bool> {
+        let Some(number) = head.blocks.checked_sub(1) else { return Some(true) };
+        if head.blocks > sealed.blocks {
+            return Some(false);
+        }
+        let own = self.store.label(number.max(self.store.whole_from()))?.head.body;
+        match own.blocks == head.blocks {
+            true => Some(own.root == head.root),
+            false => (own.closed < head.closed).then_some(false),
+        }
+    }
+}

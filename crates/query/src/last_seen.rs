@@ -1,0 +1,40 @@
+//! The latest seal that a node has seen, which notaries on old disks may lack.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inquest_check::Certified;
+use inquest_check::seal::Header;
+use inquest_net::{Request, Response};
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Asker;
+
+const ASKED: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Asker {
+    /// The header of the latest seal after `known` that a node can prove.
+    pub(crate) async fn seen_after(&self, known: &Certified) -> Option<Header> {
+        if self.has_fresh_seal() {
+            return None;
+        }
+        let (cluster, request) = (self.cluster(), Request::Seen { after: known.time() });
+        let nodes = cluster.roster().active().choose_multiple(&mut rand::rng(), ASKED);
+        let mut calls: FuturesUnordered<_> =
+            nodes.into_iter().map(|node| self.client().call(node, &request)).collect();
+        let (mut latest, deadline) = (None::<Header>, Instant::now() + PATIENCE);
+        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
+            if let Ok(Response::Seen(Some(seen))) = reply
+                && seen.header.time > latest.as_ref().map_or(known.time(), |header| header.time)
+                && seen.certificate.has_correct_signer(&seen.header, cluster.rosters())
+                && seen.verify(cluster.rosters()).is_ok()
+            {
+                latest = Some(seen.header);
+            }
+        }
+        latest
+    }
+}
