@@ -37,6 +37,10 @@ impl Waking {
         self.replies.contains_key(&notary)
     }
 
+    pub fn has_come_to(&self, notary: NodeId, height: u64) -> bool {
+        self.replies.get(&notary).is_some_and(|reach| reach.height >= height)
+    }
+
     /// One that has claimed to be beyond `height` may have been on another history.
     pub fn wants_to_hear(&self, notary: NodeId, height: u64) -> bool {
         self.replies.get(&notary).is_none_or(|reach| reach.height > height)

@@ -12,14 +12,18 @@ use super::Notary;
 impl Notary {
     /// Call this first, with a time by which every node that runs will have dialled this one.
     pub fn listen_until(&mut self, until: Time) {
-        self.listens_until = Some(until).filter(|&it| self.is_seated() && self.now.steady < it);
+        self.listens_until =
+            Some(until).filter(|&it| self.has_seat_ahead() && self.now.steady < it);
     }
 
     pub(super) fn listen(&mut self) {
         let Some(until) = self.listens_until else { return };
         let committee = &self.height.committee;
         let liars = committee.max_liars.min(committee.blocking() - 1);
-        let has_greeted = |&&notary: &&_| self.waking.iter().any(|it| it.has_heard(notary));
+        // One on an older disk may greet back only because it does not know of its seat.
+        let height = self.height.number.saturating_sub(1);
+        let has_greeted =
+            |&&notary: &&_| self.waking.iter().any(|it| it.has_come_to(notary, height));
         if until <= self.now.steady || committee.notaries.iter().filter(has_greeted).count() > liars
         {
             self.listens_until = None;
