@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::{Answer, Subject};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::Cause;
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -87,7 +86,7 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
 }
 
 /// Whether the rules read the key of `cause` for that of `effect`, it is the same message at its
-/// sender, it is the input that `effect` repeats, or it is a reset, a new session or a change of rules
+/// sender, it gave the value that `effect` renews, or it is a reset, a new session or a change of rules
 /// at the same node.
 fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
     let (Some((from, cause)), Some((node, position))) =
@@ -103,9 +102,7 @@ fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
                 && send.tuple.peer() == node
                 && send.tuple.mirrored(from).key() == effect.key()
         }
-        Some(given) if given.cause == Cause::Input && given.tuple == *effect => {
-            given.present && is_renewed_until(truth, node, cause, position)
-        }
+        Some(_) if is_renewed_until(truth, node, cause, position) => true,
         Some(read) => {
             let programs = (0..).map_while(|version| truth.cluster.program(version));
             let mut affected = programs.flat_map(|program| program.affected(node, read));
@@ -114,9 +111,12 @@ fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
     }
 }
 
-/// Whether all records of a key from `first` up to a later one, `last`, say the same.
+/// Whether all records of a key from `first` up to a later one, `last`, give it the same value.
 fn is_renewed_until(truth: &Truth, node: NodeId, first: Position, last: Position) -> bool {
     let Some(given) = truth.event(node, first) else { return false };
     let later = (first..=last).filter_map(|at| truth.event(node, at));
-    first < last && later.filter(|it| it.tuple.key() == given.tuple.key()).all(|it| it == given)
+    let mut of_key = later.filter(|it| it.tuple.key() == given.tuple.key());
+    first < last
+        && truth.event(node, last).is_some_and(|it| it.tuple == given.tuple)
+        && of_key.all(|it| it.present && it.tuple == given.tuple)
 }
