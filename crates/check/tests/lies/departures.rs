@@ -138,6 +138,30 @@ fn a_readmission_changes_no_answer_about_the_quarantine() {
     }
 }
 
+#[test]
+fn a_history_past_the_end_of_a_log_lists_the_sealed_part() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    let from = stage.now;
+    for write in [Stage::put, Stage::retract] {
+        write(&mut stage, 0, &format!("originate({PREFIX})"));
+        stage.wait(2);
+    }
+    let histories = |stage: &Stage| {
+        [ROUTE, "route(10.1.2.3)"].map(|asked| {
+            let pattern = stage.pattern(asked);
+            let mut question = stage.question(Subject::History { node: id(1), pattern });
+            question.scope.from = from;
+            answer(stage, &question)
+        })
+    };
+    let before = histories(&stage);
+    exclude(&mut stage, 1, Standing::Retired);
+    for (before, after) in before.into_iter().zip(histories(&stage)) {
+        assert_eq!((before.changes.len(), &after.changes), (2, &before.changes));
+        assert!(matches!(&after.missing[..], [gap] if gap.node == "r-1"), "{:?}", after.missing);
+    }
+}
+
 /// The questions that go to every node.
 fn fleet_questions(stage: &Stage) -> [Question; 3] {
     let find = Subject::Find { pattern: stage.pattern(ROUTE) };
