@@ -12,7 +12,7 @@ selection, a count or a negation. A special case for each shape, as first sugges
 
 The part of the computation that the question depends on is now run again, from the inputs and beliefs in the logs (`verdict/absences/replica.rs`).
 A change that cures by itself must touch something that this run reads, so undoing each such change in turn finds them all. So does delivering each message
-that was lost in a reset. What the search proposed is tried alone and in pairs, and dropped if it helps in no cure (`trials.rs`). A cure that the search
+that was lost in a reset. What the search proposed is tried alone and in pairs, and dropped if it helps in no cure (`trials.rs`). If none of it cures, the rest of a cure is looked for among the newest changes. A cure that the search
 missed gets a chain of vertices, which are checked like any other.
 
 Tests: `wrong_causes.rs`, and `cures.rs`, which now also asks `--gone` and about values, under generated, counting and recursive rules.

@@ -134,7 +134,10 @@ impl Case<'_> {
     fn judge_causes(&self, answer: &Answer) -> Result<bool, String> {
         let named = &answer.root_causes;
         let input = |id: &String| self.inputs.iter().find(|input| input.id == *id);
-        let changes = self.story.changes.iter().filter_map(|change| input(&change.id));
+        let program = self.story.stage.cluster.latest_program();
+        let is_tried = program.needs_trials(self.story.stage.pattern(self.asked).table());
+        let is_change = |id: &String| self.story.changes.iter().any(|change| change.id == *id);
+        let changes = self.inputs.iter().filter(|input| is_tried || is_change(&input.id));
         let cures = changes.filter(|it| self.is_cured_by(&[&self.edit(it, &it.before)]));
         let cures = cures.map(|it| &it.id).collect_vec();
         if !answer.is_clean() || named.is_empty() {
@@ -143,7 +146,7 @@ impl Case<'_> {
             return Err(format!("{id} was undone"));
         } else if let Some(cure) = cures.iter().find(|cure| !named.contains(cure)) {
             return Err(format!("it omits {cure}"));
-        } else if cures.is_empty() {
+        } else if cures.is_empty() && !(is_tried && !self.stands && self.has_cure_of_two()) {
             return Ok(false);
         }
         let edits = named.iter().map(|id| match input(id) {
@@ -152,25 +155,30 @@ impl Case<'_> {
         });
         let edits = edits.collect_vec();
         let is_enough = |at: usize| edits[at].iter().any(|edit| self.is_cured_by(&[edit]));
-        let program = self.story.stage.cluster.latest_program();
-        let is_tried = program.needs_trials(self.story.stage.pattern(self.asked).table());
-        if is_tried && !is_enough(0) {
+        if is_tried && !cures.is_empty() && !is_enough(0) {
             return Err(format!("{} comes first and is no cure", named[0]));
         }
         // Each cause makes the difference with some of the others. Of routes, the first does. What
         // holds a tuple up is a cause although something else would take its place.
-        let judged = if is_tried { named.len() } else { 1 };
+        let judged = if is_tried && !cures.is_empty() { named.len() } else { 1 };
         for at in (0..judged).filter(|_| !self.stands) {
             let others = (0..named.len()).filter(|&other| other != at).flat_map(|it| &edits[it]);
             let decides = |some: Vec<&Edit>| {
                 let with = |edit| self.is_cured_by(&[&some[..], &[edit]].concat());
                 edits[at].iter().any(with) && !self.is_cured_by(&some)
             };
-            if !(0..3).flat_map(|size| others.clone().combinations(size)).any(decides) {
+            if !(0..4).flat_map(|size| others.clone().combinations(size)).any(decides) {
                 return Err(format!("{} is a bystander", named[at]));
             }
         }
-        Ok(true)
+        Ok(!cures.is_empty())
+    }
+
+    fn has_cure_of_two(&self) -> bool {
+        let changes = self.story.changes.iter().map(|change| &change.id).collect_vec();
+        let inputs = self.inputs.iter().filter(|input| changes.contains(&&input.id));
+        let edits = inputs.map(|input| self.edit(input, &input.before)).collect_vec();
+        edits.iter().tuple_combinations().any(|(one, other)| self.is_cured_by(&[one, other]))
     }
 
     fn is_cured_by(&self, edits: &[&Edit]) -> bool {

@@ -4,7 +4,7 @@ use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Subject};
 use inquest_roster::Standing;
 
-use crate::stage::{Reading, Stage, id};
+use crate::stage::{PREFIX, Reading, Stage, id};
 
 /// `r-2` takes the lowest offer of `r-0` and `r-1` that is not blocked.
 const RULES: &str = "input up(peer: node). input down(peer: node).
@@ -129,4 +129,30 @@ fn in_a_large_fleet_the_loss_of_a_better_rival_is_a_cause() {
     stage.wait(2);
     let answer = stage.why_not(2, "buy(x)");
     assert!(answer.is_clean() && answer.root_causes[0] == change, "{:?}", describe(&answer));
+}
+
+#[test]
+fn of_what_holds_up_a_blocker_the_newest_comes_first() {
+    let mut stage = market(&[(2, "wanted(x)"), (1, "price(x, 5)"), (1, "closed(x)")]);
+    let change = format!("r-1@{}", stage.retract(1, "closed(x)"));
+    stage.wait(2);
+    let answer = stage.why_not(2, "buy(x)");
+    assert_eq!(answer.root_causes[0], change, "{:?}", describe(&answer));
+}
+
+/// See `journal/open-lost-routes.md`.
+#[test]
+#[should_panic(expected = "an origin that does not matter is a cause")]
+fn known_issue_a_route_is_not_lost_to_an_origin_that_another_would_replace() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (0, 2, 1), (1, 2, 5)]);
+    stage.put(1, &format!("originate({PREFIX})"));
+    stage.wait(2);
+    let (asked, origin) = (format!("route({PREFIX}, r-1)"), format!("originate({PREFIX})"));
+    let causes = describe(&stage.why_not(2, &asked));
+
+    stage.retract(0, &origin);
+    stage.wait(1);
+    assert!(!holds(&stage, &asked), "without that origin, the way through r-0 still wins");
+    let is_named = causes.contains(&format!("r-0 Input {origin}"));
+    assert!(!is_named, "an origin that does not matter is a cause: {causes:?}");
 }
