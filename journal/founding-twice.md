@@ -9,6 +9,7 @@ roster, sealed by themselves, and confirmed writes that no other node had.
 
 - A node that is refused connects once more, with no key, and offers the roster versions that the other lacks. The root's signature is their
   authority, so the port opens to nothing else.
+- A node that shows a key which it once had is offered the versions up to the one that replaced that key, and stops.
 - A fleet that starts cold listens for 3 s before it votes, which is longer than a node waits to dial again. A notary greets back nobody
   meanwhile. So one that is greeted back by more notaries than may lie has joined a running fleet, and stops listening.
 - A notary that learns of more nodes asks them too for later seals.
@@ -22,7 +23,7 @@ and larger rosters, and a revoked monitor that kept calling held up a wiped nota
 
 **What no fix can do.** If no later node can be heard in those 3 s, founders on old disks see exactly what they saw after a power cut at the time of
 the backup, and empty ones what they saw on their first day. Both must seal then. A mark beside the key goes with the same disk. Nobody dials a
-founder that has been retired or moved, or expects a key that has been replaced.
+founder that has been retired or moved, since that would go on for ever at addresses that the cluster has given up.
 
 **When the two histories meet.** A fleet that is sealing keeps its own. Otherwise the later seal wins, if enough notaries that are still listed signed it.
 Either way each node whose log is given up admits the span, and [takes its writes back](lone-founder-lost-its-writes.md).

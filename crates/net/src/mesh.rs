@@ -23,7 +23,7 @@ use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Former, Party};
 use crate::offers::{self, MAX_OFFERED_BYTES};
 use crate::outbox::Outbox;
-use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain};
+use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain, is_other_key};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
 const MAX_DIALS: usize = 256;
@@ -216,7 +216,12 @@ impl Mesh {
                             let _ = self.offer_rosters(member, &directory.rosters).await;
                         }
                     }
-                    Err(error) => tracing::debug!("{}: {}", member.name, explain(&error)),
+                    Err(error) => {
+                        tracing::debug!("{}: {}", member.name, explain(&error));
+                        if is_other_key(&error) {
+                            self.tell_former_key(node, member, &directory.rosters).await;
+                        }
+                    }
                 }
             }
             peer.outbox.drop_older_than(STALE);
@@ -244,6 +249,22 @@ impl Mesh {
             return Ok(());
         }
         offers::give(Box::pin(self.0.dialer.dial_to_offer(member)).await?, rosters).await
+    }
+
+    /// To a node that may have come back with a key that it had once. It is offered only the versions
+    /// up to the one that replaced that key, which stops it.
+    async fn tell_former_key(&self, node: NodeId, member: &Member, rosters: &Rosters) {
+        let key_in = |version| Some(rosters.version(version)?.member(node)?.key);
+        for version in (1..=rosters.latest().version).rev() {
+            if let Some(key) = key_in(version - 1).filter(|&key| Some(key) != key_in(version))
+                && let Some(rosters) = rosters.up_to(version)
+            {
+                let offered = self.offer_rosters(&Member { key, ..member.clone() }, &rosters).await;
+                if !offered.is_err_and(|error| is_other_key(&error)) {
+                    return;
+                }
+            }
+        }
     }
 
     async fn welcome(&self, key: PublicKey, stream: Stream) {

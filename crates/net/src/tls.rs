@@ -139,6 +139,12 @@ impl Acceptor {
     }
 }
 
+/// Whether a dial failed because the other end, in this cluster, holds another key than was expected.
+pub(crate) fn is_other_key(error: &io::Error) -> bool {
+    let inner = error.get_ref().and_then(|inner| inner.downcast_ref());
+    matches!(inner, Some(Error::InvalidCertificate(_)))
+}
+
 /// Why a connection failed, in an operator's words.
 pub(crate) fn explain(error: &io::Error) -> String {
     let text = match (error.kind(), error.get_ref().and_then(|inner| inner.downcast_ref())) {

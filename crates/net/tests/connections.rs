@@ -180,6 +180,22 @@ async fn a_node_that_is_refused_offers_the_versions_that_list_it_and_nothing_els
 }
 
 #[tokio::test]
+async fn a_node_with_a_former_key_is_offered_the_version_that_replaced_it_and_no_later_one() {
+    let (first, [one, other]) = roster_of_two().await;
+    let rotated = |rosters: &Rosters, seed| {
+        let mut next = rosters.latest().clone();
+        (next.version, next.nodes[0].key) = (next.version + 1, key(seed).public());
+        rosters.extended(&key(ROOT), next).unwrap()
+    };
+    let second = rotated(&first, 7);
+    let (mut behind, ahead) =
+        (start(key(0), &first, one), start(key(1), &rotated(&second, 8), other));
+    ahead.mesh.send(NodeId(0), Lane::Quick, "x".into());
+    let (_, offer) = behind.inbox.recv().await.unwrap();
+    assert_eq!(decode(&offer), Ok((0_u32, second.page_after(0))));
+}
+
+#[tokio::test]
 async fn a_node_key_cannot_call() {
     let (rosters, mut first, _) = pair().await;
     let client = Client::new(rosters, key(1));

@@ -42,6 +42,18 @@ fn so_do_four_founders_of_twelve_nodes() {
 }
 
 #[test]
+fn one_that_comes_back_with_a_replaced_key_is_told_so_and_stops() {
+    let (mut site, _) = grown(1, 4, false);
+    site.kill("r-0");
+    lose_disk(&site, "r-0");
+    let key = hex::encode(SecretKey::generate().public().0);
+    site.run(&["roster", "rotate", "r-0", "--key", &key]);
+    site.start("r-0");
+    let log = site.await_exit("r-0");
+    assert!(log.contains("gives this node another key"), "{log}");
+}
+
+#[test]
 fn a_key_that_keeps_calling_in_vain_does_not_hold_up_a_notary_on_an_empty_disk() {
     let mut site = Site::running(3);
     site.put("r-0", SEALED);
