@@ -79,7 +79,7 @@ impl Node {
             abandoned::Abandoned::new(shelf.log(me)?, data.subfolder("notary")?),
             tuning.aside,
             boot,
-            now.steady.plus_ms(tuning.listen_ms),
+            tuning.listen_ms,
         );
         Ok(Self {
             owner: Conducted::boxed(Role::Owner, owner, &conduct),

@@ -26,7 +26,7 @@ pub(super) struct NotaryMachine {
     folder: Folder,
     aside: Aside,
     boot: Boot,
-    listens_until: Time,
+    listen_ms: u64,
     /// The notary's clock, as of its last failure.
     anchor: Option<Anchor>,
     /// `None` before the first timer, and after a failed write.
@@ -73,7 +73,7 @@ impl NotaryMachine {
         abandoned: Abandoned,
         aside: Aside,
         boot: Boot,
-        listens_until: Time,
+        listen_ms: u64,
     ) -> Self {
         Self {
             abandoned,
@@ -82,7 +82,7 @@ impl NotaryMachine {
             folder,
             aside,
             boot,
-            listens_until,
+            listen_ms,
             anchor: None,
             running: None,
             start_at: Time(0),
@@ -179,7 +179,7 @@ impl NotaryMachine {
         let rosters = self.credentials.cluster.rosters().clone();
         let mut notary =
             Notary::new(self.credentials.fresh_signer(), rosters, Saved { base, appended }, now);
-        notary.listen_until(self.listens_until);
+        notary.listen_until(now.steady.plus_ms(self.listen_ms));
         let anchor = Anchor::load(&self.folder)?;
         if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
             notary.continue_clock(clock);
