@@ -12,4 +12,4 @@ blocks under such a key either.
 
 **The same kind, elsewhere.** A lying witness could show a starting node unsealed blocks under its former key, and the node built on them. Refusing
 all such blocks was the first idea, but they hold confirmed writes if the notaries have been rolled back. So a node refuses them if the key was
-quarantined, or if it was recording on this disk when the key was replaced (`a_tail_under_a_former_key_is_not_taken_up`). A node that is rotated while it is down still takes them.
+quarantined, or if it was recording on this disk when the key was replaced (`a_tail_under_a_former_key_is_not_taken_up`). For a node that is rotated while it is down, see [the next bug](rotated-while-down.md).

@@ -79,7 +79,7 @@ pub enum Input {
     Seal(Certified),
     /// From the notary, for the owner: seals are proven lost, and the node's log has nothing of their time.
     RolledBack(LostSpan),
-    /// From the notary, for the witness: the time of the latest seal that is proven lost.
+    /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost.
     LostSeal(Time),
     /// From the witness, for the auditor.
     Grown(Grown),
@@ -92,7 +92,8 @@ impl Input {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
-            Self::Seal(_) | Self::LostSeal(_) => &[Role::Witness],
+            Self::Seal(_) => &[Role::Witness],
+            Self::LostSeal(_) => &[Role::Owner, Role::Witness],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),
         }

@@ -44,6 +44,8 @@ pub(super) struct Owner {
     seal: Option<(Header, Option<Row>)>,
     /// See [`Input::RolledBack`].
     rolled_back: Vec<LostSpan>,
+    /// See [`Input::LostSeal`].
+    lost_seal: Option<Time>,
     /// Watches that wait for recording to start.
     watches: Vec<(u64, Vec<TableId>)>,
     /// Why the last incarnation ended, until the next one records.
@@ -134,6 +136,7 @@ impl Owner {
             reporter,
             stage: Stage::Resting { until: Time(0) },
             seal: None,
+            lost_seal: None,
             rolled_back: Vec::new(),
             watches: Vec::new(),
             trouble: None,
@@ -191,7 +194,13 @@ impl Owner {
                 self.credentials.cluster = cluster;
             }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
-            Input::Seal(_) | Input::LostSeal(_) | Input::Grown(_) => {}
+            Input::LostSeal(time) => {
+                self.lost_seal = Some(time);
+                if let Stage::CatchingUp(recovery) = &mut self.stage {
+                    recovery.lost_seal(time);
+                }
+            }
+            Input::Seal(_) | Input::Grown(_) => {}
         }
         Ok(())
     }
@@ -208,7 +217,9 @@ impl Owner {
                 recovery.lost_key_at(
                     replaced.and_then(|it| inquest_roster::decode(&it).ok()).unwrap_or(0),
                 );
+                self.lost_seal.into_iter().for_each(|time| recovery.lost_seal(time));
                 if let Some((header, row)) = &self.seal {
+                    recovery.sealed_under(header.next_roster_version);
                     recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
                 }
                 self.stage = Stage::CatchingUp(Box::new(recovery));
@@ -309,6 +320,9 @@ impl Owner {
                     }
                     if self.is_rollback(&header, row.as_ref()) {
                         self.end_incarnation(now, ROLLBACK.into(), out);
+                    }
+                    if let Stage::CatchingUp(recovery) = &mut self.stage {
+                        recovery.sealed_under(header.next_roster_version);
                     }
                     self.sealed(now, header.time, row.as_ref(), out);
                     self.seal = Some((*header, row));

@@ -312,15 +312,42 @@ fn a_tail_under_a_former_key_is_not_taken_up() {
     assert_ignores_former_key(false, 2);
 }
 
-/// It cannot tell such blocks from confirmed writes that its disk and the notaries have lost.
 #[test]
-#[should_panic(expected = "it fetches the forged blocks")]
-fn known_issue_a_node_that_was_down_for_its_rotation_takes_up_a_tail_under_the_old_key() {
+fn nor_by_a_node_that_was_down_for_its_rotation() {
     assert_ignores_former_key(false, 0);
 }
 
-/// A witness has the key that node 0 had, and shows it blocks that it has signed with that.
+#[test]
+fn unless_the_notaries_are_proven_to_have_lost_a_seal() {
+    let (_, fetches, resume) = recover_beside_former_key(false, |recovery, now, ms| {
+        if ms == 3_000 {
+            recovery.lost_seal(now);
+        }
+    });
+    assert!(fetches && resume.is_none());
+}
+
+#[test]
+fn a_seal_from_before_the_rotation_cuts_no_tail_under_the_old_key() {
+    let (_, fetches, resume) = recover_beside_former_key(false, |it, _, _| it.sealed_under(1));
+    assert!(!fetches && resume.is_none());
+}
+
 fn assert_ignores_former_key(is_quarantined: bool, lost_key_at: u32) {
+    let (own, fetches, resume) = recover_beside_former_key(is_quarantined, |recovery, _, _| {
+        recovery.lost_key_at(lost_key_at);
+        recovery.sealed_under(2);
+    });
+    assert!(!fetches, "it fetches the forged blocks");
+    assert_eq!(resume.map(|it| (it.head, it.lost)), Some((own, false)));
+}
+
+/// A witness has the key that node 0 had, and shows it blocks that it has signed with that. Gives the
+/// node's own head, whether it asks for those blocks, and where it goes on from.
+fn recover_beside_former_key(
+    is_quarantined: bool,
+    meanwhile: impl Fn(&mut Recovery, inquest_roster::Time, u64),
+) -> (inquest_log::Head, bool, Option<inquest_proto::copies::Resume>) {
     let mut fleet = running(8, 0);
     let (stolen, own) = (fleet.signer(0), fleet.tail(0, 0));
     let forged = fork(&fleet, &stolen, fleet.sealed(0).blocks, 9)[8].label.head.clone();
@@ -335,9 +362,9 @@ fn assert_ignores_former_key(is_quarantined: bool, lost_key_at: u32) {
 
     let (now, row, mut sends) = (fleet.now, &fleet.rows[&NodeId(0)], Vec::new());
     let mut recovery = Recovery::new(rosters, fleet.store(0, 0).unwrap());
-    recovery.lost_key_at(lost_key_at);
     recovery.sealed(now, now, Some(row), &mut sends);
     for ms in (0..5_000).step_by(250) {
+        meanwhile(&mut recovery, now.plus_ms(ms), ms);
         for witness in (1..=3).map(NodeId) {
             let (tail, now) = (Some(forged.clone()), now.plus_ms(ms));
             recovery.receive(now, witness, CopyMessage::Tail(tail.clone()), &mut sends);
@@ -346,6 +373,5 @@ fn assert_ignores_former_key(is_quarantined: bool, lost_key_at: u32) {
         recovery.sealed(now.plus_ms(ms), now.plus_ms(ms), Some(row), &mut sends);
     }
     let fetches = sends.iter().any(|(_, message)| matches!(message, CopyMessage::Fetch(_)));
-    assert!(!fetches, "it fetches the forged blocks");
-    assert_eq!(recovery.finish().map(|it| (it.head, it.lost)), Some((own, false)));
+    (own, fetches, recovery.finish())
 }
