@@ -14,5 +14,3 @@ A count of running time in the seal would have been exact, but notaries of relea
 expiry on real nodes had made its 40 days out of outages, and now runs through a shorter retention.
 
 **Cost.** Time in which the fleet is off frees no disk.
-
-**What is left.** `why --event` still counts from the seal, so it can refuse a record that a question by time reaches.

@@ -95,6 +95,9 @@ impl Query {
             (Verb::Find, _) => Subject::Find { pattern: pattern()? },
         };
         let mut scope = self.scope(cluster, now)?;
+        if matches!(subject, Subject::Event { .. }) {
+            (scope.from, scope.to) = (now.timestamp().into(), now.timestamp().into());
+        }
         let timeless = [&self.at, &self.around, &self.from].iter().all(|time| time.is_none());
         if verb == Verb::History && timeless {
             let kept_ms = cluster.roster().timing.retention_ms;

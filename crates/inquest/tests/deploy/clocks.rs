@@ -79,6 +79,11 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     assert!(changes.to_string().contains("10.2.0.0/16"), "{changes}");
     assert_eq!(site.run(&past)["digest"], digest);
 
+    let old = site.run(&["history", "r-0", "originate(10.1.0.0/16)", "--to", &before]);
+    let event = old["changes"][0]["id"].as_str().unwrap();
+    assert_eq!(site.run(&["why", "--event", event, "--save", "old.json"])["complete"], true);
+    site.run(&["check", "old.json"]);
+
     // A window that starts at a date goes on to the cluster's present.
     let first = site.run(&["put", "r-0", "originate(10.3.0.0/16)"]);
     site.put("r-0", "originate(10.4.0.0/16)");
