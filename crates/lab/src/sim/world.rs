@@ -182,7 +182,9 @@ impl World {
                     .for_each(|role| self.drive(node, role, Input::Cluster(cluster.clone())));
             }
             Happening::Roster(_) => {}
-            Happening::Input(input) => self.drive(node, input.roles()[0], input),
+            Happening::Input(input) => {
+                input.roles().iter().for_each(|&role| self.drive(node, role, input.clone()));
+            }
             Happening::Timer(role) => {
                 let Some(process) =
                     host.process.as_mut().filter(|p| p.timers[role as usize] <= now)
