@@ -4,8 +4,8 @@
 An owner tries such a witness again within 8 s, but the run asked 2 s after healing, when only liars held the sealed head. The gap was true.
 The judge has no new excuse: the run now demands that the witness is taken back, and then wants complete answers as before.
 
-**91000314: a cause that hangs from a false step.** An application gave one input twice. `why` about the repeat shows the first as its cause, which is right, and
-both are the node's own word, so a correct node logs the same. The judge knew no link between two records of one value. It now accepts one if that value stood all the time in between.
-Seed 91001598 is the same for a route.
+**91000314: a cause that hangs from a false step.** A liar logged an input that already stood. That falsifies nothing, and is among the departures that prove no lie.
+`why` about the repeat shows the first record as its cause, which is right. The judge knew no link between two records of one value, and now accepts one if the key had
+no other value in between. Seed 91001598 is the same for a route that a correct node renewed, and 91002706 for a liar's repeated retraction.
 
 **Test.** The seeds, in `seeds_of_a_sweep_that_once_showed_something_false`.
