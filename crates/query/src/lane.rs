@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 const INLINE_ALLOWANCE: Duration = Duration::from_millis(100);
 /// Work on more than this does not run on an async thread.
@@ -110,7 +111,7 @@ impl Lane {
         } else if size.is_over(1) || Duration::from_micros(used) > INLINE_ALLOWANCE {
             &*PROMPT
         } else {
-            return run();
+            return in_place(run);
         };
         let (done, outcome) = tokio::sync::oneshot::channel();
         pool.submit(used, move || {
@@ -120,6 +121,15 @@ impl Lane {
         });
         let outcome = outcome.await.expect("the pool runs all that is awaited");
         outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+}
+
+/// Few bytes can still take seconds to check. Meanwhile another thread takes over this one's tasks
+/// and timers, if the runtime has threads to spare.
+fn in_place<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
+        _ => work(),
     }
 }
 
@@ -169,6 +179,19 @@ mod tests {
     use parking_lot::RwLock;
 
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn small_work_that_turns_out_long_holds_up_no_other_task() {
+        let (begin, begun) = tokio::sync::oneshot::channel();
+        let (end, ended) = std::sync::mpsc::channel();
+        let long = tokio::spawn(in_lane(Size::Bytes(1), move || {
+            begin.send(()).unwrap();
+            ended.recv_timeout(Duration::from_secs(60))
+        }));
+        begun.await.unwrap();
+        tokio::spawn(async move { end.send(()) });
+        assert_eq!(long.await.unwrap(), Ok(()));
+    }
 
     #[tokio::test]
     async fn work_of_any_smaller_size_runs_while_long_work_holds_every_thread() {
