@@ -13,9 +13,10 @@ at an overloaded gateway waited for over two minutes. A small question whose ask
 | A job that waited for its sources did not look at the clock. | It does. |
 | Each new start, for more memory or under a newer seal, had another 60 s. | All share 90 s, and none begins after 50 s. |
 | A gateway's waits add up, and the work that has had most time gives way to all newer work. | Every request ends at 110 s, with a 503. |
+| A short reply is checked on an async thread, but can take seconds. A few of those stopped every timer. | The thread hands its other tasks over first. |
 | `--save` checked each partial answer again, in case late pages fill a gap. | It does not for one that was cut and lacked no page. |
 | A cut had one wording, without `retry`. | The proof says whether time or size ended a log's check. A gap for time has `retry`. |
 
-**Tests.** `check/tests/lies/cut_short.rs`, and the unit tests of `query/src/allowance.rs` and `gateway/src/deadline.rs`, which run on a paused clock.
+**Tests.** `check/tests/lies/cut_short.rs`, and the unit tests of `query/src/allowance.rs` and `gateway/src/deadline.rs`, which run on a paused clock, and of `query/src/lane.rs`.
 
 **Cost.** A request that a gateway would have answered after 110 s is refused. `check` is bounded by work and not by time, so it takes longer than the question on a slower machine.

@@ -24,8 +24,10 @@ use crate::lane::{Lane, Size};
 use crate::read::{Served, read};
 use crate::sources::{Call, Reply, Sources};
 
-/// How long a job waits for sources that are late while the whole fleet is.
+/// How long a job waits for sources that are late while the whole fleet is, or [`BUSY_HOLDERS`] are.
 const CROWD_PATIENCE: Duration = Duration::from_secs(30);
+/// When so many sources of one log are up and late, the cause is more likely load than a liar.
+const BUSY_HOLDERS: usize = 2;
 /// How often a waiting job looks at what has been learned about its sources.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// For how long a crowd puts off asking a second source, for a small and for a large question.
@@ -89,12 +91,11 @@ impl Fetcher {
     async fn work_on(self, mut job: Job, mut called_off: watch::Receiver<()>) -> Job {
         job.limit(self.allowance.for_job());
         job = self.lane.run(Size::Pages(job.page_count()), job, Job::work).await.0;
-        let deadline = Instant::now() + CROWD_PATIENCE;
         while !job.is_done() {
             let advanced;
             (job, advanced) = match job.is_only_a_guess() {
                 true => (self.guess(job, &mut called_off).await, false),
-                false => Race::new(&self, &job, deadline).run(job).await,
+                false => Race::new(&self, &job).run(job).await,
             };
             if !job.is_done() && !advanced {
                 debug!(log = job.node().0, is_a_guess = job.is_only_a_guess(), "gave up");
@@ -156,7 +157,7 @@ impl Fetcher {
 }
 
 impl<'a> Race<'a> {
-    fn new(fetcher: &'a Fetcher, job: &Job, deadline: Instant) -> Self {
+    fn new(fetcher: &'a Fetcher, job: &Job) -> Self {
         let (is_large, now) = (fetcher.lane.is_large(), Instant::now());
         let (holders, others) = fetcher.holders(job);
         Self {
@@ -169,7 +170,7 @@ impl<'a> Race<'a> {
             failed: Vec::new(),
             next_start: now,
             crowd_until: now + CROWD_WAIT[usize::from(is_large)],
-            deadline,
+            deadline: now + CROWD_PATIENCE,
             is_probed: false,
         }
     }
@@ -228,7 +229,7 @@ impl<'a> Race<'a> {
             self.calls.iter_mut().for_each(Call::watch);
             let working = self.calls.iter().filter(|call| call.is_late_and_up()).count();
             let is_crowded = working > 0 && sources.latency(self.is_large).is_crowded();
-            let is_patient = is_crowded && now < self.deadline;
+            let is_patient = (is_crowded || working >= BUSY_HOLDERS) && now < self.deadline;
             let is_waiting = self.calls.iter().any(|call| call.is_awaited(is_patient));
             let is_put_off = now < self.next_start || (is_crowded && now < self.crowd_until);
             if !(is_waiting && is_put_off)
@@ -269,3 +270,6 @@ impl<'a> Race<'a> {
         self.calls.push(call);
     }
 }
+
+#[cfg(test)]
+mod tests;
