@@ -15,7 +15,8 @@ delete theirs once the witnesses are back.
 
 Why no deletion helps: a confirmed write is on three witnesses, which are three spares here. For six, a full witness must delete its copy before the third
 spare starts. If it does so at once, all older history has two witnesses. If it waits until a spare holds that history, nothing is confirmed for as long as
-30 days of log take at 8 MB/s. Three silent witnesses cannot be told to delete at all.
+30 days of log take at 8 MB/s. Three silent witnesses cannot be told to delete at all. A wait of 4 s before the third spare avoids
+the seventh copy in a short stall, but then an owner whose witnesses have died no longer confirms within 3.5 s, as `the_next_in_line_replace_dead_witnesses_…` demands. That was undone.
 
 **After a quarantine.** One recorded run counted seven disks for a quarantined node. The history checker then counted folders, and a spare that has deleted its
 copy keeps an empty one, so the count could only grow. It now counts blocks. That run was not kept, so this is the likely cause and not a proven one.

@@ -102,6 +102,18 @@ fn disks_that_fill_and_empty_one_after_another_leave_six_copies_unless_three_are
     fleet.run_until(400_000, |fleet| most_copies(fleet) == 4);
 }
 
+/// The owner cannot tell them from three that have died, which it replaces within 3.5 s.
+#[test]
+#[should_panic(expected = "7 copies of one log")]
+fn known_issue_three_witnesses_that_stall_together_leave_at_most_six_copies() {
+    let mut fleet = running(10, 0);
+    fleet.meddler = Box::new(|from, to, message| {
+        [from, to].iter().all(|it| !(1..=3).contains(&it.0)).then_some((from, to, message))
+    });
+    fleet.run(3_500);
+    assert!(most_copies(&fleet) <= 6, "{} copies of one log", most_copies(&fleet));
+}
+
 /// As in a quarantine, the owner runs on unheard, and comes back on an empty disk.
 #[test]
 fn an_owner_that_is_shut_out_just_after_other_outages_has_at_most_six_copies() {
