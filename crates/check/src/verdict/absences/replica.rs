@@ -20,7 +20,8 @@ use crate::verdict::graph::Graph;
 /// How many cells and rows all trials of one answer may read.
 const MAX_WORK: usize = 1 << 25;
 /// And one of them. Routes can go through a great many paths before they settle.
-const MAX_WORK_IN_ONE: usize = 1 << 22;
+const WORK_IN_ONE: usize = 1 << 19;
+const WORK_IN_ONE_PER_CELL: usize = 256;
 /// What it costs to run the rules for a cell, in rows.
 const WORK_PER_CELL: usize = 32;
 
@@ -144,7 +145,7 @@ impl<'g, 'w> Replica<'g, 'w> {
 
     /// What was asked about, once the fleet has settled after some edits.
     pub fn trial(&mut self, edits: &[&Edit]) -> Result<Rows, Stop> {
-        let limit = MAX_WORK.min(self.work + MAX_WORK_IN_ONE);
+        let limit = MAX_WORK.min(self.work + WORK_IN_ONE + WORK_IN_ONE_PER_CELL * self.cells.len());
         self.changed.clear();
         let mut queue: VecDeque<_> =
             edits.iter().flat_map(|it| self.holders(it)).unique().collect();
