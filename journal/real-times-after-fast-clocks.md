@@ -15,7 +15,7 @@ clocks, and only whoever types it knows which is meant. Both are asked. If the a
 
 **Tests.** `a_start_with_fast_clocks_hides_no_history_and_denies_no_write`, `a_small_lead_denies_no_write_at_its_real_time`, and those in `node/src/shifts.rs` and `query/src/leads.rs`.
 
-**Cost.** A question with a time takes one more round trip, which a gateway shares for a second. It waits up to a second if half of the notaries are silent. A node syncs one small file
+**Cost.** A question with a time takes one more round trip, which a gateway shares for a second. If half of the notaries are silent it waits a second, or six if those that reply know of a lead. A node syncs one small file
 each minute, and every 2.5 s while the time slews. An ambiguous time costs two questions.
 
 **What is left.** A lead under 2 s is ignored. With several reboots before the correction, the last ones are blamed first. Most notaries on empty disks forget an earlier lead.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use inquest_net::{Client, Lead, Request, Response, Shifts};
+use inquest_net::{CallError, Client, Lead, Refusal, Request, Response, Shifts};
 use inquest_roster::Time;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout_at};
@@ -17,7 +17,9 @@ const MIN_LEAD_MS: u64 = 2_000;
 /// A write that was confirmed by some real time must not be missed for the jitter in a lead.
 const SLACK_MS: u64 = 250;
 const MAX_ASKED: usize = 15;
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(6);
+/// How long the rest are waited for, once most have replied or one knows of no lead.
+const GRACE: Duration = Duration::from_secs(1);
 const REUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -25,9 +27,8 @@ pub(crate) struct Leads(tokio::sync::Mutex<Option<Arc<Poll>>>);
 
 struct Poll {
     asked: usize,
-    replies: Vec<Shifts>,
-    /// On the asker's clock.
-    began: Time,
+    /// With the asker's clock when each came.
+    replies: Vec<(Shifts, Time)>,
     ended: Instant,
 }
 
@@ -48,7 +49,7 @@ impl Poll {
         notaries.shuffle(&mut rand::rng());
         notaries.sort_by_cached_key(|&node| is_down(client, node));
         notaries.truncate(MAX_ASKED);
-        let (began, deadline) = (Time::now(), Instant::now() + PATIENCE);
+        let mut deadline = Instant::now() + PATIENCE;
         let mut calls: FuturesUnordered<_> =
             notaries.iter().map(|&node| client.call(node, &Request::Shifts)).collect();
         let (mut replies, mut calm) = (Vec::new(), 0);
@@ -56,17 +57,24 @@ impl Poll {
             && let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await
         {
             if let Ok(Response::Shifts(shifts)) = reply {
-                calm += usize::from(never_led(&shifts, began));
-                replies.push(shifts);
+                let now = Time::now();
+                calm += usize::from(never_led(&shifts, now));
+                replies.push((shifts, now));
+            } else if let Err(CallError::Refused(Refusal::Invalid(_))) = reply {
+                // An earlier release keeps no notes.
+                calm += 1;
+            }
+            if calm > 0 || 2 * replies.len() > notaries.len() {
+                deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        Self { asked: notaries.len(), replies, began, ended: Instant::now() }
+        Self { asked: notaries.len(), replies, ended: Instant::now() }
     }
 
     /// Liars cannot move a question, which takes most of those who were asked. Most of those who
     /// replied are enough for a doubt.
     fn lead_at(&self, real: Time) -> Lead {
-        let leads = self.replies.iter().map(|shifts| lead_by(shifts, real, self.began));
+        let leads = self.replies.iter().map(|(shifts, now)| lead_by(shifts, real, *now));
         let mut leads: Vec<_> = leads.filter(|lead| lead.ms >= MIN_LEAD_MS).collect();
         if 2 * leads.len() <= self.replies.len() {
             return Lead::default();
@@ -82,6 +90,10 @@ impl Poll {
 fn lead_by(shifts: &Shifts, real: Time, now: Time) -> Lead {
     let own_ms = own_lead_ms(shifts, now);
     let agreed_ms = std::cmp::min_by_key(own_ms, shifts.lead_ms, |ms| ms.unsigned_abs());
+    // A slow reply makes the asker's measure too small, and never the node's.
+    let is_same = (0..MIN_LEAD_MS.cast_signed()).contains(&shifts.lead_ms.saturating_sub(own_ms));
+    let (own_ms, agreed_ms) =
+        if is_same { (shifts.lead_ms, shifts.lead_ms) } else { (own_ms, agreed_ms) };
     let own = shifts.lead_at(real, own_ms);
     if own.is_skipped { own } else { shifts.lead_at(real, agreed_ms) }
 }
@@ -111,7 +123,8 @@ mod tests {
         let (date, shifts) = (Some(NOW.plus_ms(LEAD_MS)), vec![leap]);
         let mut replies = vec![Shifts { since: Time(0), shifts, date, lead_ms: gained_ms }; ahead];
         replies.extend(vec![Shifts { date: Some(NOW), ..Shifts::default() }; right]);
-        Poll { asked: 7, replies, began: NOW, ended: Instant::now() }
+        let replies = replies.into_iter().map(|shifts| (shifts, NOW)).collect();
+        Poll { asked: 7, replies, ended: Instant::now() }
     }
 
     #[test]
@@ -125,7 +138,8 @@ mod tests {
 
     #[test]
     fn an_asker_with_a_slow_clock_doubts_no_history() {
-        let slow = Poll { began: NOW.minus_ms(LEAD_MS), ..poll(0, 7) };
+        let mut slow = poll(0, 7);
+        slow.replies.iter_mut().for_each(|(_, now)| *now = now.minus_ms(LEAD_MS));
         assert_eq!(slow.lead_at(NOW.minus_ms(2 * LEAD_MS)), Lead::default());
     }
 }
