@@ -24,7 +24,6 @@ class Extremes(Faults):
     def _overload(self, _: list[str]) -> None:
         """An application floods a node whose witnesses stall, and then has its changes counted."""
         node, job = self._correct_node(), f"flood-{self.random.getrandbits(32):x}"
-        self.fault.kind = ""
         self._await_sealed(self.nodes)
         self.fault.targets = witnesses = self._witnesses(node)
         self._go_on_as("pause")

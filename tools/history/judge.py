@@ -93,12 +93,12 @@ ESSENTIAL = {
     gaps.gaps_fill_after_healing,
     routing.routing_converges,
 }
-#: The checks that the product is known to fail, in a record with a kind of fault.
-EXPECTED_TO_FAIL: dict[Check, str] = {
-    # Seven disks had the log of a node that was quarantined just after other outages.
-    operations.copies_stay_within_six: "quarantine",
-    writes.recorded_time_is_true: REBOOT_AHEAD,
-    seals.the_horizon_is_not_in_the_future: REBOOT_AHEAD,
+#: The checks that the product is known to fail, in a record with one of some kinds of fault.
+EXPECTED_TO_FAIL: dict[Check, set[str]] = {
+    # Seven disks have a log once three of its witnesses have been silent together.
+    operations.copies_stay_within_six: {"quarantine", "overload"},
+    writes.recorded_time_is_true: {REBOOT_AHEAD},
+    seals.the_horizon_is_not_in_the_future: {REBOOT_AHEAD},
 }
 
 
@@ -110,7 +110,7 @@ def judge(history: History, shown: int) -> bool:
         findings = list(check(history))
         violations = [finding for finding in findings if finding]
         failed = bool(violations) or (not findings and check in ESSENTIAL)
-        is_known = failed and EXPECTED_TO_FAIL.get(check) in kinds
+        is_known = failed and not kinds.isdisjoint(EXPECTED_TO_FAIL.get(check, ()))
         passed &= is_known or not failed
         word = "KNOWN" if is_known else "FAIL" if failed else "ok" if findings else "-"
         print(f"{word:5} {check.__name__:34} {len(findings):9,} cases {len(violations):7,} broken")

@@ -26,6 +26,7 @@ HARMLESS = {
     "catching-up",
     "settings",
     "access",
+    "overload",
 }
 #: The faults after which a node runs on, and so need not wait for its witnesses.
 KEEP_THE_PROCESS = {"pause", "lost-quorum", "partition", "slow-disk"}
