@@ -1,12 +1,13 @@
 """Lies have names, and nobody else is blamed."""
 
 import re
+from collections.abc import Mapping
 from itertools import pairwise
 from math import inf
 
 from ..record import History, rfc3339, seconds
 from ..timeline import CHANGE_THE_KEY, LOSE_A_TAIL, Timeline
-from ..tuples import Link, Route
+from ..tuples import Advert, Link, Route
 from . import Findings
 from .answers import RECORDS
 from .repeats import SPREAD_S
@@ -78,7 +79,8 @@ def liars_spoil_no_correct_trail(history: History) -> Findings:
 def a_false_route_names_a_liar(history: History) -> Findings:
     """A complete `why` that shows a route whose cost is not that of its path names a liar on it.
 
-    A liar's own links are what it says they are, and nothing is held against a replaced key.
+    A liar's own links are what it says they are, and nothing is held against a replaced key. The
+    trail ends at an offer from before the lookback, and so does not reach a liar behind that.
     """
     timeline = Timeline(history)
     for answer in (one for one in history.of("why") if one.complete and history.setup.costs):
@@ -91,17 +93,28 @@ def a_false_route_names_a_liar(history: History) -> Findings:
         )
         costs |= {(node, link.peer): link.cost for node, link in links if link}
         rekeyed = timeline.struck(CHANGE_THE_KEY, answer.end)
+        old = [Advert.parse(v.tuple) for v in answer.vertices if v.kind == "standing"]
         for vertex in answer.vertices:
             if vertex.kind in ("appear", "replace") and (route := Route.parse(vertex.tuple)):
                 is_true = route.cost == sum(costs.get(hop, -inf) for hop in pairwise(route.path))
+                is_true |= any(_extends(route, offer, costs) for offer in old if offer)
                 is_doubted = rekeyed & {*route.path, vertex.node} and not answer.clean
                 held = is_true or named & {*route.path, vertex.node} or is_doubted
                 yield None if held else f"[{answer}] names nobody for {vertex}"
 
 
+def _extends(route: Route, offer: Advert, costs: Mapping[tuple[str, str], float]) -> bool:
+    """Whether a route is that offer, plus the true cost of the hops since."""
+    since = route.path[: len(route.path) - len(offer.path) + 1]
+    cost = offer.cost + sum(costs.get(hop, -inf) for hop in pairwise(since))
+    return (route.prefix, route.path, route.cost) == (offer.prefix, since[:-1] + offer.path, cost)
+
+
 def no_lie_is_verified(history: History) -> Findings:
     """No answer verifies a record that another shows to be faulty, partial answers included."""
-    faulty = {v.id: a for a in history.answers() for v in a.vertices if v.status == "faulty"}
+    # A standing vertex also says that its record still held, which a later lie can make false.
+    shown = ((v, a) for a in history.answers() for v in a.vertices if v.kind != "standing")
+    faulty = {v.id: a for v, a in shown if v.status == "faulty"}
     for answer in history.answers():
         lies = [v for v in answer.vertices if v.kind in RECORDS and v.id in faulty]
         for lie in lies:

@@ -703,3 +703,10 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("leads_are_kept_apart", self.broken())
         self.edit("lie", 1, self_reported=False)
         self.caught_by("leads_are_kept_apart")
+
+    def test_a_false_route_may_add_up_from_an_offer_before_the_lookback(self) -> None:
+        self.edit("why", 0, tuple=LEARNED.replace(", 5,", ", 7,"))
+        offer = self.calls["why"].vertices[1].tuple
+        for kind, cost, is_caught in (("standing", 2, 0), ("standing", 1, 1), ("receive", 2, 1)):
+            self.edit("why", 1, kind=kind, tuple=offer.replace(", 0,", f", {cost},"))
+            self.assertEqual("a_false_route_names_a_liar" in self.broken(), is_caught)
