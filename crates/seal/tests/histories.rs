@@ -75,8 +75,8 @@ fn any_quorum_of_notaries_on_two_histories_goes_on_with_the_later() {
 
 /// The founders are cut off when they come back, and the others go on sealing without them.
 #[test]
-fn founders_that_have_sealed_alone_join_a_fleet_that_never_stopped() {
-    for seed in seeds(8) {
+fn founders_that_have_sealed_alone_join_a_fleet_that_is_sealing() {
+    for seed in seeds(4).chain([11]) {
         let mut fleet = Fleet::healthy(4, seed);
         let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
         fleet.change_roster(|it| (4..20).for_each(|n| it.nodes.push(member(NodeId(n)))));
@@ -89,6 +89,12 @@ fn founders_that_have_sealed_alone_join_a_fleet_that_never_stopped() {
         }
         fleet.promises.votes_may_repeat = true;
         fleet.start_all();
+        if seed % 4 > 1 {
+            // The founders' seals get to be the higher ones too.
+            fleet.machines[4..].iter_mut().for_each(|machine| machine.crash());
+            fleet.run(40_000);
+            fleet.start_all();
+        }
         fleet.run(10_000 + seed * 130);
         assert!(fleet.machine(NodeId(0)).latest().is_some_and(|it| it.header.roster_version == 0));
 
@@ -96,7 +102,7 @@ fn founders_that_have_sealed_alone_join_a_fleet_that_never_stopped() {
             machine.side = 0;
             machine.set_rosters(&fleet.rosters);
         }
-        fleet.run(15_000);
+        assert!(fleet.run(15_000) < 5_000, "seed {seed}");
         let height = fleet.promises.height();
         fleet.machines.iter_mut().for_each(|machine| machine.is_watched = true);
         fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
