@@ -164,6 +164,18 @@ fn a_peer_that_never_sent_anything_can_hold_a_cause() {
 #[test]
 fn overlapping_changes_under_a_loop_keep_their_causes() {
     judge_stories(0..100, |_| World::relay());
+    judge_stories(0..50, |_| World::widest("closed"));
+}
+
+/// Each of these changes alters an offer that is on the way to the new value, but not that value.
+#[test]
+fn a_change_that_only_echoes_round_a_loop_is_no_cause() {
+    for seed in [341, 897, 1388, 1450] {
+        judge_stories(seed..seed + 1, |_| World::relay());
+    }
+    for seed in [598, 780, 1015, 1212] {
+        judge_stories(seed..seed + 1, |random| World::routing(random, 6));
+    }
 }
 
 #[test]

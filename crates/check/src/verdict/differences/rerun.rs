@@ -1,5 +1,7 @@
 //! What a key would have settled at without some of a period's inputs, by running the rules of
-//! every node that it depends on. The rules must be layered, so that one pass is enough.
+//! the nodes that it depends on. Under layered rules, one pass over all of them is enough. Rules with
+//! a loop would take in the whole fleet, so there only the messages that really changed can change,
+//! and passes are repeated until those have settled.
 //!
 //! It takes only inputs from the logs. Those are a node's own word, so a liar gains nothing here
 //! that it could not gain by really giving them.
@@ -7,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inquest_log::{Key, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Facts, Kind, Pattern, Program, Tuple};
@@ -20,6 +22,8 @@ use crate::{Task, TrailQuery};
 
 /// The most times that the keys of a pattern are worked out, in all runs together.
 const MAX_EVALUATED: usize = 300_000;
+/// Under a loop, the most nodes whose messages are worked out.
+const MAX_SENDERS: usize = 48;
 
 /// A bit for each of [`Rerun::inputs`].
 pub(super) type Set = u128;
@@ -57,6 +61,9 @@ pub(super) struct Rerun<'g, 'w> {
     known: HashMap<Keys, Known>,
     first_reader: HashMap<Keys, Keys>,
     evaluated: usize,
+    /// Under a loop: the messages that can change, as the last pass has left them.
+    beliefs: Vec<(Keys, Option<Tuple>)>,
+    pub is_layered: bool,
 }
 
 struct Reader<'r, 'g, 'w> {
@@ -75,7 +82,8 @@ impl<'w> Graph<'w> {
         under: usize,
         work: impl FnOnce(&mut Rerun<'_, 'w>) -> Result<T, Unfit>,
     ) -> Result<Option<T>, Unfit> {
-        let (inputs, unread, undone, bits, known, first_reader, evaluated) = Default::default();
+        let (inputs, unread, undone, bits, known, first_reader, evaluated, beliefs) =
+            Default::default();
         let mut rerun = Rerun {
             graph: self,
             inputs,
@@ -88,6 +96,8 @@ impl<'w> Graph<'w> {
             known,
             first_reader,
             evaluated,
+            beliefs,
+            is_layered: true,
         };
         let found = match work(&mut rerun) {
             Ok(found) => Some(found).filter(|_| rerun.has_read_all()),
@@ -108,7 +118,19 @@ impl<'w> Graph<'w> {
 impl<'w> Rerun<'_, 'w> {
     pub fn without(&mut self, keys: &Keys, undone: Set) -> Result<Rc<[Tuple]>, Unfit> {
         self.undone = undone;
-        Ok(self.held(keys)?.0)
+        if self.is_layered {
+            return Ok(self.held(keys)?.0);
+        }
+        self.beliefs.clear();
+        loop {
+            self.known.clear();
+            let held = self.held(keys)?.0;
+            if !self.send_again()? || !self.has_read_all() {
+                return Ok(held);
+            } else if undone == 0 {
+                return Err(Unfit::Unlike);
+            }
+        }
     }
 
     pub fn has_read_all(&self) -> bool {
@@ -130,6 +152,22 @@ impl<'w> Rerun<'_, 'w> {
         way
     }
 
+    /// Gives each belief what its sender would now send. False if none changes.
+    fn send_again(&mut self) -> Result<bool, Unfit> {
+        let (mut sent, mut senders) = (Vec::new(), HashSet::default());
+        while let Some(((node, key), _)) = self.beliefs.get(sent.len()) {
+            let sender = key.peer().ok_or(Unfit::Unlike)?;
+            if senders.insert(sender) && senders.len() > MAX_SENDERS {
+                return Err(Unfit::TooLarge);
+            }
+            let (tuples, _) = self.held(&(sender, key.mirrored(*node)))?;
+            sent.push(tuples.first().map(|tuple| tuple.mirrored(sender)));
+        }
+        let is_news = !self.beliefs.iter().map(|(_, belief)| belief).eq(&sent);
+        self.beliefs.iter_mut().zip(sent).for_each(|((_, belief), sent)| *belief = sent);
+        Ok(is_news)
+    }
+
     fn held(&mut self, keys: &Keys) -> Result<Held, Unfit> {
         let mut known = self.known.get(keys).into_iter().flatten();
         let same = |(&set, by): (&Set, &HashMap<Set, Rc<[Tuple]>>)| {
@@ -144,8 +182,11 @@ impl<'w> Rerun<'_, 'w> {
         let (tuples, looked_at) =
             match self.program.table(keys.1.table()).ok_or(Unfit::Unlike)?.kind {
                 Kind::Input => self.given(keys)?,
-                Kind::Message if !keys.1.is_outgoing() => self.received(keys)?,
-                _ => self.derived(keys)?,
+                Kind::Choice => return Err(Unfit::Unlike),
+                Kind::Message if keys.1.is_outgoing() => self.derived(keys)?,
+                Kind::Message if self.is_layered => self.received(keys)?,
+                Kind::Message => (self.believed(keys)?, 0),
+                Kind::Derived => self.derived(keys)?,
             };
         let known = self.known.entry(keys.clone()).or_default().entry(looked_at).or_default();
         Ok((known.entry(looked_at & self.undone).or_insert(tuples.into()).clone(), looked_at))
@@ -180,6 +221,21 @@ impl<'w> Rerun<'_, 'w> {
         Ok((tuples, looked_at))
     }
 
+    fn believed(&mut self, keys: &Keys) -> Result<Vec<Tuple>, Unfit> {
+        let mut tuples = Vec::new();
+        for (key, course) in self.courses(keys)?.into_iter().flatten() {
+            let key = (keys.0, self.program.pattern_of_key(key).ok_or(Unfit::Unlike)?);
+            match self.beliefs.iter().find(|(known, _)| *known == key) {
+                Some((_, belief)) => tuples.extend(belief.clone()),
+                None => {
+                    tuples.extend(course.last().cloned());
+                    self.beliefs.extend(course.turns.last().map(|it| (key, it.tuple.clone())));
+                }
+            }
+        }
+        Ok(tuples)
+    }
+
     /// What the peers would send.
     fn received(&mut self, keys: &Keys) -> Result<(Vec<Tuple>, Set), Unfit> {
         let (node, pattern) = keys;
@@ -189,9 +245,6 @@ impl<'w> Rerun<'_, 'w> {
         else {
             return Ok(Default::default());
         };
-        if courses.values().flat_map(|course| &course.turns).any(|turn| turn.is_reset) {
-            return Err(Unfit::Unlike);
-        }
         let (mut tuples, mut looked_at) = (Vec::new(), 0);
         let peers = match pattern.peer() {
             Some(peer) if peers.contains(&peer) || self.has_nothing_to_say(keys, peer)? => &[peer],
@@ -243,10 +296,13 @@ impl<'w> Rerun<'_, 'w> {
         (node, keys): &Keys,
     ) -> Result<Option<&'w BTreeMap<Key, Course>>, Unfit> {
         let query = TrailQuery::Courses(Box::new((keys.clone(), self.period)));
-        Ok(match self.finding(*node, query)? {
-            Some(TrailFinding::Courses(courses)) => Some(courses),
-            _ => None,
-        })
+        let Some(TrailFinding::Courses(courses)) = self.finding(*node, query)? else {
+            return Ok(None);
+        };
+        match courses.values().flat_map(|course| &course.turns).any(|turn| turn.is_reset) {
+            true => Err(Unfit::Unlike),
+            false => Ok(Some(courses)),
+        }
     }
 
     fn finding(

@@ -113,7 +113,7 @@ impl<'w> Search<'w> {
         }
     }
 
-    fn time(&self, at: usize) -> Option<Time> {
+    pub fn time(&self, at: usize) -> Option<Time> {
         self.nodes[at].found.cause.map(|(_, time)| time)
     }
 
