@@ -210,6 +210,13 @@ fn a_rerun_of_too_many_changes_says_so() {
     }
 }
 
+/// `near` comes back with a later offer, and does not cite the filter whose removal it needs.
+#[test]
+#[should_panic(expected = "it is no effect of")]
+fn known_issue_under_a_loop_effects_miss_a_change_that_another_set_off() {
+    judge_stories(665..666, |_| World::relay());
+}
+
 /// The second origin is dearer, so its withdrawal changes nothing that `r-1` hears.
 #[test]
 #[should_panic(expected = "the withdrawal of the fallback is not shown")]

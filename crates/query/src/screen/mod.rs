@@ -370,3 +370,15 @@ fn changed(change: &Change) -> &'static str {
         ChangeKind::Disappear => "disappeared",
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_that_stopped_early_has_its_line() {
+        let answer = Answer { limits: vec!["r-2 heard too much".into()], ..Answer::default() };
+        let text = Screen::new(&answer, TimeZone::UTC).verdict();
+        assert!(text.lines().any(|line| line == "LIMIT   r-2 heard too much"), "{text}");
+    }
+}
