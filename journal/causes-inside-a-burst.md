@@ -28,5 +28,4 @@ does not show that node (`known_issue_a_better_offer_that_never_came_is_not_expl
 
 **What failed.** An edge to the removal that came first can close a circle, which made a healthy answer unverified. It is now only `behind`.
 
-**Also open.** A change that moves two counts of one rule can be named although it cancels out
-(`known_issue_a_count_can_name_a_change_that_cancels_out`). That was 6 answers in 500 stories of the election.
+**Later.** `causes-across-nodes.md` has the changes that cancel out, and `searches-that-stop-early.md` the line for a hunt.
