@@ -4,6 +4,7 @@
 //! So each is judged here: every confirmed write is in the sealed log or, if it has no copy left, in
 //! an admitted gap. And nobody is called a liar.
 
+mod choices;
 mod histories;
 mod mixes;
 mod notaries;
@@ -305,7 +306,7 @@ impl Trial {
     /// Ends every fault, and lets the owner get back to its usual witnesses.
     fn recover(&mut self) {
         self.world.heal();
-        self.wait(|world| world.nodes().all(|node| world.is_recording(node)));
+        self.wait(|world| world.cluster.roster().active().all(|node| world.is_recording(node)));
         self.run(25_000);
     }
 

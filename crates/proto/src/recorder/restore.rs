@@ -65,7 +65,9 @@ impl Recorder {
         }
         for choice in refused {
             let choice = identity.cluster.latest_program().show(&choice, identity.cluster.roster());
-            tracing::error!("{choice} is lost with the log, since no input allows it any more");
+            tracing::warn!(
+                "no input allows {choice} any more; it returns only if a peer's message does"
+            );
         }
         Ok((recorder, None))
     }
@@ -154,15 +156,17 @@ impl Recorder {
     fn admit_loss(&mut self, now: Moment, mut given: Vec<Tuple>, operator: Author) -> Vec<Tuple> {
         self.scribe.date(now.clock);
         self.scribe.append(Entry::Lost);
-        let note = Some(note_of(operator));
+        let note = note_of(operator);
         // What allows a choice may have been changed since, and so come after it.
         loop {
             let before = given.len();
-            given.retain(|tuple| self.give(tuple, true, note.clone()).is_err());
+            given.retain(|tuple| self.give(tuple, true, Some(note.clone())).is_err());
             if given.len() == before {
-                return given;
+                break;
             }
         }
+        given.iter().for_each(|tuple| self.owe(tuple.clone(), note.clone()));
+        given
     }
 
     fn repack(&mut self, journal: &[Record]) -> Read<()> {

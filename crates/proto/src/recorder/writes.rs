@@ -1,5 +1,6 @@
 //! The application's side: writes in; outcomes and changes out; pushing back.
 
+mod owed;
 mod restoring;
 
 use std::collections::VecDeque;
@@ -37,6 +38,7 @@ pub(super) struct Writes {
     /// While a client's write is being logged.
     spent: Option<Spent>,
     written: restoring::Written,
+    owed: owed::OwedChoices,
 }
 
 impl Recorder {

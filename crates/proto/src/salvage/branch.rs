@@ -22,6 +22,8 @@ pub(super) struct Branch {
     pub end: Head,
     /// The head of the next block to read.
     wanted: Head,
+    /// Whether the block after it names that head by hash. Then it may be under a former key.
+    is_linked: bool,
     /// The last head that the branch shares with the log, once that is known.
     pub fork: Option<Head>,
     /// Its keeper lacks the wanted block.
@@ -71,6 +73,7 @@ impl Branch {
         Self {
             end,
             wanted: end,
+            is_linked: false,
             fork: None,
             is_broken: false,
             is_full: false,
@@ -94,7 +97,7 @@ impl Branch {
 
     /// The part that there was no room for.
     pub fn rest(&self, now: Time) -> Option<Self> {
-        self.is_full.then(|| Self::new(self.wanted, now))
+        self.is_full.then(|| Self { is_linked: self.is_linked, ..Self::new(self.wanted, now) })
     }
 
     /// The latest first.
@@ -126,10 +129,11 @@ impl Branch {
             return;
         }
         (self.next_ask, self.timeouts) = (now, 0);
-        let read = |block: &SignedBlock| {
-            is_under_present_key(own.rosters, owner, &block.label.head).then(|| writes_in(block))?
-        };
-        for (block, writes) in fetch.verified(own.rosters, blocks, read) {
+        for (block, writes) in fetch.verified(own.rosters, blocks, writes_in) {
+            if !self.is_linked && !is_under_present_key(own.rosters, owner, &block.label.head) {
+                break;
+            }
+            self.is_linked = block.outline().is_some();
             if is_within(own.spans, block.head()) {
                 self.writes.add_earlier(writes);
             }

@@ -7,7 +7,7 @@
 //!
 //! | a keeper might | why it cannot |
 //! |---|---|
-//! | make up a write | Each block must bear the node's signature, under the key that it has now. |
+//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now. |
 //! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
 //! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
 //! | bring in one that was never confirmed | Only blocks from the time of a [proven rollback](Salvage::allow) are taken. |

@@ -1,7 +1,7 @@
 //! Old and empty disks anywhere in the fleet, together with whatever else can happen to the owner.
 
 use inquest_proto::{Author, Input};
-use inquest_roster::{NodeId, SecretKey, Standing};
+use inquest_roster::{COPIES, NodeId, SecretKey, Standing};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -30,36 +30,60 @@ fn one_sound_copy_outlasts_any_mix_of_old_and_empty_disks() {
     (first.parse().unwrap()..end.parse().unwrap()).for_each(suffer_a_mix);
 }
 
+/// The keeper is not named in the restored row, and its first writes are under the former key.
+#[test]
+fn a_late_keeper_gives_back_writes_from_before_a_rotation() {
+    let mut trial = Trial::of_plain_node(24);
+    trial.replace_the_witnesses();
+    trial.confirm_writes();
+    trial.meet(Fate::Rotates);
+    let is_plain = |node: &NodeId| !trial.notaries().contains(node);
+    let late = trial.witnesses().into_iter().find(is_plain).unwrap();
+    trial.restore_all_but(late);
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
 fn suffer_a_mix(seed: u64) {
     use Fate::*;
     let fate =
         [Stays, Restarts, Rotates, Dies, Retires, RetiresLater, ReturnsLate][seed as usize % 7];
     let mut trial = Trial::new(seed);
-    let (owner, is_aged) = (trial.owner, trial.world.rng.random_ratio(1, 8));
-    trial.back_up_all();
-    if is_aged {
+    let (owner, is_aged) = (trial.owner, trial.world.rng.random_ratio(1, 4));
+    let prelude = trial.world.rng.random_range(0..4);
+    match prelude {
+        0 => trial.abandon_a_long_branch(),
+        1 => trial.replace_the_witnesses(),
+        _ => trial.back_up_all(),
+    }
+    if is_aged && prelude > 1 {
         trial.age();
     }
     trial.confirm_writes();
-    let mut keepers = trial.witnesses();
+    let mut keepers = trial.witnesses()[..COPIES].to_vec();
     trial.meet(fate);
     let is_gone = matches!(fate, Dies | Retires | RetiresLater);
     keepers.extend((!is_gone).then_some(owner));
     let (keeper, stops) = trial.draw_stops(&keepers, fate);
-    println!("{fate:?} {owner:?}, aged: {is_aged}, sound: {keeper:?}, {stops:?}");
+    println!(
+        "{fate:?} {owner:?}, aged: {is_aged}, prelude {prelude}, sound: {keeper:?}, {stops:?}"
+    );
     stops.iter().for_each(|&(node, stop)| trial.world.act(Action::Stop(node, stop)));
     trial.run(1_000);
     trial.world.history.seals.clear();
 
     let is_away = is_gone || fate == ReturnsLate;
-    let mut order: Vec<_> = trial.world.nodes().filter(|&it| it != owner || !is_away).collect();
+    let active = trial.world.cluster.roster().active();
+    let mut order: Vec<_> = active.filter(|&it| it != owner || !is_away).collect();
     order.shuffle(&mut trial.world.rng);
     let pause_ms = *[0, 300, 3_000].choose(&mut trial.world.rng).unwrap();
     for node in order {
         trial.world.start(node);
         trial.run(pause_ms);
     }
-    if fate == RetiresLater {
+    trial.run(if fate == Dies { 20_000 } else { 0 });
+    // Notaries that are all empty wait for the last of them, until it is retired.
+    if fate == RetiresLater || fate == Dies && trial.world.history.seals.is_empty() {
         trial.retire_owner();
     }
     trial.run(50_000);
@@ -97,11 +121,21 @@ impl Trial {
         self.confirm_writes();
     }
 
+    /// After the backup, so that the restored row names none of those that hold the writes.
+    fn replace_the_witnesses(&mut self) {
+        self.back_up_all();
+        for witness in self.witnesses() {
+            self.world.amend(|roster| roster.nodes[witness.index()].standing = Standing::Retired);
+            self.world.act(Action::Stop(witness, Stop::Kill));
+            self.run(15_000);
+        }
+    }
+
     /// A notary that kept its disk still has the rows of logs that are gone.
     fn accept_the_losses_of_others(&mut self) {
         let owner = self.owner;
         for node in self.world.nodes().filter(|&node| node != owner) {
-            if self.world.host(node).process.as_ref().unwrap().status.awaits_lost_data {
+            if self.world.host(node).process.iter().any(|it| it.status.awaits_lost_data) {
                 let operator = Author { who: "operator".into(), why: "no copy is left".into() };
                 self.world.tell(node, Input::AcceptLoss(operator));
                 self.world.history.confirmed.retain(|&(writer, ..)| writer != node);

@@ -1,8 +1,10 @@
 //! Rows that a restore of the notaries has taken back, while the logs that they named are whole.
 
 use inquest_roster::{COPIES, NodeId, Standing};
+use inquest_store::MemoryDisk;
 
 use super::Trial;
+use crate::sim::host::Host;
 use crate::sim::plan::{Action, Stop};
 
 /// The owner's witnesses are restored too, and have the old blocks again.
@@ -83,6 +85,27 @@ fn the_row_of_a_node_that_was_retired_before_the_backup_stays() {
 }
 
 #[test]
+fn a_longer_branch_that_was_abandoned_displaces_no_confirmed_write() {
+    let mut trial = Trial::with_an_abandoned_branch(22);
+    let (spans, sealed) = (trial.admitted_spans(trial.owner), trial.sealed_until());
+    trial.stop_notaries(Stop::Restore);
+    trial.recover();
+    trial.assert_nothing_is_lost();
+    assert!(spans.iter().all(|span| span.until < sealed));
+    assert_eq!(trial.admitted_spans(trial.owner), spans);
+}
+
+/// The keepers of that branch have long had no word from the owner, and its witnesses just now.
+#[test]
+fn nor_does_it_if_the_owner_dies_with_the_notaries() {
+    let mut trial = Trial::with_an_abandoned_branch(23);
+    trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+    trial.stop_notaries(Stop::Restore);
+    trial.start_all_but_the_owner();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
 fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
     for (seed, stop) in [(19, Stop::Restore), (20, Stop::Wipe)] {
         let mut trial = Trial::of_plain_node(seed);
@@ -128,6 +151,24 @@ impl Trial {
         self.world.amend(|roster| roster.nodes[owner.index()].standing = Standing::Retired);
         self.world.act(Action::Stop(owner, Stop::Kill));
         self.run(6_000);
+    }
+
+    fn with_an_abandoned_branch(seed: u64) -> Self {
+        let mut trial = Self::of_plain_node(seed);
+        trial.abandon_a_long_branch();
+        trial.confirm_writes();
+        trial
+    }
+
+    /// A spare keeps it through a restore of the fleet. The backups can be used again.
+    pub(super) fn abandon_a_long_branch(&mut self) {
+        let spare = self.back_up_before_a_spare();
+        let copy = |host: &Host| host.backup.as_ref().map(MemoryDisk::backup);
+        let backups: Vec<_> = self.world.hosts.iter().map(copy).collect();
+        self.churn(400);
+        self.restore_all_but(spare);
+        self.recover();
+        self.world.hosts.iter_mut().zip(backups).for_each(|(host, backup)| host.backup = backup);
     }
 
     /// Those of every roster version, so that no table is left.

@@ -113,7 +113,7 @@ impl Trial {
     }
 
     #[track_caller]
-    fn confirm(&mut self, text: &str) {
+    pub(super) fn confirm(&mut self, text: &str) {
         let change = Change { tuple: self.tuple(text), present: true };
         self.world.host(self.owner).application.write(vec![change], true);
         self.world.wake_application(self.owner);
@@ -121,7 +121,7 @@ impl Trial {
     }
 
     /// Adds about that many blocks to the log.
-    fn churn(&mut self, writes: usize) {
+    pub(super) fn churn(&mut self, writes: usize) {
         for number in 1..=writes {
             self.give("evict(churn, t)", number % 2 == 0);
             self.run(45);
@@ -129,7 +129,7 @@ impl Trial {
     }
 
     /// Of each record of the tuple in the owner's sealed log.
-    fn reasons_for(&self, text: &str) -> Vec<String> {
+    pub(super) fn reasons_for(&self, text: &str) -> Vec<String> {
         let (tuple, seal) = (self.tuple(text), self.world.history.latest_seal().unwrap());
         let records = sealed_records(&self.world, seal, self.owner).into_iter();
         let reasons = records.filter_map(|record| match record.entry {

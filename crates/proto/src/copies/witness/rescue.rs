@@ -1,6 +1,7 @@
 //! Offers the notaries the head of an owner that is gone, if a rollback may have taken its row back.
 //!
-//! Without a rollback nothing is offered: what was not sealed was never confirmed.
+//! Without a rollback nothing is offered: what was not sealed was never confirmed. Every keeper gives
+//! the owner the same time to answer, so that one with an abandoned branch has no head start.
 
 use std::sync::Arc;
 
@@ -10,51 +11,54 @@ use inquest_seal::{Report, has_lapsed, rescuers};
 use inquest_store::LogStore;
 
 use super::{Context, WitnessOutput};
-use crate::copies::extension;
+use crate::copies::{CopyMessage, extension};
 
-/// The notaries may never take the head, so after this many offers they become rare.
-const PROMPT_OFFERS: u32 = 60;
-const PAUSE_MS: u64 = 1_000;
+/// An owner that answers none of this many questions in a row is gone.
+const QUESTIONS: u32 = 4;
+/// The notaries may never take the head, so after this many rounds they become rare.
+const PROMPT_ROUNDS: u32 = 60;
 const LONG_PAUSE_MS: u64 = 20_000;
+const SEAL_AGE_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Rescue {
-    /// The latest lost seal, and how many offers have been made since that became known.
-    offers: (Time, u32),
-    next_offer: Time,
-}
-
-/// Whether the copy goes beyond a row from before a seal that is lost.
-pub(super) fn is_wanted(store: &LogStore, context: &Context) -> bool {
-    let Some(((lost, seal), tail)) = context.lost_seal.zip(context.last_seal()).zip(store.head())
-    else {
-        return false;
-    };
-    let is_behind =
-        |row: &Row| row.head.body.closed < lost && row.head.body.blocks < tail.body.blocks;
-    seal.row(store.owner()).is_none_or(is_behind)
+    /// The latest lost seal that is known.
+    lost: Time,
+    /// How many rounds have gone by since then without a word from the owner.
+    rounds: u32,
+    next_round: Time,
 }
 
 impl Rescue {
-    pub fn offer(&mut self, store: &LogStore, context: &mut Context) {
-        let Some(lost) = context.lost_seal else { return };
-        if self.offers.0 != lost {
-            *self = Self { offers: (lost, 0), next_offer: context.now };
+    pub fn owner_spoke(&mut self) {
+        self.rounds = 0;
+    }
+
+    /// Call it about once a second.
+    pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
+        let (Some(lost), Some(head)) = (context.lost_seal, store.head()) else { return };
+        if self.lost != lost {
+            *self = Self { lost, rounds: 0, next_round: context.now };
         }
         // A seal from before the rollback still has the row.
-        if context.last_seal().is_none_or(|seal| seal.time() <= lost) {
-            context.wants_seal = true;
-        }
-        if context.now < self.next_offer || !is_wanted(store, context) {
+        let Some(seal) = context.last_seal().filter(|seal| seal.time() > lost) else {
+            return context.wants_seal = true;
+        };
+        let (rosters, owner) = (context.cluster.rosters(), store.owner());
+        let is_behind =
+            |row: &Row| row.head.body.closed < lost && row.head.body.blocks < head.body.blocks;
+        if context.now < self.next_round || !seal.row(owner).is_none_or(is_behind) {
             return;
         }
-        let Some((seal, head)) = context.last_seal().zip(store.head()) else { return };
-        self.offers.1 = self.offers.1.saturating_add(1);
-        let pause_ms = if self.offers.1 < PROMPT_OFFERS { PAUSE_MS } else { LONG_PAUSE_MS };
-        self.next_offer = context.now.plus_ms(pause_ms);
-        context.recent_seal(4 * pause_ms);
-
-        let (rosters, owner) = (context.cluster.rosters(), store.owner());
+        self.rounds = self.rounds.saturating_add(1);
+        if self.rounds > PROMPT_ROUNDS {
+            self.next_round = context.now.plus_ms(LONG_PAUSE_MS);
+        }
+        context.recent_seal(SEAL_AGE_MS);
+        context.send(owner, CopyMessage::Adopt(owner));
+        if self.rounds <= QUESTIONS {
+            return;
+        }
         let row = seal.row(owner).map(|row| &row.head);
         let has_lapsed =
             row.is_some_and(|row| has_lapsed(row, seal.time(), rosters, rosters.latest().version));

@@ -32,7 +32,7 @@ impl Recorder {
         self.writes.written.traced.as_ref().is_some_and(|keys| keys.contains(key))
     }
 
-    /// Gives a write that no client waits for, and says whether it changed anything. None if the
+    /// Gives a write that no client waits for, and says whether the state lacked it. None if the
     /// node is not taking writes.
     pub(crate) fn restore_write(&mut self, now: Moment, write: &Stranded) -> Option<bool> {
         self.keep_time(now);
@@ -50,14 +50,20 @@ impl Recorder {
 
     fn give_stranded(&mut self, write: &Stranded) -> bool {
         let before = self.scribe.position();
-        if let Err(refusal) = self.give(&write.tuple, write.present, Some(write.new_note())) {
-            tracing::warn!("cannot restore the write of {}: {refusal}", write.time);
+        self.writes.owed.cancel(write.tuple.key());
+        let refusal = self.give(&write.tuple, write.present, Some(write.new_note())).err();
+        match &refusal {
+            Some(Refused::Unmet { .. }) => self.owe(write.tuple.clone(), write.new_note()),
+            Some(refusal) => {
+                tracing::warn!("cannot restore the write of {}: {refusal}", write.time)
+            }
+            None => {}
         }
         let has_changed = self.scribe.position() > before;
         if !has_changed {
             self.log_unchanged(&write.tuple, write.present, Some(write.time));
         }
-        has_changed
+        has_changed || refusal.is_some()
     }
 
     pub(super) fn give_for_client(
@@ -68,6 +74,7 @@ impl Recorder {
     ) -> Result<(), Refused> {
         let before = self.scribe.position();
         self.give(tuple, present, note)?;
+        self.writes.owed.cancel(tuple.key());
         let written = &mut self.writes.written;
         if let Some(traced) = &mut written.traced {
             traced.insert(Key::from_slice(tuple.key()));

@@ -11,7 +11,6 @@ use super::{QUIET_MS, Replica};
 use crate::copies::witness::Context;
 use crate::copies::witness::disposal::{self, Surplus};
 use crate::copies::witness::orphan::{self, Orphan};
-use crate::copies::witness::rescue;
 use crate::copies::{CopyMessage, Span};
 
 /// An owner that leaves this many questions in a row unanswered, a second apart, is down.
@@ -38,6 +37,7 @@ impl Replica {
 
     pub fn owner_spoke(&mut self) {
         self.unanswered = 0;
+        self.rescue.owner_spoke();
     }
 
     /// Asks an owner that makes no offers whether it is still there. One that is only slow, or has
@@ -48,15 +48,9 @@ impl Replica {
         if is_orphan && self.unanswered == 0 && !self.is_neglected(context) {
             self.take_duty(Duty::Unknown);
         }
-        if !matches!(self.duty, Duty::Released(_))
-            || self.keeps_for_late_owner(context)
-            || rescue::is_wanted(&self.store, context)
-        {
+        if !matches!(self.duty, Duty::Released(_)) || self.keeps_for_late_owner(context) {
             self.unanswered = self.unanswered.saturating_add(1);
             context.send(owner, CopyMessage::Adopt(owner));
-        }
-        if self.unanswered > DOWN_AFTER_QUESTIONS || !context.cluster.roster().is_active(owner) {
-            self.rescue.offer(&self.store, context);
         }
         if self.is_abandoned(context) && !is_orphan {
             self.become_orphan(context);
