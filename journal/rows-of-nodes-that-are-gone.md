@@ -17,7 +17,7 @@ Liars gain little: a lying notary could always forward any signed head of an act
 **Tests.** `a_dead_node_gets_its_row_back_from_a_witness` and the next two, in `crates/lab/src/sim/losses/notaries.rs`. `losses/mixes.rs` draws
 old and empty disks anywhere, with restarts, rotation, retirement and expiry.
 
-**Cost.** The row is back 10 to 30 s after the rollback is known. Until then the node is a gap. Its last unconfirmed writes can be sealed with the rest.
+**Cost.** The row is back about 12 s after the rollback is known. Until then the node is a gap. Its last unconfirmed writes can be sealed with the rest.
 
 **What is left.** A liar that runs can get another log sealed before its witnesses act. That is just what a correct node does that was restored
 with its witnesses. A correct witness then shows the two heads, and the liar is named for lost data.
