@@ -7,8 +7,8 @@ its own log for that branch, and admitted a gap. If the node was dead, the spare
 which for the spare was long ago.
 
 **Fix.** Of two logs that have parted, the one that ends later wins. Every keeper counts the owner's silence from when it learns of the rollback.
+A spare offers nothing while one of the owner's witnesses is overdue, just as a starting owner would wait for that one.
 
-**Tests.** `a_longer_branch_that_was_abandoned_displaces_no_confirmed_write` and the next one, in `crates/lab/src/sim/losses/notaries.rs`.
+**Tests.** `a_longer_branch_that_was_abandoned_displaces_no_confirmed_write` and the next two, in `crates/lab/src/sim/losses/notaries.rs`.
 
-**What is left.** If the owner is dead, and all keepers of its true log are over 5 s later than the keeper of an abandoned branch, that branch is sealed.
-If the owner returns, it restores the writes and admits the span.
+**Cost.** If only a spare has a dead node's log, its row comes back once its witnesses run or are retired.

@@ -106,6 +106,21 @@ fn nor_does_it_if_the_owner_dies_with_the_notaries() {
 }
 
 #[test]
+fn nor_if_the_witnesses_of_the_dead_owner_come_back_late() {
+    let mut trial = Trial::with_an_abandoned_branch(23);
+    let (owner, witnesses) = (trial.owner, trial.witnesses()[..COPIES].to_vec());
+    trial.world.act(Action::Stop(owner, Stop::Kill));
+    trial.stop_notaries(Stop::Restore);
+    witnesses.iter().for_each(|&witness| trial.world.act(Action::Stop(witness, Stop::Kill)));
+    for node in trial.notaries().into_iter().filter(|node| !witnesses.contains(node)) {
+        trial.world.start(node);
+    }
+    trial.run(40_000);
+    trial.start_all_but_the_owner();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
 fn a_node_that_only_restarted_after_the_backup_admits_no_loss() {
     for (seed, stop) in [(19, Stop::Restore), (20, Stop::Wipe)] {
         let mut trial = Trial::of_plain_node(seed);

@@ -2,11 +2,12 @@
 //!
 //! Without a rollback nothing is offered: what was not sealed was never confirmed. Every keeper gives
 //! the owner the same time to answer, so that one with an abandoned branch has no head start.
+//! A spare lets the owner's witnesses speak first, and so waits for those that are down.
 
 use std::sync::Arc;
 
-use inquest_check::Row;
-use inquest_roster::Time;
+use inquest_check::{Certified, Row};
+use inquest_roster::{COPIES, NodeId, Time};
 use inquest_seal::{Report, has_lapsed, rescuers};
 use inquest_store::LogStore;
 
@@ -50,6 +51,11 @@ impl Rescue {
         if context.now < self.next_round || !seal.row(owner).is_none_or(is_behind) {
             return;
         }
+        if awaits_witness(seal, owner, context) {
+            self.rounds = 0;
+            context.recent_seal(LONG_PAUSE_MS);
+            return;
+        }
         self.rounds = self.rounds.saturating_add(1);
         if self.rounds > PROMPT_ROUNDS {
             self.next_round = context.now.plus_ms(LONG_PAUSE_MS);
@@ -68,4 +74,14 @@ impl Rescue {
         let offer = |notary| WitnessOutput::Report(notary, report.clone());
         context.out.extend(rescuers(rosters, owner).map(offer));
     }
+}
+
+/// Whether this node is only a spare, and a witness that the roster or the row names is down.
+fn awaits_witness(seal: &Certified, owner: NodeId, context: &Context) -> bool {
+    let rosters = context.cluster.rosters();
+    let named = seal.row(owner).into_iter().flat_map(|row| row.holders.iter().take(COPIES));
+    let witnesses: Vec<_> =
+        rosters.duties().witness_line(owner).take(COPIES).chain(named.copied()).collect();
+    let is_down = |&node: &NodeId| rosters.latest().is_active(node) && seal.is_overdue(node);
+    !witnesses.contains(&context.me) && witnesses.iter().any(is_down)
 }
