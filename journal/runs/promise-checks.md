@@ -1,7 +1,7 @@
 # Checks of the promises
 
-Every run between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had five cores,
-which were often saturated. A run is *starved* where `status` alone took seconds. The commit is that of the binary,
+Every run between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had five to twelve cores,
+which were often saturated and shared with other work. "Load" is the load average of the whole machine, which has 32 cores. A run is *starved* where `status` alone took seconds. The commit is that of the binary,
 a debug build unless marked "rel".
 
 ## An independent check
@@ -17,9 +17,19 @@ sockets. After run 1 the load was lowered to fit the cores.
 | 4 | 392aa90 rel | 910004 | 12 crashes, disk faults and lost quorums | 74,298 | 1,401 | Starved. **Broken:** the horizon was up to 57 s behind, 66 writes were not confirmed, a node took over 45 s to return, 13 questions took over 120 s, and 3 last answers had a gap. No lost write or wrong answer. |
 | 5 | 5456572 rel | 910005 | The fault that ended run 4, a twin, an overdue node retired | 18,081 | 307 | Held, with the cores to itself. The horizon was at most 4.2 s behind in the crashes, and the dates were true. |
 | 6 | e0f3f30 rel | 910006 | 2 partitions, roster changes, five notaries retired, twice a node and two witnesses restored | 14,758 | 818 | Held. |
+| 7 | a664773 | 180561 | 23, of all six acts | 88,490 | 8,504 | Held, at full load on 12 cores. The slowest question took 79 s. After all notaries were restored, `status` showed an older seal for 3 s, and exited 5. |
+| 8 | a664773 | 303 | 11, of all six acts, three at once at full load; load 380 to 960 | 84,447 | 6,710 | Starved, and the crashes were stopped after two faults. **Broken:** 203 late horizons, 274 writes not confirmed, a node not back in 45 s, and 50 questions over 120 s. At least nine questions had a false permanent gap; see below. No lost write. |
+| 9 | 2006142 | 291001 | 6: restores, roster changes, retirements; load 160 to 300 | 23,081 | 1,563 | Held. |
+| 10 | 19d06a3 | 303 | 13 crashes, 4 partitions; load 115 to 135 | 51,683 | 2,291 | Held. Here and in run 8, no liar that was named went unnamed later, which this seed had once shown. |
+| 11 | bea2b0d | 291002 | As run 9; load 90 to 110 | 20,611 | 1,403 | Held. |
+| 12 | 9db1f3b | 291003 | As run 9; load 100 to 365 | 21,507 | 1,471 | **Broken:** an answer that was saved while three notaries were retired exited 3 in `check` a second later. All else held. |
+| 13 | 14ba432 | 291004 | As run 9; load 175 to 410 | 25,799 | 1,714 | Held. |
+| 14 | 9f86ccf | 291005 | As run 9; load 75 to 230 | 27,343 | 1,827 | Held. |
+
+Runs 9 to 14 had at most half of the full rate of events and questions.
 
 Run 4 also reported nine answers with no gap at a paused node. That check was wrong: it counts the pause from the fault's start, but a kill that comes first took over a minute, and
-the node still ran. Pausing before the kill makes it right and as strict. That change was not run, since the kill was quick in run 5.
+the node still ran. Pausing before the kill makes it right and as strict. Runs 7 to 14 have that change.
 
 ## tools/history
 
@@ -44,18 +54,40 @@ the node still ran. Pausing before the kill makes it right and as strict. That c
 | 4a06ffc | CI, 2 cores, no partitions | 13 | 175 | 791 | Held. |
 | f243ef9 | CI, three times | 12 in the first | 128 in the first | 581 in the first | Held. |
 | 0e0bca1 | 4102 | 88, on 8 nodes with `--short-retention 30`: restarts, then kills and empty disks after expiry | 1,054 | 2,669 | **Broken:** one question had a gap under an expired record; see below. Starved for a minute before any fault, when the horizon was up to 21 s behind and six checks failed. Restarts and padding, outside the checker's own steps, hastened expiry. |
+| a664773 | CI, twice, no partitions; load 600 to 860 | 4, 7 | 53, 137 | 348, 664 | Starved. One held. The other failed on a true wait of `why-late`. The check was wrong. |
+| a664773 | 5101 | 39, after expiry; load up to 960 | 1,304 | 3,801 | Starved for 11 minutes before any fault, when six checks of time failed; four gaps at late nodes followed. The checks of leads and copies were wrong. Nothing else failed under the faults. |
+| 2006142 | 5102 | 6: a flood, the longest absences, access; the liar floods and accuses; load 160 to 300 | 415 | 1,327 | **Broken:** seven copies of a log. The liar stalled for 12 s, which left five gaps with `retry`; another cluster stalled at the same time. The check of the flood was wrong. No link was reset. |
+| 19d06a3 | 5103 | 13: an upgrade from 0.2.0, a flood, a move, flipped bits; load 140 to 180 | 335 | 990 | Held, but for the check of the flood, which was wrong in another way. |
+| 19d06a3 | 5104 | 6 floods; load 80 | 128 | 477 | **Broken:** seven copies. No change of a flood was dropped. |
+| bea2b0d | 5105 | 22, after expiry: clocks, quarantines, old and empty disks, a retirement; load 85 to 360 | 1,503 | 4,078 | Failed on two standing vertices. Both checks were wrong, and it holds under the corrected ones. |
+| bea2b0d | 5106 | 60, of most kinds, on 12 nodes; load 85 to 115 | 393 | 2,127 | **Broken:** seven copies. All else held. |
+| 14ba432 | 5107 | 2: a boot with clocks a minute ahead; load 270 to 370 | 88 | 374 | **Broken:** writes and the horizon were a minute ahead. No question was refused. |
+| 14ba432 | 5108 | 19: an upgrade from 0.2.0, floods, access, new keys; load 370 | 270 | 553 | **Broken:** seven copies. All else held. |
+| 9f86ccf | 5109 | 2 floods; load 150 to 230 | 84 | 345 | **Broken:** seven copies. All else held. |
+| 2006142 to 9f86ccf | CI, 18 times, 11 of them with no partitions; load 80 to 370 | 7 to 13 | 116 to 174 | 479 to 838 | Held. |
 
 [The checker's own entry](../history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
 about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of the retention's end, though a gateway's seal may be 60 s old.
 
+## What starved cores cost
+
+In runs 4 and 8 no confirmed write was lost, no correct node was accused, and no two complete answers differed. Of the writes that were logged but not confirmed in time,
+all 548 at nodes that were read back and not retired were there at the end. Two things were traced.
+
+- A question that ran out of *time* had a permanent gap, which called its part too large. An answer of 33 vertices was complete, then had that gap, and then was complete again.
+  Pausing an asker for a minute shows it at 2006142, and no longer at 9db1f3b.
+- A node outlives SIGKILL, with its port and its locks, until its `auditor` thread is scheduled, and that runs only on an idle core. It took 8.7 s beside 16 busy loops, and a
+  starved restart took 138 s. A guess that this thread also stalls a living node, by holding a lock, did not show beside three busy loops a core.
+
 ## What is still broken
 
-The first and the last are in `EXPECTED_TO_FAIL` in `tools/history/judge.py`. The second fails a run that meets it.
+The first two are in `EXPECTED_TO_FAIL` in `tools/history/judge.py`.
 
 | what | shown by |
 |---|---|
-| After a boot with clocks ahead, events and the horizon bear that time. Questions about the time that was leapt over are refused, though it is before the horizon. | `--fault reboot-ahead` |
-| `why` about a route whose record has expired, and which came through a named liar, had a gap that says `retry` at a correct node. It was not traced. The gaps from checking ten minutes back, fixed in 4d5246e, did not return. | `--short-retention 30`, in one question among 137 answers of `why` after expiry |
-| A node that was quarantined just after other outages had its log on seven disks, for over 30 s. | The CI command without `nft` on the path, in one run of two |
+| After a boot with clocks ahead, events and the horizon bear that time. | `--fault reboot-ahead` |
+| Once three witnesses of a log have been silent together, seven disks have it, for a minute or more. | `--fault overload` |
+| Once three or more of the notaries that sealed an answer have left or changed their keys, `check` can exit 3 for it with the latest roster. That is the price of distrusting former notaries. | Save an answer, retire five notaries, and check it |
+| On starved cores the horizon, writes, restarts and questions miss their bounds. | Runs 4 and 8 |
 
-No run is of a commit after f243ef9. On saturated cores, `effects` and `why` can take over 120 s. That was seen only in the starved runs, and was not traced.
+No run is of a commit after 9f86ccf. Neither tool checks who may fetch a log, forgery by former notaries, the page, or data of 0.1.0.
