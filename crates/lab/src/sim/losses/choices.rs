@@ -16,6 +16,17 @@ input wanted(name: text).
 
 #[test]
 fn a_choice_returns_after_an_accepted_loss_once_its_peer_has_spoken_again() {
+    accept_a_loss_while_the_peer_is_away_for(0);
+}
+
+/// Logged without its causes, the choice would be a false step.
+#[test]
+#[should_panic(expected = "the choice is given again")]
+fn known_issue_a_choice_is_lost_with_its_log_if_its_peer_stays_away() {
+    accept_a_loss_while_the_peer_is_away_for(130_000);
+}
+
+fn accept_a_loss_while_the_peer_is_away_for(away_ms: u64) {
     let mut trial = Trial::of_plain_node(21);
     let (owner, peer) = (trial.owner, trial.bystander());
     trial.world.add_rules(RULES);
@@ -51,8 +62,10 @@ fn a_choice_returns_after_an_accepted_loss_once_its_peer_has_spoken_again() {
     trial.world.tell(owner, Input::AcceptLoss(operator));
     trial.wait(|world| world.is_recording(owner));
     trial.drop_write("pick(dropped)".into());
+    trial.run(away_ms);
     trial.recover();
 
     let is_given_again = |text| trial.reasons_for(text).contains(&"accepted".into());
-    assert_eq!([&kept, &dropped].map(|it| is_given_again(it)), [true, false]);
+    assert!(is_given_again(&kept), "the choice is given again");
+    assert!(!is_given_again(&dropped));
 }
