@@ -205,7 +205,7 @@ impl Node {
             self.spawn(name, move || {
                 // An audit can catch up after a burst, while a recorder that waits delays its peers.
                 if role == Role::Auditor {
-                    host::run_only_when_idle();
+                    host::give_way();
                 }
                 driver::drive(&handles, role, machine)
             })?;

@@ -83,16 +83,12 @@ pub(super) fn memory_bytes() -> Option<usize> {
     None
 }
 
-/// Gives this thread the time that no other wants. Niceness would not do: a core that runs only nice
-/// threads passes for busy, so others queue up elsewhere.
-pub(super) fn run_only_when_idle() {
+/// Gives this thread a tenth of another's share of a busy core. With much less, it would prove lies
+/// late, and a killed node would keep its port and its folder until this thread had a turn.
+pub(super) fn give_way() {
+    // Elsewhere this would apply to the whole process.
     #[cfg(target_os = "linux")]
-    {
-        use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
-        let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
-        let thread = thread_priority::thread_native_id();
-        let _ = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, idle);
-    }
+    let _best_effort = rustix::process::nice(10);
 }
 
 /// Where to try to listen, so that other machines reach the address that is `listed` for this one.
@@ -133,6 +129,18 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn a_thread_that_gives_way_keeps_a_fair_share() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let before = niceness();
+        let after = std::thread::spawn(move || {
+            give_way();
+            niceness()
+        });
+        assert_eq!((after.join().unwrap(), niceness()), ((before + 10).min(19), before));
+    }
+
+    #[test]
     fn a_name_that_is_loopback_only_here_is_served_on_every_interface() {
         let cases = [
             ("rack1:7400", "127.0.1.1:7400", "[::]:7400 0.0.0.0:7400"),
@@ -146,18 +154,6 @@ mod tests {
         for (listed, resolved, expected) in cases {
             assert_eq!(reachable(listed, &all(resolved)), all(expected), "{listed} as {resolved}");
         }
-    }
-
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn a_thread_can_give_way_to_all_others() {
-        let stat = std::thread::spawn(|| {
-            run_only_when_idle();
-            std::fs::read_to_string("/proc/thread-self/stat").unwrap()
-        });
-        let policy =
-            stat.join().unwrap().rsplit(") ").next().unwrap().split(' ').nth(38).map(String::from);
-        assert_eq!(policy.as_deref(), Some("5"), "SCHED_IDLE");
     }
 
     #[test]
