@@ -17,6 +17,6 @@ Under a short retention, four checks forgot the lookback. A lead may be a standi
 false while its record is true.
 
 **Tests.** The wait, the gap, the lead, the older offer and the stopped process have one each in `tools/history/tests/`. Only the first two rows and the last were seen to fail a run with the old checks;
-the third failed the new check of floods. The CI command then passed 18 times in a row.
+the third failed the new check of floods. The CI command then passed 19 times in a row.
 
 **Wrong guesses.** The check of floods first hung up at the last reply, and then sent before its watch had begun.

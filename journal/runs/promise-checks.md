@@ -64,7 +64,7 @@ the node still ran. Pausing before the kill makes it right and as strict. Runs 7
 | 14ba432 | 5107 | 2: a boot with clocks a minute ahead; load 270 to 370 | 88 | 374 | **Broken:** writes and the horizon were a minute ahead. No question was refused. |
 | 14ba432 | 5108 | 19: an upgrade from 0.2.0, floods, access, new keys; load 370 | 270 | 553 | **Broken:** seven copies. All else held. |
 | 9f86ccf | 5109 | 2 floods; load 150 to 230 | 84 | 345 | **Broken:** seven copies. All else held. |
-| 2006142 to 9f86ccf | CI, 18 times, 11 of them with no partitions; load 80 to 370 | 7 to 13 | 116 to 174 | 479 to 838 | Held. |
+| 2006142 to 9f86ccf | CI, 19 times, 12 of them with no partitions; load 50 to 370 | 7 to 13 | 116 to 174 | 479 to 881 | Held. |
 
 [The checker's own entry](../history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
 about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of the retention's end, though a gateway's seal may be 60 s old.
@@ -72,7 +72,7 @@ about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of t
 ## What starved cores cost
 
 In runs 4 and 8 no confirmed write was lost, no correct node was accused, and no two complete answers differed. Of the writes that were logged but not confirmed in time,
-all 548 at nodes that were read back and not retired were there at the end. Two things were traced.
+all 561 at nodes that were read back and not retired were there at the end. Two things were traced.
 
 - A question that ran out of *time* had a permanent gap, which called its part too large. An answer of 33 vertices was complete, then had that gap, and then was complete again.
   Pausing an asker for a minute shows it at 2006142, and no longer at 9db1f3b.
