@@ -98,7 +98,14 @@ impl<'w> Graph<'w> {
             Some(&WhyNotFinding::Fate(Fate::Reset(went))) => {
                 [self.reset_under(at, went).map(|reset| (Reason::Reset, reset)), None]
             }
-            Some(WhyNotFinding::Fate(Fate::OnItsWay)) => {
+            // It had arrived, and was ended by a later message that the sender's log lacks.
+            Some(&WhyNotFinding::Fate(Fate::OnItsWay(Some(last)))) if last > send.position => {
+                if self.gaps.iter().all(|gap| gap.node != sender) {
+                    self.gap(sender, Some(at), "its log lacks a message that its peer has", false);
+                }
+                [None, None]
+            }
+            Some(WhyNotFinding::Fate(Fate::OnItsWay(_))) => {
                 let is_held_up = self.question.scope.to.ms_since(send.time) > PROMPT_MS;
                 let reset = reset.filter(|_| is_held_up).map(|reset| (Reason::Reset, reset));
                 [reset, self.in_flight(at, sender, send).map(|leaf| (Reason::InFlight, leaf))]
