@@ -28,6 +28,7 @@ pub(crate) struct Deadlines {
 pub(crate) struct Allowance {
     deadline: Instant,
     is_ended: Arc<AtomicBool>,
+    is_large: Arc<AtomicBool>,
 }
 
 /// See [`Allowance::until_dropped`].
@@ -45,14 +46,20 @@ impl Deadlines {
 
     pub fn attempt(self) -> Allowance {
         let deadline = self.end.min(Instant::now() + ATTEMPT_TIME);
-        Allowance { deadline, is_ended: Arc::default() }
+        Allowance { deadline, is_ended: Arc::default(), is_large: Arc::default() }
     }
 }
 
 impl Allowance {
-    /// None until it is spent.
+    /// The question has outgrown a small one's memory.
+    pub fn note_large(&self) {
+        self.is_large.store(true, Relaxed);
+    }
+
+    /// None until it is spent. Only a small question can blame a lack of time on a busy asker.
     pub fn cut(&self) -> Option<Cut> {
-        let is_late = || (Instant::now() > self.deadline).then_some(Cut::OutOfTime);
+        let late = if self.is_large.load(Relaxed) { Cut::TooLarge } else { Cut::OutOfTime };
+        let is_late = || (Instant::now() > self.deadline).then_some(late);
         self.is_ended.load(Relaxed).then_some(Cut::TooLarge).or_else(is_late)
     }
 
@@ -111,6 +118,16 @@ mod tests {
         assert_eq!(last.cut(), None);
         advance(moment).await;
         assert_eq!(last.cut(), Some(Cut::OutOfTime));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_question_that_runs_out_of_time_is_too_large() {
+        let allowance = Deadlines::starting_now().attempt();
+        let job = allowance.for_job();
+        allowance.note_large();
+        assert_eq!(job(), None);
+        advance(QUESTION_TIME).await;
+        assert_eq!([job(), allowance.cut()], [Some(Cut::TooLarge); 2]);
     }
 
     #[test]
