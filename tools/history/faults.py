@@ -28,8 +28,6 @@ FEWEST_TO_LOSE_ONE = 10
 #: A log's first file is full after 7 minutes. Beyond its retention it is kept for the lookback, a
 #: margin and the next snapshot, and is then deleted within ten minutes.
 EXPIRY_S = 1500
-#: In a thread's `stat`, counted from after its name.
-STATE, POLICY = 0, 38
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
@@ -55,13 +53,11 @@ def flip_bit(path: Path, offset: int, bit: int) -> None:
 
 
 def is_stopped(pid: int) -> bool:
-    """But for a thread that runs only on an idle core, which may wait minutes to do so."""
     try:
         threads = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
     except (FileNotFoundError, ProcessLookupError):
         return False
-    fields = (thread.rpartition(") ")[2].split() for thread in threads)
-    return all(one[STATE] == "T" or int(one[POLICY]) == os.SCHED_IDLE for one in fields)
+    return all(thread.rpartition(") ")[2].startswith("T") for thread in threads)
 
 
 class Faults:
