@@ -9,6 +9,7 @@ use inquest_check::answer::{Kind, Outcome, Status};
 use inquest_lab::oracle::Oracle;
 use inquest_lab::public_data;
 use inquest_lab::topology::Topology;
+use rustix::process::Signal;
 
 const ROUTE: &str = "route(10.4.0.0/16)";
 const ORIGINATE: &str = "originate(10.4.0.0/16)";
@@ -131,11 +132,11 @@ fn witnesses_answer_for_a_dead_node_and_without_them_the_gap_is_listed() {
     let question = ["why", "r-11", ROUTE, "--at", &at];
     let before = cluster.ask(&question).ok().answer();
 
-    cluster.kill("r-2");
-    assert_eq!(cluster.ask(&question).ok().answer().digest, before.digest);
-
+    // All at once, since a witness that outlived the others for long would pass its copy on.
     let witnesses = cluster.witnesses("r-2");
-    witnesses.iter().for_each(|witness| cluster.kill(witness));
+    let holders = || witnesses.iter().map(String::as_str).chain(["r-2"]);
+    holders().for_each(|holder| cluster.signal(holder, Signal::KILL));
+    holders().for_each(|holder| cluster.await_exit(holder));
     let partial = cluster.ask(&question).exits(3).answer();
     assert!(!partial.complete && partial.faults.is_empty());
     assert!(partial.vertices.len() < before.vertices.len());
@@ -144,8 +145,10 @@ fn witnesses_answer_for_a_dead_node_and_without_them_the_gap_is_listed() {
     let mut needy = on_path.filter_map(|gap| Some(vertex(&partial, gap.under.as_ref()?)));
     assert!(needy.any(|vertex| vertex.node == "r-3" && vertex.kind == Kind::Receive));
 
-    cluster.run(&["lab", "start", &witnesses[0]]).ok();
-    assert_eq!(cluster.ask(&question).ok().answer().digest, before.digest);
+    for witness in &witnesses {
+        cluster.run(&["lab", "start", witness]).ok();
+        assert_eq!(cluster.ask(&question).ok().answer().digest, before.digest);
+    }
 }
 
 /// A line whose first node's prefix has reached its last, and a sealed time after that.
