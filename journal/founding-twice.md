@@ -22,8 +22,8 @@ and larger rosters, and a revoked monitor that kept calling held up a wiped nota
 **Cost.** A cold start seals 3 s later, and so does every start of a cluster of one node. Whoever knows the cluster's identity can learn a node's roster version number.
 
 **What no fix can do.** If no later node can be heard in those 3 s, founders on old disks see exactly what they saw after a power cut at the time of
-the backup, and empty ones what they saw on their first day. Both must seal then. A mark beside the key goes with the same disk. Nobody dials a
-founder that has been retired or moved, since that would go on for ever at addresses that the cluster has given up.
+the backup, and empty ones what they saw on their first day. Both must seal then. A mark beside the key goes with the same disk.
+Founders that were [retired or moved](retired-founder-sealed-alone.md) are dialled too.
 
 **When the two histories meet.** A fleet that is sealing keeps its own. Otherwise the later seal wins, if enough notaries that are still listed signed it.
 Either way each node whose log is given up admits the span, and [takes its writes back](lone-founder-lost-its-writes.md).

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{Call, Caller};
@@ -31,7 +32,10 @@ const MAX_DIALS: usize = 256;
 const MAX_STRANGERS: usize = 2_048;
 const MAX_OPERATOR_CONNECTIONS: usize = 4_096;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// The longest wait before a node dials again.
+pub const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// How many notaries call addresses that the cluster has given up.
+const CALLERS: usize = 4;
 /// Messages for an unreachable node are dropped at this age; their senders repeat what matters.
 const STALE: Duration = Duration::from_secs(1);
 /// A connection closes after one to two of these with nothing sent or received.
@@ -141,6 +145,30 @@ impl Mesh {
                     Err(error) => tracing::debug!("turned a connection away: {error}"),
                 }
             });
+        }
+    }
+
+    /// Keeps offering the roster to the [stranded](Rosters::stranded), for as long as it is polled
+    /// and `me` is among the first notaries.
+    pub async fn call_stranded(self, me: NodeId) {
+        let mut directory = self.0.directory.subscribe();
+        loop {
+            let rosters = directory.borrow_and_update().rosters.clone();
+            let stranded = tokio::task::spawn_blocking(move || {
+                let calls = rosters.duties().notaries().iter().take(CALLERS).any(|&it| it == me);
+                if calls { rosters.stranded() } else { Vec::new() }
+            });
+            let mut calls = JoinSet::new();
+            for (member, rosters) in stranded.await.unwrap_or_default() {
+                let mesh = self.clone();
+                calls.spawn(async move {
+                    loop {
+                        let _ = mesh.offer_rosters(&member, &rosters).await;
+                        sleep(LONGEST_BACKOFF.mul_f64(rand::random_range(0.5..1.0))).await;
+                    }
+                });
+            }
+            let _ = directory.changed().await;
         }
     }
 

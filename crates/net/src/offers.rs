@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use inquest_roster::{Rosters, encode};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -23,8 +23,11 @@ use crate::tls::Stream;
 use crate::wire::MAX_MESSAGE_BYTES;
 
 const TIMEOUT: Duration = Duration::from_secs(8);
-/// What all offers together may hold while they arrive.
+/// What all long offers together may hold while they arrive.
 pub(crate) const MAX_OFFERED_BYTES: usize = MAX_MESSAGE_BYTES;
+/// An offer of up to this length, about a hundred versions, costs as little as its handshake. So it
+/// needs no share of room or time, and long ones that are junk cannot keep it out.
+pub const SHORT_OFFER_BYTES: usize = 16 << 10;
 
 pub(crate) async fn give(mut stream: Stream, rosters: &Rosters) -> io::Result<()> {
     let exchange = async {
@@ -40,7 +43,11 @@ pub(crate) async fn give(mut stream: Stream, rosters: &Rosters) -> io::Result<()
 }
 
 /// `room` counts bytes. They are taken as they come, so a length alone keeps nobody else out.
-pub(crate) async fn take(mut stream: Stream, known: u32, room: &Semaphore) -> io::Result<Bytes> {
+pub(crate) async fn take(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    known: u32,
+    room: &Semaphore,
+) -> io::Result<Bytes> {
     let exchange = async {
         stream.write_u32_le(known).await?;
         stream.flush().await?;
@@ -50,10 +57,37 @@ pub(crate) async fn take(mut stream: Stream, known: u32, room: &Semaphore) -> io
         while rest.limit() > 0 {
             let mut part = vec![0; rest.limit().min(4 << 10) as usize];
             rest.read_exact(&mut part).await?;
-            permits.push(room.try_acquire_many(part.len() as u32).map_err(io::Error::other)?);
+            if length as usize > SHORT_OFFER_BYTES {
+                permits.push(room.try_acquire_many(part.len() as u32).map_err(io::Error::other)?);
+            }
             offer.append(&mut part);
         }
         Ok(offer.into())
     };
     timeout(TIMEOUT, exchange).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn offer(length: u32, sent: usize, room: &Semaphore) -> io::Result<Bytes> {
+        let bytes = [&length.to_le_bytes()[..], &vec![7; sent]].concat();
+        take(tokio::io::join(&bytes[..], tokio::io::sink()), 0, room).await
+    }
+
+    #[tokio::test]
+    async fn a_short_offer_passes_while_long_ones_hold_all_the_room() {
+        let (full, short) = (Semaphore::new(0), SHORT_OFFER_BYTES);
+        assert_eq!(offer(short as u32, short, &full).await.unwrap().len(), short);
+        assert!(offer(short as u32 + 1, short + 1, &full).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn an_offer_that_is_cut_short_or_too_long_gives_its_room_back() {
+        let room = Semaphore::new(1 << 20);
+        assert!(offer(1 << 20, 1 << 19, &room).await.is_err());
+        assert!(offer(u32::MAX, 2 << 20, &room).await.is_err());
+        assert_eq!(offer(1 << 20, 1 << 20, &room).await.unwrap().len(), 1 << 20);
+    }
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use inquest_check::Evidence;
-use inquest_net::{Lane, Mesh};
+use inquest_net::{Lane, Mesh, SHORT_OFFER_BYTES};
 use inquest_roster::{Amendment, Format, NodeId, decode, encode};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -118,9 +118,17 @@ impl Gossiper<'_> {
     fn take(&mut self, job: GossipJob) {
         match job {
             GossipJob::Heard(from, bytes) => self.hear_within_share(from, || decode(&bytes).ok()),
-            GossipJob::Offered(bytes) => self.hear_within_share(STRANGERS, || {
-                bounded::decode(&bytes).map(|(known, versions)| Gossip::Amendments(known, versions))
-            }),
+            GossipJob::Offered(bytes) => {
+                let read = || {
+                    let (known, versions) = bounded::decode(&bytes)?;
+                    Some(Gossip::Amendments(known, versions))
+                };
+                if bytes.len() > SHORT_OFFER_BYTES {
+                    self.hear_within_share(STRANGERS, read);
+                } else if let Some(gossip) = read() {
+                    let _ = self.hear(STRANGERS, gossip);
+                }
+            }
             GossipJob::Greet(peer) => self.tell_version(peer),
             GossipJob::Announce => {
                 self.node.mesh.connected_peers().into_iter().for_each(|to| self.tell_version(to));

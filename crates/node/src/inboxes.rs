@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use inquest_check::Evidence;
-use inquest_net::{Call, Former, Handler, Lane};
+use inquest_net::{Call, Former, Handler, Lane, SHORT_OFFER_BYTES};
 use inquest_proto::{Input, Role};
 use inquest_roster::NodeId;
 
@@ -128,8 +128,8 @@ impl Handler for Inboxes {
     }
 
     fn offered(&self, offer: Bytes) {
-        let (sender, length) = (sender(STRANGERS, Lane::Gossip), offer.len());
-        let _ = self.gossip.push(sender, length, GossipJob::Offered(offer));
+        let lane = if offer.len() > SHORT_OFFER_BYTES { Lane::Bulk } else { Lane::Gossip };
+        let _ = self.gossip.push(sender(STRANGERS, lane), offer.len(), GossipJob::Offered(offer));
     }
 
     fn call(&self, call: Call) {

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use inquest_net::{Mesh, read_key, read_rosters};
+use inquest_net::{LONGEST_BACKOFF, Mesh, read_key, read_rosters};
 use inquest_proto::{self as proto, Conduct, Honest, Role, Tuning};
 use inquest_roster::PublicKey;
 use inquest_store::{Folder, Shelf};
@@ -35,7 +35,7 @@ const AUDITOR_THREAD: &str = "auditor";
 /// How long the last replies have to leave when the node stops.
 const FAREWELL: Duration = Duration::from_millis(50);
 /// Longer than a node waits before it dials again.
-const LISTEN_MS: u64 = 3_000;
+const LISTEN_MS: u64 = LONGEST_BACKOFF.as_millis() as u64 + 1_000;
 
 /// Runs a node until it fails or the process is told to stop.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -127,6 +127,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     node.spawn("gossip", move || gossip::gossip(&gossiping))?;
     node.spawn("serving", || serving::serve(handler, hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
+    tokio::spawn(driving.mesh.clone().call_stranded(me));
     tokio::spawn(driving.mesh.listen(listener));
     Ok(node)
 }

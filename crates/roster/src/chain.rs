@@ -1,6 +1,7 @@
 //! Every version of the roster, chained from one root key.
 
 mod file;
+mod stranded;
 
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};

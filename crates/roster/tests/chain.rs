@@ -128,3 +128,40 @@ fn duties_under_the_first_format_stay_those_of_earlier_releases() {
     let [old, new] = [Format::First, Format::Second].map(|it| founded(it, (0..24).map(|n| n / 4)));
     assert!(old.latest().active().all(|node| witnesses(&old, node) == witnesses(&new, node)));
 }
+
+/// Names and addresses, each with the last version that is offered there.
+fn stranded(rosters: &Rosters) -> Vec<(String, u32)> {
+    let all = rosters.stranded().into_iter();
+    all.map(|(it, offer)| (format!("{} {}", it.name, it.address), offer.latest().version)).collect()
+}
+
+fn changed(rosters: &Rosters, change: impl FnOnce(&mut Roster)) -> Rosters {
+    rosters.extended(&root(), next(rosters, change)).unwrap()
+}
+
+#[test]
+fn a_former_address_is_called_only_once_a_whole_quorum_is_gone() {
+    let mut rosters = founded(Format::Second, 0..4);
+    rosters = changed(&rosters, |it| it.nodes[0].address = "new-0:1".into());
+    rosters = changed(&rosters, |it| it.nodes[1].address = "new-1:1".into());
+    assert_eq!(stranded(&rosters), []);
+    rosters = changed(&rosters, |it| it.nodes[2].standing = Standing::Retired);
+    assert_eq!(stranded(&rosters), [("r-2 host-2:2".into(), 3)]);
+}
+
+#[test]
+fn a_key_that_is_shut_out_is_offered_no_later_version_than_the_one_that_did_so() {
+    let moved = changed(&founded(Format::Second, [0]), |it| it.nodes[0].address = "new:1".into());
+    let rotated = changed(&moved, |it| it.nodes[0].key = SecretKey::from_seed([2; 32]).public());
+    let later = changed(&rotated, |it| it.timing.hold_ms = 7_000);
+    assert_eq!(stranded(&later), [("r-0 host-0:0".into(), 2)]);
+}
+
+#[test]
+fn no_more_than_a_few_former_addresses_are_called_and_the_first_is_among_them() {
+    let moved = (0..100).fold(founded(Format::Second, [0]), |rosters, port| {
+        changed(&rosters, |it| it.nodes[0].address = format!("new:{port}"))
+    });
+    assert_eq!(stranded(&moved).len(), 16);
+    assert_eq!(stranded(&moved)[0], ("r-0 host-0:0".into(), 100));
+}

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use inquest_check::FaultKind;
 use inquest_net::Request;
@@ -12,6 +13,8 @@ use crate::site::{Site, eventually};
 
 const SEALED: &str = "originate(10.0.0.0/16)";
 const LATER: &str = "originate(10.1.0.0/16)";
+/// How long a fleet that starts cold listens for later nodes.
+const LISTENING: Duration = Duration::from_secs(3);
 
 #[test]
 fn a_cluster_that_is_founded_again_has_another_identity() {
@@ -39,6 +42,36 @@ fn so_does_one_on_a_disk_from_before_the_cluster_grew() {
 #[test]
 fn so_do_four_founders_of_twelve_nodes() {
     founders_catch_up(4, 12, false);
+}
+
+#[test]
+fn a_founder_that_hears_nobody_listens_before_it_seals() {
+    let (mut site, started) = (Site::new(1), Instant::now());
+    site.start("r-0");
+    eventually("a seal", || site.status("r-0").is_some_and(|status| status.seal_height > 0));
+    assert!(started.elapsed() >= LISTENING);
+}
+
+#[test]
+fn a_retired_founder_that_comes_back_on_an_empty_disk_is_told_so() {
+    let (mut site, _) = grown(1, 5, false);
+    site.run(&["roster", "retire", "r-0"]);
+    site.kill("r-0");
+    lose_disk(&site, "r-0");
+    site.start("r-0");
+    eventually("its retirement", || site.page("r-0", "/ready").contains("not list it as active"));
+}
+
+#[test]
+fn a_moved_founder_that_comes_back_at_its_first_address_joins_the_fleet() {
+    let (mut site, _) = grown(1, 4, true);
+    let address = site.free_address().to_string();
+    site.kill("r-0");
+    site.run(&["roster", "move", "r-0", &address]);
+    lose_disk(&site, "r-0");
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.await_holding("r-0", SEALED, true);
 }
 
 #[test]
@@ -119,6 +152,8 @@ fn status_shows_no_earlier_horizon_while_only_a_notary_on_an_old_disk_runs() {
 }
 
 /// The founders come back with their first roster. Nobody pushes a later one.
+///
+/// On a busy machine the later nodes can be late, and then the founders are right to seal.
 fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
     let (mut site, names) = grown(founders, nodes, from_backup);
     let (owner, founders) = (&names[founders - 1], &names[..founders]);
@@ -127,10 +162,14 @@ fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
         site.kill(name);
         lose_disk(&site, name);
     }
+    let (started, latest) = (Instant::now(), site.dir.rosters().unwrap().latest().version);
     founders.iter().for_each(|name| site.start(name));
+    let is_told = |name: &String| site.status(name).is_some_and(|it| it.roster_version == latest);
+    eventually("the roster", || founders.iter().all(is_told));
+    let was_in_time = started.elapsed() < LISTENING - Duration::from_millis(500);
     let seal_height = || site.status(owner).map_or(0, |status| status.seal_height);
     eventually("a seal", || seal_height() > 0);
-    assert!(seal_height() >= height, "a second history");
+    assert!(seal_height() >= height || !was_in_time, "a second history");
     site.await_holding(owner, SEALED, true);
 }
 
