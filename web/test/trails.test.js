@@ -61,6 +61,18 @@ test("a folded edge names what it skips, and news in flight is shown", async () 
   await page.getByRole("heading", { name: "Gone at r-0" }).waitFor();
 });
 
+test("a search that stopped at a limit says so, as text", async () => {
+  await open(url, { verb: "why", node: "r-7", tuple: "route(10.5.0.0/16)" });
+  assert.doesNotMatch(await text("#verdict"), /Limit/);
+  await page.route("**/api/why?*", async (route) => {
+    const reply = await (await route.fetch()).json();
+    const answer = { ...JSON.parse(reply.saved), limits: ["too much changed", "<b>r-4</b> raced"] };
+    await route.fulfill({ json: { ...reply, saved: JSON.stringify(answer) } });
+  });
+  await open(url, { verb: "why", node: "r-7", tuple: "route(10.5.0.0/16)" });
+  assert.match(await text("#verdict"), /Limit.*too much changed.*<b>r-4<\/b> raced.*Cause/is);
+});
+
 test("a job's name leads to the worker that made it late, or that holds it up", async () => {
   const tasks = [
     { id: "map", worker: "r-3" },

@@ -36,7 +36,7 @@ impl Graph<'_> {
             until: record.time.plus_ms(QUIET_MS).min(scope.to),
         };
         let found = self.rerun(program, period, root, |it| dependents(it, program, node, record));
-        for (place, above) in found.ok()?? {
+        for (place, above) in found.map_err(|_| self.could_not_rerun()).ok()?? {
             let known = self.vertices.len();
             let above = self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root);
             self.add_behind(above, place, "another change set this off, but it depends on both");

@@ -22,6 +22,8 @@ use crate::{Task, TrailQuery};
 
 /// The most times that the keys of a pattern are worked out, in all runs together.
 const MAX_EVALUATED: usize = 300_000;
+/// The most lookups and tuples that those read, since one evaluation can read a whole table.
+const MAX_READ: usize = 4_000_000;
 /// Under a loop, the most nodes whose messages are worked out.
 const MAX_SENDERS: usize = 48;
 
@@ -61,6 +63,7 @@ pub(super) struct Rerun<'g, 'w> {
     known: HashMap<Keys, Known>,
     first_reader: HashMap<Keys, Keys>,
     evaluated: usize,
+    tuples_read: usize,
     /// Under a loop: the messages that can change, as the last pass has left them.
     beliefs: Vec<(Keys, Option<Tuple>)>,
     pub is_layered: bool,
@@ -82,7 +85,7 @@ impl<'w> Graph<'w> {
         under: usize,
         work: impl FnOnce(&mut Rerun<'_, 'w>) -> Result<T, Unfit>,
     ) -> Result<Option<T>, Unfit> {
-        let (inputs, unread, undone, bits, known, first_reader, evaluated, beliefs) =
+        let (inputs, unread, undone, bits, known, first_reader, evaluated, tuples_read, beliefs) =
             Default::default();
         let mut rerun = Rerun {
             graph: self,
@@ -96,6 +99,7 @@ impl<'w> Graph<'w> {
             known,
             first_reader,
             evaluated,
+            tuples_read,
             beliefs,
             is_layered: true,
         };
@@ -112,6 +116,12 @@ impl<'w> Graph<'w> {
             self.unread(node, task, error, Some(under));
         }
         Ok(found)
+    }
+
+    /// Says that rules without a loop ended as [`Unfit::Unlike`], which any node in reach can cause.
+    pub(super) fn could_not_rerun(&mut self) {
+        let limit = "inputs alone do not account for what the nodes held, as after a reset, so changes were weighed one key at a time";
+        self.trails.limits.insert(limit.to_owned());
     }
 }
 
@@ -135,6 +145,10 @@ impl<'w> Rerun<'_, 'w> {
 
     pub fn has_read_all(&self) -> bool {
         self.unread.is_empty() && self.graph.wanted.is_empty()
+    }
+
+    pub fn is_half_spent(&self) -> bool {
+        self.evaluated > MAX_EVALUATED / 2 || self.tuples_read > MAX_READ / 2
     }
 
     /// The last changes of the keys through which an input is read, from the top down to itself.
@@ -193,9 +207,10 @@ impl<'w> Rerun<'_, 'w> {
     }
 
     fn read(&mut self, reader: &Keys, keys: Keys) -> Result<Held, Unfit> {
-        let held = self.held(&keys);
+        let held = self.held(&keys)?;
         self.first_reader.entry(keys).or_insert_with(|| reader.clone());
-        held
+        self.tuples_read += 1 + held.0.len();
+        if self.tuples_read > MAX_READ { Err(Unfit::TooLarge) } else { Ok(held) }
     }
 
     fn given(&mut self, keys: &Keys) -> Result<(Vec<Tuple>, Set), Unfit> {
