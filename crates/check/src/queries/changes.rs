@@ -58,6 +58,8 @@ pub(crate) struct Changed {
     /// For a disappearance, the tuple that went.
     pub tuple: Tuple,
     pub before: Option<Tuple>,
+    /// Only a liar logs that, but it falsifies nothing.
+    drops_nothing: bool,
 }
 
 struct Search<'a> {
@@ -137,9 +139,10 @@ impl Changes {
 }
 
 impl Changed {
-    /// False if its record only renews the causes of a value.
+    /// False if its record only renews the causes of a value, or drops an input that was gone.
     pub fn is_real(&self) -> bool {
-        self.kind != ChangeKind::Flip || self.before.as_ref() != Some(&self.tuple)
+        !self.drops_nothing
+            && (self.kind != ChangeKind::Flip || self.before.as_ref() != Some(&self.tuple))
     }
 }
 
@@ -357,5 +360,7 @@ pub(super) fn changed(view: &View, record: &Record) -> Read<Option<Changed>> {
         (true, Some(_)) => (ChangeKind::Flip, &event.tuple),
         (false, gone) => (ChangeKind::Disappear, gone.as_ref().unwrap_or(&event.tuple)),
     };
-    Ok(Some(Changed { position, time, kind, tuple: tuple.clone(), before }))
+    let is_drop = event.cause == Cause::Input && !event.present;
+    let drops_nothing = is_drop && before.is_none() && position >= view.floor;
+    Ok(Some(Changed { position, time, kind, tuple: tuple.clone(), before, drops_nothing }))
 }

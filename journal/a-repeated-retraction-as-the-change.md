@@ -1,0 +1,11 @@
+# A repeated retraction was named as the change
+
+**How it showed.** Simulator seed 1000000245. A liar left an input out of its log, and then logged its retraction, so the log dropped the same key twice.
+`why` took the second record as the root and the root cause, and showed the real one behind it.
+
+**Cause.** A record that gives a key its old value again counted as no change, but one that drops an input which is gone counted as a change. A correct node never logs that.
+The seed stopped failing when the judge learned to link the two records, but the answer was the same.
+
+**Fix.** Such a record is no real change, so `why` explains the first retraction. It accuses nobody, since it falsifies nothing.
+
+**Tests.** `a_repeated_retraction_is_not_the_change`, and the seed in `seeds_of_a_sweep_that_once_showed_something_false`.
