@@ -8,4 +8,5 @@ The seed stopped failing when the judge learned to link the two records, but the
 
 **Fix.** Such a record is no real change, so `why` explains the first retraction. It accuses nobody, since it falsifies nothing.
 
-**Tests.** `a_repeated_retraction_is_not_the_change`, and the seed in `seeds_of_a_sweep_that_once_showed_something_false`.
+**Test.** `a_repeated_retraction_is_not_the_change`. With the fix, this seed and 91002706 also hold under the judge as it was before it linked the two records.
+The judge keeps that link, since a window that holds only the repeat is explained by it, as one with only a renewal is.

@@ -129,7 +129,6 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (91_001_598, "the same, for a derived value that was renewed"),
         (91_002_706, "the same, for a repeated retraction"),
         (91_003_158, "a message whose withdrawal its sender had lost was shown on its way"),
-        (1_000_000_245, "a repeated retraction was named as the change"),
         (91_001_057, "a lead's trail went through a send that its receiver disproves"),
     ];
     for (seed, case) in cases {
