@@ -160,7 +160,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             }
             Output::Send { to, message } => sends.push((to, lane(&message), framed(&message))),
             Output::Written { id, outcome } => node.writes.settle(id, outcome),
-            Output::Standing { id, tuples } => node.subscribers.start(id, tuples),
+            Output::Standing { id, tuples } => node.subscribers.start(id, tuples, &node.inboxes),
             Output::Changed(changes) => node.subscribers.publish(&changes),
             Output::Status(status) => {
                 node.board.shifts.lock().follow(&status);

@@ -1,6 +1,7 @@
 //! Changes on their way to the application. A slow subscriber never holds up the recorder: it
 //! misses changes, and is given the whole state again.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -37,6 +38,15 @@ pub enum Update {
 pub(crate) struct Subscribers {
     last_id: AtomicU64,
     feeds: Mutex<HashMap<u64, Arc<Feed>>>,
+    queue: Mutex<Queue>,
+}
+
+/// Subscribers that wait for the state. The recorder does nothing else while it copies that, so it
+/// is asked for one copy a tick, and for none that a subscriber has not stayed for.
+#[derive(Default)]
+struct Queue {
+    asked: Option<u64>,
+    waiting: VecDeque<(u64, Vec<TableId>)>,
 }
 
 struct Feed {
@@ -89,7 +99,9 @@ impl Subscription {
         match &mut *self.feed.unread.lock() {
             unread @ Unread::Behind => {
                 *unread = Unread::Asked;
-                self.inboxes.tell(&Input::Watch { id: self.id, tables: self.feed.tables.clone() });
+                let mut queue = self.subscribers.queue.lock();
+                queue.waiting.push_back((self.id, self.feed.tables.clone()));
+                queue.ask_for_next(&self.inboxes);
                 None
             }
             Unread::Asked => None,
@@ -103,19 +115,33 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.subscribers.feeds.lock().remove(&self.id);
+        self.subscribers.queue.lock().waiting.retain(|(id, _)| *id != self.id);
+    }
+}
+
+impl Queue {
+    fn ask_for_next(&mut self, inboxes: &Inboxes) {
+        if let Some((id, tables)) = self.waiting.pop_front_if(|_| self.asked.is_none()) {
+            self.asked = Some(id);
+            inboxes.tell(&Input::Watch { id, tables });
+        }
     }
 }
 
 impl Subscribers {
-    pub fn start(&self, id: u64, state: Vec<Change>) {
+    pub fn start(&self, id: u64, state: Vec<Change>, inboxes: &Inboxes) {
         if let Some(feed) = self.feeds.lock().get(&id) {
             *feed.unread.lock() = Unread::Following { state: Some(state), changes: Vec::new() };
             feed.filled.notify_one();
         }
+        let mut queue = self.queue.lock();
+        queue.asked.take_if(|asked| *asked == id);
+        queue.ask_for_next(inboxes);
     }
 
     /// Makes every subscriber start again from the whole state.
     pub fn interrupt(&self) {
+        *self.queue.lock() = Queue::default();
         for feed in self.feeds.lock().values() {
             *feed.unread.lock() = Unread::Behind;
             feed.filled.notify_one();
@@ -138,5 +164,59 @@ impl Subscribers {
                 feed.filled.notify_one();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_proto::Role;
+
+    use super::*;
+    use crate::app::Writes;
+    use crate::inboxes::Job;
+    use crate::stop::Stopper;
+
+    #[derive(Default)]
+    struct Node(Arc<Subscribers>, Arc<Inboxes>);
+
+    impl Node {
+        fn subscribe(&self) -> Subscription {
+            let stopped = Stopper::new(self.1.clone(), Arc::new(Writes::new())).stopped();
+            Subscription::new(self.0.clone(), self.1.clone(), stopped, &[TableId(1)])
+        }
+
+        /// The subscribers whose state the recorder has been asked for since the last call.
+        fn asked(&self) -> Vec<u64> {
+            let jobs = std::iter::from_fn(|| self.1.machine(Role::Owner).pop());
+            jobs.map(|job| match job {
+                Job::Input(Input::Watch { id, .. }) => id,
+                _ => unreachable!(),
+            })
+            .collect()
+        }
+    }
+
+    #[test]
+    fn the_state_is_copied_for_one_subscriber_at_a_time_and_not_for_those_that_left() {
+        let node = Node::default();
+        let first = node.subscribe().id;
+        (0..100).for_each(|_| drop(node.subscribe()));
+        let staying = [node.subscribe(), node.subscribe()];
+        for id in [first, staying[0].id, staying[1].id] {
+            assert_eq!(node.asked(), [id]);
+            node.0.start(id, Vec::new(), &node.1);
+        }
+        assert!(node.asked().is_empty());
+        assert!(staying.iter().all(|it| matches!(it.take(), Some(Update::State(_)))));
+    }
+
+    #[test]
+    fn a_copy_that_was_lost_with_its_recorder_holds_up_nobody() {
+        let node = Node::default();
+        let (first, second) = (node.subscribe(), node.subscribe());
+        assert_eq!(node.asked(), [first.id]);
+        node.0.interrupt();
+        assert!(second.take().is_none());
+        assert_eq!(node.asked(), [second.id]);
     }
 }
