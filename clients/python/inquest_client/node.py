@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from .messages import Change, Edit, InquestError, Logged, Update, drop, put
 
 PROTOCOL = 1
+MAX_LINE_BYTES = 4 << 20
 
 T = TypeVar("T")
 
@@ -200,6 +201,8 @@ class _Connection:
 
     def send(self, line: dict[str, Any]) -> None:
         text = json.dumps(line, separators=(",", ":")).encode() + b"\n"
+        if len(text) > MAX_LINE_BYTES:
+            raise InquestError(f"a line holds at most {MAX_LINE_BYTES} bytes; split the batch")
         try:
             with self._sending:
                 self._socket.sendall(text)

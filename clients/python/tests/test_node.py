@@ -92,6 +92,12 @@ class RealNodes(unittest.TestCase):
         with self.assertRaisesRegex(InquestError, "cannot reach a node"):
             Node(self.folder / "sockets" / "r-9")
 
+    def test_a_batch_too_long_for_a_line_is_refused_and_the_connection_goes_on(self) -> None:
+        node = self.connect("r-2")
+        with self.assertRaisesRegex(InquestError, "split the batch"):
+            node.put(*(f"needs({'j' * 250}, {'t' * 250}, p{n})" for n in range(16_000)))
+        self.assertEqual(node.drop("job(none)").logged(PATIENCE).rejected, {})
+
     def test_a_stream_of_batches_loses_nothing(self) -> None:
         node = self.connect("r-3")
         prefixes = [f"11.{high}.{low}.0/24" for high in range(80) for low in range(250)]

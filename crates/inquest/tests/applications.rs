@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
@@ -119,4 +119,41 @@ fn rejections_free_their_room_once_they_are_read() {
         assert_eq!(script.expect("logged")["rejected"].as_array().unwrap().len(), 16_384);
         script.expect("confirmed");
     }
+}
+
+#[test]
+fn too_long_a_line_blocks_no_application_in_a_partition() {
+    let cluster = Cluster::line(4);
+    ["r-1", "r-2", "r-3"].iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let mut script = Application::connect(&cluster);
+    script.0.get_ref().set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+    script.put(0);
+    ["hello", "logged"].into_iter().for_each(|kind| drop(script.expect(kind)));
+    let long = json!({"id": 1, "changes": [], "why": "x".repeat(10 << 20)});
+    script.send(&long);
+    assert!(script.expect("error")["message"].as_str().unwrap().contains("split the batch"));
+    let later = script.0.get_mut().write_all(long.to_string().as_bytes());
+    assert_eq!(later.unwrap_err().kind(), ErrorKind::BrokenPipe);
+    ["r-1", "r-2", "r-3"].iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    script.expect("confirmed");
+}
+
+#[test]
+fn texts_past_their_limits_are_refused_with_the_limit_and_never_cut_short() {
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    script.expect("hello");
+    let batch = |job: usize, who: usize, why: usize| {
+        let [job, who, why] = [job, who, why].map(|bytes| "x".repeat(bytes));
+        json!({"id": 1, "changes": [{"put": format!("job({job})")}], "who": who, "why": why})
+    };
+    for (line, limit) in
+        [(batch(256, 1, 1), "255"), (batch(1, 1_025, 1), "1024"), (batch(1, 1, 1_025), "1024")]
+    {
+        script.send(&line);
+        let refusal = script.expect("error");
+        assert!(refusal["message"].as_str().unwrap().contains(limit), "{refusal}");
+    }
+    script.send(&batch(255, 1_024, 1_024));
+    assert_eq!(script.expect("logged")["rejected"], json!([]));
 }

@@ -98,9 +98,12 @@ impl App {
     ) -> Ticket {
         let (logged, confirmed) = (oneshot::channel(), oneshot::channel());
         let mut ticket = Ticket { id: 0, logged: logged.1, confirmed: confirmed.1, applied: None };
-        if changes.len() > MAX_WRITE_TUPLES {
-            let reason = proto::Refusal::TooLarge.to_string();
-            let _ = logged.0.send(Err(Refusal::Invalid(reason)));
+        let fits = match changes.len() > MAX_WRITE_TUPLES {
+            true => Err(proto::Refusal::TooLarge),
+            false => author.as_ref().map_or(Ok(()), Author::check),
+        };
+        if let Err(reason) = fits {
+            let _ = logged.0.send(Err(Refusal::Invalid(reason.to_string())));
             return ticket;
         }
         let writes = &self.writes;

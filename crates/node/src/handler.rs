@@ -143,7 +143,10 @@ impl RequestHandler {
             },
             Request::AcceptLoss { why } => {
                 let author = Author { who: operator.name.clone(), why: why.clone() };
-                return self.later(loss::accept(board.clone(), self.inboxes.clone(), author));
+                let Err(reason) = author.check() else {
+                    return self.later(loss::accept(board.clone(), self.inboxes.clone(), author));
+                };
+                invalid(reason.to_string())
             }
             Request::Retired => Response::Refused(Refusal::unreadable()),
             Request::Custom(_) => invalid("this node takes no custom requests".into()),

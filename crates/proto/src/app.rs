@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most tuples in one [`Write`].
 pub const MAX_WRITE_TUPLES: usize = 16_384;
+/// The most bytes of `who`, and of `why`, that are logged.
+pub(crate) const MAX_NOTE_BYTES: usize = 1_024;
 
 /// Inputs and choices, each logged as a step of its own, in order. A tuple's table says which it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +25,16 @@ pub struct Write {
 pub struct Author {
     pub who: String,
     pub why: String,
+}
+
+impl Author {
+    /// Refuses what the log would cut short.
+    pub fn check(&self) -> Result<(), Refusal> {
+        match self.who.len().max(self.why.len()) > MAX_NOTE_BYTES {
+            true => Err(Refusal::LongNote),
+            false => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +58,8 @@ pub enum Refusal {
     TooLarge,
     #[error("the node takes only drops while it waits for {0}")]
     Halted(String),
+    #[error("`who` and `why` hold at most {MAX_NOTE_BYTES} bytes each; shorten the text")]
+    LongNote,
 }
 
 /// A tuple that appeared, changed or went away.

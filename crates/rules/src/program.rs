@@ -26,8 +26,16 @@ pub enum Invalid {
     NotAMessage,
     #[error("the tuple has too many or too few columns")]
     Columns,
-    #[error("a column does not hold a valid {0}")]
+    #[error("a column does not hold a valid {0}{limit}", limit = limit_of(*.0))]
     Value(Type),
+}
+
+fn limit_of(ty: Type) -> &'static str {
+    match ty {
+        Type::Text => ", which has at most 255 bytes and no control characters",
+        Type::Path => ", which has at most 255 nodes",
+        _ => "",
+    }
 }
 
 impl Program {

@@ -4,6 +4,8 @@ mod lines;
 
 use std::fs::{self, Permissions};
 use std::io;
+use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::UnixStream as PlainStream;
 use std::path::Path;
@@ -134,14 +136,19 @@ async fn read(
     let (mut reader, mut line) = (BufReader::with_capacity(64 << 10, reader), Vec::new());
     let open = Arc::new(Semaphore::new(MAX_OPEN_CHANGES));
     loop {
-        line.clear();
-        if (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await? == 0 {
+        if next_line(&mut reader, &mut line).await? == 0 {
             return Ok(());
         }
         if line.len() as u64 == MAX_LINE_BYTES && !line.ends_with(b"\n") {
             let message = format!("a line holds at most {MAX_LINE_BYTES} bytes; split the batch");
             let _ = replies.send(Outgoing::Error { id: None, message }).await;
-            return Ok(());
+            // The application may read that only once its line has gone out. Later writes must
+            // fail and not block, since earlier batches can keep the connection open for long.
+            while !line.is_empty() && !line.ends_with(b"\n") {
+                next_line(&mut reader, &mut line).await?;
+            }
+            let socket = reader.get_ref().as_ref().as_fd().try_clone_to_owned()?;
+            return PlainStream::from(socket).shutdown(Shutdown::Read);
         }
         match Incoming::parse(&line, &app.cluster()) {
             Ok(Incoming::Blank) => {}
@@ -155,6 +162,15 @@ async fn read(
             Err(error) => drop(replies.send(error).await),
         }
     }
+}
+
+/// Reads a line, or as much of it as a line may hold.
+async fn next_line(
+    reader: &mut BufReader<&mut OwnedReadHalf>,
+    line: &mut Vec<u8>,
+) -> io::Result<usize> {
+    line.clear();
+    reader.take(MAX_LINE_BYTES).read_until(b'\n', line).await
 }
 
 async fn report_logged(

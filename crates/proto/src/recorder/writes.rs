@@ -11,6 +11,7 @@ use inquest_rules::{Engine, Facts, Kind, Refused, TableId, Tuple};
 
 use super::admission::Spent;
 use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
+use crate::app::MAX_NOTE_BYTES;
 use crate::link::Strain;
 use crate::salvage::unmarked;
 use crate::{Author, Change, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Write};
@@ -20,8 +21,6 @@ const MAX_UNCONFIRMED_WRITES: usize = 1 << 20;
 /// While its peers lag, a node takes one write in this time. Not taking any would let a liar that
 /// acknowledges slowly silence the application.
 const STRAINED_WRITE_MS: u64 = 250;
-/// The most bytes of `who`, and of `why`, that are logged.
-const MAX_NOTE_BYTES: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct Writes {
