@@ -117,7 +117,9 @@ impl Roster {
         let found = self.members().find(|(_, member)| member.name == name);
         found.map(|(node, _)| node).ok_or_else(|| {
             let names = self.nodes.iter().map(|member| &member.name);
-            let nearest = names.min_by_key(|other| strsim::levenshtein(name, other));
+            // Each comparison costs the product of the two lengths.
+            let start = &name[..name.floor_char_boundary(64)];
+            let nearest = names.min_by_key(|other| strsim::levenshtein(start, other));
             UnknownNode { name: name.to_owned(), nearest: nearest.cloned().unwrap_or_default() }
         })
     }

@@ -165,3 +165,11 @@ fn no_more_than_a_few_former_addresses_are_called_and_the_first_is_among_them() 
     assert_eq!(stranded(&moved).len(), 16);
     assert_eq!(stranded(&moved)[0], ("r-0 host-0:0".into(), 100));
 }
+
+#[test]
+fn only_the_start_of_a_huge_name_is_compared_with_each_node() {
+    let rosters = founded(Format::Second, 0..10);
+    let name = |place: usize| &rosters.latest().nodes[place].name;
+    let huge = format!("{}{}{}", name(3), "é".repeat(1 << 10), name(1));
+    assert_eq!(&rosters.latest().find(&huge).unwrap_err().nearest, name(3));
+}

@@ -169,6 +169,11 @@ impl Mistake {
 
 /// The name that `word` is most likely a slip for.
 pub(crate) fn nearest<'a>(word: &str, names: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    // A comparison costs the product of the two lengths.
+    const MAX_WORD_BYTES: usize = 255;
+    if word.len() > MAX_WORD_BYTES {
+        return None;
+    }
     let near_in_length = names.filter(|name| name.len().abs_diff(word.len()) <= 3);
     let slips = near_in_length.map(|name| (strsim::osa_distance(word, name), name));
     let (slips, name) = slips.filter(|&(slips, _)| slips > 0).min()?;

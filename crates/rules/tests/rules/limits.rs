@@ -44,3 +44,13 @@ fn the_parts_and_variables_of_a_rule() {
         format!("input a({columns}). derived b(). rule r: b() :- {atoms}, {atoms}.")
     });
 }
+
+#[test]
+fn a_slip_in_a_huge_name_is_refused_without_a_search_for_what_was_meant() {
+    for (bytes, is_suggested) in [(255, true), (256, false), (300_000, false)] {
+        let stem = "a".repeat(bytes - 1);
+        let text = format!("input {stem}x(). derived b(). rule r: b() :- {stem}y().");
+        let hint = Program::parse(&text).err().unwrap().hint.unwrap_or_default();
+        assert_eq!(hint.contains("did you mean"), is_suggested, "{bytes}");
+    }
+}
