@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::header::CONNECTION;
 use axum::middleware::{from_fn_with_state, map_response, map_response_with_state};
+use axum::response::IntoResponse;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,15 +19,22 @@ use inquest_query::{AskError, Asker};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tower_http::timeout::RequestBodyTimeout;
 
 use crate::gateway::Gateway;
 use crate::transfer::{Room, charge_reply};
-use crate::{Limits, Token, api, guard, page};
+use crate::{Cause, Limits, Problem, Token, api, guard, page};
 
-/// Further clients wait in the kernel's backlog.
+/// Further clients are told that the gateway is busy.
 const MAX_CONNECTIONS: usize = 8192;
+/// How many are told so at a time, and how long each may take to ask. The rest wait in the
+/// kernel's backlog.
+const MAX_REFUSING: usize = 1024;
+const MAX_REFUSAL_TIME: Duration = Duration::from_secs(2);
+/// For a request's address and headers, which any connection may hold without a token.
+const MAX_HEAD_BYTES: usize = 128 << 10;
 /// How long a connection may be idle, or take over its request's headers.
 pub(crate) const MAX_IDLE: Duration = Duration::from_secs(60);
 /// How long a client may pause in the middle of its request's body, or stop reading its reply.
@@ -81,19 +90,11 @@ impl Server {
     }
 
     /// Never returns.
-    pub async fn run(mut self) {
+    pub async fn run(self) {
         tokio::spawn(self.gateway.clone().keep_seal_fresh());
         tokio::spawn(self.gateway.asker.clone().survey());
-        let (routes, room) = (self.routes(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
-        while let Ok(place) = room.clone().acquire_owned().await {
-            let (stream, _) = Listener::accept(&mut self.listener).await;
-            let _ = stream.set_nodelay(true);
-            let routes = routes.clone();
-            tokio::spawn(async move {
-                converse(stream, routes).await;
-                drop(place);
-            });
-        }
+        let routes = self.routes();
+        accept(self.listener, routes, MAX_CONNECTIONS).await;
     }
 
     fn routes(&self) -> Router {
@@ -107,6 +108,31 @@ impl Server {
     }
 }
 
+async fn accept(mut listener: TcpListener, routes: Router, places: usize) {
+    let refusal = Router::new().fallback(refuse).layer(map_response(page::harden));
+    let room = Arc::new(Semaphore::new(places + MAX_REFUSING));
+    let places = Arc::new(Semaphore::new(places));
+    while let Ok(open) = room.clone().acquire_owned().await {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        let _ = stream.set_nodelay(true);
+        let (place, routes, refusal) =
+            (places.clone().try_acquire_owned(), routes.clone(), refusal.clone());
+        tokio::spawn(async move {
+            match place {
+                Ok(_held) => converse(stream, routes).await,
+                Err(_) => drop(timeout(MAX_REFUSAL_TIME, converse(stream, refusal)).await),
+            }
+            drop(open);
+        });
+    }
+}
+
+async fn refuse() -> impl IntoResponse {
+    let error = "the gateway is busy, and has all the connections that it takes";
+    let fix = "close idle connections, or run another gateway";
+    ([(CONNECTION, "close")], Problem::new(Cause::Busy, error, fix))
+}
+
 /// Serves one connection, until its client hangs up or stalls. Then hyper drops the handler, and with
 /// it the walk.
 async fn converse(stream: impl AsyncRead + AsyncWrite + Send + 'static, routes: Router) {
@@ -116,6 +142,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Send + 'static, routes: 
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(MAX_IDLE)
+        .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
         .await;
 }
@@ -125,6 +152,7 @@ mod tests {
     use axum::routing::post;
     use bytes::Bytes;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+    use tokio::net::TcpStream;
     use tokio::task::JoinHandle;
     use tokio::time::{Instant, sleep};
 
@@ -164,5 +192,49 @@ mod tests {
             sleep(MAX_STALL / 2).await;
         }
         assert!(reply.starts_with(b"HTTP/1.1 200") && reply.ends_with(&[b'.'; REPLY_BYTES]));
+    }
+
+    #[tokio::test]
+    async fn a_client_past_the_last_place_is_told_so_while_the_others_are_served() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut first = TcpStream::connect(address).await.unwrap();
+        let mut second = TcpStream::connect(address).await.unwrap();
+        second.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        tokio::spawn(accept(listener, Router::new().route("/", post(async |_: Bytes| ())), 1));
+
+        let (mut refused, mut served) = (String::new(), String::new());
+        second.read_to_string(&mut refused).await.unwrap();
+        assert!(
+            refused.starts_with("HTTP/1.1 503") && refused.contains("connections"),
+            "{refused}"
+        );
+        first.write_all(WHOLE.as_bytes()).await.unwrap();
+        first.read_to_string(&mut served).await.unwrap();
+        assert!(served.starts_with("HTTP/1.1 200"), "{served}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn headers_are_taken_up_to_their_limit() {
+        for (bytes, status) in [(100 << 10, "HTTP/1.1 404"), (300 << 10, "HTTP/1.1 431")] {
+            let (mut client, server) = duplex(4 << 10);
+            tokio::spawn(converse(server, Router::new()));
+            let head = format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(bytes));
+            let (_, mut reply) = (client.write_all(head.as_bytes()).await, String::new());
+            client.read_to_string(&mut reply).await.unwrap();
+            assert!(reply.starts_with(status), "{reply}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_reads_only_after_too_long_an_upload_learns_why() {
+        let upload = async |body| Room::for_uploads().read(body, "").await.map(drop);
+        let ((mut client, server), body) = (duplex(64 << 10), vec![b' '; 40 << 20]);
+        tokio::spawn(converse(server, Router::new().route("/", post(upload))));
+        let head = format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
+        client.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+        let mut reply = String::new();
+        client.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.starts_with("HTTP/1.1 400") && reply.contains("over 32 MiB"), "{reply}");
     }
 }

@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Cause, Problem};
 
@@ -47,9 +48,9 @@ impl Room {
     /// Only what has arrived is charged, so a declared length reserves nothing.
     pub async fn read(&self, body: Body, fix: &str) -> Result<Upload, Problem> {
         let bad = |error: &dyn ToString| Problem::new(Cause::Usage, error.to_string(), fix);
+        let (mut chunks, deadline) = (body.into_data_stream(), Instant::now() + MAX_UPLOAD_TIME);
         let reading = async {
             let mut upload = Upload { bytes: Vec::new(), held: self.take(0)? };
-            let mut chunks = body.into_data_stream();
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|error| bad(&error))?;
                 if upload.bytes.len() + chunk.len() > MAX_UPLOAD_BYTES {
@@ -60,7 +61,12 @@ impl Room {
             }
             Ok(upload)
         };
-        let read = tokio::time::timeout(MAX_UPLOAD_TIME, reading).await;
+        let read = timeout_at(deadline, reading).await;
+        if let Ok(Err(_)) = read {
+            // Many clients read no reply until their whole body has gone out.
+            let discard = async move { while let Some(Ok(_)) = chunks.next().await {} };
+            tokio::spawn(timeout_at(deadline, discard));
+        }
         read.unwrap_or_else(|_| Err(bad(&"the body took over two minutes")))
     }
 
