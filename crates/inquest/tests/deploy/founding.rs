@@ -110,6 +110,29 @@ fn so_does_one_that_sealed_alone_on_an_old_disk() {
     founder_seals_alone(true);
 }
 
+#[test]
+#[should_panic(expected = "its own write is back")]
+fn known_issue_a_founder_that_sealed_alone_loses_those_writes_if_it_rejoins_under_a_new_key() {
+    let (mut site, names) = grown(1, 5, true);
+    names.iter().for_each(|name| site.kill(name));
+    lose_disk(&site, "r-0");
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.put("r-0", LATER);
+    site.kill("r-0");
+
+    names[1..].iter().for_each(|name| site.start(name));
+    site.sealed_now();
+    site.run(&["roster", "rotate", "r-0"]);
+    fs::copy(site.dir.roster_path(), site.path("r-0.json")).unwrap();
+    site.start("r-0");
+    site.await_ready("r-0");
+    site.await_holding("r-0", SEALED, true);
+    site.sealed_now();
+    let output = site.command(&["get", "r-0", "originate(_)"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains(LATER), "its own write is back");
+}
+
 /// Nobody can tell the founder better while the later nodes are down.
 fn founder_seals_alone(from_backup: bool) {
     let (mut site, names) = grown(1, 4, from_backup);
