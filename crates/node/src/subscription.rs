@@ -219,4 +219,17 @@ mod tests {
         assert!(second.take().is_none());
         assert_eq!(node.asked(), [second.id]);
     }
+
+    #[test]
+    #[should_panic(expected = "copies of one table")]
+    fn known_issue_watchers_that_read_nothing_share_one_copy_of_the_state() {
+        let node = Node::default();
+        let idle: Vec<_> = (0..64).map(|_| node.subscribe()).collect();
+        let mut copies = 0;
+        while let [id] = node.asked()[..] {
+            node.0.start(id, Vec::new(), &node.1);
+            copies += 1;
+        }
+        assert_eq!(copies, 1, "{} watchers hold {copies} copies of one table", idle.len());
+    }
 }
