@@ -7,6 +7,7 @@ mod evidence;
 mod founding;
 mod handovers;
 mod mistakes;
+mod remnants;
 mod revocations;
 mod roster;
 mod site;
