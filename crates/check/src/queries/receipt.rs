@@ -1,11 +1,13 @@
 //! A receiver's side of a disagreement: the sender's signature, or the lack of one.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use inquest_log::{Batch, Commitment, Cursor, Key, LinkKey, Read};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Tuple};
 
+use super::delivery::last_reset;
 use super::first_that_holds;
 use crate::view::{gallop, message_in};
 use crate::{Claim, Link, View};
@@ -137,6 +139,12 @@ impl Receipt {
         }
         let claimed = last.and_then(|last| Some((last.position, message_in(&last)?.sent_at)));
         let receipt = claimed.map(|(position, _)| Self::of(view, position)).transpose()?;
+        if let (Some(Self::Signed { batch, .. }), Some((received, _))) = (&receipt, claimed)
+            && batch.commitment.body.sent.is_some_and(|span| span.session != cursor.session)
+            && let Some(claim) = kept_over_a_reset(view, key, received..before.max(received))?
+        {
+            return Ok(Self::Offence(claim));
+        }
         match (receipt, sent_at) {
             (Some(forged @ Self::Offence(_)), _) => Ok(forged),
             (Some(receipt), _) if claimed.map(|(_, claimed)| claimed) >= sent_at => Ok(receipt),
@@ -197,6 +205,17 @@ impl Receipt {
     fn offence(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Self> {
         Ok(first_that_holds(view, claims)?.map_or(Self::Unsettled, Self::Offence))
     }
+}
+
+/// The claim that a belief of an earlier session outlived the last reset in `span`. A sender that has
+/// lost the end of its log uses those positions again, so its next session can seem to include it.
+fn kept_over_a_reset(view: &View, key: &Key, span: Range<Position>) -> Read<Option<Claim>> {
+    if view.log.version(key, span.end)?.is_none() {
+        return Ok(None);
+    }
+    let Some(reset) = last_reset(view, Tuple::new(key, &[]).peer(), span)? else { return Ok(None) };
+    let before = view.step_end(reset)?;
+    first_that_holds(view, [Claim::KeptAfterReset { key: key.clone(), before }])
 }
 
 /// The claims against a node whose record `last` is dated `time` or earlier, although it follows a

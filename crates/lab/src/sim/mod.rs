@@ -18,6 +18,8 @@ mod plan;
 mod promises;
 mod run;
 mod search;
+#[cfg(test)]
+mod seeds;
 mod setup;
 mod specimen;
 mod summary;
