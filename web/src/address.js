@@ -3,6 +3,8 @@
 
 /** @import { Asked, Params } from "./types.js" */
 
+const DATE = /^[\d-]+T[\d:.]+Z$/;
+
 /** @returns {Params} */
 export function here() {
   return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
@@ -31,6 +33,16 @@ export function exactly({ verb, node, tuple, event, change, gone, burst, from, t
   const last = verb === "why" && !burst && !change;
   const about = event ? { event } : { node, tuple, change, gone, last, from, to };
   return given({ verb, ...about, lookback: `${lookback_ms}ms` });
+}
+
+/**
+ * Says that a window is from an answer. After fast clocks, it could else be taken for real times.
+ * @param {Params} question @returns {Params}
+ */
+export function inClusterTime(question) {
+  const dated = ["at", "from", "to"].filter((name) => DATE.test(question[name] ?? ""));
+  const named = dated.map((name) => [name, `${question[name]} cluster`]);
+  return { ...question, ...Object.fromEntries(named) };
 }
 
 /** @param {Record<string, unknown>} view @returns {Params} */

@@ -2,7 +2,7 @@
 
 /** @import { ChangedKey, Changes, Gap, Reply } from "./types.js" */
 
-import { followUp, given, linkTo } from "./address.js";
+import { followUp, given, inClusterTime, linkTo } from "./address.js";
 import { faults } from "./answer.js";
 import { ask, save } from "./api.js";
 import { badge, bar, button, el, facts, paged, section } from "./dom.js";
@@ -42,7 +42,7 @@ export async function changesPage(answer, signal) {
  */
 async function holders({ keys, question: { node, tuple, to } }, signal) {
   if (keys.length > 0 || !tuple?.includes("(") || /\(_|^reset\(/.test(tuple)) return undefined;
-  return ask(given({ verb: node ? "get" : "find", node, tuple, at: to }), signal);
+  return ask(inClusterTime(given({ verb: node ? "get" : "find", node, tuple, at: to })), signal);
 }
 
 /** @param {Gap[]} all */

@@ -2,7 +2,7 @@
 
 /** @import { Answer, Params } from "./types.js" */
 
-import { exactly, given, here, linkTo, typedWindow } from "./address.js";
+import { exactly, given, here, inClusterTime, linkTo, typedWindow } from "./address.js";
 import { answerPage } from "./answer.js";
 import { ask, changes, Problem } from "./api.js";
 import { changesPage } from "./changes.js";
@@ -74,8 +74,9 @@ async function pageFor(view, signal) {
   if (!question.verb || question.verb === "status") return fleetPage(signal, render);
   if (question.verb === "changes") return changesFor(view, signal);
   const answered = new AbortController();
-  showEarlyCause(question, main, AbortSignal.any([signal, answered.signal]));
-  const reply = await ask(question, signal)
+  const asked = typed_to ? inClusterTime(question) : question;
+  showEarlyCause(asked, main, AbortSignal.any([signal, answered.signal]));
+  const reply = await ask(asked, signal)
     .catch((error) => {
       const lacksNode = error instanceof Problem && error.lacks === "node";
       if (!lacksNode) throw error;
@@ -105,7 +106,7 @@ async function pageFor(view, signal) {
 
 /** @param {Params} view @param {AbortSignal} signal */
 async function changesFor(view, signal) {
-  const { node, tuple, at, around, from, to } = view;
+  const { node, tuple, at, around, from, to } = view.typed_to ? inClusterTime(view) : view;
   const answer = await changes(given({ node, tuple, at, around, from, to }), signal);
   signal.throwIfAborted();
   const { lookback, ...exact } = exactly(answer.question);
@@ -124,6 +125,7 @@ async function nearbyChanges(answer, { verb, event, node, tuple, from, to }, sig
   const [instant, horizon] = [Date.parse(to), Date.parse(answer.seal.horizon)];
   const ends = [instant - NEARBY_MS, Math.min(instant + NEARBY_MS, horizon)];
   const [start, end] = from === to ? ends.map((ms) => new Date(ms).toJSON()) : [from, to];
-  const listed = ask(given({ verb: "history", node, tuple, from: start, to: end }), signal);
+  const history = given({ verb: "history", node, tuple, from: start, to: end });
+  const listed = ask(inClusterTime(history), signal);
   return listed.then((reply) => reply.answer).catch(() => answer);
 }

@@ -60,6 +60,20 @@ test("the verdict comes first, and its permalink gives the same answer and step"
   assert.equal(await text("#path h2"), "Path through a standing condition");
 });
 
+test("a permalink asks by the cluster's dates, and a typed time is passed on as it is", async () => {
+  /** @param {() => Promise<unknown>} load */
+  const askedUntil = async (load) => {
+    const [request] = await Promise.all([page.waitForRequest(/\/api\/get\?/), load()]);
+    await text("#verdict");
+    const asked = new URL(request.url()).searchParams;
+    return asked.get("to") ?? asked.get("at");
+  };
+  const at = new Date().toJSON();
+  const typed = () => open(url, { verb: "get", node: "r-13", tuple: ROUTE, at });
+  assert.equal(await askedUntil(typed), at);
+  assert.equal(await askedUntil(() => page.reload()), `${at} cluster`);
+});
+
 test("a user's text stays text, and the browser would refuse markup anyway", async () => {
   await open(url, { verb: "why", node: "r-13", tuple: ROUTE });
   assert.ok((await text("#verdict")).includes(MARKUP));

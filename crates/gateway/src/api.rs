@@ -72,7 +72,7 @@ async fn ask(
         let draft = Draft::new(format, gateway, inquiry);
         let notes = review.review_at_once(&inquiry.answer, &gateway.asker.cluster())?;
         Ok::<_, Problem>(match notes {
-            Some(notes) => Ok(draft.finish(&notes)),
+            Some(notes) => Ok(draft.finish(&notes, review.names_clock)),
             None => Err(Box::new(draft)),
         })
     });
@@ -80,7 +80,7 @@ async fn ask(
         Ok(response) => Ok(response),
         Err(draft) => {
             let notes = typed.review(&Queued(&gateway), draft.answer()).await?;
-            Ok(draft.finish(&notes))
+            Ok(draft.finish(&notes, typed.names_clock))
         }
     }
 }

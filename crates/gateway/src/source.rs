@@ -81,11 +81,15 @@ impl Source for Remote {
     /// No proof comes with it, so no count is taken as verified.
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, RemoteError> {
         let node = question.node.map(|node| self.cluster().roster().name(node));
+        let window = [question.scope.from, question.scope.to];
+        // The gateway would read these dates as typed times again. An earlier release takes no word.
+        let is_ahead = self.leads(window).await?.iter().any(|lead| lead.ms > 0);
+        let [from, to] = window.map(|it| format!("{it}{}", if is_ahead { " cluster" } else { "" }));
         let parameters = [
             ("tuple", question.tuple.clone()),
             ("node", node.unwrap_or_default()),
-            ("from", question.scope.from.to_string()),
-            ("to", question.scope.to.to_string()),
+            ("from", from),
+            ("to", to),
         ];
         let parameters = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
         let changes: Changes = self.get(&format!("/api/changes?{parameters}")).await?;

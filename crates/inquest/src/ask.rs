@@ -157,7 +157,12 @@ async fn ask_nodes(
     bar.finish_and_clear();
     let inquiry = inquiry?;
 
-    report(&inquiry.answer, &typed.review(&asker, &inquiry.answer).await?, json)?;
+    report(
+        &inquiry.answer,
+        &typed.review(&asker, &inquiry.answer).await?,
+        typed.names_clock,
+        json,
+    )?;
     if let Some(path) = save {
         write(&path, asker.save(&inquiry.answer, &inquiry.proof()))?;
     }
@@ -179,7 +184,7 @@ async fn ask_gateway(
     let typed = Typed::read(remote, verb, query, &Zoned::now()).await??;
     let (answer, proof) =
         showing_cause(remote, &typed, remote.ask(&typed.question), &ProgressBar::hidden()).await?;
-    report(&answer, &typed.review(remote, &answer).await?, json)?;
+    report(&answer, &typed.review(remote, &answer).await?, typed.names_clock, json)?;
     let rosters = remote.cluster().rosters().clone();
     if rosters.supersedes(known.rosters()) {
         let _best_effort = dir.keep_rosters(&rosters);
@@ -210,8 +215,13 @@ fn write(path: &Path, text: String) -> anyhow::Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
-pub fn report(answer: &Answer, notes: &[String], json: bool) -> anyhow::Result<()> {
-    let noted = Noted { answer, notes };
+pub fn report(
+    answer: &Answer,
+    notes: &[String],
+    names_clock: bool,
+    json: bool,
+) -> anyhow::Result<()> {
+    let noted = Noted { answer, notes, names_clock };
     if json {
         return exit::print_json(&noted);
     }

@@ -42,6 +42,8 @@ pub struct Lead {
     pub ms: u64,
     /// Whether the cluster leapt over that time, so that it is not also a date.
     pub is_skipped: bool,
+    /// Whether too few notaries tell of it to rule out a lie.
+    pub is_doubtful: bool,
 }
 
 impl Shifts {
@@ -49,7 +51,8 @@ impl Shifts {
     pub fn lead_at(&self, real: Time, present_ms: i64) -> Lead {
         let skips = |it: &Shift| it.kind != ShiftKind::Slew && it.from < real && real < it.until;
         let is_skipped = self.shifts.iter().any(skips);
-        let lead = |ms: i64| Lead { ms: ms.try_into().unwrap_or(0), is_skipped };
+        let lead =
+            |ms: i64| Lead { ms: ms.try_into().unwrap_or(0), is_skipped, is_doubtful: false };
         let mut after_ms = present_ms;
         for shift in self.shifts.iter().rev() {
             let before_ms = shift.lead_before_ms(after_ms);

@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
+use inquest_check::answer::Asked;
 use inquest_check::{Cluster, Scope};
 use inquest_net::Lead;
 use inquest_roster::{NodeId, Time};
 use jiff::Zoned;
 
+use crate::leads::MIN_LEAD_MS;
 use crate::when::Clock;
 use crate::{BadQuery, Query, Source, When, resolve};
 
@@ -21,6 +23,8 @@ pub struct Dated<T> {
     /// The window if its times were real ones, where they could be either.
     pub if_real: Option<Scope>,
     pub notes: Vec<String>,
+    /// Whether a command that repeats it must say that its times are the cluster's.
+    pub(crate) names_clock: bool,
     pub(crate) unconfirmed: Unconfirmed,
 }
 
@@ -63,6 +67,10 @@ pub async fn read_in_cluster_time<S: Source, T>(
     read: impl Fn(&Query, &Cluster, &Zoned) -> Result<T, BadQuery>,
     about: impl Fn(&T) -> Option<(Option<NodeId>, Scope)>,
 ) -> Result<Result<Dated<T>, BadQuery>, S::Error> {
+    let mut names_clock = [&query.at, &query.around, &query.from, &query.to]
+        .into_iter()
+        .filter_map(|text| When::parse(text.as_ref()?, now).ok()?.clock)
+        .any(|clock| clock != Clock::Asker);
     query.pin_sealed(source).await?;
     let first = resolve(source, |cluster| read(query, cluster, now)).await;
     let (cluster, mut notes) = (source.cluster(), query.notes(now));
@@ -71,6 +79,7 @@ pub async fn read_in_cluster_time<S: Source, T>(
             read,
             if_real: None,
             notes,
+            names_clock,
             unconfirmed: Unconfirmed::default(),
         }));
     };
@@ -94,20 +103,23 @@ pub async fn read_in_cluster_time<S: Source, T>(
     } else if clocks != [Some(Clock::Cluster); 2] {
         leads = source.leads([typed.from, typed.to]).await?;
     }
+    names_clock |= leads.iter().any(|lead| lead.ms > 0);
     if typed.to > instant && !leads[1].is_skipped && !clocks.contains(&Some(Clock::Real)) {
         leads = Default::default();
     }
     let is_real = leads[usize::from(typed.to != instant)].is_skipped;
     let [dated, if_real] = [is_real, true].map(|is_real| {
-        [0, 1].map(|end| match clocks[end].map_or(is_real, |clock| clock != Clock::Cluster) {
-            true => leads[end].ms,
-            false => 0,
+        [0, 1].map(|end| match clocks[end] {
+            Some(Clock::Real) => leads[end].ms,
+            Some(Clock::Asker) if is_real || !leads[end].is_doubtful => leads[end].ms,
+            None if is_real => leads[end].ms,
+            _ => 0,
         })
     });
     if if_real == [0; 2] {
         let now = now.saturating_add(Duration::from_millis(present.ms_since(instant)));
         let read = if is_present { read(query, &cluster, &now) } else { first };
-        return Ok(read.map(|read| Dated { read, if_real: None, notes, unconfirmed }));
+        return Ok(read.map(|read| Dated { read, if_real: None, notes, names_clock, unconfirmed }));
     }
 
     let read_ahead = |[from_ms, to_ms]: [u64; 2]| {
@@ -125,7 +137,16 @@ pub async fn read_in_cluster_time<S: Source, T>(
     }
     let other = (if_real != dated).then(|| read_ahead(if_real).ok()).flatten();
     let if_real = other.and_then(|other| Some(about(&other)?.1));
-    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes, unconfirmed }))
+    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes, names_clock, unconfirmed }))
+}
+
+/// A question with its window as it must be typed to get the same dates again. An answered window
+/// that ends in the future shows a lead, even if nobody was asked about one.
+pub(crate) fn as_typed_again(asked: &Asked, names_clock: bool) -> Asked {
+    let is_ahead = Time::parse(&asked.to).is_some_and(|to| to.ms_since(Time::now()) >= MIN_LEAD_MS);
+    let clock = if names_clock || is_ahead { " cluster" } else { "" };
+    let [from, to] = [&asked.from, &asked.to].map(|time| format!("{time}{clock}"));
+    Asked { from, to, ..asked.clone() }
 }
 
 pub(crate) fn ambiguous(lead_ms: u64) -> BadQuery {

@@ -13,12 +13,12 @@ use tokio::time::{Instant, timeout_at};
 use crate::liveness::is_down;
 
 /// A smaller lead is within what dates and clocks may be off by anyway.
-const MIN_LEAD_MS: u64 = 2_000;
+pub(crate) const MIN_LEAD_MS: u64 = 2_000;
 /// A write that was confirmed by some real time must not be missed for the jitter in a lead.
 const SLACK_MS: u64 = 250;
 const MAX_ASKED: usize = 15;
 const PATIENCE: Duration = Duration::from_secs(6);
-/// How long the rest are waited for, once most have replied or one knows of no lead.
+/// How long the rest are waited for, unless the replies so far leave a lead in doubt.
 const GRACE: Duration = Duration::from_secs(1);
 const REUSE: Duration = Duration::from_secs(1);
 
@@ -49,26 +49,32 @@ impl Poll {
         notaries.shuffle(&mut rand::rng());
         notaries.sort_by_cached_key(|&node| is_down(client, node));
         notaries.truncate(MAX_ASKED);
-        let mut deadline = Instant::now() + PATIENCE;
-        let mut calls: FuturesUnordered<_> =
-            notaries.iter().map(|&node| client.call(node, &Request::Shifts)).collect();
-        let (mut replies, mut calm) = (Vec::new(), 0);
-        while 2 * calm < notaries.len()
+        let calls = notaries.iter().map(|&node| client.call(node, &Request::Shifts));
+        Self::gather(calls.collect()).await
+    }
+
+    async fn gather(
+        mut calls: FuturesUnordered<impl Future<Output = Result<Response, CallError>>>,
+    ) -> Self {
+        let (asked, latest) = (calls.len(), Instant::now() + PATIENCE);
+        let (mut replies, mut calm, mut deadline) = (Vec::new(), 0, latest);
+        while 2 * calm < asked
             && let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await
         {
-            if let Ok(Response::Shifts(shifts)) = reply {
-                let now = Time::now();
-                calm += usize::from(never_led(&shifts, now));
-                replies.push((shifts, now));
-            } else if let Err(CallError::Refused(Refusal::Invalid(_))) = reply {
+            let shifts = match reply {
+                Ok(Response::Shifts(shifts)) => shifts,
                 // An earlier release keeps no notes.
-                calm += 1;
-            }
-            if calm > 0 || 2 * replies.len() > notaries.len() {
-                deadline = deadline.min(Instant::now() + GRACE);
-            }
+                Err(CallError::Refused(Refusal::Invalid(_))) => Shifts::default(),
+                _ => continue,
+            };
+            let now = Time::now();
+            calm += usize::from(never_led(&shifts, now));
+            replies.push((shifts, now));
+            // Liars may just be the first to reply.
+            let is_doubtful = (replies.len() / 2 + 1..=asked / 2).contains(&(replies.len() - calm));
+            deadline = if is_doubtful { latest } else { deadline.min(Instant::now() + GRACE) };
         }
-        Self { asked: notaries.len(), replies, ended: Instant::now() }
+        Self { asked, replies, ended: Instant::now() }
     }
 
     /// Liars cannot move a question, which takes most of those who were asked. Most of those who
@@ -81,7 +87,8 @@ impl Poll {
         }
         leads.sort_unstable_by_key(|lead| lead.ms);
         let is_skipped = 2 * leads.iter().filter(|lead| lead.is_skipped).count() > self.asked;
-        Lead { ms: leads[leads.len() / 2].ms.saturating_add(SLACK_MS), is_skipped }
+        let ms = leads[leads.len() / 2].ms.saturating_add(SLACK_MS);
+        Lead { ms, is_skipped, is_doubtful: 2 * leads.len() <= self.asked }
     }
 }
 
@@ -131,9 +138,36 @@ mod tests {
     fn only_most_of_the_notaries_move_a_question() {
         let ms = LEAD_MS + SLACK_MS;
         assert_eq!(poll(3, 4).lead_at(NOW), Lead::default());
-        assert_eq!(poll(2, 0).lead_at(NOW), Lead { ms, is_skipped: false });
-        assert_eq!(poll(4, 3).lead_at(NOW), Lead { ms, is_skipped: true });
+        assert_eq!(poll(2, 0).lead_at(NOW), Lead { ms, is_skipped: false, is_doubtful: true });
+        assert_eq!(poll(4, 3).lead_at(NOW), Lead { ms, is_skipped: true, is_doubtful: false });
         assert_eq!(poll(7, 0).lead_at(NOW.minus_ms(11_000)), Lead::default());
+    }
+
+    /// Each reply comes after its delay in milliseconds.
+    async fn lead_from(replies: Vec<(u64, Result<Response, CallError>)>) -> Lead {
+        let calls = replies.into_iter().map(|(delay_ms, reply)| async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            reply
+        });
+        Poll::gather(calls.collect()).await.lead_at(Time::now())
+    }
+
+    fn claim(lead_ms: i64) -> Result<Response, CallError> {
+        Ok(Response::Shifts(Shifts { lead_ms, ..Shifts::default() }))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn notaries_of_an_earlier_release_outvote_a_liar() {
+        let old = || (5, Err(CallError::Refused(Refusal::Invalid(String::new()))));
+        let lead = lead_from(vec![(1, claim(60_000)), old(), old(), old()]).await;
+        assert_eq!(lead, Lead::default());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_notaries_outvote_quick_liars() {
+        let mut replies = vec![(1, claim(0)), (2, claim(60_000)), (3, claim(60_000))];
+        replies.extend((0..4).map(|_| (3_000, claim(0))));
+        assert_eq!(lead_from(replies).await, Lead::default());
     }
 
     #[test]

@@ -5,8 +5,8 @@ use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
-use crate::dating::{Unconfirmed, ambiguous};
-use crate::screen::{Screen, printable};
+use crate::dating::{Unconfirmed, ambiguous, as_typed_again};
+use crate::screen::{Screen, printable, repeat_command};
 use crate::spelling::{self, may_be_about_a_typo};
 use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
 
@@ -14,6 +14,8 @@ use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
 #[derive(Clone)]
 pub struct Typed {
     pub question: Question,
+    /// For [`Noted::names_clock`].
+    pub names_clock: bool,
     query: Query,
     /// See [`Dated::if_real`].
     if_real: Option<Scope>,
@@ -52,8 +54,9 @@ impl Typed {
                 Err(mistake) => Err(mistake),
             };
         }
-        Ok(question.map(|Dated { read, if_real, notes, unconfirmed }| Self {
+        Ok(question.map(|Dated { read, if_real, notes, names_clock, unconfirmed }| Self {
             question: read,
+            names_clock,
             query,
             if_real,
             unconfirmed,
@@ -136,12 +139,20 @@ pub struct Noted<'a> {
     pub answer: &'a Answer,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     pub notes: &'a [String],
+    /// Whether the command that repeats the question must say that its times are the cluster's.
+    #[serde(skip)]
+    pub names_clock: bool,
 }
 
 impl Noted<'_> {
+    /// The command that asks exactly this question again.
+    pub fn command(&self) -> String {
+        repeat_command(&as_typed_again(&self.answer.question, self.names_clock))
+    }
+
     /// The notes go before the last line, which is the command that repeats the question.
     pub fn text(&self, zone: TimeZone) -> String {
-        let mut text = Screen::new(self.answer, zone).verdict();
+        let mut text = Screen::new(self.answer, zone).verdict_asked_by(self.command());
         let last_line = text.trim_end().rfind('\n').map_or(0, |at| at + 1);
         let notes = self.notes.iter().map(|note| format!("NOTE    {}\n", printable(note)));
         text.insert_str(last_line, &notes.collect::<String>());

@@ -1,7 +1,8 @@
 //! Wrong wall clocks, on one machine and on all. These tests need `faketime`.
 
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -78,6 +79,7 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     let changes = site.run(&["changes", "originate(_)", "--from", &before, "--to", &real]);
     assert!(changes.to_string().contains("10.2.0.0/16"), "{changes}");
     assert_eq!(site.run(&past)["digest"], digest);
+    assert_asked_line_repeats(&site, &["get", "r-0", "originate(_)"]);
 
     let old = site.run(&["history", "r-0", "originate(10.1.0.0/16)", "--to", &before]);
     let event = old["changes"][0]["id"].as_str().unwrap();
@@ -109,6 +111,12 @@ fn a_small_lead_denies_no_write_at_its_real_time() {
     let time = Time::now().to_string();
     site.refuse(&["get", "r-0", TUPLE, "--at", &time], "is ambiguous");
     assert_eq!(held(&format!("{time} real"))[1], TUPLE);
+    for verb in [&["get", "r-0"][..], &["changes"]] {
+        let window = ["originate(_)", "--at", &format!("{time} real")];
+        assert_asked_line_repeats(&site, &[verb, &window].concat());
+    }
+    let changes = ["changes", "originate(_)", "--at", &format!("{time} real")];
+    assert_eq!(through_a_gateway(&site, &changes)["complete"], true);
     assert_eq!(held(&format!("{time} cluster")), json!(["originate(10.1.0.0/16)"]));
     assert_eq!(
         site.run(&["get", "r-0", "originate(10.1.0.0/16)", "--at", &time])["complete"],
@@ -175,6 +183,29 @@ fn start_all(site: &mut Site) {
 
 fn set_clocks(site: &Site, ahead_s: f64) {
     NODES.into_iter().for_each(|name| site.set_clock(name, ahead_s));
+}
+
+fn assert_asked_line_repeats(site: &Site, question: &[&str]) {
+    let asked_line = |words: &[&str]| {
+        let text = String::from_utf8(site.command(words).output().unwrap().stdout).unwrap();
+        text.rsplit_once("ASKED   inquest ").expect("an answer").1.to_owned()
+    };
+    let line = asked_line(question);
+    assert!(line.contains("Z cluster'"), "{line}");
+    let words = shlex::split(&line).unwrap();
+    assert_eq!(asked_line(&words.iter().map(String::as_str).collect::<Vec<_>>()), line);
+}
+
+fn through_a_gateway(site: &Site, question: &[&str]) -> Value {
+    let mut serve = site.command(&["serve", "--listen", "127.0.0.1:0", "--json"]);
+    let mut gateway = serve.stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(gateway.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let url = serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned();
+    let output = site.command(question).args(["--json", "--gateway", &url]).output();
+    gateway.kill().and_then(|()| gateway.wait()).unwrap();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
 }
 
 fn status_text(site: &Site) -> (Option<i32>, String) {

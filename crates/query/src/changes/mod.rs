@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::report::{ChangedKey, ChangedTuple, Changes};
 use crate::allowance::Deadlines;
-use crate::dating::read_in_cluster_time;
+use crate::dating::{as_typed_again, read_in_cluster_time};
 use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
 
 /// Resets are listed like a table of this name, and can be asked for by it.
@@ -144,12 +144,14 @@ pub async fn ask_changes<S: Source>(
     now: &Zoned,
 ) -> Result<Result<Changes, BadQuery>, S::Error> {
     let about = |question: &ChangesQuestion| Some((question.node, question.scope));
-    let (unconfirmed, (question, notes)) =
-        match read_in_cluster_time(source, &mut query, now, Query::changes, about).await? {
-            Ok(dated) => (dated.unconfirmed, dated.covering_both(|question| &mut question.scope)),
-            Err(mistake) => return Ok(Err(mistake)),
-        };
+    let dated = match read_in_cluster_time(source, &mut query, now, Query::changes, about).await? {
+        Ok(dated) => dated,
+        Err(mistake) => return Ok(Err(mistake)),
+    };
+    let (unconfirmed, names_clock) = (dated.unconfirmed, dated.names_clock);
+    let (question, notes) = dated.covering_both(|question| &mut question.scope);
     let mut changes = source.changes(&question).await?;
+    changes.command = report::command(&as_typed_again(&changes.question, names_clock));
     if let Err(mistake) = unconfirmed.check(source).await {
         return Ok(Err(mistake));
     }

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use inquest_check::Answer;
+use inquest_net::Lead;
 use inquest_roster::{Member, Roster, Rosters, SecretKey, Standing, Timing};
 
 use super::*;
@@ -10,8 +11,8 @@ const NODES: u16 = 8;
 const LIARS: u16 = 5;
 const TRUE_COUNT: u64 = 4;
 
-/// Sealed logs in which every key changed [`TRUE_COUNT`] times.
-struct Sealed(Arc<Cluster>);
+/// Sealed logs in which every key changed [`TRUE_COUNT`] times, and the lead of their dates.
+struct Sealed(Arc<Cluster>, Lead);
 
 impl Source for Sealed {
     type Error = &'static str;
@@ -28,8 +29,8 @@ impl Source for Sealed {
         Err("not asked for")
     }
 
-    async fn leads(&self, _: [Time; 2]) -> Result<[inquest_net::Lead; 2], Self::Error> {
-        Err("not asked for")
+    async fn leads(&self, _: [Time; 2]) -> Result<[Lead; 2], Self::Error> {
+        Ok([self.1; 2])
     }
 
     async fn changes(&self, _: &ChangesQuestion) -> Result<Changes, Self::Error> {
@@ -129,7 +130,7 @@ async fn no_key_is_ranked_while_a_busier_one_is_missing() {
 
 #[tokio::test]
 async fn liars_cannot_put_keys_of_their_choice_at_the_top() {
-    let (sealed, mut tally) = (Sealed(Arc::new(cluster())), Tally::default());
+    let (sealed, mut tally) = (Sealed(Arc::new(cluster()), Lead::default()), Tally::default());
     let key = |number| route(&sealed.0, number);
     for node in 0..NODES {
         let (key, count) = if node < LIARS { (key(node), u64::MAX) } else { (key(99), TRUE_COUNT) };
@@ -142,4 +143,19 @@ async fn liars_cannot_put_keys_of_their_choice_at_the_top() {
     let [only] = &tally.by_tuple()[..] else { panic!("a false count is still listed") };
     assert!(only.len() == usize::from(NODES - LIARS) && only[0].1.key == key(99));
     assert!(tally.gaps.keys().copied().eq((0..LIARS).map(NodeId)));
+}
+
+#[tokio::test]
+async fn a_lead_that_few_notaries_tell_of_moves_no_relative_time() {
+    let now: Zoned = "2027-01-04T12:00:00Z[UTC]".parse().unwrap();
+    let typed = Time::from(now.timestamp()).minus_ms(300_000);
+    for (is_doubtful, meant) in [(false, typed.plus_ms(60_000)), (true, typed)] {
+        let lead = Lead { ms: 60_000, is_skipped: false, is_doubtful };
+        let source = Sealed(Arc::new(cluster()), lead);
+        let mut query = Query { at: Some("-5m".into()), ..Query::default() };
+        let about = |scope: &Scope| Some((None, *scope));
+        let dated = read_in_cluster_time(&source, &mut query, &now, Query::scope, about).await;
+        let dated = dated.unwrap().unwrap();
+        assert_eq!((dated.read.to, dated.if_real.is_some()), (meant, is_doubtful));
+    }
 }

@@ -38,7 +38,12 @@ impl<'a> Screen<'a> {
         Self { answer, zone, by_id, text: String::new() }
     }
 
-    pub fn verdict(mut self) -> String {
+    pub fn verdict(self) -> String {
+        let command = repeat_command(&self.answer.question);
+        self.verdict_asked_by(command)
+    }
+
+    pub(crate) fn verdict_asked_by(mut self, command: String) -> String {
         match self.answer.question.verb.as_str() {
             "get" | "find" => self.holdings(),
             "history" => self.history(),
@@ -56,7 +61,7 @@ impl<'a> Screen<'a> {
             self.line("LIMIT", limit.clone());
         }
         self.trust();
-        self.line("ASKED", repeat_command(&self.answer.question));
+        self.line("ASKED", command);
         self.text
     }
 

@@ -1,0 +1,14 @@
+# After fast clocks, an answer's own dates were read as typed times
+
+**How it showed.** After a start with clocks 15 s ahead, `changes --gateway` with a time exited 1: "the gateway sent a reply to another question". The `ASKED` line exited 2 as ambiguous,
+and that of `changes` widened its window each time. The web page's links passed on their dates in the same way.
+
+**Cause.** All of them wrote the cluster's dates without the word ` cluster`.
+
+**Fix.** The client adds it for a gateway that knows of a lead. `ASKED` has it if the question named a clock, met a lead, or ends in the asker's future. The page adds it to each window that is from an answer.
+
+**Tests.** `a_small_lead_denies_no_write_at_its_real_time`, and "a permalink asks by the cluster's dates" in `web/test/page.test.js`.
+
+**Cost.** One more request for `changes --gateway`.
+
+**What is left.** A saved answer does not hold the lead, so its `ASKED` line lacks the word once its dates have passed. So do the other commands that an answer suggests. They may exit 2, and then say what to add.
