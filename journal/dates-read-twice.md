@@ -5,10 +5,10 @@ and that of `changes` widened its window each time. The web page's links passed 
 
 **Cause.** All of them wrote the cluster's dates without the word ` cluster`.
 
-**Fix.** The client adds it for a gateway that knows of a lead. `ASKED` has it if the question named a clock, met a lead, or ends in the asker's future. The page adds it to each window that is from an answer.
+**Fix.** The client adds it, and asks again without it if a gateway of 0.2.0 refuses. `ASKED` has it if the question named a clock, met a lead, or ends in the asker's future. The page adds it to each window that is from an answer.
 
 **Tests.** `a_small_lead_denies_no_write_at_its_real_time`, and "a permalink asks by the cluster's dates" in `web/test/page.test.js`.
 
-**Cost.** One more request for `changes --gateway`.
+**Cost.** One more request for `changes` through a gateway of 0.2.0.
 
 **What is left.** A saved answer does not hold the lead, so its `ASKED` line lacks the word once its dates have passed. So do the other commands that an answer suggests. They may exit 2, and then say what to add.

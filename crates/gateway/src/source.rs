@@ -8,7 +8,7 @@ use inquest_query::{Changes, ChangesQuestion, STALE_MS, Source};
 use inquest_roster::{NodeId, Time};
 
 use crate::gateway::Gateway;
-use crate::{Problem, Remote, RemoteError};
+use crate::{Cause, Problem, Remote, RemoteError};
 
 /// The gateway's own asker, under the limits that hold for every client.
 pub(crate) struct Queued<'a>(pub &'a Arc<Gateway>);
@@ -81,18 +81,23 @@ impl Source for Remote {
     /// No proof comes with it, so no count is taken as verified.
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, RemoteError> {
         let node = question.node.map(|node| self.cluster().roster().name(node));
-        let window = [question.scope.from, question.scope.to];
-        // The gateway would read these dates as typed times again. An earlier release takes no word.
-        let is_ahead = self.leads(window).await?.iter().any(|lead| lead.ms > 0);
-        let [from, to] = window.map(|it| format!("{it}{}", if is_ahead { " cluster" } else { "" }));
-        let parameters = [
-            ("tuple", question.tuple.clone()),
-            ("node", node.unwrap_or_default()),
-            ("from", from),
-            ("to", to),
-        ];
-        let parameters = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
-        let changes: Changes = self.get(&format!("/api/changes?{parameters}")).await?;
+        let path = |clock: &str| {
+            let parameters = [
+                ("tuple", question.tuple.clone()),
+                ("node", node.clone().unwrap_or_default()),
+                ("from", format!("{}{clock}", question.scope.from)),
+                ("to", format!("{}{clock}", question.scope.to)),
+            ];
+            let query = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
+            format!("/api/changes?{query}")
+        };
+        // Without the word, these dates could be taken for real times. 0.2.0 does not know it.
+        let changes: Changes = match self.get(&path(" cluster")).await {
+            Err(RemoteError::Refused(problem)) if problem.cause == Cause::Usage => {
+                self.get(&path("")).await?
+            }
+            reply => reply?,
+        };
         if changes.seal.roster != self.cluster().rosters().fingerprint().to_string() {
             self.refresh_roster().await?;
         }
