@@ -7,6 +7,7 @@ mod history;
 mod holding;
 mod outset;
 mod premises;
+mod severed;
 mod sweep;
 mod ways;
 

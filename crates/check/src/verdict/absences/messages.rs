@@ -8,7 +8,7 @@ use super::Reason;
 use super::cures::{Goal, Toll, Way};
 use crate::WhyNotQuery;
 use crate::queries::{Absence, Fate, WhyNotFinding, is_exclusion};
-use crate::verdict::graph::Graph;
+use crate::verdict::graph::{Graph, Id};
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
 const PROMPT_MS: u64 = 1_000;
@@ -61,6 +61,45 @@ impl<'w> Graph<'w> {
         };
         self.why_not.ways.push(Way { leaves: vec![leaf], ..Way::to(at) });
         Some(format!("the roster excludes {}", self.cluster.roster().name(peer)))
+    }
+
+    /// A choice is not all that is awaited if its message could not arrive. So where one is, each way
+    /// that waits for a send over a link that is down also needs that link back.
+    pub(super) fn follow_severed_links(&mut self) {
+        let mut leaves = self.why_not.ways.iter().flat_map(|way| &way.leaves);
+        if !leaves.any(|&(reason, _)| reason == Reason::NotChosen) {
+            return;
+        }
+        let first = self.vertices.len();
+        for index in 0..self.why_not.ways.len() {
+            let Way { goal, needs, leaves, .. } = &self.why_not.ways[index];
+            if let (&Goal::Vertex(at), &[(Goal::Vertex(unsent), _)], []) =
+                (goal, &needs[..], &leaves[..])
+                && let (Id::Absent(node, _), Id::Absent(peer, _)) =
+                    (&self.vertices[at].id, &self.vertices[unsent].id)
+                && node != peer
+                && let Some(reset) = self.severing(at, *peer)
+            {
+                self.why_not.ways[index].leaves.push((Reason::Reset, reset));
+            }
+        }
+        self.expand_from(first);
+    }
+
+    /// The vertex of the reset that has kept the link from a peer down. A peer that has nothing to
+    /// send opens no session, so it must still stand by something that was dropped.
+    fn severing(&mut self, at: usize, peer: NodeId) -> Option<usize> {
+        let (node, query) = (self.vertices[at].id.node(), WhyNotQuery::Severed(peer));
+        let WhyNotFinding::Severed(dropped) = self.why_not_query(node, query, Some(at))? else {
+            return None;
+        };
+        let mut went = None;
+        for (position, sent) in dropped {
+            if self.absence(peer, sent, Some(at)).is_some_and(|it| !it.standing.is_empty()) {
+                went = went.or(Some(*position));
+            }
+        }
+        self.reset_under(at, went?)
     }
 
     /// A node that stands still keeps what has been withdrawn since. To get that from it would cure

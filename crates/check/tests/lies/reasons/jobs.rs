@@ -173,6 +173,55 @@ fn a_worker_that_the_roster_excludes_is_the_cause() {
     assert_eq!(causes(&answer), ["r-0 Absent stored(r-4, j, t0, 1)"]);
 }
 
+/// `r-2` runs one of two tasks when it falls silent, and `r-0` resets its link.
+fn with_a_silent_worker() -> Stage {
+    let mut stage = Stage::new(&[]);
+    submit(&mut stage, &[Vec::new(), Vec::new()], 1);
+    stage.wait(1);
+    stage.nodes[2].outgoing[0] = None;
+    stage.wait(4);
+    stage.reset(0, 2);
+    stage.wait(1);
+    stage
+}
+
+#[test]
+fn a_task_is_not_just_running_on_a_worker_that_fell_silent() {
+    let mut stage = with_a_silent_worker();
+    for text in ["done(j)", "partition(j, t1)"] {
+        let answer = stage.why_not(0, text);
+        assert_eq!(causes(&answer), ["r-0 Reset reset(r-2)"], "{text}");
+        assert!(answer.is_clean() && answer.outcome == Some(Outcome::SentNotReceived));
+    }
+    assert_eq!(stage.why_not(0, "partition(j, t0)").outcome, Some(Outcome::NotChosen));
+
+    stage.reopen(2, 0);
+    stage.wait(1);
+    let answer = stage.why_not(0, "done(j)");
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NotChosen));
+}
+
+#[test]
+fn a_link_that_stays_closed_for_want_of_messages_is_no_cause() {
+    let rules = "input up(peer: node). input open(k: text). input greet(k: text). choice ok(k: text).
+        message hello(peer: node, k: text). message fine(peer: node, k: text).
+        allow check: ok(K) :- open(K).
+        rule wave: hello(P, K) :- up(P), greet(K).
+        rule tell: fine(P, K) :- up(P), ok(K).";
+    let mut stage = Stage::of(2, rules, &[]);
+    ["up(r-0)", "open(x)", "greet(x)"].into_iter().for_each(|it| _ = stage.put(1, it));
+    stage.wait(1);
+    stage.retract(1, "greet(x)");
+    stage.flush(1);
+    stage.nodes[1].outgoing[0] = None;
+    stage.wait(4);
+    stage.reset(0, 1);
+    stage.wait(1);
+    let answer = stage.why_not(0, "fine(r-1, x)");
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NotChosen), "{answer:#?}");
+    assert_eq!(causes(&answer), ["r-1 Absent ok(x)"]);
+}
+
 /// `r-2` waits for the output of a task that hangs, and for a moment claims to have it.
 #[test]
 fn a_task_that_hangs_behind_a_liar_is_a_lead() {
