@@ -452,6 +452,22 @@ pub fn named<'a>(answer: &'a Answer, ids: &[String]) -> Named<'a> {
     ids.iter().map(vertex).map(|it: &Vertex| (&*it.node, it.kind, &*it.tuple)).collect()
 }
 
+#[test]
+fn a_retraction_that_is_logged_twice_is_explained_by_the_first() {
+    for pause in [0, 2, 8] {
+        let mut stage = quiet(&LINE);
+        let real = format!("r-0@{}", stage.retract(0, ORIGIN));
+        stage.wait(pause);
+        let tuple = stage.tuple(ORIGIN).key_only();
+        stage.forge(0, Event { tuple, present: false, cause: Cause::Input });
+        stage.wait(1);
+        for answer in [burst(&stage, 0, ORIGIN), stage.why(0, ORIGIN), burst(&stage, 2, ROUTE)] {
+            assert_eq!(answer.root_causes, [&*real], "after {pause} s");
+        }
+        assert_eq!(stage.why_not(2, ROUTE).root_causes, [real], "after {pause} s");
+    }
+}
+
 /// `r-1` cites an offer of another prefix, which `r-2` then withdraws.
 #[test]
 fn what_a_false_step_cites_gives_no_lead() {

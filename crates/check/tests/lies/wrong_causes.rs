@@ -100,6 +100,18 @@ fn a_liar_that_keeps_back_a_better_rival_is_named() {
 }
 
 #[test]
+fn a_repeated_retraction_does_not_stand_in_for_the_real_one() {
+    let mut stage = market(&[(2, "wanted(x)"), (0, "price(x, 2)"), (1, "price(x, 5)")]);
+    let real = format!("r-0@{}", stage.retract(0, "price(x, 2)"));
+    stage.wait(1);
+    let (tuple, cause) = (stage.tuple("price(x, 2)").key_only(), inquest_rules::Cause::Input);
+    stage.forge(0, inquest_rules::Event { tuple, present: false, cause });
+    stage.wait(1);
+    let answer = stage.why_not(2, "buy(x)");
+    assert_eq!(answer.root_causes[0], real, "{:?}", describe(&answer));
+}
+
+#[test]
 fn a_new_member_is_named_beside_the_choice_that_it_lacks() {
     let rules = "input plan(k: text). input item(k: text, i: int). choice ok(k: text, i: int).
         derived all(k: text).

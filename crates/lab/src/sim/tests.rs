@@ -127,7 +127,7 @@ fn seeds_of_a_sweep_that_once_showed_something_false() {
         (58_007_614, "the one correct witness of a stonewaller had not been taken back yet"),
         (91_000_314, "the judge saw no link from a repeated input to the one that it repeats"),
         (91_001_598, "the same, for a derived value that was renewed"),
-        (91_002_706, "the same, for a repeated retraction"),
+        (91_002_706, "a repeated retraction was taken for the change"),
         (91_003_158, "a message whose withdrawal its sender had lost was shown on its way"),
         (91_001_057, "a lead's trail went through a send that its receiver disproves"),
     ];

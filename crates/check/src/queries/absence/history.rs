@@ -45,7 +45,7 @@ impl<'a> History<'a> {
             let is_all = found.len() < limit;
             let last = found.into_iter().rfind(|change| belongs(keys, change));
             if last.is_some() || is_all {
-                return Ok(last);
+                return last.map(|it| self.without_repeats(it)).transpose();
             }
         }
         Err(Unread::TooLarge)
@@ -98,7 +98,20 @@ impl<'a> History<'a> {
             return Err(Unread::TooLarge);
         }
         let last: BTreeMap<_, _> = changes.iter().map(|change| (&change.key, change)).collect();
-        Ok(last.into_values().filter(|it| !it.live && belongs(inputs, it)).cloned().collect())
+        let gone = last.into_values().filter(|it| !it.live && belongs(inputs, it));
+        gone.map(|it| self.without_repeats(it.clone())).collect()
+    }
+
+    /// If a change takes away what was not there, the one that did take it away.
+    fn without_repeats(&self, change: Version) -> Read<Version> {
+        let (log, floor) = (&self.view.log, self.view.floor);
+        if change.live || log.version(&change.key, change.position)?.is_some() {
+            return Ok(change);
+        }
+        let reach = Reach { whole_key: true, snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
+        let earlier = log.changes_within(&change.key, floor..change.position, MAX_CHANGES, reach)?;
+        let repeats = earlier.versions.into_iter().rev().take_while(|it| !it.live);
+        Ok(repeats.last().unwrap_or(change))
     }
 
     /// The last changes to some keys, oldest first.
