@@ -171,6 +171,17 @@ impl Case<'_> {
                 return Err(format!("{} is a bystander", named[at]));
             }
         }
+        // Where undoing is enough, the first change that is named takes no other value to matter.
+        let undone = named.iter().filter_map(input).map(|it| self.edit(it, &it.before));
+        let undone = undone.collect_vec();
+        if let Some((first, others)) = undone.split_first().filter(|_| !cures.is_empty()) {
+            let decides = |some: Vec<&Edit>| {
+                !self.is_cured_by(&some) && self.is_cured_by(&[&some[..], &[first]].concat())
+            };
+            if !self.stands && !others.iter().take(8).powerset().any(decides) {
+                return Err("undoing the first change that is named makes no difference".to_owned());
+            }
+        }
         Ok(!cures.is_empty())
     }
 
