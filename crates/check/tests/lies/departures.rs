@@ -67,6 +67,36 @@ fn what_an_excluded_node_withdrew_stays_withdrawn() {
 }
 
 #[test]
+fn an_older_withdrawal_does_not_hide_the_exclusion_of_the_last_origin() {
+    for standing in EXCLUDED {
+        let mut stage = withdrawn_at(2, &[(0, 1, 1), (1, 2, 1)]);
+        stage.put(0, &format!("originate({PREFIX})"));
+        stage.wait(9);
+        exclude(&mut stage, 0, standing);
+        let answer = stage.why_not(2, ROUTE);
+        assert_cause(&answer, Outcome::Withdrawn, "r-1", Kind::Reset);
+        assert_eq!(answer.root_causes.len(), 2, "the older withdrawal is a cure too");
+    }
+}
+
+#[test]
+fn the_exclusion_of_a_node_on_the_way_is_no_cause_once_the_origin_has_withdrawn() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (0, 4, 1)]);
+    stage.put(3, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    stage.retract(3, &format!("originate({PREFIX})"));
+    stage.wait(9);
+    stage.retract(0, "link(r-1, 1)");
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    stage.nodes[0].outgoing[1] = None;
+    exclude(&mut stage, 1, Standing::Retired);
+    let answer = stage.why_not(2, ROUTE);
+    assert_cause(&answer, Outcome::Withdrawn, "r-3", Kind::Retract);
+    assert_eq!(answer.root_causes.len(), 1);
+}
+
+#[test]
 fn what_only_an_excluded_node_had_is_unreachable() {
     for (lookback_ms, kind) in [(60_000, Kind::Input), (6_000, Kind::Standing)] {
         let mut stage = Stage::new(&[]);

@@ -109,7 +109,8 @@ impl<'a> History<'a> {
             return Ok(change);
         }
         let reach = Reach { whole_key: true, snapshots: SNAPSHOTS_FOR_ONE, ..Reach::ALL };
-        let earlier = log.changes_within(&change.key, floor..change.position, MAX_CHANGES, reach)?;
+        let earlier =
+            log.changes_within(&change.key, floor..change.position, MAX_CHANGES, reach)?;
         let repeats = earlier.versions.into_iter().rev().take_while(|it| !it.live);
         Ok(repeats.last().unwrap_or(change))
     }

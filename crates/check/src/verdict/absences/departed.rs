@@ -1,9 +1,11 @@
 //! The inputs of nodes that the roster has excluded. No absence leads to those nodes.
 
+use inquest_log::Entry;
 use inquest_roster::NodeId;
 use inquest_rules::Pattern;
 
 use super::Reason;
+use super::cures::{Cures, Leaf};
 use crate::WhyNotQuery;
 use crate::queries::{Left, Outset, WhyNotFinding};
 use crate::verdict::graph::Graph;
@@ -14,6 +16,23 @@ impl Graph<'_> {
         let cutoff = self.question.scope.cutoff();
         let reaches = |node| self.seal.row(node).is_some_and(|row| row.head.body.closed >= cutoff);
         outset.departed.iter().copied().filter(|&node| reaches(node)).collect()
+    }
+
+    /// The exclusion among some cures that ended the last match, if the excluded node still had the
+    /// input that another took back with a `retraction`.
+    pub(super) fn exclusion_that_ended(
+        &mut self,
+        cures: &Cures,
+        retraction: usize,
+    ) -> Option<Leaf> {
+        let [(Reason::Expelled, ..)] = cures.leaves_of_one[..] else { return None };
+        let reset = *self.trail_from(self.why_not.ending?).last()?;
+        let leaf = *cures.leaves.iter().find(|it| it.0 == Reason::Expelled && it.2 == reset)?;
+        let Entry::Reset { peer, .. } = self.step_at(reset)?.record.entry else { return None };
+        let key = self.step_at(retraction)?.record.entry.event()?.tuple.key();
+        let query = WhyNotQuery::Left(Box::new(self.cluster.latest_program().pattern_of_key(key)?));
+        let left = self.why_not_query(peer, query, Some(reset))?;
+        matches!(left, WhyNotFinding::Left(Left::Standing(_))).then_some(leaf)
     }
 
     /// Gives the absence `at` the last record that an excluded node has of an input as a cause.

@@ -176,6 +176,11 @@ impl Graph<'_> {
                 || (is_hopeless && !failed.is_empty())
                 || (is_gone && cost.of(Toll::Unheard) > 0)
             {
+                let is_source =
+                    |it: &&Leaf| it.0 == Reason::Withdrawn && self.mentions(it.2, subject);
+                let source = leaves.iter().find(is_source).map(|it| it.2);
+                let exclusion = source.and_then(|it| self.exclusion_that_ended(&cures, it));
+                leaves.splice(..0, exclusion);
                 break;
             }
             let rehearsal = self.rehearse(&cures.one);

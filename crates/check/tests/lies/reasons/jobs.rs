@@ -203,7 +203,8 @@ fn a_task_is_not_just_running_on_a_worker_that_fell_silent() {
 
 #[test]
 fn a_link_that_stays_closed_for_want_of_messages_is_no_cause() {
-    let rules = "input up(peer: node). input open(k: text). input greet(k: text). choice ok(k: text).
+    let rules =
+        "input up(peer: node). input open(k: text). input greet(k: text). choice ok(k: text).
         message hello(peer: node, k: text). message fine(peer: node, k: text).
         allow check: ok(K) :- open(K).
         rule wave: hello(P, K) :- up(P), greet(K).
