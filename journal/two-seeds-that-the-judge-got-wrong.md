@@ -7,6 +7,6 @@ The judge has no new excuse: the run now demands that the witness is taken back,
 **91000314: a cause that hangs from a false step.** A liar logged an input that already stood. That falsifies nothing, and is among the departures that prove no lie.
 `why` about the repeat shows the first record as its cause, which is right. The judge knew no link between two records of one value, and now accepts one if the key had
 no other value in between. Seed 91001598 is the same for a route that a correct node renewed.
-Seed 91002706 looked alike, but there [the answer was wrong](retraction-logged-twice.md).
+Seed 91002706 looked alike, but there [the answer was wrong](a-repeated-retraction-as-the-change.md).
 
 **Test.** The seeds, in `seeds_of_a_sweep_that_once_showed_something_false`.

@@ -111,12 +111,12 @@ fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
     }
 }
 
-/// Whether all records of a key from `first` up to a later one, `last`, give it the same value.
+/// Whether all records of a key from `first` up to a later one, `last`, give it the same value, or none.
 fn is_renewed_until(truth: &Truth, node: NodeId, first: Position, last: Position) -> bool {
     let Some(given) = truth.event(node, first) else { return false };
     let later = (first..=last).filter_map(|at| truth.event(node, at));
     let mut of_key = later.filter(|it| it.tuple.key() == given.tuple.key());
     first < last
         && truth.event(node, last).is_some_and(|it| it.tuple == given.tuple)
-        && of_key.all(|it| it.present && it.tuple == given.tuple)
+        && of_key.all(|it| it.present == given.present && it.tuple == given.tuple)
 }
