@@ -72,7 +72,8 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
                     logged_trigger(truth, vertex).filter(|_| vertex.kind != Kind::Standing);
                 let is_behind = |it: &&Vertex| {
                     vertex.kind == Kind::Reset && it.behind.as_ref() == Some(&vertex.id)
-                        || it.behind.as_ref() == Some(&vertex.id) && bears_on(truth, it, vertex)
+                        || it.behind.as_ref() == Some(&vertex.id)
+                            && bears_on(truth, answer, it, vertex)
                         || trigger.as_ref() == Some(&it.id)
                 };
                 let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
@@ -88,7 +89,10 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
 /// Whether the rules read the key of `cause` for that of `effect`, it is the same message at its
 /// sender, it gave the value that `effect` renews, or it is a reset, a new session or a change of rules
 /// at the same node.
-fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
+fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> bool {
+    // A repeated retraction is the change to explain only if the question leaves out the first.
+    let asked = &answer.question;
+    let is_left_out = asked.event.is_some() || (asked.from != asked.to && cause.time < asked.from);
     let (Some((from, cause)), Some((node, position))) =
         (record_of(truth, &cause.id), record_of(truth, &effect.id))
     else {
@@ -102,7 +106,11 @@ fn bears_on(truth: &Truth, cause: &Vertex, effect: &Vertex) -> bool {
                 && send.tuple.peer() == node
                 && send.tuple.mirrored(from).key() == effect.key()
         }
-        Some(_) if is_renewed_until(truth, node, cause, position) => true,
+        Some(first)
+            if (first.present || is_left_out) && is_renewed_until(truth, node, cause, position) =>
+        {
+            true
+        }
         Some(read) => {
             let programs = (0..).map_while(|version| truth.cluster.program(version));
             let mut affected = programs.flat_map(|program| program.affected(node, read));
