@@ -18,6 +18,8 @@ use crate::exit;
 
 const NODES: usize = 40;
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A burst of changes ends after this long without one.
+const QUIET: Duration = Duration::from_secs(5);
 const ROUTE: &str = "route(10.4.0.0/16)";
 
 /// Two ways from r-0 to r-6, of which the first is cheaper. Every other node hangs off these.
@@ -69,6 +71,8 @@ impl Stage {
         heading("A link goes down, and a route far away flips.");
         self.show(&["put", "r-0", "originate(10.4.0.0/16)"]).await?;
         self.wait_until("r-20", ROUTE, Some("r-1, r-0")).await?;
+        // Any sooner, the flip would be part of the burst in which the route appeared.
+        tokio::time::sleep(QUIET).await;
         self.show(&["drop", "r-1", "link(r-0)"]).await?;
         self.wait_until("r-20", ROUTE, Some("r-4, r-0")).await?;
         self.show(&["why", "r-20", ROUTE]).await

@@ -137,6 +137,7 @@ fn the_demo_finds_its_causes_and_leaves_nothing() {
     let answers: Vec<_> = ran.stdout.split("$ inquest why").skip(1).collect();
     let causes = ["link(r-0", "deny(r-13", "evict(report", "link(r-0", "r-12"];
     assert_eq!(answers.len(), causes.len(), "{ran}");
+    assert!(answers[0].contains("\nFLIPPED"), "{ran}");
     for (answer, cause) in answers.iter().zip(causes) {
         assert!(answer.split("\n\n").next().unwrap().contains(cause), "{cause} in {ran}");
     }
