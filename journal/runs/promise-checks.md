@@ -1,6 +1,6 @@
 # Checks of the promises
 
-Every run between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had five to twelve cores,
+Every run between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had four to twelve cores,
 which were often saturated and shared with other work. "Load" is the load average of the whole machine, which has 32 cores. A run is *starved* where `status` alone took seconds. The commit is that of the binary,
 a debug build unless marked "rel".
 
@@ -25,11 +25,13 @@ sockets. After run 1 the load was lowered to fit the cores.
 | 12 | 9db1f3b | 291003 | As run 9; load 100 to 365 | 21,507 | 1,471 | **Broken:** an answer that was saved while three notaries were retired exited 3 in `check` a second later. All else held. |
 | 13 | 14ba432 | 291004 | As run 9; load 175 to 410 | 25,799 | 1,714 | Held. |
 | 14 | 9f86ccf | 291005 | As run 9; load 75 to 230 | 27,343 | 1,827 | Held. |
+| 15 | 457d403 | 371001 | As run 9; load 5 to 55 | 21,384 | 1,439 | Held. Three questions about the sealed past exited 1 in the second when all notaries were down. |
+| 16 | 457d403 | 371002 | 13 crashes, 4 partitions; load 5 to 55 | 51,661 | 2,269 | Held. The horizon was 10.1 s behind 3 s after all nodes were started again, which the check excuses. The slowest questions took 25 s without a quorum, and 22 s with one. |
 
-Runs 9 to 14 had at most half of the full rate of events and questions.
+Runs 9 to 16 had at most half of the full rate of events and questions.
 
 Run 4 also reported nine answers with no gap at a paused node. That check was wrong: it counts the pause from the fault's start, but a kill that comes first took over a minute, and
-the node still ran. Pausing before the kill makes it right and as strict. Runs 7 to 14 have that change.
+the node still ran. Pausing before the kill makes it right and as strict. Runs 7 to 16 have that change.
 
 ## tools/history
 
@@ -65,6 +67,10 @@ the node still ran. Pausing before the kill makes it right and as strict. Runs 7
 | 14ba432 | 5108 | 19: an upgrade from 0.2.0, floods, access, new keys; load 370 | 270 | 553 | **Broken:** seven copies. All else held. |
 | 9f86ccf | 5109 | 2 floods; load 150 to 230 | 84 | 345 | **Broken:** seven copies. All else held. |
 | 2006142 to 9f86ccf | CI, 19 times, 12 of them with no partitions; load 50 to 370 | 7 to 13 | 116 to 174 | 479 to 881 | Held. |
+| 457d403 | 371003 | 69, of most kinds, on 12 nodes; load 5 to 55 | 371 | 2,146 | **Broken:** seven copies of a log in 13 of 264 counts, from 20 s after all other nodes had been paused. All else held. |
+| 457d403 | 371004 | 7: a flood, the longest absences, access; the liar floods and accuses; load 5 to 55 | 418 | 1,414 | Held, with at most six copies. |
+| 457d403 | 371005 | 15: an upgrade from 0.2.0, a flood, access, a new key; load 40 to 50 | 333 | 1,001 | Held, with at most six copies. |
+| 457d403 | 371006 | 2: a boot with clocks a minute ahead; load 40 | 88 | 464 | **Broken:** writes and the horizon were a minute ahead. No question was refused. |
 
 [The checker's own entry](../history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
 about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of the retention's end, though a gateway's seal may be 60 s old.
@@ -76,18 +82,33 @@ all 561 at nodes that were read back and not retired were there at the end. Two 
 
 - A question that ran out of *time* had a permanent gap, which called its part too large. An answer of 33 vertices was complete, then had that gap, and then was complete again.
   Pausing an asker for a minute shows it at 2006142, and no longer at 9db1f3b.
-- A node outlives SIGKILL, with its port and its locks, until its `auditor` thread is scheduled, and that runs only on an idle core. It took 8.7 s beside 16 busy loops, and a
+- A node outlived SIGKILL, with its port and its locks, until its `auditor` thread was scheduled, and that ran only on an idle core ([since fixed](../killed-node-lingered.md)). It took 8.7 s beside 16 busy loops, and a
   starved restart took 138 s. A guess that this thread also stalls a living node, by holding a lock, did not show beside three busy loops a core.
+
+## Three cases at 457d403
+
+`crash_flood_cuts_correct_link`, `crash_question_never_ends` and `code_gone_misses_late_task` each ran once, together on six otherwise idle cores. All held, in 53, 87 and 10 s.
+The first and the last have failed on saturated cores, and this run does not show that they no longer would.
 
 ## What is still broken
 
-The first two are in `EXPECTED_TO_FAIL` in `tools/history/judge.py`.
+These runs show the following. The first two are in `EXPECTED_TO_FAIL` in `tools/history/judge.py`, and in the README's known issues.
 
-| what | shown by |
+| what | shown by | last seen at |
+|---|---|---|
+| After a quorum of notaries boots with clocks ahead, events and the horizon bear that time. | `--fault reboot-ahead` | 457d403 |
+| Once three witnesses of a log have been silent together, seven disks can have it, for a minute or more. | Seed 371003; `--fault overload`, but not in every run | 457d403 |
+| Once three or more of the notaries that sealed an answer have left or changed their keys, `check` can exit 3 for it with the latest roster. It exits 0 with the roster of its time. That is the price of [distrusting former notaries](../../docs/trust.md#former-notaries). | Save an answer, retire five notaries, and check it | 457d403 |
+| On starved cores the horizon, writes, restarts and questions miss their bounds. | Runs 4 and 8 | a664773; not tried since |
+
+The README's [known issues](../../README.md#known-issues) have more, which no check reported at 457d403. These runs do not aim at them, so they stay open.
+
+| kind | what |
 |---|---|
-| After a boot with clocks ahead, events and the horizon bear that time. | `--fault reboot-ahead` |
-| Once three witnesses of a log have been silent together, seven disks have it, for a minute or more. | `--fault overload` |
-| Once three or more of the notaries that sealed an answer have left or changed their keys, `check` can exit 3 for it with the latest roster. That is the price of distrusting former notaries. | Save an answer, retire five notaries, and check it |
-| On starved cores the horizon, writes, restarts and questions miss their bounds. | Runs 4 and 8 |
+| Lost data | A founder that seals alone on an empty disk; a log of which only a retired witness has the start; a choice that `accept-loss` cannot rebuild |
+| Liars and keys | A liar that replaces part of its log after a restore of the notaries; two roster versions with one number; a node that missed a `revoke` |
+| Causes | What `why` and `effects` miss, under rules with a loop and without; what `why-not` adds or leaves out; a readmitted node's last input in an earlier answer |
+| Time | A message that waits out a pause of both its ends; suggested commands after fast clocks; an asker with a slow clock |
+| Availability | Slow answers at 2,400 nodes; a correct peer that is cut off for passing on a flood; the memory of watchers that do not read; a `why-not` with over 262,144 causes; a gap after a lost acknowledgement |
 
-No run is of a commit after 9f86ccf. Neither tool checks who may fetch a log, forgery by former notaries, the page, or data of 0.1.0.
+Expiry was last run at bea2b0d, and no run at 457d403 accepts a loss through `tools/history`. Neither tool checks who may fetch a log, forgery by former notaries, the page, or data of 0.1.0.
