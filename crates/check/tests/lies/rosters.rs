@@ -67,6 +67,20 @@ fn former_notaries_speak_neither_for_a_correct_node_nor_for_a_later_roster() {
     assert!(matches!(new.check(&stage.cluster), Err(Rejected::Seal(Uncertified::Former))));
 }
 
+#[test]
+#[should_panic(expected = "a true answer is not confirmed")]
+fn known_issue_a_saved_answer_is_confirmed_after_its_notaries_get_new_keys() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let (proof, answer) = sealed_by_founders(&stage, stage.head(0));
+    let file = save_answer(&answer, &proof, stage.cluster.rosters(), &operator());
+    assert!(check_file(file.as_bytes(), &stage.cluster).unwrap().is_confirmed());
+    stage.amend(|roster| {
+        (1..5).for_each(|node| roster.nodes[node].key = key(50 + node as u8).public())
+    });
+    let checked = check_file(file.as_bytes(), &stage.cluster).unwrap();
+    assert!(checked.is_confirmed(), "a true answer is not confirmed");
+}
+
 /// Gives `r-0` a new key, and returns the old one.
 fn rotate(stage: &mut Stage) -> Signer {
     let stolen = stage.nodes[0].signer.clone();

@@ -1,8 +1,26 @@
-//! Seeds, under the current roster format, that once broke a promise.
+//! Seeds, under the current roster format, that break a promise or once did.
 
 use super::run;
 
 #[test]
 fn a_liar_is_named_for_a_kept_belief_whose_position_its_sender_used_again() {
     assert_eq!(run(2_000_000_668, None).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "is verified, and not in the complete answer")]
+fn known_issue_a_partial_why_beside_an_equivocator_verifies_more_than_the_complete_one() {
+    assert_eq!(run(2_100_000_022, None).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "is verified, and not in the complete answer")]
+fn known_issue_a_partial_why_beside_a_flood_verifies_more_than_the_complete_one() {
+    assert_eq!(run(2_100_000_485, None).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "is shown on its way, and had arrived")]
+fn known_issue_effects_beside_a_backdater_show_an_arrived_message_as_on_its_way() {
+    assert_eq!(run(2_100_003_093, None).violations, []);
 }
