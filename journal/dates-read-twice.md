@@ -7,7 +7,7 @@ and that of `changes` widened its window each time. The web page's links passed 
 
 **Fix.** The client adds it, and asks again without it if a gateway of 0.2.0 refuses. `ASKED` has it if the question named a clock, met a lead, or ends in the asker's future. The page adds it to each window that is from an answer.
 
-**Tests.** `a_small_lead_denies_no_write_at_its_real_time`, and "a permalink asks by the cluster's dates" in `web/test/page.test.js`.
+**Tests.** `a_time_that_was_shown_twice_is_refused_until_it_names_its_clock`, and "a permalink asks by the cluster's dates" in `web/test/page.test.js`.
 
 **Cost.** One more request for `changes` through a gateway of 0.2.0.
 

@@ -4,7 +4,7 @@
 
 | cause | fix |
 |---|---|
-| A node that stood still reports a wait of `why-late` from the change until it woke. The check wanted no wait longer than the trail. | That one wait may last until the answer. |
+| A node that stood still reports a wait of `why-late` from the change until it woke. The check wanted no wait longer than the trail. | That one wait may last until the node is back from a recorded fault that had struck it by then. |
 | A node loses its disk just after an acknowledgement, and the sender is then away. Questions about that message's key have a permanent gap until they open another session. | The gap may stay for that outage of that sender. |
 | A node writes replies before updates, so `confirmed` can overtake the change on its way to a watcher. | The client reads on. |
 | Files were copied or damaged before SIGSTOP had taken effect. | It waits for the threads to stop. |

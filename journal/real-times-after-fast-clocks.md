@@ -13,7 +13,7 @@ The notes need no wall clock that was right at the time. The seal was no place f
 records cannot be dated before them. Letting the cluster's time stand still instead would stop every hold time. So each time after the leap is shown twice, by the cluster and later by true
 clocks, and only whoever types it knows which is meant. Both are asked. If the answers differ the time is ambiguous, as at the end of summer time, until it ends in `real` or `cluster`.
 
-**Tests.** `a_start_with_fast_clocks_hides_no_history_and_denies_no_write`, `a_small_lead_denies_no_write_at_its_real_time`, and those in `node/src/shifts.rs` and `query/src/leads.rs`.
+**Tests.** `a_start_with_fast_clocks_hides_no_history_and_denies_no_write`, `a_small_lead_denies_no_write_at_its_real_time`, `a_time_that_was_shown_twice_is_refused_until_it_names_its_clock`, and those in `node/src/shifts.rs` and `query/src/leads.rs`.
 
 **Cost.** A question with a time takes one more round trip, which a gateway shares for a second. If half of the notaries are silent it waits a second, or six if those that reply know of a lead. A node syncs one small file
 each minute, and every 2.5 s while the time slews. An ambiguous time costs two questions.

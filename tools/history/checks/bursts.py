@@ -4,6 +4,7 @@ import re
 from dataclasses import replace
 
 from ..record import Call, History, Json, seconds
+from ..timeline import Timeline
 from . import Findings
 
 QUIET_S = 5
@@ -57,8 +58,9 @@ def effects_are_of_the_write(history: History) -> Findings:
 def waits_fit_the_trail(history: History) -> Findings:
     """The waits of a clean `why-late` are at its vertices, longest first, and none outlasts it.
 
-    But a node that stood still dates the change early, and reports a wait from then until it woke.
+    But a node that a recorded fault stopped just after the change reports a wait until it woke.
     """
+    timeline = Timeline(history)
     for answer in history.of("why-late"):
         if answer.clean and (waits := answer.reply.get("waits")):
             times = {vertex.id: seconds(vertex.time) for vertex in answer.vertices}
@@ -67,8 +69,7 @@ def waits_fit_the_trail(history: History) -> Findings:
             for wait in waits:
                 longest_s = max(times.values()) - min(times.values())
                 if _is_until_it_woke(wait, answer, changed := times[answer.reply["root"]]):
-                    now = max(answer.end, seconds(answer.reply["seal"]["horizon"]))
-                    longest_s = max(longest_s, now - changed)
+                    longest_s = max(longest_s, _stood_still_s(timeline, wait["node"], changed))
                 held &= wait["vertex"] in times and wait["ms"] <= 1000 * (longest_s + SKEW_S)
             yield None if held else f"[{answer}] has the waits {waits[:3]}"
 
@@ -90,6 +91,17 @@ def leads_are_kept_apart(history: History) -> Findings:
 def _is_until_it_woke(wait: Json, answer: Call, changed: float) -> bool:
     is_its_own = wait["node"] == answer.args["node"] and wait["self_reported"]
     return is_its_own and wait["kind"] == "in_flight" and seconds(wait["from"]) == changed
+
+
+def _stood_still_s(timeline: Timeline, node: str, changed: float) -> float:
+    """For how long from a change a fault kept its node from running, if one had struck by then."""
+    real = timeline.real_time(changed) or changed
+    stops = (
+        backs[node] - real
+        for fault, backs in timeline.recoveries
+        if node in timeline.nodes_of(fault.targets) and fault.start <= real + SKEW_S
+    )
+    return max(stops, default=0)
 
 
 def _bursts(listed: Call) -> list[Json]:

@@ -95,9 +95,15 @@ class JudgeTest(unittest.TestCase):
     def test_only_a_node_that_stood_still_has_a_wait_past_the_trail(self) -> None:
         wait = self.calls["late"].reply["waits"][0]
         wait |= {"ms": 5000, "self_reported": True}
+        self.caught_by("waits_fit_the_trail")
+        faults = self.history.faults
+        for start, node in ((10, "r-2"), (13, "r-1")):
+            self.history.faults = [*faults, Fault("pause", start, 15, [node])]
+            self.caught_by("waits_fit_the_trail")
+        self.history.faults = [*faults, Fault("pause", 10, 15, ["r-1"])]
         self.assertEqual(self.broken(), set())
         others = {"self_reported": False, "node": "r-0", "kind": "unsent", "from": rfc3339(9)}
-        for name, value in (others | {"ms": 60_000}).items():
+        for name, value in (others | {"ms": 30_000}).items():
             with mock.patch.dict(wait, {name: value}):
                 self.caught_by("waits_fit_the_trail")
 

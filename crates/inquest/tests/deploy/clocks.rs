@@ -95,6 +95,24 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
 
 #[test]
 fn a_small_lead_denies_no_write_at_its_real_time() {
+    const LEAD_MS: u64 = 28_000;
+    // A write that comes after the span that the cluster leapt over is the next test's case.
+    let write_within_the_leap = |_| {
+        let mut site = running_with_clocks([0.0; 4]);
+        site.sealed_now();
+        let leap_end = Time::now().plus_ms(LEAD_MS);
+        reboot(&mut site, LEAD_MS as f64 / 1_000.0);
+        set_clocks(&site, 0.0);
+        site.put("r-0", "originate(10.2.0.0/16)");
+        Some((site, Time::now())).filter(|&(_, confirmed)| confirmed < leap_end)
+    };
+    let (site, confirmed) = (0..5).find_map(write_within_the_leap).expect("a write in time");
+    let answer = site.run(&["get", "r-0", "originate(_)", "--at", &confirmed.to_string()]);
+    assert_eq!(answer["tuples"], json!(["originate(10.2.0.0/16)"]), "the write is denied");
+}
+
+#[test]
+fn a_time_that_was_shown_twice_is_refused_until_it_names_its_clock() {
     const TUPLE: &str = "originate(10.2.0.0/16)";
     let mut site = running_with_clocks([0.0; 4]);
     site.sealed_now();
