@@ -10,6 +10,16 @@ const LISTEN_MS: u64 = 3_000;
 
 #[test]
 fn founders_on_old_or_empty_disks_listen_for_the_later_nodes_before_they_seal() {
+    founders_listen(0, LISTEN_MS - 100);
+}
+
+#[test]
+fn time_in_which_they_are_paused_does_not_count_as_listening() {
+    founders_listen(10_000, 2_400);
+}
+
+/// The roster comes `told_ms` after a pause that begins at their start.
+fn founders_listen(pause_ms: u64, told_ms: u64) {
     for (seed, (founders, nodes)) in seeds(6).zip([(1, 4), (4, 12), (7, 20)].iter().cycle()) {
         let mut fleet = Fleet::healthy(*founders, seed);
         let (first, backup) = (fleet.rosters.clone(), back_up(&fleet));
@@ -24,7 +34,9 @@ fn founders_on_old_or_empty_disks_listen_for_the_later_nodes_before_they_seal() 
             (machine.rosters, machine.listen_ms) = (first.clone(), LISTEN_MS);
         }
         fleet.start_all();
-        fleet.run(LISTEN_MS - 100);
+        let resumes = fleet.now().plus_ms(pause_ms);
+        fleet.machines[..usize::from(*founders)].iter_mut().for_each(|it| it.pause_until(resumes));
+        fleet.run(pause_ms + told_ms);
         fleet.machines.iter_mut().for_each(|machine| machine.set_rosters(&fleet.rosters));
         fleet.run_until(15_000, |fleet| fleet.promises.height() > height && fleet.is_healthy());
     }

@@ -1,6 +1,7 @@
 //! A cluster is founded once.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -176,7 +177,8 @@ fn status_shows_no_earlier_horizon_while_only_a_notary_on_an_old_disk_runs() {
 
 /// The founders come back with their first roster. Nobody pushes a later one.
 ///
-/// On a busy machine the later nodes can be late, and then the founders are right to seal.
+/// Their notaries cannot open their files until the roster has come, so that its order and that of
+/// the first vote is certain. `crates/seal/tests/histories.rs` times the listening itself.
 fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
     let (mut site, names) = grown(founders, nodes, from_backup);
     let (owner, founders) = (&names[founders - 1], &names[..founders]);
@@ -185,15 +187,27 @@ fn founders_catch_up(founders: usize, nodes: usize, from_backup: bool) {
         site.kill(name);
         lose_disk(&site, name);
     }
-    let (started, latest) = (Instant::now(), site.dir.rosters().unwrap().latest().version);
+    let latest = site.dir.rosters().unwrap().latest().version;
+    let votes: Vec<_> = founders.iter().map(|name| hide_votes(&site, name)).collect();
     founders.iter().for_each(|name| site.start(name));
     let is_told = |name: &String| site.status(name).is_some_and(|it| it.roster_version == latest);
     eventually("the roster", || founders.iter().all(is_told));
-    let was_in_time = started.elapsed() < LISTENING - Duration::from_millis(500);
+    votes.iter().for_each(|(hidden, place)| fs::rename(hidden, place).unwrap());
     let seal_height = || site.status(owner).map_or(0, |status| status.seal_height);
     eventually("a seal", || seal_height() > 0);
-    assert!(seal_height() >= height || !was_in_time, "a second history");
+    assert!(seal_height() >= height, "a second history");
     site.await_holding(owner, SEALED, true);
+}
+
+/// Leaves a link to a folder in place of the notary's journal. Gives where that is now, and where it was.
+fn hide_votes(site: &Site, name: &str) -> (PathBuf, PathBuf) {
+    let folder = site.path(&format!("nodes/{name}/notary"));
+    let (hidden, place) = (site.path(&format!("{name}.votes")), folder.join("votes"));
+    fs::create_dir_all(&folder).unwrap();
+    fs::File::options().append(true).create(true).open(&place).unwrap();
+    fs::rename(&place, &hidden).unwrap();
+    std::os::unix::fs::symlink(&folder, &place).unwrap();
+    (hidden, place)
 }
 
 /// A cluster that has grown. Its last founder has a write, which three of the later nodes keep.

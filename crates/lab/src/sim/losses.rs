@@ -340,6 +340,12 @@ impl Trial {
 
     #[track_caller]
     fn assert_nothing_is_lost(&self) {
+        self.assert_losses_are_gaps(true);
+    }
+
+    /// The owner may lose nothing at all if it `has_copy` of its writes anywhere.
+    #[track_caller]
+    fn assert_losses_are_gaps(&self, has_copy: bool) {
         let history = &self.world.history;
         let records = [self.owner, self.bystander()]
             .map(|node| sealed_records(&self.world, history.latest_seal().unwrap(), node));
@@ -347,14 +353,18 @@ impl Trial {
             let mut events = records.iter().flatten().filter_map(|record| record.entry.event());
             events.rfind(|it| it.tuple.key() == change.tuple.key()).is_some_and(|it| it.present)
         };
-        let spans = self.admitted_spans(self.bystander());
-        let is_gap = |time: Time| spans.iter().any(|span| span.from < time && time <= span.until);
+        let is_gap = |node, time: Time| {
+            self.admitted_spans(node).iter().any(|span| span.from < time && time <= span.until)
+        };
         let dropped: Vec<_> =
             self.dropped.iter().map(|text| self.change(text, false).tuple).collect();
         for (node, time, changes) in &history.confirmed[self.expired..] {
             let is_right = |change: &Change| stands(change) != dropped.contains(&change.tuple);
-            let is_admitted = *node != self.owner && is_gap(*time);
-            assert!(changes.iter().all(is_right) || is_admitted, "{node:?} lost a write of {time}");
+            let is_admitted = || (*node != self.owner || !has_copy) && is_gap(*node, *time);
+            assert!(
+                changes.iter().all(is_right) || is_admitted(),
+                "{node:?} lost a write of {time}"
+            );
         }
         let faults =
             history.published.iter().filter_map(|(.., it)| it.verify(&self.world.cluster).ok());

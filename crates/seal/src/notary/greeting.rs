@@ -83,7 +83,7 @@ impl Notary {
             locked: height.lock.is_some(),
             lock: height.lock.clone().filter(|_| theirs < (height.number, height.locked_round())),
         };
-        if self.listens_until.is_none() || !self.is_seated() {
+        if self.listening.is_none() || !self.is_seated() {
             self.send(from, Message::Standing(Box::new(standing)));
         }
         self.tell_rollbacks(from, false);

@@ -140,6 +140,10 @@ impl Machine {
         });
     }
 
+    pub fn pause_until(&mut self, time: Time) {
+        self.process.iter_mut().for_each(|process| process.busy_us = time.0 * 1_000);
+    }
+
     pub fn crash(&mut self) {
         self.process = None;
     }

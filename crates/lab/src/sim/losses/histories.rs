@@ -1,26 +1,21 @@
 //! Two histories that meet, each with confirmed writes.
 
-use super::{Action, Stop, Trial, sealed_records};
+use inquest_roster::NodeId;
+
+use super::{Action, NODES, Stop, Trial, node_id, sealed_records};
+
+/// A seed, how long the fleet is off after the backup, and how long it then runs.
+/// After a long outage, the late notary's seal is lower too.
+const SCHEDULES: [(u64, u64, u64); 3] = [(0, 0, 40_000), (1, 0, 70_000), (2, 120_000, 0)];
 
 /// No notary is deciding seals when the late one shows its own, which is later than theirs.
 #[test]
 fn a_fleet_restored_with_clocks_behind_starts_cold_beside_a_newer_notary() {
-    // After a long outage, its seal is also lower.
-    for (seed, outage_ms, ahead_ms) in [(0, 0, 40_000), (1, 0, 70_000), (2, 120_000, 0)] {
+    for (seed, outage_ms, ahead_ms) in SCHEDULES {
         let mut trial = Trial::new(seed);
         let duties = trial.world.cluster.rosters().duties();
         let late = trial.witnesses().into_iter().find(|&node| duties.is_notary(node)).unwrap();
-        trial.back_up_all();
-        if outage_ms > 0 {
-            trial.stop_all();
-            trial.run(outage_ms);
-            trial.recover();
-        }
-        trial.run(ahead_ms);
-        trial.confirm_writes();
-        trial.world.act(Action::StepEveryClock(-3_600_000));
-        trial.restore_all_but(late);
-        trial.run(outage_ms / 4);
+        trial.restore_behind(late, outage_ms, ahead_ms);
         // The owner waits for the late witness.
         let (node, tuple) = (trial.bystander(), "evict(after, t)");
         trial.world.act(Action::Write { node, tuple: tuple.into(), present: true });
@@ -35,7 +30,37 @@ fn a_fleet_restored_with_clocks_behind_starts_cold_beside_a_newer_notary() {
     }
 }
 
+#[test]
+fn so_does_one_that_confirmed_no_write_without_its_first_notary() {
+    for (seed, outage_ms, ahead_ms) in SCHEDULES {
+        // That notary is a witness of the second owner. Of the first one's writes it may have no copy.
+        for mut trial in [Trial::new(seed), Trial::choosing(seed, |_| node_id(NODES - 1))] {
+            let late = trial.notaries()[0];
+            let has_copy = trial.owner == late || trial.witnesses().contains(&late);
+            assert!(has_copy || trial.owner != node_id(NODES - 1));
+            trial.restore_behind(late, outage_ms, ahead_ms);
+            trial.stop_all();
+            trial.recover();
+            trial.assert_losses_are_gaps(has_copy);
+        }
+    }
+}
+
 impl Trial {
+    fn restore_behind(&mut self, late: NodeId, outage_ms: u64, ahead_ms: u64) {
+        self.back_up_all();
+        if outage_ms > 0 {
+            self.stop_all();
+            self.run(outage_ms);
+            self.recover();
+        }
+        self.run(ahead_ms);
+        self.confirm_writes();
+        self.world.act(Action::StepEveryClock(-3_600_000));
+        self.restore_all_but(late);
+        self.run(outage_ms / 4);
+    }
+
     fn stop_all(&mut self) {
         self.world.nodes().for_each(|node| self.world.act(Action::Stop(node, Stop::PowerLoss)));
     }
