@@ -13,7 +13,6 @@ A signed span had three holes, now closed: `find` ignored it, a new key ended it
 **Tests.** `an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_notaries`, `a_block_that_is_damaged_in_every_copy_costs_only_its_own_writes`.
 
 If the log cannot be rebuilt, the state cannot be kept. A choice that rested on a belief was then refused just before its peer sent that belief again.
-Now the node tries each refused choice once a second for 20 hold times, unless a client writes its key. So it does with a choice that a spare gives back.
+Now the node tries each refused choice once a second, unless a client writes its key. So it does with a choice that a spare gives back.
 The test is `a_choice_returns_after_an_accepted_loss_once_its_peer_has_spoken_again`.
-
-**What is left.** A choice whose causes do not return in that time, or before the next restart, is lost with the log. The node prints each.
+At first it [gave up](choices-given-up-on-a-timer.md) after 20 hold times, or at a restart.

@@ -4,16 +4,22 @@
 //! has to survive like any other. Release 1 can read no new kind of record, but passes over an
 //! acknowledgement from a node that does not exist. So the write goes in pieces, in the place of the
 //! signature in one or more of those.
+//!
+//! A choice that the rules do not allow yet is kept in the same way. Each piece says from where on the
+//! log lists such choices, since a snapshot has only the last piece.
 
-use inquest_roster::{Incarnation, NodeId, Signature, Signed, Time, decode, encode};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use inquest_roster::{Incarnation, NodeId, Position, Signature, Signed, Time, decode, encode};
 use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
-use crate::{Commitment, Entry, Key, LinkKey};
+use crate::{Commitment, Entry, Key, LinkKey, Log, Note, Read};
 
 /// No roster is long enough to have this node.
 const NOBODY: NodeId = NodeId(u16::MAX);
-const PIECE_BYTES: usize = size_of::<Signature>();
+const PIECE_BYTES: usize = size_of::<Signature>() - size_of::<Position>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unchanged {
@@ -21,6 +27,8 @@ pub struct Unchanged {
     pub present: bool,
     /// When its client gave it, if it comes from an abandoned block.
     pub first_given: Option<Time>,
+    /// If it is a choice that waits until the rules allow it, the note to log it with.
+    pub owed: Option<Box<Note>>,
 }
 
 /// Puts writes together from consecutive entries.
@@ -34,17 +42,44 @@ impl Unchanged {
     }
 
     /// Each piece has the length of the whole as its `position`, and its offset as its `time`.
-    pub fn pieces(&self, incarnation: Incarnation) -> Vec<Entry> {
+    pub fn pieces(&self, incarnation: Incarnation, owed_since: Option<Position>) -> Vec<Entry> {
         let bytes = encode(self);
-        let piece = |(index, chunk): (usize, &[u8])| {
-            let mut signature = Signature::default();
-            signature.0.as_flattened_mut()[..chunk.len()].copy_from_slice(chunk);
-            let (time, position) = (Time((index * PIECE_BYTES) as u64), bytes.len() as u64);
-            let body = Commitment { to: NOBODY, time, position, sent: None, received: None };
-            let signed = Signed { signer: NOBODY, roster_version: 0, incarnation, body, signature };
-            Entry::Ack(Box::new(signed))
-        };
-        bytes.chunks(PIECE_BYTES).enumerate().map(piece).collect()
+        let offsets = (0..bytes.len()).step_by(PIECE_BYTES);
+        offsets.map(|offset| piece(&bytes, offset, incarnation, owed_since)).collect()
+    }
+
+    /// A piece of no write.
+    pub fn blank_piece(incarnation: Incarnation, owed_since: Option<Position>) -> Entry {
+        piece(&[], 0, incarnation, owed_since)
+    }
+
+    /// If `entry` is a piece: where the list of owed choices starts, unless there are none.
+    pub fn owed_since(entry: &Entry) -> Option<Option<Position>> {
+        let Entry::Ack(piece) = entry else { return None };
+        let since = *piece.signature.as_bytes().last_chunk().filter(|_| piece.signer == NOBODY)?;
+        Some(Position::from_le_bytes(since).checked_sub(1))
+    }
+
+    /// The choices that are owed at the end of `positions`, by the pieces in that range.
+    pub fn owed_in(log: &Log, positions: Range<Position>) -> Read<BTreeMap<Key, Self>> {
+        let (mut pieces, mut end) = (Vec::new(), positions.end);
+        // A lookup stops at a loss.
+        while end > positions.start {
+            let start = log.block_at(end - 1)?.origin.max(positions.start);
+            pieces.splice(..0, log.changes(&Self::index_key(), start..end, usize::MAX)?);
+            end = start;
+        }
+        let (mut choices, mut reader) = (BTreeMap::new(), UnchangedReader::default());
+        for piece in pieces {
+            if let Some((write, _)) = reader.read(&log.record(piece.position)?.entry) {
+                let key = Key::from_slice(write.tuple.key());
+                match write.owed {
+                    Some(_) => choices.insert(key, write),
+                    None => choices.remove(&key),
+                };
+            }
+        }
+        Ok(choices)
     }
 }
 
@@ -59,10 +94,20 @@ impl UnchangedReader {
         if piece.signer != NOBODY || offset != self.0.len() as u64 {
             return None;
         }
-        self.0.extend(piece.signature.as_bytes());
+        self.0.extend(&piece.signature.as_bytes()[..PIECE_BYTES]);
         let bytes = self.0.get(..usize::try_from(length).ok()?)?;
         Some((decode(bytes).ok()?, piece.incarnation))
     }
+}
+
+fn piece(bytes: &[u8], offset: usize, incarnation: Incarnation, since: Option<Position>) -> Entry {
+    let mut signature = Signature::default();
+    let (text, end) = signature.0.as_flattened_mut().split_at_mut(PIECE_BYTES);
+    text.iter_mut().zip(&bytes[offset..]).for_each(|(to, from)| *to = *from);
+    end.copy_from_slice(&since.map_or(0, |it| it + 1).to_le_bytes());
+    let (time, position) = (Time(offset as u64), bytes.len() as u64);
+    let body = Commitment { to: NOBODY, time, position, sent: None, received: None };
+    Entry::Ack(Box::new(Signed { signer: NOBODY, roster_version: 0, incarnation, body, signature }))
 }
 
 #[cfg(test)]
@@ -80,8 +125,10 @@ mod tests {
         let mut reader = UnchangedReader::default();
         for length in 0..200 {
             let tuple = program.parse_tuple(&format!("name({:?})", "x".repeat(length)), &roster);
-            let write = Unchanged { tuple: tuple.unwrap(), present: true, first_given: None };
-            let pieces = write.pieces(Incarnation::default());
+            let (tuple, since) = (tuple.unwrap(), (length as u64).checked_sub(1));
+            let write = Unchanged { tuple, present: true, first_given: None, owed: None };
+            let pieces = write.pieces(Incarnation::default(), since);
+            assert!(pieces.iter().all(|piece| Unchanged::owed_since(piece) == Some(since)));
             assert!(pieces[1..].iter().all(|piece| reader.read(piece).is_none()));
             let read: Vec<_> = pieces.iter().filter_map(|piece| reader.read(piece)).collect();
             assert_eq!(read, [(write, Incarnation::default())]);

@@ -123,7 +123,7 @@ impl Life {
         self.keeper.now = now.steady;
         self.salvage.tick(now, &mut self.recorder, &mut self.keeper.outbox);
         if self.unannounced == 0 && self.recorder.next_deadline() <= now.steady {
-            self.recorder.give_owed_choices(now);
+            self.recorder.give_owed_choices(now, &self.store);
             self.recorder.tick(now, &mut self.keeper, out)?;
         }
         self.keeper.replicator.tick(now.steady, &mut self.keeper.outbox);

@@ -5,7 +5,7 @@ use std::mem::replace;
 use std::sync::mpsc::{Receiver, channel};
 
 use inquest_check::LostSpan;
-use inquest_log::{Entry, Head, Log, Packer, Read, Record, Unread};
+use inquest_log::{Entry, Head, Log, Packer, Read, Record, Unchanged, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
 
@@ -34,6 +34,8 @@ struct State {
     links: BTreeMap<NodeId, Link>,
     /// The last session to each peer.
     opened: BTreeMap<NodeId, Position>,
+    /// See [`Unchanged::owed_since`].
+    owed_since: Option<Position>,
 }
 
 /// Rebuilds the state [aside](Aside), a batch behind the reading and indexing.
@@ -66,7 +68,8 @@ impl Recorder {
         for choice in refused {
             let choice = identity.cluster.latest_program().show(&choice, identity.cluster.roster());
             tracing::warn!(
-                "no input allows {choice} any more; it returns only if a peer's message does"
+                "no input allows {choice} any more; it returns once the rules do, unless a client \
+                 writes its key"
             );
         }
         Ok((recorder, None))
@@ -92,6 +95,7 @@ impl Recorder {
                 packer
             }
         };
+        let owed_since = state.owed_since;
         if let Past::Kept { journal, .. } = &past {
             state.recall_all(journal);
             state.engine.restore_flush();
@@ -136,12 +140,18 @@ impl Recorder {
         let refused = match past {
             Past::Kept { log, journal } => {
                 recorder.repack(&journal)?;
+                recorder.recall_owed(state.owed_since);
                 if let Err(unread) = recorder.recall_ended_sessions(log) {
                     tracing::debug!("cannot look up the latest resets: {unread}");
                 }
                 Vec::new()
             }
-            Past::Cut { operator, .. } => recorder.admit_loss(now, inputs, operator),
+            Past::Cut { operator, journal, .. } => {
+                recorder.recall_owed(owed_since);
+                let refused = recorder.admit_loss(now, inputs, operator);
+                recorder.carry_owed(&journal);
+                refused
+            }
             Past::Lost { remnants, operator, .. } => recorder.admit_loss(now, remnants, operator),
         };
         assert!(recorder.scribe.time >= recorder.head().closed, "log time never goes back");
@@ -165,7 +175,7 @@ impl Recorder {
                 break;
             }
         }
-        given.iter().for_each(|tuple| self.owe(tuple.clone(), note.clone()));
+        given.iter().for_each(|tuple| self.owe(tuple.clone(), self.scribe.time, note.clone()));
         given
     }
 
@@ -188,7 +198,7 @@ impl State {
         let program =
             program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
         let engine = Engine::new(program.clone(), identity.signer.node);
-        Ok(Self { engine, links: BTreeMap::new(), opened: BTreeMap::new() })
+        Ok(Self { engine, links: BTreeMap::new(), opened: BTreeMap::new(), owed_since: None })
     }
 
     fn recall_all(&mut self, records: &[Record]) {
@@ -208,7 +218,10 @@ impl State {
                 self.opened.insert(*peer, record.position);
             }
             Entry::Flush => self.engine.restore_flush(),
-            Entry::Ack(_) | Entry::Upgrade { .. } | Entry::Lost => {}
+            Entry::Ack(_) => {
+                self.owed_since = Unchanged::owed_since(&record.entry).unwrap_or(self.owed_since)
+            }
+            Entry::Upgrade { .. } | Entry::Lost => {}
         }
     }
 

@@ -50,6 +50,8 @@ pub(super) struct Scribe {
     pub offender: Option<NodeId>,
     /// Whether a step that may not be refused has gone past its budget. Nothing more may be saved.
     pub is_overrun: bool,
+    /// Set by each block that has a snapshot, or tried one.
+    pub has_new_snapshot: bool,
 }
 
 /// Borrows only the fields that a scene needs, so that the engine can be lent beside it.
@@ -97,6 +99,7 @@ impl Scribe {
             closed_state_bytes: 0,
             offender: None,
             is_overrun: false,
+            has_new_snapshot: true,
         }
     }
 
@@ -270,6 +273,7 @@ impl Scribe {
     /// Learns from the block that has just been packed.
     pub fn measure(&mut self, snapshot_bytes: Option<usize>) {
         snapshot_bytes.inspect(|&bytes| self.room.measure(bytes, self.closed_state_bytes));
+        self.has_new_snapshot |= snapshot_bytes.is_some();
     }
 
     fn end_block(&mut self) {

@@ -129,11 +129,15 @@ impl Recorder {
         present: bool,
         note: Option<Box<Note>>,
     ) -> Result<(), Refused> {
-        let step = match self.scribe.engine.program().table(tuple.table()) {
-            Some(table) if table.kind == Kind::Choice => Step::Choice { tuple, present },
-            _ => Step::Input { tuple, present },
+        let step = match self.is_choice(tuple) {
+            true => Step::Choice { tuple, present },
+            false => Step::Input { tuple, present },
         };
         self.scribe.run(&step, note, self.writes.spent.as_mut())
+    }
+
+    fn is_choice(&self, tuple: &Tuple) -> bool {
+        self.scribe.engine.program().table(tuple.table()).is_some_and(|it| it.kind == Kind::Choice)
     }
 
     /// Tells the application what has just become durable.

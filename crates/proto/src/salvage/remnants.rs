@@ -3,12 +3,12 @@
 use std::io;
 use std::iter::successors;
 
-use inquest_log::{Head, Log};
+use inquest_log::{Head, Log, Read, Unchanged};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
 use super::branch::{writes_among, writes_in};
-use super::verdict::LastWrites;
+use super::verdict::{LastWrites, Stranded};
 use crate::copies::is_oversize;
 use crate::recorder::Recorder;
 
@@ -23,6 +23,9 @@ pub(crate) fn remnants(store: &LogStore) -> io::Result<Vec<Tuple>> {
         let (pages, Some(info)) = (block.page_set(), block.outline()) else { continue };
         let log = Log::new(block.head(), &pages);
         let snapshot = info.has_snapshot.then(|| log.snapshot_before(info.positions.end));
+        if info.has_snapshot {
+            last_writes.add_earlier(owed_at(&Log::new(block.head(), store)).unwrap_or_default());
+        }
         let writes = match snapshot {
             // Its copy of the last write that changed nothing may be of a key that has gone since.
             Some(Ok(snapshot)) => writes_among(snapshot.records, None),
@@ -35,6 +38,15 @@ pub(crate) fn remnants(store: &LogStore) -> io::Result<Vec<Tuple>> {
     }
     let standing = last_writes.in_order().into_iter().filter(|write| write.present);
     Ok(standing.map(|write| write.tuple).collect())
+}
+
+/// The choices that wait at the end of a log. A snapshot says only where they are listed.
+fn owed_at(log: &Log) -> Read<Vec<Stranded>> {
+    let Head { end, closed, .. } = *log.head();
+    let Some(last) = log.version(&Unchanged::index_key(), end)? else { return Ok(Vec::new()) };
+    let since = Unchanged::owed_since(&log.record(last.position)?.entry).flatten().unwrap_or(end);
+    let owed = Unchanged::owed_in(log, since..end)?.into_values();
+    Ok(owed.map(|choice| Stranded::unchanged(end, closed, choice)).collect())
 }
 
 /// If the node has gone back to `resumed` to get rid of an oversize block, gives the writes of the

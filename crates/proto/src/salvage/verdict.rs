@@ -44,9 +44,9 @@ impl Stranded {
     }
 
     pub fn unchanged(position: Position, time: Time, write: Unchanged) -> Self {
-        let Unchanged { tuple, present, first_given } = write;
+        let Unchanged { tuple, present, first_given, owed: note } = write;
         let time = first_given.unwrap_or(time);
-        Self { position, time, tuple, present, note: None, has_changed: false }
+        Self { position, time, tuple, present, note, has_changed: false }
     }
 
     fn repeats(&self, earlier: &Self) -> bool {

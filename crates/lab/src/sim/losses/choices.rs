@@ -1,8 +1,9 @@
 //! Choices that rest on a peer's word, at a node whose log cannot be rebuilt.
 
 use inquest_proto::{Author, Input};
+use inquest_store::SEGMENT_BLOCKS;
 
-use super::Trial;
+use super::{Fault, Trial};
 use crate::sim::plan::{Action, Stop};
 
 const RULES: &str = "
@@ -16,17 +17,51 @@ input wanted(name: text).
 
 #[test]
 fn a_choice_returns_after_an_accepted_loss_once_its_peer_has_spoken_again() {
-    accept_a_loss_while_the_peer_is_away_for(0);
+    accept_a_loss_while_the_peer_is_away(|_| {});
 }
 
 /// Logged without its causes, the choice would be a false step.
 #[test]
-#[should_panic(expected = "the choice is given again")]
-fn known_issue_a_choice_is_lost_with_its_log_if_its_peer_stays_away() {
-    accept_a_loss_while_the_peer_is_away_for(130_000);
+fn a_choice_waits_for_as_long_as_its_peer_stays_away() {
+    accept_a_loss_while_the_peer_is_away(|trial| trial.run(130_000));
 }
 
-fn accept_a_loss_while_the_peer_is_away_for(away_ms: u64) {
+#[test]
+fn a_choice_that_waits_outlasts_restarts_and_lost_disks() {
+    accept_a_loss_while_the_peer_is_away(|trial| {
+        for stop in [Stop::Kill, Stop::Wipe, Stop::PowerLoss] {
+            trial.restart_owner(stop);
+            // A snapshot follows.
+            trial.churn(400);
+        }
+        trial.restart_owner(Stop::Wipe);
+    });
+}
+
+#[test]
+fn a_choice_that_waits_outlasts_the_blocks_of_the_loss() {
+    accept_a_loss_while_the_peer_is_away(|trial| {
+        trial.world.amend(|it| (it.timing.retention_ms, it.timing.lookback_ms) = (10_000, 5_000));
+        trial.churn(SEGMENT_BLOCKS as usize + 500);
+        trial.run(80_000);
+        trial.restart_owner(Stop::Wipe);
+    });
+}
+
+#[test]
+fn a_choice_that_waits_outlasts_a_second_loss() {
+    accept_a_loss_while_the_peer_is_away(|trial| {
+        trial.run(3_000);
+        trial.lose_the_last_block();
+    });
+    // The list is not logged again yet after the last snapshot.
+    accept_a_loss_while_the_peer_is_away(|trial| {
+        trial.churn(400);
+        trial.lose_the_last_block();
+    });
+}
+
+fn accept_a_loss_while_the_peer_is_away(meanwhile: Fault) {
     let mut trial = Trial::of_plain_node(21);
     let (owner, peer) = (trial.owner, trial.bystander());
     trial.world.add_rules(RULES);
@@ -41,31 +76,52 @@ fn accept_a_loss_while_the_peer_is_away_for(away_ms: u64) {
         choice
     });
     trial.run(3_000);
-    trial.give("wanted(last)", true);
-    trial.wait(|world| {
-        let process = world.hosts[owner.index()].process.as_ref().unwrap();
-        let tail = process.node.shelf.pages(owner).unwrap().head();
-        tail.as_ref() == world.history.latest_seal().unwrap().row(owner).map(|row| &row.head)
-    });
-
     trial.world.act(Action::Stop(peer, Stop::Kill));
-    trial.world.act(Action::Stop(owner, Stop::DamageLastBlock));
-    for witness in trial.witnesses() {
-        trial.world.act(Action::Stop(witness, Stop::Wipe));
-        trial.world.start(witness);
-    }
-    trial.world.start(owner);
-    trial.wait(|world| {
-        world.hosts[owner.index()].process.iter().all(|it| it.status.awaits_lost_data)
-    });
-    let operator = Author { who: "operator".into(), why: "accepted".into() };
-    trial.world.tell(owner, Input::AcceptLoss(operator));
-    trial.wait(|world| world.is_recording(owner));
+    trial.lose_the_last_block();
     trial.drop_write("pick(dropped)".into());
-    trial.run(away_ms);
+    meanwhile(&mut trial);
     trial.recover();
 
     let is_given_again = |text| trial.reasons_for(text).contains(&"accepted".into());
     assert!(is_given_again(&kept), "the choice is given again");
     assert!(!is_given_again(&dropped));
+
+    // It is owed only once.
+    trial.drop_write("pick(kept)".into());
+    let records = trial.reasons_for(&kept).len();
+    trial.restart_owner(Stop::Wipe);
+    trial.recover();
+    assert_eq!(trial.reasons_for(&kept).len(), records);
+}
+
+impl Trial {
+    fn restart_owner(&mut self, stop: Stop) {
+        let owner = self.owner;
+        self.world.act(Action::Stop(owner, stop));
+        self.world.start(owner);
+        self.wait(|world| world.is_recording(owner));
+    }
+
+    /// In every copy. An operator accepts that.
+    fn lose_the_last_block(&mut self) {
+        let owner = self.owner;
+        self.give(&format!("wanted(t{})", self.world.now.0), true);
+        self.wait(|world| {
+            let process = world.hosts[owner.index()].process.as_ref().unwrap();
+            let tail = process.node.shelf.pages(owner).unwrap().head();
+            tail.as_ref() == world.history.latest_seal().unwrap().row(owner).map(|row| &row.head)
+        });
+        self.world.act(Action::Stop(owner, Stop::DamageLastBlock));
+        for witness in self.witnesses() {
+            self.world.act(Action::Stop(witness, Stop::Wipe));
+            self.world.start(witness);
+        }
+        self.world.start(owner);
+        self.wait(|world| {
+            world.hosts[owner.index()].process.iter().all(|it| it.status.awaits_lost_data)
+        });
+        let operator = Author { who: "operator".into(), why: "accepted".into() };
+        self.world.tell(owner, Input::AcceptLoss(operator));
+        self.wait(|world| world.is_recording(owner));
+    }
 }

@@ -50,17 +50,20 @@ impl Recorder {
 
     fn give_stranded(&mut self, write: &Stranded) -> bool {
         let before = self.scribe.position();
-        self.writes.owed.cancel(write.tuple.key());
+        let was_owed = self.writes.owed.cancel(write.tuple.key());
         let refusal = self.give(&write.tuple, write.present, Some(write.new_note())).err();
         match &refusal {
-            Some(Refused::Unmet { .. }) => self.owe(write.tuple.clone(), write.new_note()),
+            Some(Refused::Unmet { .. }) => {
+                self.owe(write.tuple.clone(), write.time, write.new_note());
+                return true;
+            }
             Some(refusal) => {
                 tracing::warn!("cannot restore the write of {}: {refusal}", write.time)
             }
             None => {}
         }
         let has_changed = self.scribe.position() > before;
-        if !has_changed {
+        if !has_changed || was_owed {
             self.log_unchanged(&write.tuple, write.present, Some(write.time));
         }
         has_changed || refusal.is_some()
@@ -74,20 +77,24 @@ impl Recorder {
     ) -> Result<(), Refused> {
         let before = self.scribe.position();
         self.give(tuple, present, note)?;
-        self.writes.owed.cancel(tuple.key());
+        let was_owed = self.is_choice(tuple) && self.writes.owed.cancel(tuple.key());
         let written = &mut self.writes.written;
         if let Some(traced) = &mut written.traced {
             traced.insert(Key::from_slice(tuple.key()));
         }
-        if self.scribe.position() == before && written.is_due(tuple.key(), self.scribe.time) {
+        let is_repeat = self.scribe.position() == before;
+        if is_repeat && written.is_due(tuple.key(), self.scribe.time) || was_owed {
             self.log_unchanged(tuple, present, None);
         }
         Ok(())
     }
 
     fn log_unchanged(&mut self, tuple: &Tuple, present: bool, first_given: Option<Time>) {
-        let write = Unchanged { tuple: tuple.clone(), present, first_given };
-        for piece in write.pieces(self.scribe.signer.incarnation) {
+        self.log_pieces(&Unchanged { tuple: tuple.clone(), present, first_given, owed: None });
+    }
+
+    pub(super) fn log_pieces(&mut self, write: &Unchanged) {
+        for piece in write.pieces(self.scribe.signer.incarnation, self.writes.owed.since()) {
             self.scribe.append(piece);
         }
     }
