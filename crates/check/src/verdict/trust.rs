@@ -1,8 +1,11 @@
 //! What holds of the graph as a whole: connection and root causes.
 
+use std::collections::HashMap;
+
 use foldhash::HashSet;
 use inquest_log::Entry;
 use inquest_rules::Cause;
+use itertools::Itertools;
 
 use super::graph::{Body, Graph, Id, Trust};
 
@@ -13,16 +16,15 @@ impl Graph<'_> {
     /// "Connected": a true event that only a false step cites is authentic, but not a cause.
     pub fn demand_connection(&mut self) {
         self.pass_doubts_up();
+        let behind_resets = self.edges_behind_resets();
         let mut connected = vec![false; self.vertices.len()];
         let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
         while let Some(at) = queue.pop() {
             if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
-                queue.extend(
-                    self.vertices[at]
-                        .next
-                        .iter()
-                        .chain(self.trails.unshown.get(&at).into_iter().flatten()),
-                );
+                let added = usize::from(self.trails.passed.contains(&at));
+                queue.extend(&self.vertices[at].next[added..]);
+                queue.extend(self.trails.unshown.get(&at).into_iter().flatten());
+                queue.extend(behind_resets.get(&at).into_iter().flatten());
             }
         }
         self.keep_as_leads(&connected);
@@ -75,6 +77,13 @@ impl Graph<'_> {
             }
         };
         trigger_paths.iter().copied().filter(|&at| self.is_verified(at)).filter(is_cause).collect()
+    }
+
+    /// The steps of the trails from undelivered sends, of those that still count as causes.
+    fn edges_behind_resets(&self) -> HashMap<usize, Vec<usize>> {
+        let sends = self.trails.undelivered.iter().filter(|(_, send)| self.starts.contains(send));
+        let trails = sends.filter_map(|(_, send)| self.trails.from.get(send));
+        trails.flat_map(|trail| trail.iter().copied().tuple_windows()).into_group_map()
     }
 
     fn is_verified(&self, at: usize) -> bool {

@@ -1,0 +1,50 @@
+//! Asking again only fills in: what a partial answer verifies is in the complete one.
+
+use inquest_check::Answer;
+use inquest_check::answer::{Kind, Status};
+
+use crate::bursts::{ORIGIN, burst};
+use crate::stage::{ROUTE, Stage, id};
+
+fn pass(stage: &mut Stage, hops: &[(usize, usize)]) {
+    for &(from, to) in hops {
+        let batch = stage.tell(from, to);
+        stage.now = stage.now.plus_ms(10);
+        stage.accept(to, &batch);
+    }
+}
+
+/// Asks `r-4` with and without one log, and gives the partial answer.
+fn assert_only_fills_in(mut stage: Stage, unserved: usize) -> Answer {
+    let whole = burst(&stage, 4, ROUTE);
+    assert!(whole.is_clean(), "{whole:#?}");
+    stage.meddle =
+        Box::new(move |_, request, reply| (request.head.signer != id(unserved)).then_some(reply));
+    let partial = burst(&stage, 4, ROUTE);
+    assert!(!partial.complete);
+    for vertex in partial.vertices.iter().filter(|it| it.status == Status::Verified) {
+        assert!(whole.vertices.iter().any(|it| it.id == vertex.id), "{vertex:#?}");
+    }
+    partial
+}
+
+/// `r-1` and `r-2` fall back on each other, and `r-3` on what `r-1` then offers. That never reaches
+/// `r-4`. The fallback of `r-1` is a condition of it, and is on the trail of a lead behind `r-2`.
+#[test]
+fn a_lead_verifies_no_trigger_of_a_condition_that_it_passes() {
+    let links = [(0, 1, 4), (0, 2, 3), (1, 2, 2), (1, 3, 3), (2, 3, 3), (3, 4, 1), (2, 5, 1)];
+    let mut stage = Stage::of(6, inquest_rules::STANDARD, &links);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    stage.retract(0, ORIGIN);
+    pass(&mut stage, &[(0, 1), (0, 2)]);
+    stage.flush(2);
+    pass(&mut stage, &[(1, 3), (1, 2)]);
+    stage.deliver(2, 3);
+    stage.flush(3);
+    stage.close(1_000);
+    stage.reset(4, 3);
+    stage.close(1_000);
+    let partial = assert_only_fills_in(stage, 5);
+    assert!(partial.vertices.iter().any(|it| it.kind == Kind::Retract), "{partial:#?}");
+}
