@@ -83,11 +83,6 @@ class Timeline:
             if start <= backs[node]
         }
 
-    def away_since(self, node: str, instant: float) -> float:
-        """When the outage began from which a node was not yet back at `instant`, or else that."""
-        outages = (f for f, backs in self.recoveries if instant <= backs.get(node, -inf))
-        return min([instant, *(fault.start for fault in outages)])
-
     @cached_property
     def recoveries(self) -> list[tuple[Fault, dict[str, float]]]:
         """Each outage, with the time at which it stops excusing each node that it may have hit."""

@@ -9,8 +9,6 @@ from ..timeline import LOSE_A_TAIL, Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 
-LOST_ACK = re.compile(r"acknowledged messages from (\S+) that its log does not have")
-
 
 def gaps_fill_after_healing(history: History) -> Findings:
     """Each gap is one that a fault explains for now, or one that cannot be helped."""
@@ -91,8 +89,7 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
     that had gone for good by the window's end, and is permanent once that is retired. The others
     are permanent. They name a node that has lost every copy of its log, or else one that the answer
     names too: a liar, or one that has lost a tail between the answer's earliest step and the
-    window's end. A `get` about a time after a total loss is complete again. The two logs disagree
-    on a lost acknowledgement until its sender is back to open another session.
+    window's end. A `get` about a time after a total loss is complete again.
     """
     liars, end = timeline.setup.liars, seconds(call.args["to"])
     if HIDING & {*liars.get(gap["node"], [])}:
@@ -109,8 +106,6 @@ def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:
             lost & timeline.struck({"total-loss"}, call.end, end - HORIZON_S)
         )
     since = _earliest_step(call, timeline.history)
-    if acknowledged := LOST_ACK.search(gap["reason"]):
-        since = timeline.away_since(acknowledged[1], since)
     named = _culprits(gap) & {fault["node"] for fault in call.reply["faults"]}
     culprits = {n for n in named if n in liars or timeline.may_lack(n, since, end + HORIZON_S)}
     # The gaps of an audit do not say whether they are permanent. A limit is.

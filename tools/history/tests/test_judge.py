@@ -691,18 +691,12 @@ class JudgeTest(unittest.TestCase):
             self.edit("partial", index, time=rfc3339(165))
         self.caught_by("gaps_fill_after_healing")
 
-    def test_a_lost_acknowledgement_is_a_gap_only_until_its_sender_is_back(self) -> None:
+    def test_a_lost_acknowledgement_is_no_gap_just_because_its_sender_is_away(self) -> None:
         self.test_a_hurt_disk_excuses_a_permanent_gap_only_in_the_tail_that_it_lost()
         reason = "r-3 acknowledged messages from r-5 that its log does not have"
         self.calls["partial"].reply["missing"][0]["reason"] = reason
-        for outage, is_caught in (
-            (Fault("kill", 141, 180, ["r-5"]), False),
-            (Fault("kill", 141, 142, ["r-5"]), True),
-            (Fault("kill", 162, 180, ["r-5"]), True),
-            (Fault("kill", 141, 180, ["r-6"]), True),
-        ):
-            self.history.faults[1:] = [outage]
-            self.assertEqual("gaps_fill_after_healing" in self.broken(), is_caught)
+        self.history.faults[1:] = [Fault("kill", 141, 180, ["r-5"])]
+        self.assertIn("gaps_fill_after_healing", self.broken())
 
     def test_a_standing_lead_must_be_an_input(self) -> None:
         self.edit("lie", 1, kind="standing", self_reported=True)

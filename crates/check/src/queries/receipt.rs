@@ -30,7 +30,7 @@ pub(crate) enum Receipt {
 }
 
 /// The commitment that a node held from a peer at one moment.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Session {
     /// None if no session was open, or its last commitment was older than the hold time.
     pub link: Option<Link>,
@@ -40,6 +40,8 @@ pub(crate) struct Session {
     pub lapse: Option<Position>,
     /// The end of the step that the moment is in.
     pub step_end: Position,
+    /// The date of the node's last record before the moment.
+    pub last_logged: Time,
     pub offence: Option<Claim>,
 }
 
@@ -51,7 +53,7 @@ impl Session {
 
     pub fn read(view: &View, peer: NodeId, before: Position, time: Time) -> Read<Self> {
         let Some(last) = before.checked_sub(1) else {
-            return Ok(Self { link: None, idle: None, lapse: None, step_end: 0, offence: None });
+            return Ok(Self::default());
         };
         let hold_ms = view.rules_at(last)?.1.hold_ms;
         let is_fresh = |link: &Link| time.ms_since(link.commitment.body.time) <= hold_ms;
@@ -74,7 +76,8 @@ impl Session {
             let instant = view.position_after(time.minus_ms(1))?.min(before);
             lapse = view.link(peer, instant)?.filter(|link| !is_fresh(link)).map(|_| instant);
         }
-        Ok(Self { link, idle, lapse, step_end: view.step_end(last)?, offence })
+        let (step_end, last_logged) = (view.step_end(last)?, view.log.record(last)?.time);
+        Ok(Self { link, idle, lapse, step_end, last_logged, offence })
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a node logged as sent, held against what its receivers hold.
 
-use inquest_check::Subject;
 use inquest_check::answer::{Kind, Status};
+use inquest_check::{Answer, Subject};
 use inquest_log::{Entry, Message};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
@@ -97,4 +97,43 @@ fn the_effects_of_a_send_have_both_of_its_receives() {
         stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGINATE)) });
     let route = format!("r-1@{}", stage.held(1, ROUTE));
     assert!(answer.is_clean() && answer.vertices.iter().any(|it| it.id == route), "{answer:#?}");
+}
+
+fn effects_of_the_origin(stage: &Stage) -> Answer {
+    stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern(ORIGINATE)) })
+}
+
+/// The receive has the date of its send. What is dated earlier, after it, misleads a search by time.
+#[test]
+fn a_receiver_cannot_backdate_an_arrival_out_of_sight() {
+    for is_in_earlier_block in [false, true] {
+        let mut stage = Stage::new(&[(0, 1, 1)]);
+        stage.now = stage.now.plus_ms(500);
+        stage.put(0, ORIGINATE);
+        let batch = stage.tell(0, 1);
+        stage.nodes[1].skew_ms = -400;
+        stage.accept(1, &batch);
+        stage.flush(1);
+        if is_in_earlier_block {
+            stage.close_block(1, stage.now.minus_ms(300));
+        }
+        stage.close(1_000);
+        let answer = effects_of_the_origin(&stage);
+        assert_eq!(answer.vertex(1, Kind::Receive).status, Status::Faulty);
+        assert!(answer.faults.iter().all(|fault| fault.node == "r-1"));
+    }
+}
+
+#[test]
+fn a_send_that_is_dated_after_its_arrival_is_not_verified_as_in_flight() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.nodes[0].skew_ms = 500;
+    stage.put(0, ORIGINATE);
+    stage.flush(0);
+    stage.nodes[0].skew_ms = 0;
+    stage.deliver(0, 1);
+    stage.close(1_000);
+    let answer = effects_of_the_origin(&stage);
+    assert_eq!(answer.named(), ["r-0 unreached"]);
+    assert_ne!(answer.vertex(0, Kind::InFlight).status, Status::Verified);
 }

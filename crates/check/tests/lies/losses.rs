@@ -2,7 +2,8 @@
 
 use inquest_check::answer::{Gap, Kind, Status};
 use inquest_check::{Answer, FaultKind, Subject};
-use inquest_log::{Batch, Entry};
+use inquest_log::{Batch, Commitment, Cursor, Entry};
+use inquest_roster::Incarnation;
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 use crate::withheld::without_each_page;
@@ -115,4 +116,65 @@ fn a_loss_whose_proof_cannot_be_fetched_is_not_called_permanent() {
     let unproven = answers.iter().filter(|answer| answer.named() != ["r-0 unreached"]);
     let gaps: Vec<_> = unproven.flat_map(|it| &it.missing).filter(|gap| claims_loss(gap)).collect();
     assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.retry), "{gaps:?}");
+}
+
+/// `r-1` acknowledges an offer that its log lacks. It has lost those records in a restart, or has
+/// never had them. `r-0` goes on sealing, and says no more.
+fn acknowledged_offer(is_lost: bool) -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    let span = stage.tell(0, 1).commitment.body.sent.unwrap();
+    stage.nodes[1].incoming[0] = Some(Cursor { session: span.session, until: span.until });
+    let mut ack = stage.batch(1, 0);
+    if is_lost {
+        let (signer, said) = (&mut stage.nodes[1].signer, ack.commitment.body);
+        ack.commitment = signer.sign(Commitment { position: said.position + 3, ..said });
+        signer.incarnation = Incarnation([2; 8]);
+    }
+    stage.accept(0, &ack);
+    stage
+}
+
+fn assert_is_a_loss(answer: &Answer) {
+    let kinds: Vec<_> = answer.faults.iter().map(|fault| fault.kind).collect();
+    assert!(!answer.complete && kinds == [FaultKind::LostData], "{answer:#?}");
+}
+
+fn route_after(stage: &mut Stage, seconds: u64) -> Answer {
+    (0..seconds).for_each(|_| stage.close(1_000));
+    stage.ask(Subject::Get { node: id(1), pattern: stage.pattern(ROUTE) })
+}
+
+#[test]
+fn a_lost_acknowledgement_is_a_gap_only_while_its_message_could_have_stood() {
+    for is_back in [false, true] {
+        let mut stage = acknowledged_offer(true);
+        let soon = route_after(&mut stage, 2);
+        assert_is_a_loss(&soon);
+        if is_back {
+            stage.put(1, "originate(11.0.0.0/8)");
+        }
+        let later = route_after(&mut stage, if is_back { 1 } else { 5 });
+        assert!(later.is_clean() && later.tuples.is_empty(), "{later:#?}");
+    }
+}
+
+#[test]
+fn a_window_that_has_a_lost_acknowledgement_keeps_its_gap() {
+    let mut stage = acknowledged_offer(true);
+    let from = stage.now.minus_ms(100);
+    stage.close(1_000);
+    stage.put(1, "originate(11.0.0.0/8)");
+    (0..10).for_each(|_| stage.close(1_000));
+    let mut question =
+        stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    assert_is_a_loss(&stage.walk(question).1.answer);
+}
+
+#[test]
+fn a_false_acknowledgement_is_named_after_its_session_would_have_run_out() {
+    let answer = route_after(&mut acknowledged_offer(false), 10);
+    assert_eq!(answer.named(), ["r-1 false-ack"]);
+    assert_eq!(answer.faults[0].kind, FaultKind::Lied);
 }

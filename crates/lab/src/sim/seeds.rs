@@ -1,4 +1,4 @@
-//! Seeds, under the current roster format, that break a promise or once did.
+//! Seeds, under the current roster format, that once broke a promise.
 
 use super::run;
 
@@ -8,19 +8,16 @@ fn a_liar_is_named_for_a_kept_belief_whose_position_its_sender_used_again() {
 }
 
 #[test]
-#[should_panic(expected = "is verified, and not in the complete answer")]
-fn known_issue_a_partial_why_beside_an_equivocator_verifies_more_than_the_complete_one() {
+fn a_partial_why_beside_an_equivocator_verifies_no_more_than_the_complete_one() {
     assert_eq!(run(2_100_000_022, None).violations, []);
 }
 
 #[test]
-#[should_panic(expected = "is verified, and not in the complete answer")]
-fn known_issue_a_partial_why_beside_a_flood_verifies_more_than_the_complete_one() {
+fn a_partial_why_beside_a_flood_verifies_no_more_than_the_complete_one() {
     assert_eq!(run(2_100_000_485, None).violations, []);
 }
 
 #[test]
-#[should_panic(expected = "is shown on its way, and had arrived")]
-fn known_issue_effects_beside_a_backdater_show_an_arrived_message_as_on_its_way() {
+fn effects_beside_a_backdater_show_no_arrived_message_as_on_its_way() {
     assert_eq!(run(2_100_003_093, None).violations, []);
 }

@@ -1,5 +1,6 @@
 //! Turns claims into evidence, and evidence into named faults.
 
+use inquest_log::Unread;
 use inquest_roster::NodeId;
 
 use super::{DoubtKind, Graph, Id, Trust};
@@ -38,6 +39,21 @@ impl<'w> Graph<'w> {
         under: Option<usize>,
     ) -> Option<Trust> {
         self.prove_by(node, claims.into_iter().map(|claim| Task::Prove(Box::new(claim))), under)
+    }
+
+    /// Whether the claims show that the node has lost data, and nothing else. It is not named for that.
+    pub fn is_only_a_loss(&mut self, node: NodeId, claims: &[Claim]) -> bool {
+        let (mut is_loss, mut may_be_lie) = (false, false);
+        for claim in claims {
+            match self.find(node, &Task::Prove(Box::new(claim.clone()))) {
+                Some(Ok(Finding::Proof(Some(proof)))) if proof.1.kind == FaultKind::LostData => {
+                    is_loss = true
+                }
+                Some(Ok(Finding::Proof(None)) | Err(Unread::Unsealed)) => {}
+                _ => may_be_lie = true,
+            }
+        }
+        is_loss && !may_be_lie
     }
 
     fn prove_by(
