@@ -12,5 +12,4 @@ prefixes of an address, and any why-not through a rule that takes a message from
 
 **Cost.** While an excluded node's log cannot be read, such answers are partial, until the lookback has passed its end.
 
-**What remains.** A quarantined node's unsealed last second can be sealed after its readmission, and nothing in the log marks where the earlier seal ended. An input of
-that second, never confirmed and never heard by the asked node, then enters the answer. To wait for it would leave every `never_originated` partial after any quarantine.
+A readmission [could still change](readmission-changed-the-past.md) such an answer.

@@ -63,6 +63,9 @@ pub struct Answer {
     pub tuples: Vec<String>,
     /// `find`: who held each of `tuples`.
     pub nodes: Vec<String>,
+    /// Of the members: those that left during the window, and how far their logs count.
+    #[serde(skip)]
+    pub leavers: Vec<(inquest_roster::NodeId, inquest_roster::Time)>,
     /// The latest changes in the window, oldest first.
     pub changes: Vec<Change>,
     pub change_count: u64,

@@ -91,7 +91,7 @@ impl Scope {
     }
 
     /// The part of the window up to a time, or else that instant.
-    pub(crate) fn until(&self, end: Time) -> Self {
+    pub fn until(&self, end: Time) -> Self {
         Self { from: self.from.min(end), to: self.to.min(end), ..*self }
     }
 

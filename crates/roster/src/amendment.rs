@@ -2,12 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, NodeId, Operator, Roster, Signature, Timing};
+use crate::{Member, NodeId, Operator, Roster, Signature, Time, Timing};
+
+/// How far the logs were sealed of nodes that a version takes out, or lets back in.
+pub type LogEnds = Vec<(NodeId, Time)>;
 
 /// It means nothing until [`Rosters::amended`](crate::Rosters::amended) has checked its signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Wire", into = "Wire")]
 pub struct Amendment {
     pub(crate) changes: Changes,
+    pub(crate) log_ends: LogEnds,
     /// The root's, on the whole version.
     pub(crate) signature: Signature,
 }
@@ -20,6 +25,17 @@ pub(crate) struct Changes {
     operators: Option<Vec<Operator>>,
     program: Option<String>,
     timing: Timing,
+}
+
+/// Without log ends, it is encoded as in release 0.2.0.
+#[derive(Serialize, Deserialize)]
+struct Wire(Vec<(NodeId, Member)>, Option<Vec<Operator>>, Rest, Timing, Signature);
+
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    None,
+    Program(String),
+    LogEnds(Option<String>, LogEnds),
 }
 
 impl Changes {
@@ -48,5 +64,26 @@ impl Changes {
             program: self.program.as_ref().unwrap_or(&old.program).clone(),
             timing: self.timing,
         }
+    }
+}
+
+impl From<Amendment> for Wire {
+    fn from(Amendment { changes, log_ends, signature }: Amendment) -> Self {
+        let rest = match log_ends.is_empty() {
+            true => changes.program.map_or(Rest::None, Rest::Program),
+            false => Rest::LogEnds(changes.program, log_ends),
+        };
+        Self(changes.nodes, changes.operators, rest, changes.timing, signature)
+    }
+}
+
+impl From<Wire> for Amendment {
+    fn from(Wire(nodes, operators, rest, timing, signature): Wire) -> Self {
+        let (program, log_ends) = match rest {
+            Rest::None => (None, Vec::new()),
+            Rest::Program(program) => (Some(program), Vec::new()),
+            Rest::LogEnds(program, log_ends) => (program, log_ends),
+        };
+        Self { changes: Changes { nodes, operators, program, timing }, log_ends, signature }
     }
 }

@@ -1,13 +1,16 @@
 //! Every version of the roster, chained from one root key.
 
 mod file;
+mod log_ends;
 mod stranded;
 
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::amendment::Changes;
-use crate::{Amendment, Duties, Hash, NodeId, PublicKey, Roster, SecretKey, Signature, Standing};
+use crate::{
+    Amendment, Duties, Hash, LogEnds, NodeId, PublicKey, Roster, SecretKey, Signature, Standing,
+};
 
 /// A checked chain of roster versions. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -31,6 +34,8 @@ struct Version {
     roster: Roster,
     /// None for version 0.
     changes: Option<Changes>,
+    /// Empty in the first format.
+    log_ends: LogEnds,
     format: Format,
     signature: Signature,
     /// Covers the root key and every version up to this one.
@@ -83,10 +88,22 @@ impl Rosters {
         root: &SecretKey,
         next: Roster,
     ) -> Result<Self, RosterError> {
+        self.extended_noting(format, root, next, LogEnds::new())
+    }
+
+    /// The first format has no place for `log_ends`, and leaves them out.
+    pub fn extended_noting(
+        &self,
+        format: Format,
+        root: &SecretKey,
+        next: Roster,
+        mut log_ends: LogEnds,
+    ) -> Result<Self, RosterError> {
+        log_ends.retain(|_| format > Format::First);
         let changes = self.versions.last().map(|last| Changes::between(&last.roster, &next));
-        let signature = root.sign(&self.fingerprint_with(format, &next, changes.as_ref()).0);
+        let fingerprint = self.fingerprint_with(format, &next, changes.as_ref(), &log_ends);
         let mut chain = self.clone();
-        chain.push(next, signature)?;
+        chain.push(next, log_ends, root.sign(&fingerprint.0))?;
         Ok(chain)
     }
 
@@ -98,7 +115,8 @@ impl Rosters {
     /// The versions after `known`.
     pub fn amendments_after(&self, known: u32) -> impl Iterator<Item = Amendment> {
         self.versions.iter().skip(known as usize).skip(1).filter_map(|version| {
-            Some(Amendment { changes: version.changes.clone()?, signature: version.signature })
+            let (changes, log_ends) = (version.changes.clone()?, version.log_ends.clone());
+            Some(Amendment { changes, log_ends, signature: version.signature })
         })
     }
 
@@ -128,8 +146,8 @@ impl Rosters {
             return Err(RosterError::Forked(known + same as u32 + 1));
         }
         let mut chain = self.clone();
-        for amendment in amendments.iter().skip(shared as usize) {
-            chain.push(amendment.changes.applied_to(chain.latest()), amendment.signature)?;
+        for Amendment { changes, log_ends, signature } in amendments.iter().skip(shared as usize) {
+            chain.push(changes.applied_to(chain.latest()), log_ends.clone(), *signature)?;
         }
         Ok(chain)
     }
@@ -243,9 +261,18 @@ impl Rosters {
         self.versions.last().expect("a chain is never empty")
     }
 
-    fn fingerprint_with(&self, format: Format, next: &Roster, changes: Option<&Changes>) -> Hash {
+    fn fingerprint_with(
+        &self,
+        format: Format,
+        next: &Roster,
+        changes: Option<&Changes>,
+        log_ends: &LogEnds,
+    ) -> Hash {
         let previous = self.versions.last().map(|version| version.fingerprint);
         match (format, changes) {
+            _ if !log_ends.is_empty() => {
+                Hash::of_value("roster changes and log ends", &(previous, changes, log_ends))
+            }
             (Format::First, _) => Hash::of_value("roster", &(self.root, previous, next)),
             (Format::Second, None) => Hash::of_value("first roster", &(self.root, next)),
             (Format::Second, Some(changes)) => {
@@ -254,21 +281,31 @@ impl Rosters {
         }
     }
 
-    fn push(&mut self, roster: Roster, signature: Signature) -> Result<(), RosterError> {
+    fn push(
+        &mut self,
+        roster: Roster,
+        log_ends: LogEnds,
+        signature: Signature,
+    ) -> Result<(), RosterError> {
         let (version, last) = (roster.version, self.versions.last());
         let changes = last.map(|last| Changes::between(&last.roster, &roster));
         let (format, fingerprint) = [Format::Second, Format::First]
             .into_iter()
             .filter(|&format| last.is_none_or(|last| last.format <= format))
-            .map(|format| (format, self.fingerprint_with(format, &roster, changes.as_ref())))
+            .map(|format| {
+                (format, self.fingerprint_with(format, &roster, changes.as_ref(), &log_ends))
+            })
             .find(|(_, hash)| !self.root.is_weak() && self.root.verifies(&hash.0, &signature))
             .ok_or(RosterError::Unsigned(version))?;
+        if last.is_none() && !log_ends.is_empty() {
+            return Err(RosterError::Unsigned(version));
+        }
         self.admits(&roster, changes.as_ref())
             .map_err(|reason| RosterError::Invalid { version, reason })?;
         // A version that was read whole would share no members with the one before.
         let shared = changes.as_ref().zip(last).map(|(it, last)| it.applied_to(&last.roster));
         let (roster, duties) = (shared.unwrap_or(roster), OnceLock::new());
-        let version = Version { roster, changes, format, signature, fingerprint, duties };
+        let version = Version { roster, changes, log_ends, format, signature, fingerprint, duties };
         Arc::make_mut(&mut self.versions).push(Arc::new(version));
         Ok(())
     }

@@ -173,3 +173,21 @@ fn only_the_start_of_a_huge_name_is_compared_with_each_node() {
     let huge = format!("{}{}{}", name(3), "é".repeat(1 << 10), name(1));
     assert_eq!(&rosters.latest().find(&huge).unwrap_err().nearest, name(3));
 }
+
+#[test]
+fn log_ends_are_signed_and_travel_with_their_version() {
+    let first = founded(Format::First, 0..5);
+    let out = next(&first, |roster| roster.nodes[1].standing = Standing::Quarantined);
+    let ends = vec![(NodeId(1), inquest_roster::Time(987_654))];
+    let [old, new] = [Format::First, Format::Second]
+        .map(|format| first.extended_noting(format, &root(), out.clone(), ends.clone()).unwrap());
+    assert_eq!(old.once_sealed(NodeId(1)), None);
+
+    let sent = inquest_roster::encode(&new.page_after(0));
+    let received: Vec<_> = inquest_roster::decode(&sent).unwrap();
+    for copy in [first.amended(&received), Rosters::from_json(&new.to_json())] {
+        assert_eq!(copy.unwrap().once_sealed(NodeId(1)), Some(ends[0].1));
+    }
+    let edited = new.to_json().replace("987654", "987655");
+    assert!(Rosters::from_json(&edited).is_err());
+}

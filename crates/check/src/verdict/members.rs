@@ -28,13 +28,29 @@ impl<'w> Graph<'w> {
         self.roster_at(self.question.scope.to).into_iter().flat_map(Roster::active).collect()
     }
 
-    /// The nodes that were active in the window, and no longer at its end.
-    pub fn leavers(&mut self) -> Vec<NodeId> {
+    /// The nodes that were active in the window and no longer at its end, each with its
+    /// [end](Graph::end_of_excluded).
+    pub fn leavers(&mut self) -> Vec<(NodeId, Time)> {
         let (scope, rosters) = (self.question.scope, self.cluster.rosters());
         let last = self.roster_at(scope.to).filter(|it| it.active().count() < it.nodes.len());
         let Some(last) = last else { return Vec::new() };
-        let first = self.roster_at(scope.from);
-        first.map(|first| rosters.left_between(first.version, last.version)).unwrap_or_default()
+        let Some(first) = self.roster_at(scope.from) else { return Vec::new() };
+        let leavers = rosters.left_between(first.version, last.version).into_iter();
+        leavers.map(|node| (node, self.end_of_excluded(node, last.version, scope.from))).collect()
+    }
+
+    /// How far the log goes of a node that `version` excludes: what it seals after a readmission does
+    /// not count. It is a gap if the notaries have lost a part that matters, from `since` on.
+    pub fn end_of_excluded(&mut self, node: NodeId, version: u32, since: Time) -> Time {
+        let (rosters, until) = (self.cluster.rosters(), self.question.scope.to);
+        let closed = self.seal.row(node).map_or(Time(0), |row| row.head.body.closed);
+        let end = rosters.end_before_return(node, version);
+        let sealed = end.or_else(|| rosters.once_sealed(node)).unwrap_or_default();
+        if closed < sealed.min(until) && since <= sealed {
+            let reason = format!("the notaries have lost the seal of its log up to {sealed}");
+            self.gap(node, None, &reason, true);
+        }
+        end.unwrap_or(closed).min(closed)
     }
 
     /// Lists the fleet and its leavers, with a gap for each node of the fleet whose log ends early.
@@ -45,8 +61,8 @@ impl<'w> Graph<'w> {
                 self.unsealed(node, None);
             }
         }
-        let leavers = self.leavers();
-        self.members.extend(leavers);
+        self.leavers = self.leavers();
+        self.members.extend(self.leavers.iter().map(|(node, _)| node));
     }
 
     /// A roster with the members of a time. None while a finding is wanted.

@@ -13,7 +13,7 @@ const EXCLUDED: [Standing; 2] = [Standing::Retired, Standing::Quarantined];
 fn exclude(stage: &mut Stage, node: usize, standing: Standing) {
     stage.nodes[node].is_dead = true;
     stage.close(1_000);
-    stage.amend(|roster| roster.nodes[node].standing = standing);
+    stage.amend_noting(Some(node), |roster| roster.nodes[node].standing = standing);
     for other in (0..stage.nodes.len()).filter(|&other| other != node) {
         stage.upgrade(other);
         if stage.nodes[other].incoming[node].is_some() {
@@ -25,9 +25,16 @@ fn exclude(stage: &mut Stage, node: usize, standing: Standing) {
 }
 
 fn readmit(stage: &mut Stage, node: usize) {
-    stage.amend(|roster| roster.nodes[node].standing = Standing::Active);
-    (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
+    readmit_noting(stage, node, true);
+}
+
+/// The node seals what it had logged before it stopped.
+fn readmit_noting(stage: &mut Stage, node: usize, notes_end: bool) {
+    let noted = notes_end.then_some(node);
+    stage.amend_noting(noted, |roster| roster.nodes[node].standing = Standing::Active);
     stage.nodes[node].is_dead = false;
+    stage.close(1);
+    (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
     stage.close(1_000);
 }
 
@@ -165,6 +172,70 @@ fn a_readmission_changes_no_answer_about_the_quarantine() {
         let after = answer(&stage, question);
         assert!(before.complete && after.complete, "{after:#?}");
         assert_eq!((after.digest, after.nodes), (before.digest, before.nodes));
+    }
+}
+
+#[test]
+fn an_input_that_is_sealed_only_after_a_readmission_enters_no_earlier_answer() {
+    seal_an_input_after_a_readmission(true);
+}
+
+/// As when no node answers the command.
+#[test]
+#[should_panic(expected = "the answer has changed")]
+fn known_issue_an_input_enters_an_earlier_answer_if_the_readmission_is_signed_without_a_seal() {
+    seal_an_input_after_a_readmission(false);
+}
+
+fn seal_an_input_after_a_readmission(notes_end: bool) {
+    for lookback_ms in [60_000, 2_000] {
+        let mut stage = Stage::new(&[]);
+        stage.wait(3);
+        stage.lookback_ms = lookback_ms;
+        stage.put(1, &format!("originate({PREFIX})"));
+        exclude(&mut stage, 1, Standing::Quarantined);
+        let questions = [ROUTE, "route(10.1.2.3)"].map(|asked| {
+            stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(asked) })
+        });
+        let before = questions.each_ref().map(|question| answer(&stage, question));
+        readmit_noting(&mut stage, 1, notes_end);
+        // Nor does a later exclusion open the first.
+        exclude(&mut stage, 1, Standing::Retired);
+        for (question, before) in questions.iter().zip(before) {
+            let after = answer(&stage, question);
+            assert!(before.is_clean() && before.outcome == Some(Outcome::NeverOriginated));
+            assert!(after.is_clean() && after.digest == before.digest, "the answer has changed");
+        }
+    }
+}
+
+/// The notaries have been restored from a backup, and its witnesses have yet to give its row back.
+#[test]
+fn an_excluded_node_whose_row_has_gone_back_is_a_gap() {
+    for standing in EXCLUDED {
+        let mut stage = Stage::new(&[]);
+        stage.wait(3);
+        let backup = stage.nodes[1].packer.clone();
+        stage.wait(30);
+        let from = stage.now;
+        stage.put(1, &format!("originate({PREFIX})"));
+        stage.wait(3);
+        exclude(&mut stage, 1, standing);
+        let mut questions = vec![stage.question(Subject::Members)];
+        questions[0].scope.from = from;
+        for lookback_ms in [60_000, 10_000] {
+            stage.lookback_ms = lookback_ms;
+            let why_not = |asked| Subject::WhyNot { node: id(0), pattern: stage.pattern(asked) };
+            questions.extend([ROUTE, "route(10.1.2.3)"].map(|it| stage.question(why_not(it))));
+        }
+        assert!(questions.iter().all(|question| answer(&stage, question).complete));
+        stage.nodes[1].packer = backup;
+        for question in &questions {
+            let gaps = answer(&stage, question).missing;
+            assert!(gaps.iter().any(|gap| gap.node == "r-1" && gap.retry), "{question:?}");
+        }
+        stage.lookback_ms = 2_000;
+        assert!(stage.why_not(0, ROUTE).complete);
     }
 }
 

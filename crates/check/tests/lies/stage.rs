@@ -133,10 +133,17 @@ impl Stage {
 
     /// A new roster version. No node moves to it by itself.
     pub fn amend(&mut self, change: impl FnOnce(&mut Roster)) {
-        let mut roster = self.cluster.roster().clone();
+        self.amend_noting(None, change);
+    }
+
+    /// The version notes where the log of that node ends.
+    pub fn amend_noting(&mut self, node: Option<usize>, change: impl FnOnce(&mut Roster)) {
+        let (rosters, mut roster) = (self.cluster.rosters(), self.cluster.roster().clone());
         roster.version += 1;
         change(&mut roster);
-        let rosters = self.cluster.rosters().extended(&key(200), roster).unwrap();
+        let format = node.map_or(rosters.format(), |_| inquest_roster::Format::LATEST);
+        let ends = Vec::from_iter(node.map(|node| (id(node), self.head(node).body.closed)));
+        let rosters = rosters.extended_noting(format, &key(200), roster, ends).unwrap();
         self.cluster = Arc::new(Cluster::new(rosters).unwrap());
     }
 
@@ -150,7 +157,7 @@ impl Stage {
     pub fn upgrade(&mut self, node: usize) {
         let (roster_version, program) =
             (self.cluster.roster().version, self.cluster.latest_program().clone());
-        self.nodes[node].signer.roster_version = roster_version;
+        self.nodes[node].signer.follow(self.cluster.rosters());
         let upgrade = self.log(node, Entry::Upgrade { roster_version });
         self.run(node, |engine, at, out| engine.upgrade(at, program, upgrade, out));
     }

@@ -110,7 +110,8 @@ impl Edit {
         // Two versions of the first format with one number would make correct nodes look like liars.
         let format =
             if survey.has_old_release(&draft.roster) { base.format() } else { Format::LATEST };
-        let next = base.extended_in(format, &root, draft.roster)?;
+        let log_ends = survey.log_ends(&draft.roster);
+        let next = base.extended_noting(format, &root, draft.roster, log_ends)?;
 
         let mut notes = String::new();
         let mut keep = || {

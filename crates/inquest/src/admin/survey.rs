@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use inquest_check::Certified;
 use inquest_net::{CallError, Client, Dir, Holdings, Refusal, Request, Response};
-use inquest_roster::{Format, NodeId, Roster, Rosters, SecretKey};
+use inquest_roster::{Format, LogEnds, NodeId, Roster, Rosters, SecretKey, Time};
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -78,6 +78,23 @@ impl Survey {
                 .running
                 .iter()
                 .any(|(&node, it)| roster.is_active(node) && it.holdings.is_none())
+    }
+
+    /// For the `next` version. The row of a node that it lets back in counts only if it is final.
+    pub fn log_ends(&self, next: &Roster) -> LogEnds {
+        let (Some(seal), last) = (&self.seal, self.rosters.latest()) else { return Vec::new() };
+        let is_final = |node| {
+            let mut unsealed = self.rosters.versions().skip(self.in_office() as usize);
+            unsealed.all(|it| !it.is_active(node))
+        };
+        let nodes = last.members().map(|(node, _)| node);
+        let moved = nodes.filter(|&node| match next.is_active(node) {
+            true => is_final(node),
+            false => last.is_active(node),
+        });
+        let end = |node| seal.row(node).map(|row| row.head.body.closed);
+        let noted = |node| end(node).max(self.rosters.once_sealed(node)).unwrap_or(Time(0));
+        moved.map(|node| (node, noted(node))).collect()
     }
 
     /// Asks notaries of `version` for a later seal.

@@ -156,6 +156,51 @@ fn quarantine_retracts_a_nodes_word_and_a_rebuilt_machine_returns() {
 }
 
 #[test]
+fn what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantine() {
+    let mut site = Site::running(5);
+    let others = ["r-0", "r-2", "r-3", "r-4"];
+    let from = site.sealed_now().to_string();
+    site.put("r-1", "originate(10.5.0.0/16)");
+    others.iter().for_each(|name| site.kill(name));
+    let mut stream = site.attach("r-1");
+    stream.send(r#"{"id": 1, "changes": [{"put": "originate(10.4.0.0/16)"}]}"#);
+    assert_eq!(stream.receive()["type"], "logged");
+    site.kill("r-1");
+    others.iter().for_each(|name| site.start(name));
+    eventually("the nodes", || others.iter().all(|name| site.status(name).is_some()));
+    site.run(&["roster", "quarantine", "r-1"]);
+    let once_sealed = site.dir.rosters().unwrap().once_sealed(site.node("r-1"));
+    others.iter().for_each(|name| site.await_ready(name));
+    site.put("r-0", "originate(10.6.0.0/16)");
+    let to = site.sealed_now().to_string();
+    let complete = |site: &Site, question: &[&str]| {
+        let mut answer = None;
+        eventually("a complete answer", || {
+            answer.insert(site.command(question).arg("--json").output().unwrap()).status.success()
+        });
+        serde_json::from_slice::<Value>(&answer.unwrap().stdout).unwrap()
+    };
+    let ask = |site: &Site| {
+        let why_not = complete(site, &["why-not", "r-0", "route(10.4.0.0/16)", "--at", &to]);
+        let changes = complete(site, &["changes", "originate", "--from", &from, "--to", &to]);
+        let keys = changes["keys"].as_array().unwrap().iter();
+        let counts = keys.map(|it| [&it["tuple"], &it["count"]]);
+        json!([why_not["outcome"], why_not["digest"], counts.collect::<Vec<_>>()])
+    };
+    let before = ask(&site);
+    assert!(before[0] == "never_originated" && before[2].to_string().contains("10.5.0.0"));
+
+    site.run(&["roster", "readmit", "r-1"]);
+    fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
+    site.start("r-1");
+    site.await_ready("r-1");
+    site.await_holding("r-1", "originate(10.4.0.0/16", true);
+    site.sealed_now();
+    assert_eq!(ask(&site), before);
+    assert!(once_sealed > Time::parse(&from));
+}
+
+#[test]
 fn operators_may_do_only_what_the_roster_says() {
     let site = Site::running(2);
     let public = site.run(&["keygen", "ana.key"])["key"].as_str().unwrap().to_owned();

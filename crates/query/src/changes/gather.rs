@@ -7,12 +7,12 @@ use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Row};
 use inquest_find::{CountRequest, Counts, KEYS_PER_TABLE, keepers};
 use inquest_net::{Client, Request, Response};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::{ChangesQuestion, NodeCounts, Tally};
+use super::{ChangesQuestion, Leavers, NodeCounts, Tally};
 use crate::Asker;
 use crate::liveness::Liveness;
 
@@ -32,18 +32,21 @@ pub(super) async fn gather(
     seal: &Certified,
     question: &ChangesQuestion,
     nodes: impl IntoIterator<Item = NodeId>,
+    leavers: &Leavers,
 ) -> Tally {
     let (cluster, scope, mut tally) = (asker.cluster(), question.scope, Tally::default());
     // Each turn says whether it is too late.
     let (turn, turns) = watch::channel(false);
     let (mut calls, liveness) = (FuturesUnordered::new(), &Liveness::default());
     for node in nodes {
-        if let Some(row) = seal.row(node).filter(|row| row.head.body.closed >= scope.from) {
+        let Some(row) = seal.row(node) else { continue };
+        let end = leavers.get(&node).copied().unwrap_or(row.head.body.closed);
+        if end >= scope.from {
             let (turns, mut keepers) = (turns.clone(), keepers(&cluster, node, &row.holders));
             // Those that the roster excludes come last, so that they use up no turns.
             keepers.sort_by_key(|&keeper| !cluster.roster().is_active(keeper));
             calls.push(async move {
-                (node, count(asker.client(), liveness, row, keepers, question, turns).await)
+                (node, count(asker.client(), liveness, (row, end), keepers, question, turns).await)
             });
         }
     }
@@ -81,13 +84,13 @@ pub(super) async fn gather(
 async fn count(
     client: &Client,
     liveness: &Liveness,
-    row: &Row,
+    (row, end): (&Row, Time),
     keepers: Vec<NodeId>,
     question: &ChangesQuestion,
     mut turns: watch::Receiver<bool>,
 ) -> Result<NodeCounts, String> {
     let (head, keys, scope) = (row.head.clone(), question.keys.clone(), question.scope);
-    let (from, to) = (scope.from, scope.to.min(head.body.closed));
+    let (from, to) = (scope.from, scope.to.min(end));
     let request = &Request::Count(Box::new(CountRequest { head, keys, from, to }));
     let mut keepers = keepers.into_iter();
     let (mut calls, mut awaited, mut first_failure) = (FuturesUnordered::new(), Vec::new(), None);

@@ -57,11 +57,15 @@ struct Tally {
     is_local: bool,
     counts: BTreeMap<NodeId, NodeCounts>,
     gaps: Gaps,
+    leavers: Leavers,
     /// A key whose sum is not known may have changed this often, so no lesser one is ranked.
     least_ranked: u64,
     /// Whether each count that was checked is the sealed log's.
     checked: HashMap<(NodeId, Key), bool>,
 }
+
+/// The nodes that left during the window, and how far their logs count.
+type Leavers = BTreeMap<NodeId, Time>;
 
 struct NodeCounts {
     /// The node itself, or a witness that stood in for it.
@@ -171,17 +175,17 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     let stalled = Time::now().ms_since(seal.time()) > 10_000;
     Verifier::new(asker.cluster(), seal.clone(), question.held())
         .map_err(|refused| AskError::Refused { refused, stalled })?;
-    let (nodes, mut gaps) = members(asker, &seal, question).await?;
-    let mut tally = gather::gather(asker, &seal, question, nodes).await;
+    let (nodes, leavers, mut gaps) = members(asker, &seal, question).await?;
+    let mut tally = gather::gather(asker, &seal, question, nodes, &leavers).await;
     gaps.append(&mut tally.gaps);
-    tally.gaps = gaps;
+    (tally.gaps, tally.leavers) = (gaps, leavers.clone());
     let table = asker.cluster().latest_program().table(question.pattern.table()).map(|it| it.kind);
     tally.is_local = table == Some(Kind::Input);
     tally.prove_leaders(asker, question.scope).await;
-    let (cluster, seal) = (asker.cluster(), &seal);
+    let (cluster, seal, leavers) = (asker.cluster(), &seal, &leavers);
     let count_again = |keys, nodes: BTreeSet<NodeId>| async move {
         let question = ChangesQuestion { keys, ..question.clone() };
-        gather::gather(asker, seal, &question, nodes).await
+        gather::gather(asker, seal, &question, nodes, leavers).await
     };
     if tally.recount(cluster.latest_program(), count_again).await {
         tally.prove_leaders(asker, question.scope).await;
@@ -200,12 +204,12 @@ async fn members(
     asker: &Asker,
     seal: &Certified,
     question: &ChangesQuestion,
-) -> Result<(Vec<NodeId>, Gaps), AskError> {
+) -> Result<(Vec<NodeId>, Leavers, Gaps), AskError> {
     let (cluster, scope) = (asker.cluster(), Scope { lookback_ms: 0, ..question.scope });
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node)) {
-        return Ok((vec![node], Gaps::new()));
+        return Ok((vec![node], Leavers::new(), Gaps::new()));
     }
     let members = Question { subject: Subject::Members, scope };
     let answer = asker
@@ -218,7 +222,8 @@ async fn members(
     };
     let gaps = answer.missing.into_iter();
     let gaps = gaps.filter_map(|gap| Some((asked(&gap.node)?, (gap.reason, gap.retry))));
-    Ok((answer.nodes.iter().filter_map(|name| asked(name)).collect(), gaps.collect()))
+    let nodes = answer.nodes.iter().filter_map(|name| asked(name)).collect();
+    Ok((nodes, answer.leavers.into_iter().collect(), gaps.collect()))
 }
 
 impl Tally {
@@ -227,10 +232,11 @@ impl Tally {
     async fn prove_leaders(&mut self, source: &impl Source, scope: Scope) {
         let cluster = &source.cluster();
         loop {
-            let deadline = Instant::now() + PROVING;
+            let (deadline, leavers) = (Instant::now() + PROVING, &self.leavers);
             let checks = self.unchecked_leaders().into_iter().map(
                 |(node, KeyCount { key, count, .. })| async move {
                     let pattern = cluster.latest_program().pattern_of_key(&key)?;
+                    let scope = leavers.get(&node).map_or(scope, |&end| scope.until(end));
                     let sealed = sealed_count(source, Subject::History { node, pattern }, scope);
                     Some((node, key, count, timeout_at(deadline, sealed).await.ok()??))
                 },

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Format, RosterError, Rosters};
 use crate::amendment::Changes;
-use crate::{PublicKey, Roster, Signature};
+use crate::{LogEnds, PublicKey, Roster, Signature};
 
 #[derive(Deserialize)]
 struct Label {
@@ -29,6 +29,8 @@ struct Entry {
     roster: Option<Roster>,
     #[serde(skip_serializing_if = "Option::is_none")]
     changes: Option<Changes>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    log_ends: LogEnds,
     #[serde(with = "hex")]
     signature: Vec<u8>,
 }
@@ -42,13 +44,13 @@ impl Rosters {
         }
         let file: File = serde_json::from_str(text)?;
         let mut chain = Self::empty(file.root);
-        for (number, Entry { roster, changes, signature }) in (0..).zip(file.versions) {
+        for (number, Entry { roster, changes, log_ends, signature }) in (0..).zip(file.versions) {
             let roster = match (roster, changes, chain.versions.last()) {
                 (Some(roster), None, _) => roster,
                 (None, Some(changes), Some(last)) => changes.applied_to(&last.roster),
                 _ => return Err(RosterError::Unsigned(number)),
             };
-            chain.push(roster, Signature::from_bytes(&signature).unwrap_or_default())?;
+            chain.push(roster, log_ends, Signature::from_bytes(&signature).unwrap_or_default())?;
         }
         if chain.versions.is_empty() {
             return Err(RosterError::Unsigned(0));
@@ -64,6 +66,7 @@ impl Rosters {
             Entry {
                 roster: changes.is_none().then(|| version.roster.clone()),
                 changes,
+                log_ends: version.log_ends.clone(),
                 signature: version.signature.as_bytes().to_vec(),
             }
         });

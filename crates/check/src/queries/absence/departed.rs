@@ -21,7 +21,6 @@ pub(crate) enum Left {
 
 impl Left {
     pub(super) fn read(view: &View, scope: &Scope, input: &Pattern) -> Read<Self> {
-        let scope = &scope.until(view.head.body.closed);
         if let Some(held) = held_before(view, input, view.position_after(scope.to)?)?.first() {
             return Ok(Self::Standing(held.position));
         }

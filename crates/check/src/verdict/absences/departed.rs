@@ -1,7 +1,7 @@
 //! The inputs of nodes that the roster has excluded. No absence leads to those nodes.
 
 use inquest_log::Entry;
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 
 use super::Reason;
@@ -11,11 +11,12 @@ use crate::queries::{Left, Outset, WhyNotFinding};
 use crate::verdict::graph::Graph;
 
 impl Graph<'_> {
-    /// The excluded nodes whose logs reach into the lookback.
-    pub(super) fn departed(&self, outset: &Outset) -> Vec<NodeId> {
+    /// The excluded nodes whose logs reach into the lookback, and where they end.
+    pub(super) fn departed(&mut self, outset: &Outset) -> Vec<(NodeId, Time)> {
         let cutoff = self.question.scope.cutoff();
-        let reaches = |node| self.seal.row(node).is_some_and(|row| row.head.body.closed >= cutoff);
-        outset.departed.iter().copied().filter(|&node| reaches(node)).collect()
+        let end = |&node| (node, self.end_of_excluded(node, outset.roster_version, cutoff));
+        let ends = outset.departed.iter().map(end);
+        ends.filter(|&(_, end)| end >= cutoff.max(Time(1))).collect()
     }
 
     /// The exclusion among some cures that ended the last match, if the excluded node still had the
@@ -30,19 +31,21 @@ impl Graph<'_> {
         let leaf = *cures.leaves.iter().find(|it| it.0 == Reason::Expelled && it.2 == reset)?;
         let Entry::Reset { peer, .. } = self.step_at(reset)?.record.entry else { return None };
         let key = self.step_at(retraction)?.record.entry.event()?.tuple.key();
-        let query = WhyNotQuery::Left(Box::new(self.cluster.latest_program().pattern_of_key(key)?));
-        let left = self.why_not_query(peer, query, Some(reset))?;
+        let input = Box::new(self.cluster.latest_program().pattern_of_key(key)?);
+        let (version, cutoff) = (self.why_not.outset?.roster_version, self.question.scope.cutoff());
+        let end = self.end_of_excluded(peer, version, cutoff);
+        let left = self.why_not_query(peer, WhyNotQuery::Left(input, end), Some(reset))?;
         matches!(left, WhyNotFinding::Left(Left::Standing(_))).then_some(leaf)
     }
 
     /// Gives the absence `at` the last record that an excluded node has of an input as a cause.
     pub(super) fn left_at(
         &mut self,
-        node: NodeId,
+        (node, end): (NodeId, Time),
         input: &Pattern,
         at: usize,
     ) -> Option<(Reason, usize)> {
-        let query = WhyNotQuery::Left(Box::new(input.clone()));
+        let query = WhyNotQuery::Left(Box::new(input.clone()), end);
         let WhyNotFinding::Left(left) = self.why_not_query(node, query, Some(at))? else {
             return None;
         };

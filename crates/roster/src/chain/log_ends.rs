@@ -1,0 +1,27 @@
+//! What the root key has noted of the logs of nodes that were taken out.
+//!
+//! No head of such a node is sealed. Yet its row can shrink in a rollback of the notaries, and grow by
+//! what it had not sealed once it is let back in. Neither the seal nor the log shows that.
+
+use super::{Rosters, Version};
+use crate::{NodeId, Time};
+
+impl Rosters {
+    /// A time up to which the node's log has been sealed, if a version has noted one.
+    pub fn once_sealed(&self, node: NodeId) -> Option<Time> {
+        self.versions.iter().filter_map(|version| version.log_end(node)).max()
+    }
+
+    /// Where the node's log ended while `version` excluded it, if it has been let back in since.
+    pub fn end_before_return(&self, node: NodeId, version: u32) -> Option<Time> {
+        let mut since = self.versions.iter().skip(version as usize);
+        since.next().filter(|it| !it.roster.is_active(node))?;
+        since.find(|it| it.roster.is_active(node))?.log_end(node)
+    }
+}
+
+impl Version {
+    fn log_end(&self, node: NodeId) -> Option<Time> {
+        self.log_ends.iter().find(|(it, _)| *it == node).map(|&(_, end)| end)
+    }
+}
