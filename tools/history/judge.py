@@ -75,7 +75,7 @@ CHECKS: list[Check] = [
     progress.nodes_come_back,
     progress.copies_return_to_three,
     operations.copies_stay_within_six,
-    operations.copies_never_pass_seven,
+    operations.silent_witnesses_add_no_seventh_copy,
     operations.a_pause_of_the_fleet_adds_no_copies,
     operations.operations_work,
     operations.no_process_dies_or_panics,
@@ -96,7 +96,7 @@ ESSENTIAL = {
 #: The checks that the product is known to fail, in a record with one of some kinds of fault.
 EXPECTED_TO_FAIL: dict[Check, set[str]] = {
     # Seven disks have a log once three of its witnesses have been silent together.
-    operations.copies_stay_within_six: {"quarantine", "overload"},
+    operations.silent_witnesses_add_no_seventh_copy: operations.CROWDING,
     writes.recorded_time_is_true: {REBOOT_AHEAD},
     seals.the_horizon_is_not_in_the_future: {REBOOT_AHEAD},
 }

@@ -1,10 +1,16 @@
 """Processes live, guards hold, copies stay few, and a short absence changes no route."""
 
-from ..record import ATTEMPT, COPIES, PROCESS, History, seconds
-from ..timeline import Timeline
+from collections.abc import Iterator
+
+from ..record import ATTEMPT, COPIES, PROCESS, Call, History, seconds
+from ..timeline import SILENCING, Timeline
 from . import RECOVERY_S, Findings
 
 MOST_COPIES = 6
+#: How long spares keep their copies once a log's witnesses are back.
+SURPLUS_S = 400
+#: The faults that are known to take a log to seven copies.
+CROWDING = {"overload", "quarantine"}
 #: How long a node may be away without a reset of its links.
 GRACE_S = {"kill": 4.5, "pause": 4.5, "restart": 12}
 FLEET_GRACE_S = 60
@@ -32,20 +38,44 @@ def guards_hold(history: History) -> Findings:
 
 
 def copies_stay_within_six(history: History) -> Findings:
-    """After each fault, at most six disks have a correct node's log."""
-    return _copies_stay_within(history, MOST_COPIES)
+    """After each fault, at most six disks have a correct node's log.
+
+    The next check has the cases of a seventh that are known.
+    """
+    for call, node, keepers, is_known in _copies(history):
+        if not is_known:
+            yield None if len(keepers) <= MOST_COPIES else f"[{call}] {keepers} keep {node}"
 
 
-def copies_never_pass_seven(history: History) -> Findings:
-    """The known seventh copy after a quarantine excuses no eighth."""
-    return _copies_stay_within(history, MOST_COPIES + 1)
+def silent_witnesses_add_no_seventh_copy(history: History) -> Findings:
+    """Three witnesses that were silent together keep their copies, beside those of three spares."""
+    for call, node, keepers, is_known in _copies(history):
+        yield f"[{call}] {keepers} keep {node}" if is_known else None
 
 
-def _copies_stay_within(history: History, most: int) -> Findings:
+def _copies(history: History) -> Iterator[tuple[Call, str, list[str], bool]]:
+    """Each count of a correct node's copies, and whether it shows the known seventh."""
+    timeline = Timeline(history)
+    is_crowded = any(fault.kind in CROWDING for fault in history.faults)
     for call in history.of(COPIES):
         for node, keepers in call.reply["keepers"].items():
             if history.is_correct(node):
-                yield None if len(keepers) <= most else f"[{call}] {keepers} keep {node}"
+                is_seventh = is_crowded and len(keepers) == MOST_COPIES + 1
+                is_known = is_seventh and _lost_three(node, keepers, call.start, timeline)
+                yield call, node, keepers, is_known
+
+
+def _lost_three(owner: str, keepers: list[str], now: float, timeline: Timeline) -> bool:
+    """Whether a log's owner ran, and heard none of three of its keepers, not long ago."""
+    machine, others = timeline.setup.machines[owner], set(keepers) - {owner}
+    for fault in timeline.during(now - SURPLUS_S, now):
+        faults = timeline.during(fault.start, fault.start)
+        silent = timeline.lost_to(machine, [f for f in faults if f.kind in SILENCING or f.sides])
+        if owner in timeline.struck({"quarantine"}, fault.start, fault.start):
+            return True
+        if owner not in silent and len(silent & others) >= 3:
+            return True
+    return False
 
 
 def a_pause_of_the_fleet_adds_no_copies(history: History) -> Findings:

@@ -157,10 +157,27 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_quarantine_excuses_a_seventh_copy_but_no_eighth(self) -> None:
         self.history.faults.append(Fault("quarantine", 300, 301, ["r-0"]))
+        self.calls["copies"].start = 302
         self.calls["copies"].reply["keepers"]["r-0"] = NODES[:7]
         self.assertTrue(self.passes())
         self.calls["copies"].reply["keepers"]["r-0"] = NODES
-        self.caught_by("copies_never_pass_seven")
+        self.caught_by("copies_stay_within_six")
+
+    def test_a_seventh_copy_is_known_only_soon_after_three_of_its_keepers_were_silent(self) -> None:
+        self.calls["copies"].reply["keepers"]["r-0"] = NODES[:7]
+        for kind, targets, counted, is_known in (
+            ("pause", NODES[1:4], 302, True),
+            ("pause", NODES[1:4], 299, False),
+            ("pause", NODES[1:4], 702, False),
+            ("pause", NODES[1:3], 302, False),
+            ("pause", NODES[5:], 302, False),
+            ("pause", NODES, 302, False),
+            ("quarantine", ["r-1"], 302, False),
+        ):
+            self.history.faults[1:] = [Fault("overload", 290, 291), Fault(kind, 300, 301, targets)]
+            self.calls["copies"].start = counted
+            self.assertEqual(self.passes(), is_known, (kind, targets, counted))
+            self.assertEqual("copies_stay_within_six" in self.broken(), not is_known)
 
     def test_a_reset_needs_a_long_absence_of_one_of_its_ends(self) -> None:
         for fault in (
