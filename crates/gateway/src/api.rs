@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, RawQuery, State};
 use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
-use bytes::Bytes;
 use inquest_check::{Question, save_evidence};
 use inquest_query::{Fleet, Query, Source, Typed, Verb, ask_changes};
 use inquest_roster::decode;
@@ -23,8 +23,6 @@ use crate::source::Queued;
 use crate::status::SharedStatus;
 use crate::transfer::Room;
 use crate::{Cause, Problem, deadline};
-
-const MAX_QUESTION_BYTES: usize = 64 << 10;
 
 type Shared = State<Arc<Gateway>>;
 type Status = Extension<Arc<SharedStatus>>;
@@ -46,7 +44,6 @@ pub(crate) fn routes(gateway: Arc<Gateway>) -> Router {
         // An upload has its own time limit.
         .route("/api/export", post(export))
         .method_not_allowed_fallback(unknown)
-        .layer(DefaultBodyLimit::max(MAX_QUESTION_BYTES))
         .layer(Extension(Arc::<SharedStatus>::default()))
         .layer(Extension(Room::for_uploads()))
         .with_state(gateway)
@@ -60,10 +57,12 @@ pub(crate) async fn unknown() -> Problem {
 
 async fn ask(
     State(gateway): Shared,
-    Path(verb): Path<String>,
+    verb: Result<Path<String>, PathRejection>,
     RawQuery(parameters): RawQuery,
 ) -> Result<Response, Problem> {
-    let Ok(verb) = named::<Verb>(verb) else { return Err(unknown().await) };
+    let Ok(Ok(verb)) = verb.map(|Path(verb)| named::<Verb>(verb)) else {
+        return Err(unknown().await);
+    };
     let (query, format) = read_parameters(&parameters.unwrap_or_default())?;
     let now = Timestamp::now().to_zoned(TimeZone::UTC);
     let typed = Typed::read(&Queued(&gateway), verb, query, &now).await??;
@@ -142,22 +141,22 @@ async fn horizon(State(gateway): Shared) -> Result<Response, Problem> {
     Ok(format::json(&json!({ "horizon": horizon, "roster_version": version })))
 }
 
-async fn proof(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    let (question, known_seals): (Question, Vec<_>) = decoded(&body, "question")?;
+async fn proof(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
+    let (question, known_seals): (Question, Vec<_>) = decoded(body, "question").await?;
     gateway.answer(question, move |_, inquiry| format::proven(inquiry, &known_seals)).await
 }
 
-async fn present(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    Ok(inquest_roster::encode(&gateway.present(decoded(&body, "node")?).await?))
+async fn present(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
+    Ok(inquest_roster::encode(&gateway.present(decoded(body, "node").await?).await?))
 }
 
-async fn leads(State(gateway): Shared, body: Bytes) -> Result<Vec<u8>, Problem> {
-    Ok(inquest_roster::encode(&gateway.asker.leads(decoded(&body, "window")?).await))
+async fn leads(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
+    Ok(inquest_roster::encode(&gateway.asker.leads(decoded(body, "window").await?).await))
 }
 
-fn decoded<T: DeserializeOwned>(body: &[u8], what: &str) -> Result<T, Problem> {
+async fn decoded<T: DeserializeOwned>(body: Body, what: &str) -> Result<T, Problem> {
     let fix = "use the same version of inquest as the gateway";
-    decode(body)
+    decode(&Room::read_question(body, fix).await?.bytes)
         .map_err(|_| Problem::new(Cause::Usage, format!("the body is not an encoded {what}"), fix))
 }
 
@@ -174,8 +173,9 @@ async fn faults(State(gateway): Shared, Extension(status): Status) -> Result<Res
 async fn evidence(
     State(gateway): Shared,
     Extension(status): Status,
-    Path((node, kind)): Path<(String, String)>,
+    path: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Response, Problem> {
+    let Ok(Path((node, kind))) = path else { return Err(unknown().await) };
     let (fleet, name) = (status.get(&gateway).await?, format!("{node}.{kind}.json"));
     let kind = named(kind).ok();
     let mut proven = fleet.faults.iter().zip(&fleet.evidence);

@@ -143,6 +143,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Send + 'static, routes: 
         .timer(TokioTimer::new())
         .header_read_timeout(MAX_IDLE)
         .max_buf_size(MAX_HEAD_BYTES)
+        .max_header_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
         .await;
 }
@@ -216,8 +217,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn headers_are_taken_up_to_their_limit() {
-        for (bytes, status) in [(100 << 10, "HTTP/1.1 404"), (300 << 10, "HTTP/1.1 431")] {
-            let (mut client, server) = duplex(4 << 10);
+        let sizes = [(127 << 10, "HTTP/1.1 404"), (128 << 10, "HTTP/1.1 431")];
+        for (pipe, (bytes, status)) in itertools::iproduct!([4 << 10, 1 << 20], sizes) {
+            let (mut client, server) = duplex(pipe);
             tokio::spawn(converse(server, Router::new()));
             let head = format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(bytes));
             let (_, mut reply) = (client.write_all(head.as_bytes()).await, String::new());

@@ -21,6 +21,7 @@ const FREE_BYTES: usize = 64 << 10;
 const REPLIES_BYTES: usize = 2 << 30;
 const UPLOADS_BYTES: usize = 512 << 20;
 const MAX_UPLOAD_BYTES: usize = 32 << 20;
+const MAX_QUESTION_BYTES: usize = 64 << 10;
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(120);
 
 /// Memory for bodies, one permit a byte. Clones share it.
@@ -47,14 +48,28 @@ impl Room {
 
     /// Only what has arrived is charged, so a declared length reserves nothing.
     pub async fn read(&self, body: Body, fix: &str) -> Result<Upload, Problem> {
+        self.read_at_most(body, (MAX_UPLOAD_BYTES, "32 MiB"), fix).await
+    }
+
+    /// A body that any connection may hold, and that so needs no share of a room.
+    pub async fn read_question(body: Body, fix: &str) -> Result<Upload, Problem> {
+        Self::of(MAX_QUESTION_BYTES).read_at_most(body, (MAX_QUESTION_BYTES, "64 KiB"), fix).await
+    }
+
+    async fn read_at_most(
+        &self,
+        body: Body,
+        (most, in_words): (usize, &str),
+        fix: &str,
+    ) -> Result<Upload, Problem> {
         let bad = |error: &dyn ToString| Problem::new(Cause::Usage, error.to_string(), fix);
         let (mut chunks, deadline) = (body.into_data_stream(), Instant::now() + MAX_UPLOAD_TIME);
         let reading = async {
             let mut upload = Upload { bytes: Vec::new(), held: self.take(0)? };
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|error| bad(&error))?;
-                if upload.bytes.len() + chunk.len() > MAX_UPLOAD_BYTES {
-                    return Err(bad(&"the body is over 32 MiB"));
+                if upload.bytes.len() + chunk.len() > most {
+                    return Err(bad(&format!("the body is over {in_words}")));
                 }
                 upload.held.merge(self.take(chunk.len())?);
                 upload.bytes.extend_from_slice(&chunk);

@@ -75,6 +75,8 @@ fn a_mistake_gets_its_cause_and_a_fix() {
         ("why?node=r-1&tuple=route(_)&at=2999-01-01T00:00:00Z", 409, "too_new"),
         ("why?node=r-1&tuple=route(_)&at=2001-01-01T00:00:00Z", 410, "too_old"),
         ("how", 404, "not_found"),
+        ("%ff", 404, "not_found"),
+        ("faults/%ff/lied", 404, "not_found"),
         ("faults/r-1/lied", 404, "not_found"),
     ] {
         assert_eq!(
@@ -84,6 +86,13 @@ fn a_mistake_gets_its_cause_and_a_fix() {
         );
     }
     assert_eq!(gateway.post("/api/proof", b"\xff\xff").refusal(), (400, "usage".into()));
+    for path in ["/api/proof", "/api/present", "/api/leads"] {
+        for (bytes, error) in [(64 << 10, "not an encoded"), ((64 << 10) + 1, "over 64 KiB")] {
+            let reply = gateway.post(path, &vec![0xff; bytes]);
+            assert_eq!(reply.refusal(), (400, "usage".into()));
+            assert!(reply.json()["error"].as_str().unwrap().contains(error), "{path}");
+        }
+    }
     let ask = |at| cluster.run(&["get", "r-1", ROUTE, "--at", at, "--gateway", &gateway.url]);
     ask("2999-01-01T00:00:00Z").exits(5);
     ask("2001-01-01T00:00:00Z").exits(6);
