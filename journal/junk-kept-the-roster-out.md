@@ -11,4 +11,4 @@ limit on connections that have proved no key bounds its memory.
 **Test.** `a_short_offer_passes_while_long_ones_hold_all_the_room` in `crates/net/src/offers.rs`. The allowance of time has no test: on real processes
 under the same junk, the roster now came within 1 s.
 
-**What is left.** Junk can still delay a longer offer. `roster push` does not go this way.
+Longer offers were [fixed later](junk-kept-a-long-offer-out.md).

@@ -10,6 +10,7 @@ mod directory;
 mod mesh;
 mod offers;
 mod outbox;
+mod partials;
 mod request;
 mod resolver;
 mod shifts;

@@ -24,6 +24,7 @@ use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Former, Party};
 use crate::offers::{self, MAX_OFFERED_BYTES};
 use crate::outbox::Outbox;
+use crate::partials::Partials;
 use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain, is_other_key};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
@@ -65,7 +66,7 @@ struct Shared {
     acceptor: Acceptor,
     dials: Semaphore,
     operators: Semaphore,
-    offered_bytes: Semaphore,
+    offered_bytes: Partials,
     last_operator: AtomicU64,
     wire: Wire,
     peers: Mutex<HashMap<NodeId, Arc<Peer>>>,
@@ -107,7 +108,7 @@ impl Mesh {
             directory,
             dials: Semaphore::new(MAX_DIALS),
             operators: Semaphore::new(MAX_OPERATOR_CONNECTIONS),
-            offered_bytes: Semaphore::new(MAX_OFFERED_BYTES),
+            offered_bytes: Partials::new(MAX_OFFERED_BYTES),
             last_operator: AtomicU64::new(0),
             wire: Wire::default(),
             peers: Mutex::default(),

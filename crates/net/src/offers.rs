@@ -11,14 +11,16 @@
 //! ```
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use inquest_roster::{Rosters, encode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Semaphore;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::partials::Partials;
 use crate::tls::Stream;
 use crate::wire::MAX_MESSAGE_BYTES;
 
@@ -26,7 +28,7 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 /// What all long offers together may hold while they arrive.
 pub(crate) const MAX_OFFERED_BYTES: usize = MAX_MESSAGE_BYTES;
 /// An offer of up to this length, about a hundred versions, costs as little as its handshake. So it
-/// needs no share of room or time, and long ones that are junk cannot keep it out.
+/// needs no share of that room, and has a queue of its own.
 pub const SHORT_OFFER_BYTES: usize = 16 << 10;
 
 pub(crate) async fn give(mut stream: Stream, rosters: &Rosters) -> io::Result<()> {
@@ -42,52 +44,68 @@ pub(crate) async fn give(mut stream: Stream, rosters: &Rosters) -> io::Result<()
     timeout(TIMEOUT, exchange).await?
 }
 
-/// `room` counts bytes. They are taken as they come, so a length alone keeps nobody else out.
+/// A long offer takes `room` as it comes, from the oldest that is unfinished if need be.
 pub(crate) async fn take(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     known: u32,
-    room: &Semaphore,
+    room: &Partials,
 ) -> io::Result<Bytes> {
+    let evicted = Arc::new(Notify::new());
     let exchange = async {
         stream.write_u32_le(known).await?;
         stream.flush().await?;
-        let length = stream.read_u32_le().await?;
-        let (mut rest, mut offer, mut permits) =
-            (stream.take(length.into()), Vec::new(), Vec::new());
-        while rest.limit() > 0 {
-            let mut part = vec![0; rest.limit().min(4 << 10) as usize];
-            rest.read_exact(&mut part).await?;
-            if length as usize > SHORT_OFFER_BYTES {
-                permits.push(room.try_acquire_many(part.len() as u32).map_err(io::Error::other)?);
-            }
-            offer.append(&mut part);
+        let length = stream.read_u32_le().await? as usize;
+        let own = Partials::new(SHORT_OFFER_BYTES);
+        let mut offer = if length > SHORT_OFFER_BYTES { room } else { &own }.begin(&evicted);
+        while offer.bytes.len() < length {
+            let mut part = vec![0; (length - offer.bytes.len()).min(4 << 10)];
+            stream.read_exact(&mut part).await?;
+            offer.extend(&part, MAX_OFFERED_BYTES)?;
+            tokio::task::consume_budget().await;
         }
-        Ok(offer.into())
+        Ok(std::mem::take(&mut offer.bytes).into())
     };
-    timeout(TIMEOUT, exchange).await?
+    tokio::select! {
+        biased;
+        () = evicted.notified() => Err(io::Error::other("left a long offer unfinished")),
+        taken = timeout(TIMEOUT, exchange) => taken?,
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    async fn offer(length: u32, sent: usize, room: &Semaphore) -> io::Result<Bytes> {
-        let bytes = [&length.to_le_bytes()[..], &vec![7; sent]].concat();
-        take(tokio::io::join(&bytes[..], tokio::io::sink()), 0, room).await
+    const ROOM: usize = 1 << 20;
+
+    /// Sends so many bytes, and then stalls.
+    async fn offer(length: usize, sent: usize, room: &Partials) -> io::Result<Bytes> {
+        let bytes = [&(length as u32).to_le_bytes()[..], &vec![7; sent]].concat();
+        let (silent, _open) = tokio::io::duplex(1);
+        take(tokio::io::join(AsyncReadExt::chain(&bytes[..], silent), tokio::io::sink()), 0, room)
+            .await
     }
 
-    #[tokio::test]
-    async fn a_short_offer_passes_while_long_ones_hold_all_the_room() {
-        let (full, short) = (Semaphore::new(0), SHORT_OFFER_BYTES);
-        assert_eq!(offer(short as u32, short, &full).await.unwrap().len(), short);
-        assert!(offer(short as u32 + 1, short + 1, &full).await.is_err());
+    #[tokio::test(start_paused = true)]
+    async fn an_offer_of_any_length_passes_while_junk_holds_all_the_room() {
+        for (length, is_evicted) in
+            [(SHORT_OFFER_BYTES, false), (SHORT_OFFER_BYTES + 1, true), (ROOM, true)]
+        {
+            let room = Partials::new(ROOM);
+            let mut junk = Box::pin(offer(2 * ROOM, ROOM, &room));
+            assert!(timeout(TIMEOUT / 2, &mut junk).await.is_err());
+            assert_eq!(room.held.lock().bytes, ROOM);
+            assert_eq!(offer(length, length, &room).await.unwrap().len(), length);
+            assert_eq!(matches!(timeout(Duration::ZERO, junk).await, Ok(Err(_))), is_evicted);
+        }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn an_offer_that_is_cut_short_or_too_long_gives_its_room_back() {
-        let room = Semaphore::new(1 << 20);
-        assert!(offer(1 << 20, 1 << 19, &room).await.is_err());
-        assert!(offer(u32::MAX, 2 << 20, &room).await.is_err());
-        assert_eq!(offer(1 << 20, 1 << 20, &room).await.unwrap().len(), 1 << 20);
+        let room = Partials::new(ROOM);
+        assert!(offer(ROOM, ROOM / 2, &room).await.is_err());
+        assert!(offer(u32::MAX as usize, 2 * ROOM, &room).await.is_err());
+        assert_eq!(room.held.lock().bytes, 0);
+        assert_eq!(offer(ROOM, ROOM, &room).await.unwrap().len(), ROOM);
     }
 }

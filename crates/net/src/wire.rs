@@ -8,7 +8,6 @@
 //! Lanes take turns a fragment at a time, so a block on its way to a witness holds up a vote or a
 //! link's batch by one fragment, not by the block.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -16,11 +15,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use crate::outbox::Outbox;
+use crate::partials::{Partial, Partials};
 
 /// A peer that sends a longer message loses its connection.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -66,26 +65,15 @@ pub struct Traffic {
 }
 
 /// What the connections of one node or client share.
-#[derive(Default)]
 pub(crate) struct Wire {
     pub traffic: Traffic,
-    partials: Mutex<Partials>,
+    partials: Partials,
 }
 
-/// Unfinished messages, oldest first. Over the limit the oldest loses its connection: a correct
-/// sender finishes quickly, so those who hoard room cannot shut it out.
-#[derive(Default)]
-struct Partials {
-    by_age: BTreeMap<u64, (usize, Arc<Notify>)>,
-    next: u64,
-    bytes: usize,
-}
-
-/// One unfinished message, and its place in [`Partials`].
-struct Partial<'a> {
-    wire: &'a Wire,
-    age: u64,
-    bytes: Vec<u8>,
+impl Default for Wire {
+    fn default() -> Self {
+        Self { traffic: Traffic::default(), partials: Partials::new(MAX_PARTIAL_BYTES) }
+    }
 }
 
 impl Wire {
@@ -146,7 +134,7 @@ impl Wire {
 
             let slot = &mut unfinished[lane as usize];
             if last == 0 || slot.is_some() {
-                let partial = slot.get_or_insert_with(|| Partial::new(self, evicted));
+                let partial = slot.get_or_insert_with(|| self.partials.begin(evicted));
                 partial.extend(&bytes, limit(lane))?;
                 if last == 0 {
                     continue;
@@ -181,44 +169,6 @@ fn take_turn(lane: Lane, unfinished: &mut Option<Bytes>, outbox: &Outbox, round:
     }
 }
 
-impl<'a> Partial<'a> {
-    fn new(wire: &'a Wire, evicted: &Arc<Notify>) -> Self {
-        let mut partials = wire.partials.lock();
-        let age = partials.next;
-        partials.next += 1;
-        partials.by_age.insert(age, (0, evicted.clone()));
-        Self { wire, age, bytes: Vec::new() }
-    }
-
-    fn extend(&mut self, fragment: &[u8], limit: usize) -> io::Result<()> {
-        if self.bytes.len() + fragment.len() > limit {
-            return Err(io::Error::other("sent a message over the length limit"));
-        }
-        self.bytes.extend_from_slice(fragment);
-        let partials = &mut *self.wire.partials.lock();
-        if let Some((held, _)) = partials.by_age.get_mut(&self.age) {
-            *held += fragment.len();
-            partials.bytes += fragment.len();
-        }
-        while partials.bytes > MAX_PARTIAL_BYTES
-            && let Some((_, (held, evicted))) = partials.by_age.pop_first()
-        {
-            partials.bytes -= held;
-            evicted.notify_one();
-        }
-        Ok(())
-    }
-}
-
-impl Drop for Partial<'_> {
-    fn drop(&mut self) {
-        let mut partials = self.wire.partials.lock();
-        if let Some((held, _)) = partials.by_age.remove(&self.age) {
-            partials.bytes -= held;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -234,7 +184,7 @@ mod tests {
                 if arrived.len() < count { Ok(true) } else { Err(io::ErrorKind::Other.into()) }
             }) => failed,
         };
-        assert_eq!(wire.partials.lock().bytes, 0);
+        assert_eq!(wire.partials.held.lock().bytes, 0);
         if arrived.len() == count { Ok(arrived) } else { Err(error) }
     }
 
@@ -264,12 +214,12 @@ mod tests {
         let fragment = vec![0; MAX_MESSAGE_BYTES];
         let mut hoard = Vec::new();
         for _ in 0..=MAX_PARTIAL_BYTES / MAX_MESSAGE_BYTES {
-            let mut partial = Partial::new(&wire, &signal);
+            let mut partial = wire.partials.begin(&signal);
             partial.extend(&fragment, MAX_MESSAGE_BYTES).unwrap();
             partial.bytes = Vec::new();
             hoard.push(partial);
         }
-        assert_eq!(wire.partials.lock().by_age.keys().next(), Some(&1));
-        assert_eq!(wire.partials.lock().bytes, MAX_PARTIAL_BYTES);
+        assert_eq!(wire.partials.held.lock().by_age.keys().next(), Some(&1));
+        assert_eq!(wire.partials.held.lock().bytes, MAX_PARTIAL_BYTES);
     }
 }

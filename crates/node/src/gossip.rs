@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use inquest_check::Evidence;
-use inquest_net::{Lane, Mesh, SHORT_OFFER_BYTES};
+use inquest_net::{Lane, Mesh};
 use inquest_roster::{Amendment, Format, NodeId, decode, encode};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -118,15 +118,11 @@ impl Gossiper<'_> {
     fn take(&mut self, job: GossipJob) {
         match job {
             GossipJob::Heard(from, bytes) => self.hear_within_share(from, || decode(&bytes).ok()),
+            // Strangers cannot be told apart, so junk would use up a share of time for all of them.
+            // An offer costs time in proportion to its length, and takes one turn in the queue.
             GossipJob::Offered(bytes) => {
-                let read = || {
-                    let (known, versions) = bounded::decode(&bytes)?;
-                    Some(Gossip::Amendments(known, versions))
-                };
-                if bytes.len() > SHORT_OFFER_BYTES {
-                    self.hear_within_share(STRANGERS, read);
-                } else if let Some(gossip) = read() {
-                    let _ = self.hear(STRANGERS, gossip);
+                if let Some((known, versions)) = bounded::decode(&bytes) {
+                    let _ = self.hear(STRANGERS, Gossip::Amendments(known, versions));
                 }
             }
             GossipJob::Greet(peer) => self.tell_version(peer),
