@@ -11,6 +11,4 @@ routes flipped. A script that sent `watch` and hung up, 1,500 times in 0.6 s, le
 
 **Cost.** Watchers that start together get their state a tick apart.
 
-**Still open.** Each watcher holds its own copy until it has read it, and no limit counts those: sixty that read nothing took that node from 0.4 to 3.9 GB.
-A common budget would let one stuck watcher keep the others waiting, and a shared copy changes `Update::State`, which applications use.
-`known_issue_watchers_that_read_nothing_…` shows it.
+Each still held its own copy: see [watchers-held-their-own-copies.md](watchers-held-their-own-copies.md).

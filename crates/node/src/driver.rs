@@ -161,7 +161,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             Output::Send { to, message } => sends.push((to, lane(&message), framed(&message))),
             Output::Written { id, outcome } => node.writes.settle(id, outcome),
             Output::Standing { id, tuples } => node.subscribers.start(id, tuples, &node.inboxes),
-            Output::Changed(changes) => node.subscribers.publish(&changes),
+            Output::Changed(changes) => node.subscribers.publish(changes),
             Output::Status(status) => {
                 node.board.shifts.lock().follow(&status);
                 node.board.waking.lock().note_running(Instant::now());
@@ -172,6 +172,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                     None => tracing::info!("recording"),
                 }
                 node.writes.forget_abandoned();
+                node.subscribers.review(&node.inboxes, Instant::now());
             }
             Output::Replays(replays) => *node.board.replays.lock() = replays,
             Output::Refilling(logs) => *node.board.refilling.lock() = Some(logs),

@@ -1,29 +1,37 @@
 //! Changes on their way to the application. A slow subscriber never holds up the recorder: it
 //! misses changes, and is given the whole state again.
+//!
+//! Subscribers share each copy of the state and each batch of changes, so the memory that they
+//! hold does not grow with their number.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+mod feed;
 
-use foldhash::HashMap;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
 use inquest_proto::{Change, Input};
 use inquest_rules::TableId;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+pub(crate) use self::feed::Part;
+use self::feed::{Feed, Slice};
 use crate::inboxes::Inboxes;
 use crate::stop::Stopped;
 
-/// How far a subscriber may fall behind.
-const MAX_UNREAD_CHANGES: usize = 200_000;
+/// No copy of the state is made while there are so many unread ones, with so many tuples in all.
+const MAX_COPIES: usize = 2;
+const MAX_COPIED_TUPLES: usize = 1_000_000;
 
 pub struct Subscription {
     subscribers: Arc<Subscribers>,
     inboxes: Arc<Inboxes>,
     stopped: Stopped,
     id: u64,
-    feed: Arc<Feed>,
+    tables: Vec<TableId>,
+    filled: Arc<Notify>,
 }
 
 #[derive(Clone, Debug)]
@@ -35,34 +43,18 @@ pub enum Update {
 }
 
 #[derive(Default)]
-pub(crate) struct Subscribers {
-    last_id: AtomicU64,
-    feeds: Mutex<HashMap<u64, Arc<Feed>>>,
-    queue: Mutex<Queue>,
-}
+pub(crate) struct Subscribers(Mutex<Feeds>);
 
-/// Subscribers that wait for the state. The recorder does nothing else while it copies that, so it
-/// is asked for one copy a tick, and for none that a subscriber has not stayed for.
 #[derive(Default)]
-struct Queue {
-    asked: Option<u64>,
-    waiting: VecDeque<(u64, Vec<TableId>)>,
-}
-
-struct Feed {
-    tables: Vec<TableId>,
-    unread: Mutex<Unread>,
-    filled: Notify,
-}
-
-enum Unread {
-    /// The state is to be asked for when the subscriber next reads.
-    Behind,
-    Asked,
-    Following {
-        state: Option<Vec<Change>>,
-        changes: Vec<Change>,
-    },
+struct Feeds {
+    last_id: u64,
+    by_id: BTreeMap<u64, Feed>,
+    /// The copy that the recorder is making. It does nothing else meanwhile, so it is asked for one
+    /// a tick, which has the tables of all who wait.
+    asked: Option<(u64, Vec<TableId>)>,
+    copies: Vec<Weak<Vec<Change>>>,
+    /// How many changes there have been.
+    published: usize,
 }
 
 impl Subscription {
@@ -72,164 +64,134 @@ impl Subscription {
         stopped: Stopped,
         tables: &[TableId],
     ) -> Self {
-        let id = subscribers.last_id.fetch_add(1, Relaxed);
-        let unread = Mutex::new(Unread::Behind);
-        let tables = tables.iter().copied().unique().collect();
-        let feed = Arc::new(Feed { tables, unread, filled: Notify::new() });
-        subscribers.feeds.lock().insert(id, feed.clone());
-        let subscription = Self { subscribers, inboxes, stopped, id, feed };
-        subscription.take();
-        subscription
+        let (tables, filled) =
+            (tables.iter().copied().unique().collect_vec(), Arc::<Notify>::default());
+        let mut feeds = subscribers.0.lock();
+        let id = feeds.next_id();
+        feeds.by_id.insert(id, Feed::new(tables.clone(), filled.clone()));
+        feeds.ask_for_copy(&inboxes, Instant::now());
+        drop(feeds);
+        Self { subscribers, inboxes, stopped, id, tables, filled }
     }
 
     /// `None` once the node has stopped. Cancel-safe.
     pub async fn next(&mut self) -> Option<Update> {
+        Some(match self.next_part(usize::MAX).await? {
+            Part::State { changes, .. } => Update::State(changes),
+            Part::Changes(changes) => Update::Changes(changes),
+            Part::Abandoned => unreachable!("a state that is taken whole is never half read"),
+        })
+    }
+
+    /// The same, with at most so many changes. The rest stay shared with other subscribers.
+    pub(crate) async fn next_part(&mut self, most: usize) -> Option<Part<Change>> {
         loop {
-            if let Some(update) = self.take() {
-                return Some(update);
+            if let Some(part) = self.take(most) {
+                return Some(part);
             }
             tokio::select! {
-                () = self.feed.filled.notified() => {}
+                () = self.filled.notified() => {}
                 () = self.stopped.wait() => return None,
             }
         }
     }
 
-    fn take(&self) -> Option<Update> {
-        match &mut *self.feed.unread.lock() {
-            unread @ Unread::Behind => {
-                *unread = Unread::Asked;
-                let mut queue = self.subscribers.queue.lock();
-                queue.waiting.push_back((self.id, self.feed.tables.clone()));
-                queue.ask_for_next(&self.inboxes);
-                None
-            }
-            Unread::Asked => None,
-            Unread::Following { state, changes } => state.take().map(Update::State).or_else(|| {
-                (!changes.is_empty()).then(|| Update::Changes(std::mem::take(changes)))
-            }),
+    /// Changes are cloned outside the lock, which the recorder needs too.
+    fn take(&self, most: usize) -> Option<Part<Change>> {
+        let followed = |slices: Vec<Slice>| {
+            let changes = slices.iter().flat_map(Slice::changes);
+            changes.filter(|it| self.tables.contains(&it.tuple.table())).cloned().collect_vec()
+        };
+        loop {
+            let part = self.subscribers.0.lock().take(self.id, most, &self.inboxes)?;
+            return Some(match part {
+                Part::State { changes, more } => Part::State { changes: followed(changes), more },
+                Part::Changes(changes) => match followed(changes) {
+                    none if none.is_empty() => continue,
+                    changes => Part::Changes(changes),
+                },
+                Part::Abandoned => Part::Abandoned,
+            });
         }
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.subscribers.feeds.lock().remove(&self.id);
-        self.subscribers.queue.lock().waiting.retain(|(id, _)| *id != self.id);
-    }
-}
-
-impl Queue {
-    fn ask_for_next(&mut self, inboxes: &Inboxes) {
-        if let Some((id, tables)) = self.waiting.pop_front_if(|_| self.asked.is_none()) {
-            self.asked = Some(id);
-            inboxes.tell(&Input::Watch { id, tables });
-        }
+        let _freed_outside_the_lock = self.subscribers.0.lock().by_id.remove(&self.id);
     }
 }
 
 impl Subscribers {
+    /// Hands out the copy that the recorder has made.
     pub fn start(&self, id: u64, state: Vec<Change>, inboxes: &Inboxes) {
-        if let Some(feed) = self.feeds.lock().get(&id) {
-            *feed.unread.lock() = Unread::Following { state: Some(state), changes: Vec::new() };
-            feed.filled.notify_one();
-        }
-        let mut queue = self.queue.lock();
-        queue.asked.take_if(|asked| *asked == id);
-        queue.ask_for_next(inboxes);
+        let (feeds, now) = (&mut *self.0.lock(), Instant::now());
+        let Some((_, copied)) = feeds.asked.take_if(|(asked, _)| *asked == id) else { return };
+        let copy = Arc::new(state);
+        feeds.copies.push(Arc::downgrade(&copy));
+        let tables = Slice::of_each_table(copy);
+        feeds.by_id.values_mut().for_each(|feed| feed.start(&copied, &tables, now));
+        drop(tables);
+        feeds.ask_for_copy(inboxes, now);
+    }
+
+    /// Call now and then, for subscribers that wait until others have read their copies.
+    pub fn review(&self, inboxes: &Inboxes, now: Instant) {
+        self.0.lock().ask_for_copy(inboxes, now);
     }
 
     /// Makes every subscriber start again from the whole state.
     pub fn interrupt(&self) {
-        *self.queue.lock() = Queue::default();
-        for feed in self.feeds.lock().values() {
-            *feed.unread.lock() = Unread::Behind;
-            feed.filled.notify_one();
+        let feeds = &mut *self.0.lock();
+        feeds.asked = None;
+        feeds.by_id.values_mut().for_each(Feed::interrupt);
+    }
+
+    pub fn publish(&self, new: Vec<Change>) {
+        let counts = new.iter().counts_by(|change| change.tuple.table());
+        let (feeds, new) = (&mut *self.0.lock(), Slice::whole(new));
+        feeds.by_id.values_mut().for_each(|feed| feed.add(&new, &counts, feeds.published));
+        feeds.published += new.changes().len();
+    }
+}
+
+impl Feeds {
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn take(&mut self, id: u64, most: usize, inboxes: &Inboxes) -> Option<Part<Slice>> {
+        let feed = self.by_id.get_mut(&id)?;
+        let part = feed.take(most);
+        if feed.awaited_tables().is_some() {
+            self.ask_for_copy(inboxes, Instant::now());
+        }
+        part
+    }
+
+    fn ask_for_copy(&mut self, inboxes: &Inboxes, now: Instant) {
+        let mut awaited = self.by_id.values().filter_map(Feed::awaited_tables).peekable();
+        if self.asked.is_some() || awaited.peek().is_none() {
+            return;
+        }
+        let tables = awaited.flatten().copied().unique().collect_vec();
+        if !self.has_room() {
+            self.by_id.values_mut().for_each(|feed| feed.drop_state_if_overdue(now));
+        }
+        if self.has_room() {
+            let id = self.next_id();
+            self.asked = Some((id, tables.clone()));
+            inboxes.tell(&Input::Watch { id, tables });
         }
     }
 
-    pub fn publish(&self, new: &[Change]) {
-        for feed in self.feeds.lock().values() {
-            let mut unread = feed.unread.lock();
-            let Unread::Following { changes, .. } = &mut *unread else { continue };
-            let before = changes.len();
-            if before > MAX_UNREAD_CHANGES {
-                *unread = Unread::Behind;
-                feed.filled.notify_one();
-                continue;
-            }
-            let followed = new.iter().filter(|change| feed.tables.contains(&change.tuple.table()));
-            changes.extend(followed.cloned());
-            if changes.len() > before {
-                feed.filled.notify_one();
-            }
-        }
+    fn has_room(&mut self) -> bool {
+        self.copies.retain(|copy| copy.strong_count() > 0);
+        let tuples = self.copies.iter().filter_map(Weak::upgrade).map(|copy| copy.len());
+        self.copies.len() < MAX_COPIES || tuples.sum::<usize>() < MAX_COPIED_TUPLES
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use inquest_proto::Role;
-
-    use super::*;
-    use crate::app::Writes;
-    use crate::inboxes::Job;
-    use crate::stop::Stopper;
-
-    #[derive(Default)]
-    struct Node(Arc<Subscribers>, Arc<Inboxes>);
-
-    impl Node {
-        fn subscribe(&self) -> Subscription {
-            let stopped = Stopper::new(self.1.clone(), Arc::new(Writes::new())).stopped();
-            Subscription::new(self.0.clone(), self.1.clone(), stopped, &[TableId(1)])
-        }
-
-        /// The subscribers whose state the recorder has been asked for since the last call.
-        fn asked(&self) -> Vec<u64> {
-            let jobs = std::iter::from_fn(|| self.1.machine(Role::Owner).pop());
-            jobs.map(|job| match job {
-                Job::Input(Input::Watch { id, .. }) => id,
-                _ => unreachable!(),
-            })
-            .collect()
-        }
-    }
-
-    #[test]
-    fn the_state_is_copied_for_one_subscriber_at_a_time_and_not_for_those_that_left() {
-        let node = Node::default();
-        let first = node.subscribe().id;
-        (0..100).for_each(|_| drop(node.subscribe()));
-        let staying = [node.subscribe(), node.subscribe()];
-        for id in [first, staying[0].id, staying[1].id] {
-            assert_eq!(node.asked(), [id]);
-            node.0.start(id, Vec::new(), &node.1);
-        }
-        assert!(node.asked().is_empty());
-        assert!(staying.iter().all(|it| matches!(it.take(), Some(Update::State(_)))));
-    }
-
-    #[test]
-    fn a_copy_that_was_lost_with_its_recorder_holds_up_nobody() {
-        let node = Node::default();
-        let (first, second) = (node.subscribe(), node.subscribe());
-        assert_eq!(node.asked(), [first.id]);
-        node.0.interrupt();
-        assert!(second.take().is_none());
-        assert_eq!(node.asked(), [second.id]);
-    }
-
-    #[test]
-    #[should_panic(expected = "copies of one table")]
-    fn known_issue_watchers_that_read_nothing_share_one_copy_of_the_state() {
-        let node = Node::default();
-        let idle: Vec<_> = (0..64).map(|_| node.subscribe()).collect();
-        let mut copies = 0;
-        while let [id] = node.asked()[..] {
-            node.0.start(id, Vec::new(), &node.1);
-            copies += 1;
-        }
-        assert_eq!(copies, 1, "{} watchers hold {copies} copies of one table", idle.len());
-    }
-}
+mod tests;

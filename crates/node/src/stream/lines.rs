@@ -9,12 +9,14 @@ use inquest_rules::{TableId, Value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{App, Applied, Author, Changed, Update};
+use crate::subscription::Part;
+use crate::{App, Applied, Author, Changed};
 
 const PROTOCOL: u32 = 1;
 /// An error quotes the line, and may wait long for the application to read it.
 const MAX_ERROR_BYTES: usize = 2_048;
-const CHANGES_PER_LINE: usize = 2_048;
+const ABANDONED: &str = "the state was read too slowly while other watchers waited for its memory; \
+                         connect and watch again";
 
 pub(super) enum Incoming {
     Blank,
@@ -153,19 +155,13 @@ impl Outgoing {
         }
     }
 
-    /// One line or more, made as they are needed.
-    pub fn update(update: &Update, cluster: &Cluster) -> impl Iterator<Item = Self> {
-        let (Update::State(all) | Update::Changes(all)) = update;
-        (0..all.len().max(1)).step_by(CHANGES_PER_LINE).map(move |start| {
-            let part = all[start..].iter().take(CHANGES_PER_LINE);
-            let changes = part.map(|change| shown(change, cluster)).collect();
-            match update {
-                Update::State(_) => {
-                    Self::State { changes, more: start + CHANGES_PER_LINE < all.len() }
-                }
-                Update::Changes(_) => Self::Changes { changes },
-            }
-        })
+    pub fn update(part: &Part<Changed>, cluster: &Cluster) -> Self {
+        let all = |changes: &[Changed]| changes.iter().map(|it| shown(it, cluster)).collect();
+        match part {
+            Part::State { changes, more } => Self::State { changes: all(changes), more: *more },
+            Part::Changes(changes) => Self::Changes { changes: all(changes) },
+            Part::Abandoned => Self::error(None, ABANDONED),
+        }
     }
 }
 

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::lines::{Incoming, Outgoing};
 use crate::start::Network;
+use crate::subscription::Part;
 use crate::{App, Subscription, Ticket};
 
 const MAX_APPLICATIONS: usize = 64;
@@ -33,6 +34,7 @@ const WAIT_FOR_PLACE: Duration = Duration::from_secs(5);
 /// A hang-up wakes no task that has read to the end and has nothing to write.
 const HANG_UP_POLL: Duration = Duration::from_millis(100);
 const MAX_LINE_BYTES: u64 = 4 << 20;
+const CHANGES_PER_LINE: usize = 2_048;
 /// Lines that wait for the application to read them, and batches that wait to be logged.
 const MAX_QUEUED: usize = 1_024;
 /// One application's changes that wait to be logged, or whose rejections wait to be read.
@@ -202,9 +204,9 @@ async fn report_confirmed(
     }
 }
 
-/// Takes an update only when the last is written, so a slow reader's backlog stays in its
+/// Takes a line's changes only when the last is written, so a slow reader's backlog stays in its
 /// [`Subscription`], where it is bounded. Each watch costs a copy of its tables, so the next waits
-/// until that is written.
+/// until that is written. No reply comes between the lines of one state.
 async fn write(
     app: &App,
     mut writer: OwnedWriteHalf,
@@ -212,21 +214,22 @@ async fn write(
     mut watches: mpsc::Receiver<Vec<TableId>>,
 ) -> io::Result<()> {
     let (mut watched, mut batch) = (None::<Subscription>, Vec::new());
-    let mut awaits_state = false;
+    let (mut awaits_state, mut is_in_state) = (false, false);
     loop {
         tokio::select! {
             biased;
-            count = replies.recv_many(&mut batch, MAX_QUEUED) => match count {
+            count = replies.recv_many(&mut batch, MAX_QUEUED), if !is_in_state => match count {
                 0 => return Ok(()),
                 _ => writer.write_all(&text(batch.drain(..))?).await?,
             },
-            Some(tables) = watches.recv(), if !awaits_state => {
+            Some(tables) = watches.recv(), if !awaits_state && !is_in_state => {
                 (watched, awaits_state) = (Some(app.subscribe(&tables)), true);
             }
-            Some(update) = async { watched.as_mut()?.next().await } => {
-                awaits_state = false;
-                for line in Outgoing::update(&update, &app.cluster()) {
-                    writer.write_all(&text([line])?).await?;
+            Some(part) = async { watched.as_mut()?.next_part(CHANGES_PER_LINE).await } => {
+                (awaits_state, is_in_state) = (false, matches!(part, Part::State { more: true, .. }));
+                writer.write_all(&text([Outgoing::update(&part, &app.cluster())])?).await?;
+                if matches!(part, Part::Abandoned) {
+                    return Ok(());
                 }
             }
         }
