@@ -420,14 +420,16 @@ impl Stage {
     /// Every answer must also check offline.
     pub fn walk(&self, question: Question) -> (Walk, Verdict) {
         let mut walk = self.start(question);
-        let verdict = walk.run(|source, request| {
-            let signer = &self.nodes[source.index()].signer;
-            let pages = &self.nodes[request.head.signer.index()].pages;
-            (self.meddle)(signer, request, serve(&self.cluster, signer, pages, request))
-        });
+        let verdict = walk.run(|source, request| self.reply(source, request));
         let offline = walk.proof().check(&self.cluster).unwrap().answer;
         assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
         (walk, verdict)
+    }
+
+    pub fn reply(&self, source: NodeId, request: &Request) -> Option<Reply> {
+        let signer = &self.nodes[source.index()].signer;
+        let pages = &self.nodes[request.head.signer.index()].pages;
+        (self.meddle)(signer, request, serve(&self.cluster, signer, pages, request))
     }
 
     pub fn head(&self, node: usize) -> inquest_roster::Signed<Head> {

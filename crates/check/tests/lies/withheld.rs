@@ -87,3 +87,30 @@ pub fn without_each_page(stage: &Stage, log: usize, question: Question) -> Vec<A
     };
     (0..whole(log).pages.len()).map(without).collect()
 }
+
+/// Without its sender's log, each of a link's messages is in doubt.
+#[test]
+fn a_long_account_of_a_sender_that_is_not_served_has_no_permanent_gap() {
+    let (mut stage, origin) = (Stage::new(&[(0, 1, 1)]), format!("originate({PREFIX})"));
+    stage.wait(2);
+    let from = stage.now;
+    for write in [Stage::put, Stage::retract].repeat(300) {
+        write(&mut stage, 0, &origin);
+        stage.settle();
+    }
+    stage.wait(3);
+    let mut question =
+        stage.question(Subject::History { node: id(1), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    let ask = |stage: &Stage, most| {
+        let mut walk = stage.start(question.clone()).comparing_at_most(most);
+        walk.run(|source, request| stage.reply(source, request)).answer
+    };
+    assert!(ask(&stage, 50_000).complete);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    for most in [usize::MAX, 50_000] {
+        let missing = ask(&stage, most).missing;
+        assert!(!missing.is_empty() && missing.iter().all(|gap| gap.retry), "{missing:?}");
+        assert_eq!(missing.iter().any(|gap| gap.reason.contains("compare")), most == 50_000);
+    }
+}
