@@ -192,6 +192,7 @@ impl<'a> View<'a> {
         let prefix = pattern.prefix();
         let read = || self.log.state(prefix, before).map(Arc::from);
         let versions = remembered(&self.memo.states, (prefix.into(), before), read)?;
+        self.pages.spend(versions.len())?;
         Ok(versions.iter().filter(|version| pattern.matches_key(&version.key)).cloned().collect())
     }
 

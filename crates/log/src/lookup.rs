@@ -16,6 +16,8 @@ use crate::{Key, Log, Read, Unread};
 
 /// What a visit to a leaf counts for against the limit on entries.
 const LEAF_COST: usize = 64;
+/// The work of a search in one run, beside the entries that it passes.
+const RUN_WORK: usize = 4;
 
 /// One record of a key, as the index has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +175,7 @@ impl<'a> Walk<'a> {
         if cursor > log.head().end {
             return Err(Unread::Unsealed);
         }
+        log.pages.spend(1)?;
         let runs_left = floor.is_none().then_some(MAX_RUNS);
         Ok(Self { log, keys, cursor, floor: floor.unwrap_or(0), runs_left, budget: log.limit })
     }
@@ -240,6 +243,7 @@ impl<'a> Walk<'a> {
             *left -= 1;
             require(*left > 0, "too many runs lie between snapshots")?;
         }
+        self.log.pages.spend(RUN_WORK)?;
         spend(&mut self.budget, LEAF_COST)
     }
 
@@ -252,18 +256,20 @@ impl<'a> Walk<'a> {
     fn scan(&mut self, block: &Located, part: Part, mut visit: impl FnMut(Row)) -> Read<()> {
         let Some(tree) = self.tree(block, part) else { return Ok(()) };
         let (keys, leaves, run) = (&self.keys, &self.log.leaves, (tree.block, part));
-        let budget = &mut self.budget;
+        let (budget, pages) = (&mut self.budget, self.log.pages);
         let mut read = |leaf: &Leaf| {
-            let rows = leaf.rows()?;
+            let (rows, mut passed) = (leaf.rows()?, 0);
             let start = rows.partition_point(|row| order(row.key, &keys.start).is_lt());
             let rest = (start..rows.len()).map(|index| rows.at(index));
             for row in rest.take_while(|row| row.key.starts_with(&keys.start)) {
+                passed += 1;
                 if keys.has(row.key) {
                     // Long keys cost more, since the caller keeps them.
                     spend(budget, 1 + row.key.len() / 32)?;
                     visit(row);
                 }
             }
+            pages.spend(RUN_WORK + passed)?;
             spend(budget, LEAF_COST)
         };
         match leaves.find(run, |leaf| leaf.covers(keys)) {

@@ -31,17 +31,31 @@ pub enum Unread {
 pub trait Pages: Sync {
     /// The reader checks the hash of what it is given again.
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>>;
+
+    /// Is told of work on pages that the reader has already, counted in index entries. A source
+    /// that bounds the work ends the read with [`Unread::TooLarge`].
+    fn spend(&self, _work: usize) -> Read<()> {
+        Ok(())
+    }
 }
 
 impl<P: Pages + ?Sized> Pages for &P {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
         (**self).page(reference)
     }
+
+    fn spend(&self, work: usize) -> Read<()> {
+        (**self).spend(work)
+    }
 }
 
 impl<P: Pages + Send + ?Sized> Pages for Arc<P> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
         (**self).page(reference)
+    }
+
+    fn spend(&self, work: usize) -> Read<()> {
+        (**self).spend(work)
     }
 }
 
@@ -232,6 +246,10 @@ impl<P: Pages> Pages for Touched<P> {
             seen.bytes += page.packed().bytes.len();
         }
         Ok(page)
+    }
+
+    fn spend(&self, work: usize) -> Read<()> {
+        self.source.spend(work)
     }
 }
 

@@ -28,14 +28,26 @@ impl Graph<'_> {
     ) -> Result<(), Trust> {
         self.work = self.work.saturating_add(1 + messages);
         if self.can_afford(0) {
+            self.spend(node, 1 + messages);
             return Ok(());
         }
         if self.gaps.last().is_none_or(|it| {
             (it.node, it.under, &*it.reason) != (node, under, TOO_LARGE_TO_COMPARE)
         }) {
-            self.gap(node, under, TOO_LARGE_TO_COMPARE, false);
+            // A log that could not be read puts more in doubt, and so may have caused the work.
+            let mut earlier = self.gaps.iter().rev();
+            let last = earlier.find(|it| it.retry || it.reason == TOO_LARGE_TO_COMPARE);
+            self.gap(node, under, TOO_LARGE_TO_COMPARE, last.is_some_and(|it| it.retry));
         }
         Err(Trust::listed("what it rests on is too much to compare"))
+    }
+
+    /// Counts work against the whole question. That ends no try, but may make this one the last.
+    pub fn spend(&self, node: NodeId, work: usize) {
+        match self.logs.get(&node) {
+            Some(log) => log.meter.spend(work),
+            None => self.verifier.meter.spend(work),
+        }
     }
 
     /// Lists a task that a limit has ended.

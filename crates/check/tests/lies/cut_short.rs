@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use inquest_check::{Answer, Cut, Question, Subject};
+use inquest_check::{Answer, Cut, LogQuery, Meter, Question, Rejected, Subject, Task};
 use inquest_find::{Job, Progress, Walk, serve};
+use inquest_roster::Time;
 
 use crate::stage::{ROUTE, Stage, id};
 
@@ -159,4 +160,53 @@ fn a_question_whose_findings_grow_with_its_square_ends_in_a_gap() {
     let answer = limited(&stage, &question, |job| job.list_at_most(5 * STEPS));
     assert!(!answer.complete && answer.vertices.len() > 4);
     assert_only_lacks_what_is_too_large(&answer);
+}
+
+#[test]
+fn a_question_is_cut_at_its_limit_on_work_and_its_proof_checks_within_twice_that() {
+    let stage = ring();
+    for question in questions(&stage) {
+        let within = |most| {
+            let mut walk = stage.start(question.clone()).working_at_most(most);
+            let verdict = walk.drive(|jobs| jobs.iter_mut().for_each(|job| complete(&stage, job)));
+            (walk, verdict.answer)
+        };
+        let (walk, whole) = within(u64::MAX);
+        assert!(whole.complete && !within(walk.work() / 2).1.complete);
+        for most in (2..=9).map(|quarters| walk.work() * quarters / 4) {
+            let (walk, answer) = within(most);
+            assert_only_lacks_what_is_too_large(&answer);
+            let offline =
+                walk.proof().check_within(&stage.cluster, None, vec![], Meter::for_proof(most));
+            assert_eq!(Answer { stats: answer.stats, ..offline.unwrap().0.answer }, answer);
+        }
+    }
+}
+
+/// A gateway may name any tasks as hints, and each is run.
+#[test]
+fn a_proof_that_takes_too_much_work_is_refused_after_the_same_work_on_any_number_of_cores() {
+    let stage = ring();
+    let (walk, _) = stage.walk(questions(&stage)[0].clone());
+    let hint = |n: u64| (id(n as usize % 4), Task::Query(LogQuery::Version(Time(n))));
+    let check = |hints: u64, meter: &Meter, cores| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(cores).build().unwrap();
+        let (proof, cluster, hints) =
+            (walk.proof(), &stage.cluster, (0..hints).map(hint).collect());
+        pool.install(|| proof.check_within(cluster, None, hints, meter.clone())).map(drop)
+    };
+    let [needed, with_more_cores] = [1, 8].map(|cores| {
+        let meter = Meter::for_proof(u64::MAX);
+        check(8_000, &meter, cores).unwrap();
+        meter.spent()
+    });
+    assert_eq!(needed, with_more_cores);
+    for cores in [1, 8] {
+        check(8_000, &Meter::for_proof(needed.div_ceil(2)), cores).unwrap();
+        for hints in [8_000, 80_000] {
+            let meter = Meter::for_proof(needed.div_ceil(2) - 1);
+            assert!(matches!(check(hints, &meter, cores), Err(Rejected::TooMuchWork)));
+            assert!(meter.spent() < needed + needed / 10, "it went on past its limit");
+        }
+    }
 }

@@ -312,6 +312,7 @@ impl Facts for Reading<'_, '_, '_> {
         self.is_whole &= rows.is_some();
         let rows = rows.unwrap_or_default();
         self.replica.work += 1 + rows.len();
+        self.replica.graph.spend(self.replica.cells[at].node, 1 + rows.len());
         Ok((0..).zip(rows.iter().cloned()).collect())
     }
 }

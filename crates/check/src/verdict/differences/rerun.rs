@@ -210,6 +210,7 @@ impl<'w> Rerun<'_, 'w> {
         let held = self.held(&keys)?;
         self.first_reader.entry(keys).or_insert_with(|| reader.clone());
         self.tuples_read += 1 + held.0.len();
+        self.graph.spend(reader.0, 1 + held.0.len());
         if self.tuples_read > MAX_READ { Err(Unfit::TooLarge) } else { Ok(held) }
     }
 
