@@ -17,8 +17,8 @@ at an overloaded gateway waited for over two minutes. A small question whose ask
 | `--save` checked each partial answer again, in case late pages fill a gap. | It does not for one that was cut and lacked no page. |
 | A cut had one wording, without `retry`. | The proof says whether time or size ended a log's check. A small question's gap for time has `retry`. |
 
-**What failed.** At first every gap for time had `retry`. Then `effects` over 50,000 messages in a healthy fleet invited its asker to try again, in vain. So a question
-that has grown past 16 MiB is still called too large, even if an idle asker would have finished it.
+**What failed.** At first every gap for time had `retry`. Then `effects` over 50,000 messages in a healthy fleet invited its asker to try again, in vain. Calling every question
+of over 16 MiB too large was [wrong too](false-permanent-gaps.md).
 
 **Tests.** `check/tests/lies/cut_short.rs`, and the unit tests of `query/src/allowance.rs` and `gateway/src/deadline.rs`, which run on a paused clock, and of `query/src/lane.rs`.
 

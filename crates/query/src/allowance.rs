@@ -1,11 +1,13 @@
 //! What one question may spend. Past that, all that it has not checked is a gap.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use inquest_check::Cut;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+use crate::cpu::CpuTimes;
 
 const MAX_BYTES: u64 = 1 << 30;
 /// For the checks of one attempt. A question makes another for more memory or under a newer seal.
@@ -15,6 +17,9 @@ const LAST_START: Duration = Duration::from_secs(50);
 const QUESTION_TIME: Duration = Duration::from_secs(90);
 /// Less, so that one log that is huge or served drop by drop leaves time for the others.
 const JOB_TIME: Duration = Duration::from_secs(40);
+/// A lack of time would come again only if the checks ran freely for this much of it.
+const FREE_SHARE: f64 = 0.75;
+const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 
 /// What all attempts at one question and the waits between them have to fit in.
 #[derive(Clone, Copy)]
@@ -28,7 +33,8 @@ pub(crate) struct Deadlines {
 pub(crate) struct Allowance {
     deadline: Instant,
     is_ended: Arc<AtomicBool>,
-    is_large: Arc<AtomicBool>,
+    /// For how long the checks have had the machine, and not waited for anything.
+    free_ms: Arc<AtomicU64>,
 }
 
 /// See [`Allowance::until_dropped`].
@@ -46,20 +52,31 @@ impl Deadlines {
 
     pub fn attempt(self) -> Allowance {
         let deadline = self.end.min(Instant::now() + ATTEMPT_TIME);
-        Allowance { deadline, is_ended: Arc::default(), is_large: Arc::default() }
+        Allowance { deadline, is_ended: Arc::default(), free_ms: Arc::default() }
     }
 }
 
 impl Allowance {
-    /// The question has outgrown a small one's memory.
-    pub fn note_large(&self) {
-        self.is_large.store(true, Relaxed);
+    /// Counts the time in which the checks run freely. Never returns. `cpu` gives None while other
+    /// questions share the process.
+    pub async fn time_checks(self, cpu: impl Fn() -> Option<CpuTimes>) {
+        let mut last = (Instant::now(), None);
+        loop {
+            sleep(SAMPLE_EVERY).await;
+            let (now, times) = (Instant::now(), cpu());
+            let span = now - last.0;
+            if times.zip(last.1).is_some_and(|(times, earlier)| times.ran_freely(earlier, span)) {
+                // A late sample may follow a pause of the whole process.
+                self.free_ms.fetch_add(span.min(2 * SAMPLE_EVERY).as_millis() as u64, Relaxed);
+            }
+            last = (now, times);
+        }
     }
 
-    /// None until it is spent. Only a small question can blame a lack of time on a busy asker.
+    /// None until it is spent. Time that went to other work, a pause or slow sources says nothing
+    /// about the question's size.
     pub fn cut(&self) -> Option<Cut> {
-        let late = if self.is_large.load(Relaxed) { Cut::TooLarge } else { Cut::OutOfTime };
-        let is_late = || (Instant::now() > self.deadline).then_some(late);
+        let is_late = || self.late(self.deadline, ATTEMPT_TIME, 0);
         self.is_ended.load(Relaxed).then_some(Cut::TooLarge).or_else(is_late)
     }
 
@@ -75,9 +92,16 @@ impl Allowance {
 
     /// The same for a job that starts now.
     pub fn for_job(&self) -> impl Fn() -> Option<Cut> + Send + Sync + use<> {
-        let deadline = self.deadline.min(Instant::now() + JOB_TIME);
-        let part = Self { deadline, ..self.clone() };
-        move || part.cut()
+        let (whole, deadline) = (self.clone(), Instant::now() + JOB_TIME);
+        let free_before_ms = self.free_ms.load(Relaxed);
+        move || whole.cut().or_else(|| whole.late(deadline, JOB_TIME, free_before_ms))
+    }
+
+    fn late(&self, deadline: Instant, allowed: Duration, free_before_ms: u64) -> Option<Cut> {
+        (Instant::now() > deadline).then(|| {
+            let free = Duration::from_millis(self.free_ms.load(Relaxed) - free_before_ms);
+            if free >= allowed.mul_f64(FREE_SHARE) { Cut::TooLarge } else { Cut::OutOfTime }
+        })
     }
 }
 
@@ -120,14 +144,48 @@ mod tests {
         assert_eq!(last.cut(), Some(Cut::OutOfTime));
     }
 
+    /// An attempt whose process runs and waits for so many seconds in each second.
+    fn timed(deadlines: Deadlines, running: f64, waiting: f64, is_alone: bool) -> Allowance {
+        let (allowance, started) = (deadlines.attempt(), Instant::now());
+        tokio::spawn(allowance.clone().time_checks(move || {
+            let [running, waiting] = [running, waiting].map(|it| started.elapsed().mul_f64(it));
+            is_alone.then_some(CpuTimes { running, waiting })
+        }));
+        allowance
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn a_large_question_that_runs_out_of_time_is_too_large() {
-        let allowance = Deadlines::starting_now().attempt();
-        let job = allowance.for_job();
-        allowance.note_large();
-        assert_eq!(job(), None);
-        advance(QUESTION_TIME).await;
-        assert_eq!([job(), allowance.cut()], [Some(Cut::TooLarge); 2]);
+    async fn a_lack_of_time_is_permanent_only_if_the_checks_ran_freely() {
+        for (why, running, waiting, is_alone, cut) in [
+            ("one free core", 1.0, 0.0, true, Cut::TooLarge),
+            ("many free cores", 30.0, 1.0, true, Cut::TooLarge),
+            ("starved", 0.1, 0.9, true, Cut::OutOfTime),
+            ("starved on many cores", 8.0, 24.0, true, Cut::OutOfTime),
+            ("slow sources", 0.3, 0.0, true, Cut::OutOfTime),
+            ("other questions", 30.0, 1.0, false, Cut::OutOfTime),
+        ] {
+            let allowance = timed(Deadlines::starting_now(), running, waiting, is_alone);
+            let job = allowance.for_job();
+            sleep(JOB_TIME + SAMPLE_EVERY).await;
+            assert_eq!([job(), allowance.cut()], [Some(cut), None], "{why}");
+            sleep(ATTEMPT_TIME - JOB_TIME).await;
+            assert_eq!([job(), allowance.cut()], [Some(cut); 2], "{why}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_that_was_lost_to_a_pause_or_a_queue_may_be_had_next_time() {
+        let paused = timed(Deadlines::starting_now(), 30.0, 0.0, true);
+        sleep(ATTEMPT_TIME / 2).await;
+        advance(ATTEMPT_TIME / 2).await;
+        sleep(2 * SAMPLE_EVERY).await;
+        assert_eq!(paused.cut(), Some(Cut::OutOfTime));
+
+        let deadlines = Deadlines::starting_now();
+        sleep(LAST_START).await;
+        let queued = timed(deadlines, 30.0, 0.0, true);
+        sleep(QUESTION_TIME - LAST_START + SAMPLE_EVERY).await;
+        assert_eq!(queued.cut(), Some(Cut::OutOfTime));
     }
 
     #[test]

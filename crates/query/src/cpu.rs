@@ -1,0 +1,34 @@
+//! What the system's scheduler has given this process, and what it has kept it waiting for.
+
+use std::fs;
+use std::time::Duration;
+
+/// Sums over the process's threads.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CpuTimes {
+    pub running: Duration,
+    /// Ready to run, with no core free.
+    pub waiting: Duration,
+}
+
+impl CpuTimes {
+    /// Zero where the system does not say.
+    pub fn now() -> Self {
+        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        let times = threads.filter_map(|thread| {
+            let text = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+            let mut fields = text.split_whitespace().map(|it| it.parse().map(Duration::from_nanos));
+            Some((fields.next()?.ok()?, fields.next()?.ok()?))
+        });
+        times.fold(Self::default(), |sum, (running, waiting)| Self {
+            running: sum.running + running,
+            waiting: sum.waiting + waiting,
+        })
+    }
+
+    /// Whether it was at work for most of the `span` since `earlier`, and seldom waited for a core.
+    pub fn ran_freely(self, earlier: Self, span: Duration) -> bool {
+        let running = self.running.saturating_sub(earlier.running);
+        4 * running >= 3 * span && 4 * self.waiting.saturating_sub(earlier.waiting) <= running
+    }
+}
