@@ -74,11 +74,35 @@ fn known_issue_a_saved_answer_is_confirmed_after_its_notaries_get_new_keys() {
     let (proof, answer) = sealed_by_founders(&stage, stage.head(0));
     let file = save_answer(&answer, &proof, stage.cluster.rosters(), &operator());
     assert!(check_file(file.as_bytes(), &stage.cluster).unwrap().is_confirmed());
+    replace_the_keys_of_notaries(&mut stage);
+    let checked = check_file(file.as_bytes(), &stage.cluster).unwrap();
+    assert!(checked.is_confirmed(), "a true answer is not confirmed");
+}
+
+/// `r-0` lies and keeps its key. With the former keys of the others it seals a second log of its own.
+#[test]
+fn a_second_past_from_former_notaries_is_not_confirmed_although_its_logs_have_present_keys() {
+    let [true_past, made_up] = [PREFIX, "10.9.0.0/16"].map(|prefix| {
+        let mut stage = Stage::new(&[]);
+        stage.put(0, &format!("originate({prefix})"));
+        stage.wait(1);
+        let subject = Subject::Get { node: id(0), pattern: stage.pattern("originate(_)") };
+        let (walk, verdict) = stage.walk(stage.question(subject));
+        let file =
+            save_answer(&verdict.answer, &walk.proof(), stage.cluster.rosters(), &operator());
+        replace_the_keys_of_notaries(&mut stage);
+        let checked = check_file(file.as_bytes(), &stage.cluster).unwrap();
+        assert!(verdict.answer.is_clean() && !checked.is_confirmed());
+        (verdict.answer, checked.rosters.fingerprint())
+    });
+    assert_eq!((true_past.0.question, true_past.1), (made_up.0.question, made_up.1));
+    assert_ne!(true_past.0.digest, made_up.0.digest);
+}
+
+fn replace_the_keys_of_notaries(stage: &mut Stage) {
     stage.amend(|roster| {
         (1..5).for_each(|node| roster.nodes[node].key = key(50 + node as u8).public())
     });
-    let checked = check_file(file.as_bytes(), &stage.cluster).unwrap();
-    assert!(checked.is_confirmed(), "a true answer is not confirmed");
 }
 
 /// Gives `r-0` a new key, and returns the old one.
