@@ -95,6 +95,25 @@ fn a_starting_node_serves_no_log_before_its_peers_could_tell_of_a_revocation() {
     assert!(started.elapsed() >= Duration::from_millis(1_500));
 }
 
+/// It sees just what the last running node of a fleet with no revocation sees, and that must answer.
+#[test]
+#[should_panic(expected = "a revoked key has read")]
+fn known_issue_a_node_that_missed_a_revocation_and_reaches_no_peer_shuts_that_key_out() {
+    let mut site = Site::running(4);
+    let (bob, owner) = (allow(&site, "bob"), site.node("r-0"));
+    site.kill("r-0");
+    assert_eq!(site.run(&["roster", "revoke", "bob"])["missed"], json!(["r-0"]));
+    ["r-1", "r-2", "r-3"].iter().for_each(|name| site.kill(name));
+    site.start("r-0");
+    let read = Request::Blocks { owner, from: 0, until: 1 };
+    eventually("a listed key's read", || site.call("r-0", &read).is_ok());
+    let has_read = site.call_as(bob.clone(), "r-0", &read).is_ok();
+
+    site.start("r-1");
+    eventually("one peer to end that", || is_shut_out(&site, &bob, "r-0"));
+    assert!(!has_read, "a revoked key has read");
+}
+
 #[test]
 fn nodes_that_are_out_and_still_run_learn_of_a_revocation() {
     let site = Site::running(6);
