@@ -12,4 +12,4 @@ Binding first-format signatures to their chain fails: 0.2.0 must verify the same
 
 **Cost.** During an upgrade a revocation needs a quorum, or the old nodes stopped. A version that is signed offline waits until the upgrade is over.
 
-**What is left.** The command of 0.2.0 can still sign such a pair, and so can two commands at the same moment during an upgrade (`known_issue_two_versions_of_the_first_format_with_one_number_can_be_confused`).
+Two commands at the same moment, and the command of 0.2.0, are in [forks-during-an-upgrade.md](forks-during-an-upgrade.md).

@@ -119,7 +119,7 @@ impl RequestHandler {
                 Response::Roster(newer.then(|| cluster.rosters().to_json()))
             }
             Request::Count(request) => self.count(request),
-            Request::Adopt(text) => done(self.gossip.rosters.adopt(text)),
+            Request::Adopt(text) => done(self.gossip.rosters.adopt_from_old_command(text)),
             Request::Amendments { known } => {
                 Response::Amendments(self.gossip.rosters.known().page_after(*known))
             }

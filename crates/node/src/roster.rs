@@ -104,6 +104,16 @@ impl Adopter {
         self.take(Rosters::from_json(text).map_err(|error| error.to_string())?)
     }
 
+    /// The same from the command of a release up to 0.2.0, which may sign one number twice.
+    pub fn adopt_from_old_command(&self, text: &str) -> Result<(), String> {
+        let (offered, known) =
+            (Rosters::from_json(text).map_err(|it| it.to_string())?, self.known());
+        if offered.supersedes(&known) && offered.is_confusable_after(known.latest().version) {
+            return Err("upgrade the command to change rules, the hold time or nodes' keys".into());
+        }
+        self.take(offered)
+    }
+
     /// The same for the versions that follow version `known`.
     pub fn amend(&self, known: u32, amendments: &[Amendment]) -> Result<(), String> {
         self.take(self.known().amended_after(known, amendments).map_err(|error| error.to_string())?)

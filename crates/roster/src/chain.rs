@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use crate::amendment::Changes;
 use crate::{
     Amendment, Duties, Hash, LogEnds, NodeId, PublicKey, Roster, SecretKey, Signature, Standing,
+    Timing,
 };
 
 /// A checked chain of roster versions. Cheap to clone.
@@ -177,6 +178,19 @@ impl Rosters {
     pub(crate) fn context(&self, version: u32) -> Hash {
         let bound = self.versions.get(version as usize).filter(|it| it.format > Format::First);
         bound.map_or(self.cluster(), |version| version.fingerprint)
+    }
+
+    /// Whether a version after `known` could make correct nodes look like liars, if the root signed
+    /// another of its number. Signatures name a version of the first format by its number alone, so
+    /// that is one which changes what evidence is judged by: rules, intervals or keys.
+    pub fn is_confusable_after(&self, known: u32) -> bool {
+        let keys = |roster: &Roster| roster.nodes.iter().map(|it| it.key).collect::<Vec<_>>();
+        let intervals = |roster: &Roster| Timing { retention_ms: 0, ..roster.timing };
+        let differ = |old: &Roster, new: &Roster| {
+            old.program != new.program || intervals(old) != intervals(new) || keys(old) != keys(new)
+        };
+        let mut steps = self.versions.windows(2).skip(known as usize);
+        steps.any(|it| it[1].format == Format::First && differ(&it[0].roster, &it[1].roster))
     }
 
     /// Whether this chain has all of `other`, and perhaps more.

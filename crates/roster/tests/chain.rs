@@ -54,6 +54,27 @@ fn known_issue_two_versions_of_the_first_format_with_one_number_can_be_confused(
     assert_keeps_forks_apart(Format::First, Format::First);
 }
 
+#[test]
+fn only_rules_intervals_and_keys_make_a_version_of_the_first_format_confusable() {
+    let base = founded(Format::First, 0..4);
+    let is_confusable = |change: &dyn Fn(&mut Roster)| {
+        let [first, second] = [Format::First, Format::Second]
+            .map(|format| base.extended_in(format, &root(), next(&base, change)).unwrap());
+        let longer = first.extended_in(Format::Second, &root(), next(&first, |_| {})).unwrap();
+        assert!(!second.is_confusable_after(0) && !longer.is_confusable_after(1));
+        longer.is_confusable_after(0)
+    };
+    let key = SecretKey::from_seed([2; 32]).public();
+    let added = Member { name: "new".into(), key, ..base.latest().nodes[0].clone() };
+    assert!(is_confusable(&|roster| roster.program += " "));
+    assert!(is_confusable(&|roster| roster.timing.hold_ms += 1));
+    assert!(is_confusable(&|roster| roster.nodes[1].key = key));
+    assert!(is_confusable(&|roster| roster.nodes.push(added.clone())));
+    assert!(!is_confusable(&|roster| roster.timing.retention_ms += 1));
+    assert!(!is_confusable(&|roster| roster.nodes[1].address += "0"));
+    assert!(!is_confusable(&|roster| roster.nodes[1].standing = Standing::Quarantined));
+}
+
 fn assert_keeps_forks_apart(founded_in: Format, forked_in: Format) {
     let base = founded(founded_in, 0..4);
     let [one, other] = [7_000, 8_000].map(|hold_ms| {

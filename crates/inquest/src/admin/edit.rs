@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::spread;
 use super::survey::Survey;
-use super::{Outcome, address, name, public_key};
+use super::{Outcome, address, name, names, public_key};
 
 #[derive(clap::Subcommand)]
 pub enum Edit {
@@ -107,11 +107,17 @@ impl Edit {
         );
         draft.roster.version += 1;
         check(&draft.roster, base, dir.operator_key()?.public())?;
-        // Two versions of the first format with one number would make correct nodes look like liars.
-        let format =
-            if survey.has_old_release(&draft.roster) { base.format() } else { Format::LATEST };
+        let old = survey.on_old_release(&draft.roster);
+        let format = if old.is_empty() { Format::LATEST } else { base.format() };
         let log_ends = survey.log_ends(&draft.roster);
         let next = base.extended_noting(format, &root, draft.roster, log_ends)?;
+        // Nothing here can tell whether another machine is signing this number at the same moment.
+        ensure!(
+            !next.is_confusable_after(base.latest().version),
+            "rules, the hold time and nodes' keys cannot change safely while a node runs an earlier \
+             release; upgrade or stop {} first",
+            names(base.latest(), &old)
+        );
 
         let mut notes = String::new();
         let mut keep = || {

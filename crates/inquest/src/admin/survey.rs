@@ -70,14 +70,17 @@ impl Survey {
         self.rosters.version(version).unwrap_or(self.rosters.latest())
     }
 
-    /// Whether a node that `roster` lists as active runs a release up to 0.2.0. None can take part
-    /// once the cluster is past the first format, whatever a liar pretends.
     pub fn has_old_release(&self, roster: &Roster) -> bool {
-        self.rosters.up_to(self.in_force()).is_some_and(|it| it.format() == Format::First)
-            && self
-                .running
-                .iter()
-                .any(|(&node, it)| roster.is_active(node) && it.holdings.is_none())
+        !self.on_old_release(roster).is_empty()
+    }
+
+    /// The nodes that `roster` lists as active, and that run a release up to 0.2.0. None can take
+    /// part once the cluster is past the first format, whatever a liar pretends.
+    pub fn on_old_release(&self, roster: &Roster) -> Vec<NodeId> {
+        let may_take_part =
+            self.rosters.up_to(self.in_force()).is_some_and(|it| it.format() == Format::First);
+        let old = self.running.iter().filter(|(_, it)| may_take_part && it.holdings.is_none());
+        old.map(|(&node, _)| node).filter(|&node| roster.is_active(node)).collect()
     }
 
     /// For the `next` version. The row of a node that it lets back in counts only if it is final.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use inquest_roster::{Format, Rosters};
+use inquest_roster::Format;
 use serde_json::{Value, json};
 
 use crate::site::{Site, eventually};
@@ -177,13 +177,7 @@ fn a_node_that_ran_under_another_version_of_one_number_is_not_accused_and_can_re
 
 #[test]
 fn nor_in_a_cluster_that_an_earlier_release_has_founded() {
-    let mut site = Site::new(4);
-    let root = inquest_net::read_key(&site.dir.root_key_path()).unwrap();
-    let first = Rosters::found(&root, site.dir.rosters().unwrap().latest().clone()).unwrap();
-    fs::write(site.dir.roster_path(), first.to_json()).unwrap();
-    names(0..4).iter().for_each(|name| site.start(name));
-    names(0..4).iter().for_each(|name| site.await_ready(name));
-    assert_fork_accuses_nobody(site);
+    assert_fork_accuses_nobody(Site::founded_in_the_first_format(4));
 }
 
 fn assert_fork_accuses_nobody(mut site: Site) {

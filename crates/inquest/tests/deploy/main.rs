@@ -12,3 +12,4 @@ mod revocations;
 mod roster;
 mod site;
 mod twins;
+mod upgrades;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use inquest_check::{Cluster, Fault};
 use inquest_net::{CallError, Change, Client, Dir, Request, Response, Status};
-use inquest_roster::{NodeId, SecretKey, Time};
+use inquest_roster::{NodeId, Rosters, SecretKey, Time};
 use inquest_rules::Program;
 use serde_json::{Value, json};
 
@@ -50,10 +50,22 @@ impl Site {
     }
 
     pub fn running(nodes: usize) -> Self {
-        let mut site = Self::new(nodes);
-        (0..nodes).for_each(|number| site.start(&format!("r-{number}")));
-        (0..nodes).for_each(|number| site.await_ready(&format!("r-{number}")));
-        site
+        Self::new(nodes).started(nodes)
+    }
+
+    /// A running cluster with the roster that release 0.2.0 would have made.
+    pub fn founded_in_the_first_format(nodes: usize) -> Self {
+        let site = Self::new(nodes);
+        let root = inquest_net::read_key(&site.dir.root_key_path()).unwrap();
+        let first = Rosters::found(&root, site.dir.rosters().unwrap().latest().clone()).unwrap();
+        fs::write(site.dir.roster_path(), first.to_json()).unwrap();
+        site.started(nodes)
+    }
+
+    fn started(mut self, nodes: usize) -> Self {
+        (0..nodes).for_each(|number| self.start(&format!("r-{number}")));
+        (0..nodes).for_each(|number| self.await_ready(&format!("r-{number}")));
+        self
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
