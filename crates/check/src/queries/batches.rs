@@ -5,7 +5,7 @@
 //! kept out of its index.
 
 use inquest_log::{Message, Read};
-use inquest_roster::{Incarnation, NodeId, Position};
+use inquest_roster::{Incarnation, NodeId, Position, Time};
 use inquest_rules::Pattern;
 
 use super::first_that_holds;
@@ -40,6 +40,23 @@ pub(super) fn rewritten_from(
         from = Some(block.positions.start);
     }
     Ok(from.filter(|_| last <= MAX_BLOCKS))
+}
+
+/// The last record before a position, if it is from after `since`, and from another run than the
+/// last block that had closed by then.
+pub(super) fn logged_after_restart(
+    view: &View,
+    since: Time,
+    before: Position,
+) -> Read<Option<Position>> {
+    let Some(last) = before.checked_sub(1) else { return Ok(None) };
+    if view.log.record(last)?.time <= since {
+        return Ok(None);
+    }
+    let earlier = view.log.block_by_time(since)?.number.checked_sub(1);
+    let earlier = earlier.map(|number| view.log.block(number)).transpose()?;
+    let run = view.log.block_at(last)?.incarnation;
+    Ok(earlier.is_none_or(|block| block.incarnation != run).then_some(last))
 }
 
 impl Batches {

@@ -40,8 +40,6 @@ pub(crate) struct Session {
     pub lapse: Option<Position>,
     /// The end of the step that the moment is in.
     pub step_end: Position,
-    /// The date of the node's last record before the moment.
-    pub last_logged: Time,
     pub offence: Option<Claim>,
 }
 
@@ -76,8 +74,7 @@ impl Session {
             let instant = view.position_after(time.minus_ms(1))?.min(before);
             lapse = view.link(peer, instant)?.filter(|link| !is_fresh(link)).map(|_| instant);
         }
-        let (step_end, last_logged) = (view.step_end(last)?, view.log.record(last)?.time);
-        Ok(Self { link, idle, lapse, step_end, last_logged, offence })
+        Ok(Self { link, idle, lapse, step_end: view.step_end(last)?, offence })
     }
 }
 

@@ -118,14 +118,19 @@ fn a_loss_whose_proof_cannot_be_fetched_is_not_called_permanent() {
     assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.retry), "{gaps:?}");
 }
 
-/// `r-1` acknowledges an offer that its log lacks. It has lost those records in a restart, or has
-/// never had them. `r-0` goes on sealing, and says no more.
-fn acknowledged_offer(is_lost: bool) -> Stage {
-    let mut stage = Stage::new(&[(0, 1, 1)]);
+/// `r-1` acknowledges an offer that its log lacks.
+fn unlogged_acknowledgement(stage: &mut Stage) -> Batch {
     stage.put(0, &format!("originate({PREFIX})"));
     let span = stage.tell(0, 1).commitment.body.sent.unwrap();
     stage.nodes[1].incoming[0] = Some(Cursor { session: span.session, until: span.until });
-    let mut ack = stage.batch(1, 0);
+    stage.batch(1, 0)
+}
+
+/// `r-1` has lost the offer in a restart, or has never had it. `r-0` goes on sealing, and says no more.
+fn acknowledged_offer(is_lost: bool) -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.close(1_000);
+    let mut ack = unlogged_acknowledgement(&mut stage);
     if is_lost {
         let (signer, said) = (&mut stage.nodes[1].signer, ack.commitment.body);
         ack.commitment = signer.sign(Commitment { position: said.position + 3, ..said });
@@ -177,4 +182,18 @@ fn a_false_acknowledgement_is_named_after_its_session_would_have_run_out() {
     let answer = route_after(&mut acknowledged_offer(false), 10);
     assert_eq!(answer.named(), ["r-1 false-ack"]);
     assert_eq!(answer.faults[0].kind, FaultKind::Lied);
+}
+
+/// The log shows no restart after the acknowledgement, so the node had not come back without it.
+#[test]
+fn a_node_that_acknowledges_as_another_run_is_named_although_it_logs_on() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.close(1_000);
+    let own = std::mem::replace(&mut stage.nodes[1].signer.incarnation, Incarnation([2; 8]));
+    let ack = unlogged_acknowledgement(&mut stage);
+    stage.accept(0, &ack);
+    stage.nodes[1].signer.incarnation = own;
+    stage.now = stage.now.plus_ms(10);
+    stage.put(1, "originate(11.0.0.0/8)");
+    assert_is_a_loss(&route_after(&mut stage, 1));
 }
