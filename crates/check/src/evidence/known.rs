@@ -1,5 +1,9 @@
 //! Evidence that has been checked once, for use in many answers.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
 use crate::{Cluster, Evidence, Fault, FaultKind};
 
 /// A proven lie or an admitted [`LostSpan`](crate::LostSpan), under a key that its node still had when this was checked.
@@ -7,6 +11,10 @@ use crate::{Cluster, Evidence, Fault, FaultKind};
 pub struct KnownLie {
     evidence: Evidence,
     fault: Fault,
+    /// The roster version that it was checked under.
+    version: u32,
+    /// What the last check under another version gave.
+    rechecked: Mutex<Option<(u32, Option<Arc<Self>>)>>,
 }
 
 impl KnownLie {
@@ -14,7 +22,25 @@ impl KnownLie {
         let matters = |it: &Fault| it.kind == FaultKind::Lied || evidence.lost_span().is_some();
         let fault = evidence.verify(cluster).ok().filter(matters)?;
         let is_own = !evidence.is_under_former_key(cluster) && !evidence.is_inherited(cluster);
-        is_own.then_some(Self { evidence, fault })
+        is_own.then_some(Self {
+            evidence,
+            fault,
+            version: cluster.roster().version,
+            rechecked: None.into(),
+        })
+    }
+
+    /// As a check under `cluster` finds it. The words for a fault depend on the roster, and whoever
+    /// has a replaced key can make evidence against that key at will.
+    pub(crate) fn under(self: Arc<Self>, cluster: &Cluster) -> Option<Arc<Self>> {
+        let version = cluster.roster().version;
+        if version == self.version {
+            return Some(self);
+        }
+        let mut rechecked = self.rechecked.lock();
+        rechecked.take_if(|(other, _)| *other != version);
+        let check = || (version, Self::check(self.evidence.clone(), cluster).map(Arc::new));
+        rechecked.get_or_insert_with(check).1.clone()
     }
 
     pub fn evidence(&self) -> &Evidence {

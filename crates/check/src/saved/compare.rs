@@ -93,7 +93,12 @@ fn facts(mut answer: Answer) -> Answer {
     for burst in answer.bursts.iter_mut().flatten() {
         (burst.sentence_before, burst.sentence_after) = (None, None);
     }
-    Answer { faults: answer.faults.into_iter().map(charge).collect(), ..answer }
+    let charges = |faults: Vec<Accusation>| faults.into_iter().map(charge).collect();
+    Answer {
+        faults: charges(answer.faults),
+        known_liars: answer.known_liars.map(charges),
+        ..answer
+    }
 }
 
 fn charge(fault: Accusation) -> Accusation {

@@ -1,15 +1,18 @@
 //! Answers across changes of the roster.
 
+use std::sync::Arc;
+
 use inquest_check::answer::{Kind, Status};
 use inquest_check::seal::Uncertified;
 use inquest_check::{
-    Answer, Content, Damaged, Evidence, Proof, Rejected, Row, Seal, Served, Subject, check_file,
-    save_answer,
+    Answer, Claim, Content, Damaged, Evidence, KnownLie, Match, Proof, Rejected, Row, Seal, Served,
+    Subject, check_file, save_answer,
 };
 use inquest_find::{Reply, Walk, serve};
-use inquest_log::{Batch, Cursor, Head, Message};
+use inquest_log::{Batch, Cursor, Entry, Head, Message};
 use inquest_roster::{Hash, Member, Signed, Signer, Standing};
 
+use crate::files::resaved;
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key, operator};
 
 #[test]
@@ -132,6 +135,35 @@ fn unlogged_offer(stage: &mut Stage, stolen: Option<&Signer>) -> Batch {
     (span.count, span.hash) = (1, Message::hash_all(&forged.messages));
     forged.commitment = stolen.unwrap_or(&stage.nodes[0].signer).sign(forged.commitment.body);
     forged
+}
+
+/// A gateway checks a lie once, and the words for it depend on the roster.
+#[test]
+fn a_lie_that_was_checked_before_a_rotation_is_saved_as_a_check_finds_it() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    let (question, batch) = (
+        stage.question(Subject::Get { node: id(1), pattern: stage.pattern("link(_)") }),
+        unlogged_offer(&mut stage, None),
+    );
+    let position = stage.log(1, Entry::Batch(batch.commitment.into()));
+    stage.close(1_000);
+    let (head, claim) = (stage.head(1), Claim::BadBatch { position });
+    let evidence = Evidence::prove(&stage.cluster, &head, &stage.nodes[1].pages, claim);
+    let lie = Arc::new(KnownLie::check(evidence.unwrap().unwrap(), &stage.cluster).unwrap());
+    let save = |stage: &Stage| {
+        let mut walk = stage.start(question.clone());
+        assert!(walk.know(lie.clone()) && !walk.know(lie.clone()));
+        let answer = walk.run(|source, request| stage.reply(source, request)).answer;
+        assert_eq!(answer.known_liars.as_ref().unwrap().len(), 1);
+        save_answer(&answer, &walk.proof(), stage.cluster.rosters(), &operator())
+    };
+    let before = save(&stage);
+    rotate(&mut stage);
+    let check = |file: &str| check_file(file.as_bytes(), &stage.cluster).unwrap().matches;
+    let after = save(&stage);
+    assert_eq!([check(&before), check(&after)], [Match::Exact; 2]);
+    let stale = resaved(&after, ", under a key that has since been replaced", "");
+    assert_eq!(check(&stale), Match::Reworded);
 }
 
 #[test]
