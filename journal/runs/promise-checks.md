@@ -27,11 +27,15 @@ sockets. After run 1 the load was lowered to fit the cores.
 | 14 | 9f86ccf | 291005 | As run 9; load 75 to 230 | 27,343 | 1,827 | Held. |
 | 15 | 457d403 | 371001 | As run 9; load 5 to 55 | 21,384 | 1,439 | Held. Three questions about the sealed past exited 1 in the second when all notaries were down. |
 | 16 | 457d403 | 371002 | 13 crashes, 4 partitions; load 5 to 55 | 51,661 | 2,269 | Held. The horizon was 10.1 s behind 3 s after all nodes were started again, which the check excuses. The slowest questions took 25 s without a quorum, and 22 s with one. |
+| 17 | 1560ce8 | 4801 | 23, of all six acts; load up to 400, and 1,450 when the crashes were read back | 79,025 | 4,274 | **Broken:** a complete `effects` later had permanent gaps, and another took over 120 s through a gateway. See below for both. There was no time to ask 119 questions again. All else held. |
+| 18 | 1560ce8 | 4804 | 6, of four acts; load over 900 | 27,638 | 1,410 | Starved. **Broken:** 153 late horizons, 173 writes not confirmed, and two fleets not back in 45 s. No lost write or wrong answer. The restores and the retirement came later, and held. |
+| 19 | 1560ce8 | 4802 | Roster changes, five notaries retired; load over 900 | 14,601 | 894 | Starved. **Broken:** 93 late horizons, and 35 writes not confirmed. No lost write or wrong answer. |
+| 20 | 1560ce8 | 4803 | The same | 3,858 | 278 | Held. |
 
-Runs 9 to 16 had at most half of the full rate of events and questions.
+Runs from 9 on had at most half of the full rate of events and questions.
 
 Run 4 also reported nine answers with no gap at a paused node. That check was wrong: it counts the pause from the fault's start, but a kill that comes first took over a minute, and
-the node still ran. Pausing before the kill makes it right and as strict. Runs 7 to 16 have that change.
+the node still ran. Pausing before the kill makes it right and as strict. Runs from 7 on have that change.
 
 ## tools/history
 
@@ -71,6 +75,16 @@ the node still ran. Pausing before the kill makes it right and as strict. Runs 7
 | 457d403 | 371004 | 7: a flood, the longest absences, access; the liar floods and accuses; load 5 to 55 | 418 | 1,414 | Held, with at most six copies. |
 | 457d403 | 371005 | 15: an upgrade from 0.2.0, a flood, access, a new key; load 40 to 50 | 333 | 1,001 | Held, with at most six copies. |
 | 457d403 | 371006 | 2: a boot with clocks a minute ahead; load 40 | 88 | 464 | **Broken:** writes and the horizon were a minute ahead. No question was refused. |
+| 1560ce8 | 480142 | 19, after expiry, on 6 nodes: clocks, kills, old and empty disks; load up to 400 | 1,404 | 3,198 | Held. |
+| 1560ce8 | 480164 | 49, of most kinds, on 12 nodes; load up to 225 | 381 | 1,910 | **Broken:** seven copies. All else held. |
+| 1560ce8 | 480192 | 17: the compound faults; load up to 400 | 99 | 573 | **Broken:** seven copies. All else held. |
+| 1560ce8 | 480113, 480413 | 10, 6: an accepted loss, quarantines, retirements, access | 218, 259 | 1,335, 1,327 | Failed on five resets. The check is wrong; see below. |
+| 1560ce8 | 480182 | 16: an upgrade from 0.2.0, new keys, quarantines, rules, access; load up to 220 | 231 | 897 | **Broken:** 19 files that a gateway saved failed `check`. Just after a readmission, one answer had a gap with `retry` at a healthy node, which was gone 17 s later. Six gaps at the flooding liar. |
+| 1560ce8 | 480165 | 13: clocks; load up to 190 | 197 | 527 | Held. |
+| 1560ce8 | 480100 | 2: a boot with clocks a minute ahead | 99 | 386 | **Broken:** writes and the horizon were a minute ahead. |
+| 1560ce8 | 480175, 480475 | 4 each: the longest absences; the liar floods and accuses; load up to 330, and over 900 | 418, 270 | 1,207, 831 | Failed on 5 and 23 gaps with `retry`, all at the flooding liar, which sealed late. |
+| 1560ce8 | 480464 | 48, of most kinds, on 12 nodes; load over 900 | 297 | 1,526 | Starved. **Broken:** seven copies, nine gaps with `retry`, and routes through a dead node that lasted 18 s. |
+| 1560ce8 | 480492, 480482 | 10: the compound faults; 11: an upgrade, with no rotation | 73, 326 | 348, 985 | Held. |
 
 [The checker's own entry](../history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
 about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of the retention's end, though a gateway's seal may be 60 s old.
@@ -90,16 +104,30 @@ all 561 at nodes that were read back and not retired were there at the end. Two 
 `crash_flood_cuts_correct_link`, `crash_question_never_ends` and `code_gone_misses_late_task` each ran once, together on six otherwise idle cores. All held, in 53, 87 and 10 s.
 The first and the last have failed on saturated cores, and this run does not show that they no longer would.
 
+## Findings at 1560ce8
+
+- **A gateway's saved answers fail `check` after a rotation.** The gateway keeps a known lie in the words of the roster of that time. Once a node that the lie cites has a new key, the
+  checker adds "under a key that has since been replaced". It compares the sentences of `known_liars` as facts, and exits 1. To see it, have a node tell `false-obstacle`, save an answer
+  about it through `/api`, rotate the node that the lie cites, and save and check another.
+- **A large question that runs out of time has permanent gaps.** An `effects` of 4,061 vertices was complete in 13 s. On starved cores it took 77 s, and had 360 gaps that called it too large.
+  ac4e99c changes that rule. These runs were not repeated on it.
+- **One `effects` through a gateway gave no reply in 120 s,** at a load of 200 to 400. Asked directly, it took 16 and 25 s. The command took 8 s to die of SIGKILL, which points to a
+  starved thread. Staged again at a load of 110, it took 8.5 s. The cause is not proven.
+- **`short_absences_reset_no_link` is wrong after an accepted loss.** The node has lost its links with its log, but the check still counts it as a neighbour. The receivers' logs show that
+  those resets retracted nothing.
+- **Former notaries forged nothing.** All four keys of a cluster were replaced, and the old keys founded it again at its addresses. With the latest roster, direct questions and questions through
+  their gateway exit 1, and `check` of their answer does not exit 0. A node's key, an operator's key and an unsigned version made no roster version. The old keys ran unaltered code.
+
 ## What is still broken
 
 These runs show the following. The first two are in `EXPECTED_TO_FAIL` in `tools/history/judge.py`, and in the README's known issues.
 
 | what | shown by | last seen at |
 |---|---|---|
-| After a quorum of notaries boots with clocks ahead, events and the horizon bear that time. | `--fault reboot-ahead` | 457d403 |
-| Once three witnesses of a log have been silent together, seven disks can have it, for a minute or more. | Seed 371003; `--fault overload`, but not in every run | 457d403 |
+| After a quorum of notaries boots with clocks ahead, events and the horizon bear that time. | `--fault reboot-ahead` | 1560ce8 |
+| Once three witnesses of a log have been silent together, seven disks can have it, for a minute or more. | Seed 371003; `--fault overload`, but not in every run | 1560ce8 |
 | Once three or more of the notaries that sealed an answer have left or changed their keys, `check` can exit 3 for it with the latest roster. It exits 0 with the roster of its time. That is the price of [distrusting former notaries](../../docs/trust.md#former-notaries). | Save an answer, retire five notaries, and check it | 457d403 |
-| On starved cores the horizon, writes, restarts and questions miss their bounds. | Runs 4 and 8 | a664773; not tried since |
+| On starved cores the horizon, writes, restarts and questions miss their bounds. | Runs 4, 8, 18 and 19 | 1560ce8 |
 
 The README's [known issues](../../README.md#known-issues) have more, which no check reported at 457d403. These runs do not aim at them, so they stay open.
 
@@ -111,4 +139,4 @@ The README's [known issues](../../README.md#known-issues) have more, which no ch
 | Time | A message that waits out a pause of both its ends; suggested commands after fast clocks; an asker with a slow clock |
 | Availability | Slow answers at 2,400 nodes; a correct peer that is cut off for passing on a flood; the memory of watchers that do not read; a `why-not` with over 262,144 causes; a gap after a lost acknowledgement |
 
-Expiry was last run at bea2b0d, and no run at 457d403 accepts a loss through `tools/history`. Neither tool checks who may fetch a log, forgery by former notaries, the page, or data of 0.1.0.
+Expiry and an accepted loss were last run at 1560ce8. Neither tool checks who may fetch a log, the page, or data of 0.1.0.
