@@ -36,14 +36,14 @@ impl Program {
         sources.into_iter().collect()
     }
 
-    /// Whether these keys follow from inputs alone, with no choice and no loop through messages.
+    /// Whether these keys follow from inputs and choices, with no loop through messages.
     pub fn is_layered(&self, keys: &Pattern) -> bool {
         let mut layered = BTreeSet::new();
         loop {
             let follows = |table: &&Table| {
                 let mut read = self.writers_of(table.head_space()).flat_map(|it| it.body.reads());
-                table.kind != Kind::Choice
-                    && read.all(|(_, atom)| layered.contains(&self.table_at(atom.space).id))
+                table.kind == Kind::Choice
+                    || read.all(|(_, atom)| layered.contains(&self.table_at(atom.space).id))
             };
             let next: BTreeSet<_> = self.tables().iter().filter(follows).map(|it| it.id).collect();
             if next == layered {

@@ -343,12 +343,9 @@ impl Judge<'_> {
         })
     }
 
-    /// The changes without which the key would have settled at something else. Under rules
-    /// with a loop, only decisive ones are sure to be found.
+    /// The changes without which the key would have settled at something else.
     fn needed(&self) -> impl Iterator<Item = usize> {
-        let Story { stage, changes, .. } = self.story;
-        let is_layered = stage.cluster.latest_program().is_layered(&stage.pattern(self.key));
-        (0..changes.len()).filter(move |&at| is_layered && self.moves(at, self.values.len() - 1))
+        (0..self.story.changes.len()).filter(move |&at| self.moves(at, self.values.len() - 1))
     }
 
     fn moves(&self, change: usize, others: usize) -> bool {

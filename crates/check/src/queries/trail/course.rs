@@ -1,10 +1,11 @@
 //! What the keys of a pattern held over a period.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use inquest_log::{Key, Read};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Pattern, Tuple};
+use inquest_rules::{Pattern, Tuple};
 
 use super::what_if::tuple_in;
 use super::{Period, history};
@@ -23,13 +24,11 @@ pub(crate) struct Turn {
     pub position: Position,
     pub time: Time,
     pub tuple: Option<Tuple>,
-    pub is_reset: bool,
 }
 
 impl Course {
     pub(super) fn of(view: &View, keys: &Pattern, period: Period) -> Read<BTreeMap<Key, Self>> {
-        let end = view.position_after(period.until)?;
-        let start = view.search_start(period.since, period.until)?.max(view.floor).min(end);
+        let Range { start, end } = period.positions(view)?;
         let mut courses = BTreeMap::new();
         for (key, record) in view.live(keys, start)? {
             courses.insert(key, Self { first: tuple_in(&record).cloned(), turns: Vec::new() });
@@ -42,7 +41,6 @@ impl Course {
                     position: record.position,
                     time: record.time,
                     tuple: tuple_in(&record).cloned(),
-                    is_reset: matches!(event.cause, Cause::Reset { .. }),
                 });
             }
         }

@@ -4,6 +4,7 @@
 //! this runs the rules on the state before and after, and asks which changes bear on the value.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use foldhash::HashSet;
 use inquest_log::{Entry, Key, Read, Record};
@@ -184,6 +185,11 @@ impl Difference {
 }
 
 impl Period {
+    pub(super) fn positions(self, view: &View) -> Read<Range<Position>> {
+        let end = view.position_after(self.until)?;
+        Ok(view.search_start(self.since, self.until)?.max(view.floor).min(end)..end)
+    }
+
     /// Whether the key of a record has another value at the end than at the start.
     pub(super) fn changes(self, view: &View, position: Position) -> Read<bool> {
         let Some((key, _)) = view.cause(position)?.entry.key() else { return Ok(true) };

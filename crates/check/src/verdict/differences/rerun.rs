@@ -1,20 +1,24 @@
-//! What a key would have settled at without some of a period's inputs, by running the rules of
-//! the nodes that it depends on. Under layered rules, one pass over all of them is enough. Rules with
-//! a loop would take in the whole fleet, so there only the messages that really changed can change,
-//! and passes are repeated until those have settled.
+//! What a key would have settled at without some of a period's changes, by running the rules of
+//! the nodes that it depends on.
 //!
-//! It takes only inputs from the logs. Those are a node's own word, so a liar gains nothing here
-//! that it could not gain by really giving them.
+//! It takes inputs and choices from the logs. Those are a node's own word, so a liar gains nothing
+//! here that it could not gain by really giving them. `links` says what a node would have heard, and
+//! `loops` settles the keys that depend on themselves.
 
-use std::collections::BTreeMap;
+mod links;
+mod loops;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inquest_log::{Key, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Facts, Kind, Pattern, Program, Tuple};
+use inquest_rules::{Facts, Kind, Pattern, Program, TableId, Tuple};
 use itertools::Itertools;
 
+use self::links::Links;
+use self::loops::{Loops, Start};
 use super::search::Place;
 use crate::queries::{Course, Finding, Period, TrailFinding};
 use crate::verdict::graph::Graph;
@@ -24,139 +28,148 @@ use crate::{Task, TrailQuery};
 const MAX_EVALUATED: usize = 300_000;
 /// The most lookups and tuples that those read, since one evaluation can read a whole table.
 const MAX_READ: usize = 4_000_000;
-/// Under a loop, the most nodes whose messages are worked out.
-const MAX_SENDERS: usize = 48;
 
-/// A bit for each of [`Rerun::inputs`].
+const TOO_LARGE: &str =
+    "too much changed to rerun the rules, so changes were weighed one key at a time";
+
+/// A bit for each of [`Rerun::changes`].
 pub(super) type Set = u128;
 pub(super) type Keys = (NodeId, Pattern);
-/// Tuples in key order, and the changes that were looked at to get them.
-type Held = (Rc<[Tuple]>, Set);
+/// In key order.
+type Tuples = Rc<[Tuple]>;
+/// With the changes that were looked at to get them.
+type Held = (Tuples, Set);
 /// By the changes that were looked at, and then by those of them that were undone.
-type Known = BTreeMap<Set, HashMap<Set, Rc<[Tuple]>>>;
+type Known = BTreeMap<Set, HashMap<Set, Tuples>>;
 
 pub(super) enum Unfit {
-    /// Inputs alone do not account for what happened, as after a reset or with a message in flight.
+    /// The rules do not account for what a node held.
     Unlike,
+    /// A log could not be read, which will be listed as a gap.
+    Unread,
     TooLarge,
 }
 
-pub(super) struct Input {
-    pub place: Place,
+/// An input, a choice or a reset, or else a group of messages that no such change accounts for.
+pub(super) struct Change {
+    /// None for such a group.
+    pub place: Option<Place>,
     pub time: Time,
     /// It left its key as that was at the start of the period.
     pub is_undoing: bool,
-    pub read_as: Keys,
+    pub is_choice: bool,
+    read_as: Keys,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Run {
+    /// The rules of one node, on what its log has at the start of the period.
+    First,
+    /// The same at the end.
+    Last,
+    Without(Set),
 }
 
 pub(super) struct Rerun<'g, 'w> {
     graph: &'g mut Graph<'w>,
-    /// The changes that the runs so far have come across.
-    pub inputs: Vec<Input>,
-    /// What could not be read, and was taken to be empty.
-    unread: Vec<(NodeId, Task, Unread)>,
+    /// Those that the runs so far have come across.
+    pub changes: Vec<Change>,
+    unread: BTreeMap<NodeId, (Task, Unread)>,
     program: &'w Program,
     period: Period,
     under: usize,
-    undone: Set,
     bits: HashMap<Place, Set>,
+    layered: HashMap<TableId, bool>,
+    /// For keys with no loop, in any run.
     known: HashMap<Keys, Known>,
+    logged: HashMap<(Keys, Run), Tuples>,
     first_reader: HashMap<Keys, Keys>,
+    links: Links<'w>,
+    loops: Loops,
     evaluated: usize,
     tuples_read: usize,
-    /// Under a loop: the messages that can change, as the last pass has left them.
-    beliefs: Vec<(Keys, Option<Tuple>)>,
-    pub is_layered: bool,
+    /// Sentences for the searches that stopped early.
+    pub limits: BTreeSet<String>,
 }
 
 struct Reader<'r, 'g, 'w> {
     rerun: &'r mut Rerun<'g, 'w>,
     of: &'r Keys,
+    run: Run,
     looked_at: Set,
 }
 
 impl<'w> Graph<'w> {
     /// What `work` makes of reruns of a period. None if a finding is wanted, or if a gap or a limit
-    /// has been listed.
+    /// stands in its place.
     pub(super) fn rerun<T>(
         &mut self,
         program: &'w Program,
         period: Period,
         under: usize,
-        work: impl FnOnce(&mut Rerun<'_, 'w>) -> Result<T, Unfit>,
+        work: impl Fn(&mut Rerun<'_, 'w>) -> Result<T, Unfit>,
     ) -> Result<Option<T>, Unfit> {
-        let (inputs, unread, undone, bits, known, first_reader, evaluated, tuples_read, beliefs) =
-            Default::default();
-        let mut rerun = Rerun {
-            graph: self,
-            inputs,
-            unread,
-            program,
-            period,
-            under,
-            undone,
-            bits,
-            known,
-            first_reader,
-            evaluated,
-            tuples_read,
-            beliefs,
-            is_layered: true,
-        };
-        let found = match work(&mut rerun) {
-            Ok(found) => Some(found).filter(|_| rerun.has_read_all()),
-            Err(Unfit::Unlike) if rerun.graph.wanted.is_empty() => return Err(Unfit::Unlike),
-            Err(_) => {
-                let limit = "too much changed to rerun the rules, so changes were weighed one key at a time";
-                rerun.graph.trails.limits.insert(limit.to_owned());
-                return Ok(None);
-            }
-        };
-        for (node, task, error) in rerun.unread {
+        let mut rerun = Rerun::new(self, program, period, under);
+        let mut found = work(&mut rerun);
+        if matches!(found, Err(Unfit::Unlike)) && rerun.has_read_all() && rerun.loops.were_met() {
+            rerun.loops.start_from(Start::First);
+            found = work(&mut rerun);
+        }
+        let Rerun { unread, mut limits, .. } = rerun;
+        if !self.wanted.is_empty() {
+            return Ok(None);
+        }
+        match found {
+            Err(Unfit::Unlike) if unread.is_empty() => return Err(Unfit::Unlike),
+            Err(Unfit::TooLarge) => limits = [TOO_LARGE.to_owned()].into(),
+            _ => {}
+        }
+        self.trails.limits.extend(limits);
+        for (node, (task, error)) in unread {
             self.unread(node, task, error, Some(under));
         }
-        Ok(found)
+        Ok(found.ok())
     }
 
-    /// Says that rules without a loop ended as [`Unfit::Unlike`], which any node in reach can cause.
+    /// Says that every rerun ended as [`Unfit::Unlike`].
     pub(super) fn could_not_rerun(&mut self) {
-        let limit = "inputs alone do not account for what the nodes held, as after a reset, so changes were weighed one key at a time";
+        let limit = "the rules do not account for what the nodes held, as after a change of rules, so changes were weighed one key at a time";
         self.trails.limits.insert(limit.to_owned());
     }
 }
 
-impl<'w> Rerun<'_, 'w> {
-    pub fn without(&mut self, keys: &Keys, undone: Set) -> Result<Rc<[Tuple]>, Unfit> {
-        self.undone = undone;
-        if self.is_layered {
-            return Ok(self.held(keys)?.0);
-        }
-        self.beliefs.clear();
-        loop {
-            self.known.clear();
-            let held = self.held(keys)?.0;
-            if !self.send_again()? || !self.has_read_all() {
-                return Ok(held);
-            } else if undone == 0 {
-                return Err(Unfit::Unlike);
-            }
+impl<'g, 'w> Rerun<'g, 'w> {
+    pub fn without(&mut self, keys: &Keys, undone: Set) -> Result<Tuples, Unfit> {
+        match self.is_layered(&keys.1) {
+            true => Ok(self.held(keys, Run::Without(undone))?.0),
+            false => self.settled(keys, undone),
         }
     }
 
+    /// Until then, what is wanted counts as empty, so that the rest is fetched along with it.
     pub fn has_read_all(&self) -> bool {
-        self.unread.is_empty() && self.graph.wanted.is_empty()
+        self.graph.wanted.is_empty()
     }
 
     pub fn is_half_spent(&self) -> bool {
         self.evaluated > MAX_EVALUATED / 2 || self.tuples_read > MAX_READ / 2
     }
 
-    /// The last changes of the keys through which an input is read, from the top down to itself.
-    pub fn way_to(&mut self, input: usize) -> Vec<Place> {
-        let Input { place, time, ref read_as, .. } = self.inputs[input];
+    pub fn is_layered(&mut self, keys: &Pattern) -> bool {
+        *self.layered.entry(keys.table()).or_insert_with(|| self.program.is_layered(keys))
+    }
+
+    pub fn bit_of(&self, place: Place) -> Option<Set> {
+        self.bits.get(&place).copied()
+    }
+
+    /// The last changes of the keys through which a change is read, from the top down to itself.
+    /// It leaves out those in a loop.
+    pub fn way_to(&mut self, change: usize) -> Vec<Place> {
+        let Change { place, time, ref read_as, .. } = self.changes[change];
         let readers = std::iter::successors(Some(read_as), |it| self.first_reader.get(it));
         let readers = readers.skip(1).cloned().collect_vec();
-        let mut way = vec![place];
+        let mut way = Vec::from_iter(place);
         for keys in readers.iter().take(readers.len().saturating_sub(1)) {
             let courses = self.courses(keys).ok().flatten().into_iter().flat_map(BTreeMap::values);
             let last = courses.filter_map(|it| it.turns.last()).filter(|it| it.time >= time);
@@ -164,147 +177,6 @@ impl<'w> Rerun<'_, 'w> {
         }
         way.reverse();
         way
-    }
-
-    /// Gives each belief what its sender would now send. False if none changes.
-    fn send_again(&mut self) -> Result<bool, Unfit> {
-        let (mut sent, mut senders) = (Vec::new(), HashSet::default());
-        while let Some(((node, key), _)) = self.beliefs.get(sent.len()) {
-            let sender = key.peer().ok_or(Unfit::Unlike)?;
-            if senders.insert(sender) && senders.len() > MAX_SENDERS {
-                return Err(Unfit::TooLarge);
-            }
-            let (tuples, _) = self.held(&(sender, key.mirrored(*node)))?;
-            sent.push(tuples.first().map(|tuple| tuple.mirrored(sender)));
-        }
-        let is_news = !self.beliefs.iter().map(|(_, belief)| belief).eq(&sent);
-        self.beliefs.iter_mut().zip(sent).for_each(|((_, belief), sent)| *belief = sent);
-        Ok(is_news)
-    }
-
-    fn held(&mut self, keys: &Keys) -> Result<Held, Unfit> {
-        let mut known = self.known.get(keys).into_iter().flatten();
-        let same = |(&set, by): (&Set, &HashMap<Set, Rc<[Tuple]>>)| {
-            Some((by.get(&(set & self.undone))?.clone(), set))
-        };
-        if let Some(held) = known.find_map(same) {
-            return Ok(held);
-        } else if self.evaluated == MAX_EVALUATED {
-            return Err(Unfit::TooLarge);
-        }
-        self.evaluated += 1;
-        let (tuples, looked_at) =
-            match self.program.table(keys.1.table()).ok_or(Unfit::Unlike)?.kind {
-                Kind::Input => self.given(keys)?,
-                Kind::Choice => return Err(Unfit::Unlike),
-                Kind::Message if keys.1.is_outgoing() => self.derived(keys)?,
-                Kind::Message if self.is_layered => self.received(keys)?,
-                Kind::Message => (self.believed(keys)?, 0),
-                Kind::Derived => self.derived(keys)?,
-            };
-        let known = self.known.entry(keys.clone()).or_default().entry(looked_at).or_default();
-        Ok((known.entry(looked_at & self.undone).or_insert(tuples.into()).clone(), looked_at))
-    }
-
-    fn read(&mut self, reader: &Keys, keys: Keys) -> Result<Held, Unfit> {
-        let held = self.held(&keys)?;
-        self.first_reader.entry(keys).or_insert_with(|| reader.clone());
-        self.tuples_read += 1 + held.0.len();
-        self.graph.spend(reader.0, 1 + held.0.len());
-        if self.tuples_read > MAX_READ { Err(Unfit::TooLarge) } else { Ok(held) }
-    }
-
-    fn given(&mut self, keys: &Keys) -> Result<(Vec<Tuple>, Set), Unfit> {
-        let (mut tuples, mut looked_at) = (Vec::new(), 0);
-        for course in self.courses(keys)?.into_iter().flat_map(BTreeMap::values) {
-            let mut value = &course.first;
-            for turn in &course.turns {
-                let place = (keys.0, turn.position);
-                if !self.bits.contains_key(&place) {
-                    let bit =
-                        Set::checked_shl(1, self.inputs.len() as u32).ok_or(Unfit::TooLarge)?;
-                    self.bits.insert(place, bit);
-                    let (is_undoing, read_as) = (turn.tuple == course.first, keys.clone());
-                    self.inputs.push(Input { place, time: turn.time, is_undoing, read_as });
-                }
-                looked_at |= self.bits[&place];
-                if self.bits[&place] & self.undone == 0 {
-                    value = &turn.tuple;
-                }
-            }
-            tuples.extend(value.clone());
-        }
-        Ok((tuples, looked_at))
-    }
-
-    fn believed(&mut self, keys: &Keys) -> Result<Vec<Tuple>, Unfit> {
-        let mut tuples = Vec::new();
-        for (key, course) in self.courses(keys)?.into_iter().flatten() {
-            let key = (keys.0, self.program.pattern_of_key(key).ok_or(Unfit::Unlike)?);
-            match self.beliefs.iter().find(|(known, _)| *known == key) {
-                Some((_, belief)) => tuples.extend(belief.clone()),
-                None => {
-                    tuples.extend(course.last().cloned());
-                    self.beliefs.extend(course.turns.last().map(|it| (key, it.tuple.clone())));
-                }
-            }
-        }
-        Ok(tuples)
-    }
-
-    /// What the peers would send.
-    fn received(&mut self, keys: &Keys) -> Result<(Vec<Tuple>, Set), Unfit> {
-        let (node, pattern) = keys;
-        let sessions = self.finding(*node, TrailQuery::Sessions(self.period.until))?;
-        let (Some(courses), Some(TrailFinding::Senders(peers, _))) =
-            (self.courses(keys)?, sessions)
-        else {
-            return Ok(Default::default());
-        };
-        let (mut tuples, mut looked_at) = (Vec::new(), 0);
-        let peers = match pattern.peer() {
-            Some(peer) if peers.contains(&peer) || self.has_nothing_to_say(keys, peer)? => &[peer],
-            Some(_) => &[][..],
-            None => peers,
-        };
-        for &peer in peers {
-            let (sent, set) = self.read(keys, (peer, pattern.mirrored(*node)))?;
-            tuples.extend(sent.iter().map(|tuple| tuple.mirrored(peer)));
-            looked_at |= set;
-        }
-        tuples.sort_by(|one, other| one.key().cmp(other.key()));
-        let is_as_it_was = looked_at & self.undone == 0 && self.has_read_all();
-        if is_as_it_was && !tuples.iter().eq(courses.values().filter_map(Course::last)) {
-            return Err(Unfit::Unlike);
-        }
-        Ok((tuples, looked_at))
-    }
-
-    /// Whether that is why a peer has no session, and not that it is down or cut off.
-    fn has_nothing_to_say(&mut self, keys: &Keys, peer: NodeId) -> Result<bool, Unfit> {
-        let is_active = self.graph.cluster.roster().is_active(peer);
-        let alive_at = if is_active { self.period.since } else { self.period.until };
-        if self.graph.seal.row(peer).is_none_or(|row| row.head.body.closed < alive_at) {
-            return Ok(false);
-        }
-        let undone = std::mem::take(&mut self.undone);
-        let sent = self.read(keys, (peer, keys.1.mirrored(keys.0)));
-        self.undone = undone;
-        Ok(sent?.0.is_empty())
-    }
-
-    fn derived(&mut self, keys: &Keys) -> Result<(Vec<Tuple>, Set), Unfit> {
-        let program = self.program;
-        for time in [self.period.since, self.period.until] {
-            let in_force = self.graph.program_at(keys.0, time, Some(self.under));
-            if in_force.is_some_and(|it| !std::ptr::eq(it, program)) {
-                return Err(Unfit::Unlike);
-            }
-        }
-        let mut reader = Reader { rerun: self, of: keys, looked_at: 0 };
-        let candidates = program.evaluate(keys.0, &keys.1, &mut reader)?;
-        let best = candidates.into_iter().map(|it| it.tuple).dedup_by(|a, b| a.key() == b.key());
-        Ok((best.collect(), reader.looked_at))
     }
 
     pub fn courses(
@@ -315,10 +187,137 @@ impl<'w> Rerun<'_, 'w> {
         let Some(TrailFinding::Courses(courses)) = self.finding(*node, query)? else {
             return Ok(None);
         };
-        match courses.values().flat_map(|course| &course.turns).any(|turn| turn.is_reset) {
-            true => Err(Unfit::Unlike),
-            false => Ok(Some(courses)),
+        Ok(Some(courses))
+    }
+
+    fn new(graph: &'g mut Graph<'w>, program: &'w Program, period: Period, under: usize) -> Self {
+        let (changes, unread, bits, layered, known, logged, first_reader) = Default::default();
+        let (links, loops, evaluated, tuples_read, limits) = Default::default();
+        Self {
+            graph,
+            changes,
+            unread,
+            program,
+            period,
+            under,
+            bits,
+            layered,
+            known,
+            logged,
+            first_reader,
+            links,
+            loops,
+            evaluated,
+            tuples_read,
+            limits,
         }
+    }
+
+    /// Forgets what depends on which messages are followed.
+    fn forget_runs(&mut self) {
+        self.known.clear();
+        self.loops.forget_runs();
+    }
+
+    fn held(&mut self, keys: &Keys, run: Run) -> Result<Held, Unfit> {
+        let Run::Without(undone) = run else {
+            let asked = (keys.clone(), run);
+            if !self.logged.contains_key(&asked) {
+                let (tuples, _) = self.work_out(keys, run)?;
+                self.logged.insert(asked.clone(), tuples.into());
+            }
+            return Ok((self.logged[&asked].clone(), 0));
+        };
+        if !self.is_layered(&keys.1) {
+            return Ok((self.held_in_loop(keys, undone)?, Set::MAX));
+        }
+        let mut known = self.known.get(keys).into_iter().flatten();
+        let same = |(&set, by): (&Set, &HashMap<Set, Tuples>)| {
+            Some((by.get(&(set & undone))?.clone(), set))
+        };
+        if let Some(held) = known.find_map(same) {
+            return Ok(held);
+        }
+        let (tuples, looked_at) = self.work_out(keys, run)?;
+        let known = self.known.entry(keys.clone()).or_default().entry(looked_at).or_default();
+        Ok((known.entry(looked_at & undone).or_insert(tuples.into()).clone(), looked_at))
+    }
+
+    fn work_out(&mut self, keys: &Keys, run: Run) -> Result<(Vec<Tuple>, Set), Unfit> {
+        if self.evaluated == MAX_EVALUATED {
+            return Err(Unfit::TooLarge);
+        }
+        self.evaluated += 1;
+        let kind = self.program.table(keys.1.table()).ok_or(Unfit::Unlike)?.kind;
+        match run {
+            _ if kind == Kind::Derived || keys.1.is_outgoing() => self.derived(keys, run),
+            Run::Without(undone) if kind == Kind::Message => self.received(keys, undone),
+            Run::Without(undone) => self.given(keys, kind == Kind::Choice, undone),
+            Run::First | Run::Last => {
+                let courses = self.courses(keys)?.into_iter().flat_map(BTreeMap::values);
+                let end =
+                    |it: &'w Course| if run == Run::First { it.first.as_ref() } else { it.last() };
+                Ok((courses.filter_map(end).cloned().collect(), 0))
+            }
+        }
+    }
+
+    fn read(&mut self, reader: &Keys, keys: Keys, run: Run) -> Result<Held, Unfit> {
+        let held = self.held(&keys, run)?;
+        if self.is_layered(&reader.1) {
+            self.first_reader.entry(keys).or_insert_with(|| reader.clone());
+        }
+        self.tuples_read += 1 + held.0.len();
+        self.graph.spend(reader.0, 1 + held.0.len());
+        if self.tuples_read > MAX_READ { Err(Unfit::TooLarge) } else { Ok(held) }
+    }
+
+    /// The bit of a change, which is added if it is new.
+    fn bit(&mut self, change: Change) -> Result<Set, Unfit> {
+        if let Some(bit) = change.place.and_then(|place| self.bit_of(place)) {
+            return Ok(bit);
+        }
+        let bit = Set::checked_shl(1, self.changes.len() as u32).ok_or(Unfit::TooLarge)?;
+        self.bits.extend(change.place.map(|place| (place, bit)));
+        self.changes.push(change);
+        Ok(bit)
+    }
+
+    fn given(
+        &mut self,
+        keys: &Keys,
+        is_choice: bool,
+        undone: Set,
+    ) -> Result<(Vec<Tuple>, Set), Unfit> {
+        let (mut tuples, mut looked_at) = (Vec::new(), 0);
+        for course in self.courses(keys)?.into_iter().flat_map(BTreeMap::values) {
+            let mut value = &course.first;
+            for turn in &course.turns {
+                let (place, time) = (Some((keys.0, turn.position)), turn.time);
+                let (is_undoing, read_as) = (turn.tuple == course.first, keys.clone());
+                let bit = self.bit(Change { place, time, is_undoing, is_choice, read_as })?;
+                looked_at |= bit;
+                if bit & undone == 0 {
+                    value = &turn.tuple;
+                }
+            }
+            tuples.extend(value.clone());
+        }
+        Ok((tuples, looked_at))
+    }
+
+    fn derived(&mut self, keys: &Keys, run: Run) -> Result<(Vec<Tuple>, Set), Unfit> {
+        let program = self.program;
+        for time in [self.period.since, self.period.until] {
+            let in_force = self.graph.program_at(keys.0, time, Some(self.under));
+            if in_force.is_some_and(|it| !std::ptr::eq(it, program)) {
+                return Err(Unfit::Unlike);
+            }
+        }
+        let mut reader = Reader { rerun: self, of: keys, run, looked_at: 0 };
+        let candidates = program.evaluate(keys.0, &keys.1, &mut reader)?;
+        let best = candidates.into_iter().map(|it| it.tuple).dedup_by(|a, b| a.key() == b.key());
+        Ok((best.collect(), reader.looked_at))
     }
 
     fn finding(
@@ -334,8 +333,8 @@ impl<'w> Rerun<'_, 'w> {
             Some(Ok(_) | Err(Unread::Malformed(_))) => Err(Unfit::Unlike),
             Some(Err(_)) if !self.graph.cluster.roster().is_active(node) => Err(Unfit::Unlike),
             Some(Err(error)) => {
-                self.unread.push((node, task, error));
-                Ok(None)
+                self.unread.entry(node).or_insert((task, error));
+                Err(Unfit::Unread)
             }
         }
     }
@@ -345,7 +344,8 @@ impl Facts for Reader<'_, '_, '_> {
     type Error = Unfit;
 
     fn matching(&mut self, pattern: &Pattern) -> Result<Vec<(Position, Tuple)>, Unfit> {
-        let (tuples, looked_at) = self.rerun.read(self.of, (self.of.0, pattern.keys_only()))?;
+        let keys = (self.of.0, pattern.keys_only());
+        let (tuples, looked_at) = self.rerun.read(self.of, keys, self.run)?;
         self.looked_at |= looked_at;
         // Positions only break ties between equal tuples.
         Ok((0..).zip(tuples.iter().filter(|tuple| pattern.matches(tuple)).cloned()).collect())
@@ -354,4 +354,8 @@ impl Facts for Reader<'_, '_, '_> {
     fn too_costly(&self) -> Option<Unfit> {
         Some(Unfit::TooLarge)
     }
+}
+
+pub(super) fn members(set: Set) -> impl Iterator<Item = Set> {
+    (0..Set::BITS).map(|index| 1 << index).filter(move |one| set & one != 0)
 }
