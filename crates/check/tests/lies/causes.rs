@@ -4,12 +4,14 @@ use std::ops::Range;
 
 use inquest_check::answer::Kind;
 use inquest_check::{Answer, Question, Scope, Subject};
+use inquest_log::ResetReason;
 use itertools::Itertools;
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
 use crate::stage::{PREFIX, ROUTE, Stage, id};
-use crate::stories::{Story, World};
+use crate::stories::{Disturbance, Story, World};
 
 const DIAMOND: [(usize, usize, u32); 5] = [(0, 1, 1), (0, 2, 5), (1, 3, 1), (2, 3, 5), (3, 4, 1)];
 
@@ -133,8 +135,7 @@ fn a_removal_that_came_first_makes_no_circle() {
 
 /// `r-1` takes nothing, so the better route through it is never offered to `r-3`.
 #[test]
-#[should_panic(expected = "the stalled node is not shown")]
-fn known_issue_a_better_offer_that_never_came_is_not_explained() {
+fn a_better_offer_that_never_came_is_shown() {
     let mut stage = Stage::new(&DIAMOND);
     stage.put(0, ORIGIN);
     for (from, to) in [(0, 2), (2, 3)] {
@@ -145,6 +146,10 @@ fn known_issue_a_better_offer_that_never_came_is_not_explained() {
     let answer = burst(&stage, 3, ROUTE);
     let is_shown = answer.vertices.iter().any(|it| it.node == "r-1" || it.tuple.contains("r-1"));
     assert!(is_shown, "the stalled node is not shown");
+    assert!(answer.is_clean(), "{answer:#?}");
+    let noted = answer.vertices.iter().filter_map(|it| Some((&*it.node, it.note.as_deref()?)));
+    let note = "r-1 had not taken this, which would have given another value";
+    assert_eq!(noted.collect_vec(), [("r-0", note)]);
 }
 
 /// Dropping a voter lowers both counts.
@@ -212,15 +217,13 @@ fn a_rerun_of_too_many_changes_says_so() {
 
 /// `near` comes back with a later offer, and does not cite the filter whose removal it needs.
 #[test]
-#[should_panic(expected = "it is no effect of")]
-fn known_issue_under_a_loop_effects_miss_a_change_that_another_set_off() {
+fn under_a_loop_effects_have_a_change_that_another_set_off() {
     judge_stories(665..666, |_| World::relay());
 }
 
 /// The second origin is dearer, so its withdrawal changes nothing that `r-1` hears.
 #[test]
-#[should_panic(expected = "the withdrawal of the fallback is not shown")]
-fn known_issue_under_a_loop_a_change_that_no_message_showed_is_missed() {
+fn under_a_loop_a_change_that_no_message_showed_is_shown() {
     let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
     stage.put(3, ORIGIN);
     stage.wait(7);
@@ -233,10 +236,50 @@ fn known_issue_under_a_loop_a_change_that_no_message_showed_is_missed() {
     assert!(is_shown, "the withdrawal of the fallback is not shown");
 }
 
+#[test]
+fn a_link_that_resets_during_a_burst_changes_no_cause() {
+    judge_disturbed(0..60, |_| World::election(), reset_a_link);
+    judge_disturbed(0..60, |_| World::quorum(), reset_a_link);
+    judge_disturbed(0..60, World::generated, reset_a_link);
+    judge_disturbed(0..60, |random| World::routing(random, 6), reset_a_link);
+}
+
+#[test]
+fn a_key_that_rests_on_a_choice_keeps_its_causes() {
+    let on_a_choice = |mut world: World, atom: &str| {
+        world.program = world.program.replacen(atom, &format!("{atom}, not paused()"), 1);
+        world.program += " choice paused(). input may(). allow pause: paused() :- may().";
+        world
+    };
+    judge_stories(0..100, |_| on_a_choice(World::quorum(), ":- b(K)"));
+    judge_stories(0..100, |_| on_a_choice(World::pipeline(), ":- up(P)"));
+}
+
+/// The sender opens a new session at once.
+fn reset_a_link(stage: &mut Stage, random: &mut ChaCha8Rng) {
+    stage.settle();
+    let links = (0..stage.nodes.len()).cartesian_product(0..stage.nodes.len());
+    let links = links.filter(|&(from, to)| stage.nodes[to].incoming[from].is_some());
+    if let Some((from, to)) = links.choose(random) {
+        stage.reset_for(to, from, ResetReason::Restarted);
+        stage.reopen(from, to);
+        stage.flush(from);
+        stage.deliver(from, to);
+    }
+}
+
 fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World) {
+    judge_disturbed(seeds, world, |_, _| {});
+}
+
+fn judge_disturbed(
+    seeds: Range<u64>,
+    world: impl Fn(&mut ChaCha8Rng) -> World,
+    disturb: Disturbance,
+) {
     let (mut mistakes, mut judged) = (Vec::new(), 0);
     for seed in more_seeds().unwrap_or(seeds) {
-        let story = Story::play(seed, &world);
+        let story = Story::disturbed(seed, &world, disturb);
         let parts = 0..1 << story.changes.len();
         let outcomes: Vec<_> = parts.map(|part| story.outcome(|at| part >> at & 1 == 1)).collect();
         for (index, &(node, key)) in story.world.subjects.iter().enumerate().rev().take(8) {

@@ -1,20 +1,21 @@
 //! The reruns of `why` and `effects`, on large states and beside liars and resets.
 
 use inquest_check::{Answer, Subject};
-use inquest_rules::{Cause, Event};
+use inquest_log::Entry;
+use inquest_rules::{Cause, Event, STANDARD};
 
 use crate::bursts::{LINE, ORIGIN, burst, quiet};
-use crate::stage::{Stage, id};
+use crate::stage::{ROUTE, Stage, id};
 
 const RULES: &str = "
     input on(k: text). input down(peer: node). input yes(k: text). input room(k: text -> n: int).
-    input item(i: int -> n: int).
+    input item(i: int -> n: int). input ban(k: text).
     message vote(peer: node, k: text).
     derived tally(k: text -> n: int). derived won(k: text).
     derived size(k: text -> n: int). derived full(k: text).
     rule cast: vote(P, K) :- down(P), yes(K).
     rule sum: tally(K, N) :- on(K), N = count vote(_, K).
-    rule win: won(K) :- tally(K, N), room(K, L), N > L.
+    rule win: won(K) :- tally(K, N), room(K, L), N > L, not ban(K).
     rule add: size(K, N) :- on(K), N = count item(_, 1).
     rule fill: full(K) :- size(K, N), room(K, L), N > L.";
 
@@ -43,34 +44,90 @@ fn a_rerun_that_reads_too_much_stops_and_says_so() {
     assert!(matches!(&answer.limits[..], [it] if it.starts_with("too much changed")));
 }
 
+/// Nothing cites the lifting of the ban, and `r-1` sends nothing until the last change.
 #[test]
-fn a_rerun_that_a_liar_or_a_reset_spoils_says_so() {
+fn a_rerun_goes_on_past_a_liar_a_reset_and_a_message_in_flight() {
     let nothing: fn(&mut Stage) = |_| {};
     let unsent_vote = |stage: &mut Stage| {
         stage.forge(2, Event { tuple: stage.tuple("yes(k)"), present: true, cause: Cause::Input });
-        stage.wait(7);
     };
-    let reset = |stage: &mut Stage| {
+    let mended = |stage: &mut Stage| {
         stage.reset(0, 3);
         stage.reopen(3, 0);
     };
-    for (spoil, limits) in [(nothing, 0), (unsent_vote, 1), (reset, 1)] {
+    let cut = |stage: &mut Stage| {
+        stage.nodes[2].outgoing[0] = None;
+        stage.reset(0, 2);
+    };
+    let in_flight = |stage: &mut Stage| {
+        stage.retract(3, "yes(k)");
+        stage.flush(3);
+        stage.nodes[3].outgoing[0] = None;
+    };
+    for (case, spoil) in [nothing, unsent_vote, mended, cut, in_flight].into_iter().enumerate() {
         let mut stage = voters(3, 1);
         stage.put(2, "yes(other)");
         stage.put(3, "yes(k)");
+        stage.put(0, "ban(k)");
         stage.wait(7);
         spoil(&mut stage);
+        let lifted = format!("r-0@{}", stage.retract(0, "ban(k)"));
+        stage.wait(1);
         let vote = format!("r-1@{}", stage.put(1, "yes(k)"));
-        stage.wait(7);
-        let why = burst(&stage, 0, "tally(k)");
-        assert!(why.root_causes.contains(&vote), "{why:#?}");
-        let pattern = Some(stage.pattern("yes(k)"));
-        for Answer { limits: said, .. } in
-            [why, stage.ask(Subject::Effects { node: id(1), pattern })]
-        {
-            assert_eq!(said.len(), limits, "{said:?}");
-            assert!(said.iter().all(|it| it.starts_with("inputs alone do not account")));
+        stage.wait(2);
+        let why = burst(&stage, 0, "won(k)");
+        assert_eq!(why.root_causes, [&*vote], "case {case}");
+        assert!(why.vertices.iter().any(|it| it.id == lifted), "case {case}");
+        let pattern = Some(stage.pattern("ban(k)"));
+        let effects = stage.ask(Subject::Effects { node: id(0), pattern });
+        assert!(effects.vertices.iter().any(|it| it.tuple == "won(k)"), "case {case}");
+        for Answer { limits, .. } in [why, effects] {
+            assert!(limits.is_empty(), "case {case}: {limits:?}");
         }
+    }
+}
+
+#[test]
+fn a_message_that_no_rules_account_for_limits_the_rerun_and_says_so() {
+    let mut stage = voters(2, 1);
+    let yes = stage.put(2, "yes(other)");
+    stage.wait(7);
+    stage.log(2, Entry::Flush);
+    stage.forge(2, stage.derived(2, "cast", "vote(to r-0, k)", yes, &[yes]));
+    stage.wait(1);
+    let vote = format!("r-1@{}", stage.put(1, "yes(k)"));
+    stage.wait(2);
+    let why = burst(&stage, 0, "won(k)");
+    assert_eq!(why.root_causes, [vote]);
+    assert!(matches!(&why.limits[..], [it] if it.starts_with("some messages do not follow")));
+}
+
+#[test]
+fn a_dead_node_beyond_what_changed_leaves_no_gap() {
+    let mut stage = quiet(&LINE);
+    stage.nodes[4].is_dead = true;
+    stage.put(2, ORIGIN);
+    stage.wait(7);
+    let change = format!("r-1@{}", stage.put(1, "link(r-2, 7)"));
+    stage.put(1, "link(r-0, 3)");
+    stage.wait(2);
+    let why = burst(&stage, 1, ROUTE);
+    assert!(why.is_clean() && why.limits.is_empty(), "{why:#?}");
+    assert!(why.vertices.iter().any(|it| it.id == change));
+}
+
+#[test]
+fn a_rerun_of_too_many_nodes_says_so_and_keeps_the_cause() {
+    for (nodes, limits) in [(128, 0), (129, 1)] {
+        let links: Vec<_> = (1..nodes).map(|node| ((node - 1) / 4, node, 1)).collect();
+        let mut stage = Stage::of(nodes, STANDARD, &links);
+        stage.put(0, ORIGIN);
+        stage.wait(7);
+        let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
+        stage.wait(1);
+        let why = burst(&stage, 1, ROUTE);
+        assert!(why.is_clean() && why.root_causes == [cause], "{:?}", why.root_causes);
+        assert_eq!(why.limits.len(), limits, "{:?}", why.limits);
     }
 }
 

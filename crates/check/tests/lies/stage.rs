@@ -52,7 +52,7 @@ pub fn key(seed: u8) -> SecretKey {
 }
 
 pub fn operator() -> SecretKey {
-    key(100)
+    key(199)
 }
 
 pub fn id(node: usize) -> NodeId {

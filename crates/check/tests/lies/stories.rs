@@ -28,6 +28,8 @@ const NEGATION: &str = "
 /// An input that can change: its node, and the tuples that it can have.
 struct Knob(usize, Vec<String>);
 
+pub type Disturbance = fn(&mut Stage, &mut ChaCha8Rng);
+
 pub struct World {
     pub program: String,
     nodes: usize,
@@ -126,6 +128,15 @@ impl World {
 impl Story {
     /// A settled fleet, then a few changes less than a burst's quiet time apart, and then calm.
     pub fn play(seed: u64, world: impl Fn(&mut ChaCha8Rng) -> World) -> Self {
+        Self::disturbed(seed, world, |_, _| {})
+    }
+
+    /// The same, with something else that happens after the first change.
+    pub fn disturbed(
+        seed: u64,
+        world: impl Fn(&mut ChaCha8Rng) -> World,
+        disturb: Disturbance,
+    ) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let world = world(random);
         let (mut stage, mut now) = (Stage::of(world.nodes, &world.program, &[]), BTreeMap::new());
@@ -150,6 +161,9 @@ impl Story {
             now.extend(new.map(|new| (knob, new.clone())));
             let (present, is_undoing) = (new.is_some(), new == first.get(&knob));
             changes.push(Change { node: *node, tuple, present, id, round, is_undoing, knob });
+            if changes.len() == 1 {
+                disturb(&mut stage, random);
+            }
             match random.random_range(0..4) {
                 0 => {}
                 1 => tick(&mut stage, random),

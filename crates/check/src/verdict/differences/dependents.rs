@@ -1,17 +1,43 @@
 //! The mirror for `effects`: changes that depend on an input, although they do not cite it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use foldhash::HashSet;
 use inquest_log::Record;
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, Program, Tuple};
 use itertools::Itertools;
 
 use super::rerun::{Keys, Rerun, Unfit};
 use super::search::Place;
-use crate::queries::{Period, QUIET_MS};
+use crate::queries::{Period, QUIET_MS, SETTLED_MS};
 use crate::verdict::graph::{Graph, Id};
+
+/// At how many moments the values that came and went are tried.
+const MAX_MOMENTS: usize = 8;
+
+/// A record, and while its value stood.
+type Passing = (Place, RangeInclusive<Time>);
+
+#[derive(Default)]
+struct Found {
+    /// Each with the nearest one through which it depends on the input, which comes before it.
+    dependents: Vec<(Place, Place)>,
+    /// The values after the input, of the keys that it could affect, that did not last.
+    passing: Vec<Passing>,
+}
+
+/// Follows the difference that one input makes.
+struct Spread<'a, 'g, 'w> {
+    rerun: &'a mut Rerun<'g, 'w>,
+    program: &'a Program,
+    /// The nodes that are known to have an effect.
+    reached: &'a [NodeId],
+    input: (NodeId, &'a Record),
+    /// It came to a link that the runs did not follow, so they have to start again.
+    has_grown: bool,
+}
 
 impl Graph<'_> {
     /// Removals that the vertex would have caused, had another change not come first. What a liar
@@ -23,32 +49,54 @@ impl Graph<'_> {
         }
     }
 
-    /// The changes of the quiet time around the root whose keys would have other values without it.
+    /// The changes of the quiet time around the root whose keys would have other values without it,
+    /// at the end of that time or while they stood.
     pub fn add_dependents(&mut self) -> Option<()> {
         let (root, scope) = (self.root?, self.question.scope);
-        let (node, record) = (self.vertices[root].id.node(), &self.step_at(root)?.record);
-        record.entry.event().filter(|it| {
-            matches!(it.cause, Cause::Input | Cause::Choice { .. }) && record.time > scope.cutoff()
-        })?;
-        let program = self.program_at(node, record.time, Some(root))?;
-        let period = Period {
-            since: record.time.minus_ms(QUIET_MS).max(scope.cutoff()),
-            until: record.time.plus_ms(QUIET_MS).min(scope.to),
-        };
-        let is_timely =
-            |&at: &usize| self.step_at(at).is_some_and(|it| it.record.time <= period.until);
-        let reached =
-            (0..self.vertices.len()).filter(is_timely).map(|at| self.vertices[at].id.node());
-        let reached = reached.unique().collect_vec();
-        let found = self
-            .rerun(program, period, root, |it| dependents(it, program, &reached, (node, record)));
-        for (place, above) in found.map_err(|_| self.could_not_rerun()).ok()?? {
+        let record = &self.step_at(root)?.record;
+        let is_given = matches!(record.entry.event()?.cause, Cause::Input | Cause::Choice { .. });
+        if !is_given || record.time <= scope.cutoff() {
+            return None;
+        }
+        let mut passing = self.add_dependents_at(record.time.plus_ms(QUIET_MS).min(scope.to))?;
+        passing.sort_by_key(|(_, stood)| *stood.end());
+        let mut moments = Vec::new();
+        for ((node, position), stood) in passing {
+            if self.has(&Id::Record(node, position)) || moments.iter().any(|it| stood.contains(it))
+            {
+                continue;
+            } else if moments.len() == MAX_MOMENTS {
+                let limit =
+                    "too many values came and went to tell whether each depended on the change";
+                self.trails.limits.insert(limit.to_owned());
+                break;
+            }
+            moments.push(*stood.end());
+            self.add_dependents_at(*stood.end())?;
+        }
+        Some(())
+    }
+
+    /// Those whose keys would have other values at `until`. Gives the values that had come and gone.
+    fn add_dependents_at(&mut self, until: Time) -> Option<Vec<Passing>> {
+        let root = self.root?;
+        let input = (self.vertices[root].id.node(), &self.step_at(root)?.record);
+        let program = self.program_at(input.0, input.1.time, Some(root))?;
+        let since = input.1.time.minus_ms(QUIET_MS).max(self.question.scope.cutoff());
+        let is_timely = |&at: &usize| self.step_at(at).is_some_and(|it| it.record.time <= until);
+        let reached = (0..self.vertices.len()).filter(is_timely);
+        let reached = reached.map(|at| self.vertices[at].id.node()).unique().collect_vec();
+        let found = self.rerun(program, Period { since, until }, root, |rerun| {
+            Spread { rerun, program, reached: &reached, input, has_grown: false }.run()
+        });
+        let Found { dependents, passing } = found.map_err(|_| self.could_not_rerun()).ok()??;
+        for (place, above) in dependents {
             let known = self.vertices.len();
             let above = self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root);
             self.add_behind(above, place, "another change set this off, but it depends on both");
             self.expand_from(known);
         }
-        Some(())
+        Some(passing)
     }
 
     /// It makes no edge, since the record may in turn be among the vertex's causes.
@@ -62,46 +110,37 @@ impl Graph<'_> {
     }
 }
 
-/// Each with the nearest one through which it depends on the input, which comes before it. `reached`
-/// are the nodes that are known to have an effect.
-fn dependents(
-    rerun: &mut Rerun,
-    program: &Program,
-    reached: &[NodeId],
-    input: (NodeId, &Record),
-) -> Result<Vec<(Place, Place)>, Unfit> {
-    let mut spread = Spread { rerun, program, reached, input, has_grown: false };
-    loop {
-        let found = spread.follow()?;
-        if !std::mem::take(&mut spread.has_grown) || !spread.rerun.has_read_all() {
-            return Ok(found);
-        }
-        spread.rerun.forget_links();
-    }
-}
-
-struct Spread<'a, 'g, 'w> {
-    rerun: &'a mut Rerun<'g, 'w>,
-    program: &'a Program,
-    reached: &'a [NodeId],
-    input: (NodeId, &'a Record),
-    /// It came to a link that the runs did not follow, so they have to start again.
-    has_grown: bool,
-}
-
 impl Spread<'_, '_, '_> {
-    fn follow(&mut self) -> Result<Vec<(Place, Place)>, Unfit> {
+    fn run(&mut self) -> Result<Found, Unfit> {
+        loop {
+            let found = self.follow()?;
+            if !std::mem::take(&mut self.has_grown) || !self.rerun.has_read_all() {
+                return Ok(found);
+            }
+            self.rerun.forget_links();
+        }
+    }
+
+    fn follow(&mut self) -> Result<Found, Unfit> {
         let (node, input) = self.input;
         let (place, tuple) =
             ((node, input.position), &input.entry.event().ok_or(Unfit::Unlike)?.tuple);
         let mut queue: VecDeque<_> =
             self.readers(node, tuple)?.into_iter().map(|it| (it, place)).collect();
-        let (mut found, mut seen) = (Vec::new(), HashSet::default());
+        let (mut found, mut seen) = (Found::default(), HashSet::default());
         while let Some((keys, above)) = queue.pop_front() {
             let changed = match self.changed(&keys, place) {
                 Err(Unfit::Unread) => continue,
                 changed => changed?,
             };
+            for course in self.rerun.courses(&keys)?.into_iter().flat_map(|it| it.values()) {
+                let stood = course.turns.array_windows().filter(|[turn, next]| {
+                    turn.time >= input.time && next.time.ms_since(turn.time) >= SETTLED_MS
+                });
+                found.passing.extend(stood.map(|[turn, next]| {
+                    ((keys.0, turn.position), turn.time..=next.time.minus_ms(1))
+                }));
+            }
             for tuple in changed {
                 let key = self.program.pattern_of_key(tuple.key()).map(|key| (keys.0, key));
                 let Some(key) = key.filter(|key| seen.insert(key.clone())) else { continue };
@@ -113,7 +152,7 @@ impl Spread<'_, '_, '_> {
                     course.turns.last().filter(|turn| is_new || turn.time >= input.time)
                 });
                 let last = last.map(|turn| (keys.0, turn.position));
-                found.extend(last.map(|last| (last, above)));
+                found.dependents.extend(last.map(|last| (last, above)));
                 let readers = self.readers(keys.0, &tuple)?;
                 queue.extend(readers.into_iter().map(|it| (it, last.unwrap_or(above))));
             }

@@ -326,12 +326,16 @@ impl<'g, 'w> Rerun<'g, 'w> {
         query: TrailQuery,
     ) -> Result<Option<&'w TrailFinding>, Unfit> {
         let task = Task::Query(query.into());
+        let is_cut = |graph: &Graph| graph.cut_before(node, &task).is_some();
         match self.graph.find(node, &task) {
             None => Ok(None),
             Some(Ok(Finding::Trail(found))) => Ok(Some(found)),
-            Some(Err(Unread::TooLarge)) => Err(Unfit::TooLarge),
+            // Where an asker ran out of time or memory is no fact about the past, so that is a gap.
+            Some(Err(Unread::TooLarge)) if !is_cut(self.graph) => Err(Unfit::TooLarge),
             Some(Ok(_) | Err(Unread::Malformed(_))) => Err(Unfit::Unlike),
-            Some(Err(_)) if !self.graph.cluster.roster().is_active(node) => Err(Unfit::Unlike),
+            Some(Err(_)) if !is_cut(self.graph) && !self.graph.cluster.roster().is_active(node) => {
+                Err(Unfit::Unlike)
+            }
             Some(Err(error)) => {
                 self.unread.entry(node).or_insert((task, error));
                 Err(Unfit::Unread)

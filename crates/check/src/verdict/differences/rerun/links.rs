@@ -211,7 +211,7 @@ impl<'w> Rerun<'_, 'w> {
         !self.has_ended(node)
             && matches!(
                 self.finding(node, TrailQuery::Stall(time)),
-                Ok(Some(&TrailFinding::Stall { had_begun: false, .. }))
+                Ok(Some(&TrailFinding::Stall { until, had_begun })) if !had_begun || until < self.period.until
             )
     }
 
@@ -243,7 +243,12 @@ impl<'w> Rerun<'_, 'w> {
         match [Run::First, Run::Last].map(|run| self.sent(keys, sends, run)) {
             [Ok((first, _)), Ok((last, _))] => Ok(Some([first, last])),
             [Err(Unfit::TooLarge), _] | [_, Err(Unfit::TooLarge)] => Err(Unfit::TooLarge),
-            _ => Ok(None),
+            [Err(Unfit::Unread), _] | [_, Err(Unfit::Unread)] => Ok(None),
+            _ => {
+                let sender = self.graph.cluster.roster().name(sends.0);
+                self.limits.insert(format!("the rules of {sender} could not be rerun, so its messages were taken as they came"));
+                Ok(None)
+            }
         }
     }
 
