@@ -21,4 +21,4 @@ An upstream node that has died but whose link has not reset makes a gap. Under a
 **Wrong guesses.** Leaving out changes that came after the key's last one named causes that had been undone since. Leaving out peers with no session missed those
 that had never had anything to send.
 
-**Still open.** See `open-wrong-causes.md`.
+**Still open.** Nothing: see `causes-under-a-loop.md`, `changes-that-cancel-beside-a-choice.md`, `reruns-past-a-liar.md` and `an-offer-that-never-came.md`.
