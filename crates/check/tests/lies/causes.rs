@@ -152,6 +152,21 @@ fn a_better_offer_that_never_came_is_shown() {
     assert_eq!(noted.collect_vec(), [("r-0", note)]);
 }
 
+/// `r-1` also leaves the offer of `r-2` untaken, which is too dear to matter.
+#[test]
+fn of_two_offers_that_were_not_taken_only_the_one_that_matters_is_shown() {
+    let mut stage = Stage::new(&[DIAMOND.as_slice(), &[(1, 2, 9)]].concat());
+    stage.put(0, ORIGIN);
+    for (from, to) in [(0, 2), (2, 3)] {
+        let offer = stage.tell(from, to);
+        stage.accept(to, &offer);
+    }
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    let noted = answer.vertices.iter().filter(|it| it.note.is_some()).map(|it| &*it.node);
+    assert_eq!(noted.collect_vec(), ["r-0"]);
+}
+
 /// Dropping a voter lowers both counts.
 #[test]
 fn a_change_that_cancels_out_in_a_count_is_no_cause() {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::{Answer, Subject};
 use inquest_roster::{NodeId, Position};
+use inquest_rules::{Cause, Tuple};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
@@ -59,7 +60,7 @@ fn matches_its_send(truth: &Truth, answer: &Answer, vertex: &Vertex) -> bool {
 
 /// The changes that the answer explains, and all that verified ones among them lead to. Behind a
 /// verified reset, it also follows what the sender could not deliver, and behind any verified vertex
-/// a change of what the rules read for it.
+/// a change of what the rules read for it, at once or from afar.
 fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
     let bursts = answer.bursts.iter().flatten().flat_map(|burst| [&burst.first, &burst.last]);
     let mut reached: BTreeSet<_> = answer.root.iter().chain(bursts).map(String::as_str).collect();
@@ -73,7 +74,8 @@ fn connected<'a>(truth: &Truth, answer: &'a Answer) -> BTreeSet<&'a str> {
                 let is_behind = |it: &&Vertex| {
                     vertex.kind == Kind::Reset && it.behind.as_ref() == Some(&vertex.id)
                         || it.behind.as_ref() == Some(&vertex.id)
-                            && bears_on(truth, answer, it, vertex)
+                            && (bears_on(truth, answer, it, vertex)
+                                || bears_from_afar(truth, answer, it, vertex))
                         || trigger.as_ref() == Some(&it.id)
                 };
                 let behind = answer.vertices.iter().filter(is_behind).map(|it| &it.id);
@@ -117,6 +119,66 @@ fn bears_on(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> 
             affected.any(|keys| keys.matches_key(effect.key()))
         }
     }
+}
+
+/// An unused fallback, or a send that was not taken, leaves no records on the way to the end of a
+/// burst. So nothing shows whether that way passes a false step, and the burst's trail must have none.
+fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vertex) -> bool {
+    let trigger =
+        |it: &&Vertex| answer.vertices.iter().find(|v| it.trigger.as_ref() == Some(&v.id));
+    let mut trail = std::iter::successors(Some(effect), trigger).take(answer.vertices.len());
+    let is_sound = answer.bursts.iter().flatten().any(|burst| burst.last == effect.id)
+        && trail.all(|it| it.status == Status::Verified);
+    let (true, Some((from, position)), Some((node, last))) =
+        (is_sound, record_of(truth, &cause.id), record_of(truth, &effect.id))
+    else {
+        return false;
+    };
+    let (Some(event), Some(last)) = (truth.event(from, position), truth.event(node, last)) else {
+        return cause.kind == Kind::Reset;
+    };
+    let is_read = |at, tuple: &Tuple| is_upstream(truth, (at, tuple), (node, &last.tuple));
+    if !event.tuple.is_outgoing() {
+        return matches!(event.cause, Cause::Input | Cause::Choice { .. })
+            && is_read(from, &event.tuple);
+    }
+    let (receiver, belief) = (event.tuple.peer(), event.tuple.mirrored(from));
+    let records = truth.logs[receiver.index()].records.iter();
+    let mut in_time =
+        records.filter(|it| it.time.to_string() < effect.time).filter_map(|it| it.entry.event());
+    let was_taken =
+        in_time.any(|it| it.tuple == belief && it.cause == Cause::Receive { sent_at: position });
+    (!was_taken || truth.liars.contains(&receiver)) && is_read(receiver, &belief)
+}
+
+/// Whether the rules read one node's input, choice or belief for a key of another, through any messages.
+fn is_upstream(
+    truth: &Truth,
+    (at, read): (NodeId, &Tuple),
+    (node, tuple): (NodeId, &Tuple),
+) -> bool {
+    (0..).map_while(|version| truth.cluster.program(version)).any(|program| {
+        let is_choice =
+            program.table(read.table()).is_some_and(|it| it.kind == inquest_rules::Kind::Choice);
+        let mut queue = Vec::from_iter(program.pattern_of_key(tuple.key()).map(|it| (node, it)));
+        let mut seen = BTreeSet::new();
+        while let Some((node, keys)) = queue.pop() {
+            for source in program.sources(node, &keys) {
+                if node == at && source.matches_key(read.key()) {
+                    return true;
+                } else if source.is_message() && seen.insert((node, source.clone())) {
+                    let senders = (0..truth.logs.len()).map(|it| NodeId(it as _));
+                    let senders = senders.filter(|&it| source.peer().is_none_or(|peer| peer == it));
+                    queue.extend(senders.map(|sender| (sender, source.mirrored(node))));
+                }
+            }
+            // `sources` looks through choices.
+            if is_choice && node == at {
+                return true;
+            }
+        }
+        false
+    })
 }
 
 /// Whether all records of a key from `first` up to a later one, `last`, give it the same value, or none.

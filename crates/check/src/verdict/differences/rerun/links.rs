@@ -12,7 +12,7 @@ use inquest_roster::NodeId;
 use inquest_rules::Tuple;
 use itertools::Itertools;
 
-use super::{Change, Keys, Rerun, Run, Set, Unfit, members};
+use super::{Change, Keys, Rerun, Run, Set, Tuples, Unfit, members};
 use crate::TrailQuery;
 use crate::queries::{Course, TrailFinding, is_exclusion};
 use crate::verdict::differences::search::Place;
@@ -38,6 +38,8 @@ pub(super) struct Links<'w> {
     untaken: BTreeMap<NodeId, BTreeSet<(NodeId, Key, Option<Tuple>)>>,
     /// The node that is taken to have kept up with all its links.
     prompt: Option<NodeId>,
+    /// Except those from these senders.
+    still_late: BTreeSet<NodeId>,
 }
 
 struct Link<'w> {
@@ -76,15 +78,17 @@ impl<'w> Rerun<'_, 'w> {
                 self.limits.insert(limit.to_owned());
                 break;
             }
-            self.links.prompt = Some(receiver);
-            self.forget_runs();
-            let value = self.without(keys, 0);
-            self.links.prompt = None;
-            self.forget_runs();
-            if value? == actual {
+            let mut idle = BTreeSet::new();
+            if self.if_prompt(keys, receiver, &idle)? == actual {
                 continue;
             }
-            for (sender, key, tuple) in untaken {
+            for sender in untaken.iter().map(|it| it.0).dedup() {
+                idle.insert(sender);
+                if self.is_half_spent() || self.if_prompt(keys, receiver, &idle)? == actual {
+                    idle.remove(&sender);
+                }
+            }
+            for (sender, key, tuple) in untaken.into_iter().filter(|it| !idle.contains(&it.0)) {
                 let key = self.program.pattern_of_key(&key).ok_or(Unfit::Unlike)?;
                 let courses = self.courses(&(sender, key.mirrored(receiver)))?;
                 let last = courses.and_then(|it| it.values().next()?.turns.last());
@@ -135,7 +139,9 @@ impl<'w> Rerun<'_, 'w> {
                 let (sent, set) = self.sent(keys, &link.sends, Run::Without(undone))?;
                 heard.extend(sent);
                 looked_at |= set;
-                if self.links.prompt == Some(keys.0) {
+                if self.links.prompt == Some(keys.0)
+                    && !self.links.still_late.contains(&link.sends.0)
+                {
                     continue;
                 }
             }
@@ -193,6 +199,21 @@ impl<'w> Rerun<'_, 'w> {
             senders.push((peer, reset.as_ref(), can_be_asked));
         }
         Ok(senders)
+    }
+
+    /// What some keys would be, had a node kept up with all its senders but those that are `still_late`.
+    fn if_prompt(
+        &mut self,
+        keys: &Keys,
+        node: NodeId,
+        still_late: &BTreeSet<NodeId>,
+    ) -> Result<Tuples, Unfit> {
+        (self.links.prompt, self.links.still_late) = (Some(node), still_late.clone());
+        self.forget_runs();
+        let tuples = self.without(keys, 0);
+        self.links.prompt = None;
+        self.forget_runs();
+        tuples
     }
 
     /// The peers with a session at the start of the period, and at its end.
