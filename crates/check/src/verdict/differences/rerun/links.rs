@@ -42,6 +42,15 @@ pub(super) struct Links<'w> {
     still_late: BTreeSet<NodeId>,
 }
 
+/// A peer that sent a node some keys, or might have.
+pub(super) struct Sender<'w> {
+    pub peer: NodeId,
+    /// What left it without a session.
+    reset: Option<&'w Record>,
+    /// Whether its rules can be run.
+    pub can_be_asked: bool,
+}
+
 struct Link<'w> {
     /// The keys as the sender has them.
     sends: Keys,
@@ -167,12 +176,7 @@ impl<'w> Rerun<'_, 'w> {
         Ok((heard.into_values().collect(), looked_at))
     }
 
-    /// The peers that sent a node some keys or might have, each with the reset that left it without
-    /// a session, and with whether its rules can be asked.
-    pub(super) fn senders(
-        &mut self,
-        keys: &Keys,
-    ) -> Result<Vec<(NodeId, Option<&'w Record>, bool)>, Unfit> {
+    pub(super) fn senders(&mut self, keys: &Keys) -> Result<Vec<Sender<'w>>, Unfit> {
         let (node, sessions) = (keys.0, self.sessions(keys.0)?);
         let (Some(courses), Some([earlier, sessions])) = (self.courses(keys)?, sessions) else {
             return Ok(Vec::new());
@@ -189,14 +193,14 @@ impl<'w> Rerun<'_, 'w> {
         let mut senders = Vec::new();
         for peer in peers {
             if sessions.binary_search(&peer).is_ok() {
-                senders.push((peer, None, true));
+                senders.push(Sender { peer, reset: None, can_be_asked: true });
                 continue;
             }
             let query = TrailQuery::LastReset(Box::new((peer, self.period)));
             let Some(TrailFinding::Record(reset)) = self.finding(node, query)? else { continue };
             let can_be_asked = !reset.as_ref().is_some_and(is_exclusion)
                 && (heard.contains(&peer) || self.was_running(peer));
-            senders.push((peer, reset.as_ref(), can_be_asked));
+            senders.push(Sender { peer, reset: reset.as_ref(), can_be_asked });
         }
         Ok(senders)
     }
@@ -243,7 +247,7 @@ impl<'w> Rerun<'_, 'w> {
         let courses = self.courses(keys)?.into_iter().flatten();
         let mut courses = courses.into_group_map_by(|(key, _)| Tuple::new(key, &[]).peer());
         let (is_layered, mut links) = (self.is_layered(&keys.1), Vec::new());
-        for (peer, reset, can_be_asked) in self.senders(keys)? {
+        for Sender { peer, reset, can_be_asked } in self.senders(keys)? {
             let sends = (peer, keys.1.mirrored(keys.0));
             let given = match can_be_asked && (is_layered || self.loops.has(peer)) {
                 true => self.given_at_ends(keys, &sends)?,
