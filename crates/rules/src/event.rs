@@ -56,3 +56,11 @@ pub struct Derivation {
     pub rule: RuleId,
     pub support: Support,
 }
+
+impl Derivation {
+    /// The best for each key, of candidates in the order that `Program::evaluate` gives.
+    pub fn winners(mut candidates: Vec<Self>) -> Vec<Self> {
+        candidates.dedup_by(|loser, winner| loser.tuple.key() == winner.tuple.key());
+        candidates
+    }
+}

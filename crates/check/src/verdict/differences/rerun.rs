@@ -14,7 +14,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use inquest_log::{Key, Unread};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::{Facts, Kind, Pattern, Program, TableId, Tuple};
+use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, TableId, Tuple};
 use itertools::Itertools;
 
 use self::links::Links;
@@ -316,7 +316,7 @@ impl<'g, 'w> Rerun<'g, 'w> {
         }
         let mut reader = Reader { rerun: self, of: keys, run, looked_at: 0 };
         let candidates = program.evaluate(keys.0, &keys.1, &mut reader)?;
-        let best = candidates.into_iter().map(|it| it.tuple).dedup_by(|a, b| a.key() == b.key());
+        let best = Derivation::winners(candidates).into_iter().map(|it| it.tuple);
         Ok((best.collect(), reader.looked_at))
     }
 
