@@ -5,15 +5,15 @@
 //! [renew](crate::link::LinkMessage::Renewal) their sessions over the gap. Its log then reads as if
 //! it had heard their heartbeats all along.
 //!
-//! It first asks for renewals that leave out the messages which it missed, so that it logs those
-//! when it really takes them. A peer cannot sign such renewals for long after a send. So if none
-//! come, the node takes the messages too, each batch at its own date.
+//! It asks for renewals that leave out the messages which it missed, so that it logs those when it
+//! really takes them. Only if none come, and it would save a link from a reset that is dated back
+//! as well, does it take that link's messages at their own dates.
 //!
 //! Meanwhile it logs no send, so it can go on vouching for its own sessions, and no node waits for
 //! one that is waiting for a third.
 
 use inquest_log::ResetReason;
-use inquest_roster::{NodeId, Time, Timing};
+use inquest_roster::{Format, NodeId, Time, Timing};
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{LinkMessage, MAX_RENEWALS, heartbeat_ms, renewal_step_ms};
@@ -40,8 +40,6 @@ pub(super) struct CatchUp {
     unsteady_until: Time,
     /// When, by the cluster's clock, it came back too late to resume its sessions.
     pub restarted: Time,
-    /// By the same clock: no peer would renew its session past messages that are older.
-    put_off_from: Time,
 }
 
 impl CatchUp {
@@ -54,7 +52,6 @@ impl CatchUp {
             next_ask: now,
             unsteady_until: Time(0),
             restarted: Time(0),
-            put_off_from: Time(0),
         }
     }
 
@@ -119,34 +116,36 @@ impl Recorder {
         if !self.catch_up.is_waiting {
             return false;
         }
-        self.catch_up.put_off_from = now.clock.minus_ms(self.stall_ms());
-        while self.unpark(now, self.next_to_take(), out) {}
-        if self.first_expiry() > now.clock && self.first_put_off() < NEVER {
+        while self.unpark_until(now, self.next_to_take(now), out) {}
+        let hold_ms = self.hold_ms();
+        if self.first_expiry() > now.clock || self.catch_up.patience_ms == 0 {
             // Their senders sign them again.
-            let hold_ms = self.hold_ms();
-            self.links.values_mut().for_each(|link| link.receiver.drop_overtaken(hold_ms));
+            for receiver in self.links.values_mut().map(|link| &mut link.receiver) {
+                receiver.drop_parked_before(receiver.renewed(hold_ms).unwrap_or_default());
+            }
             self.catch_up.is_waiting = false;
             self.advance(now.clock);
-            return false;
-        } else if self.first_expiry() > now.clock || self.catch_up.patience_ms == 0 {
-            self.unpark(now, NEVER, out);
-            self.catch_up.is_waiting = false;
             return false;
         }
         self.catch_up.next_poll = now.steady.plus_ms(POLL_MS);
         if self.catch_up.next_ask <= now.steady {
             self.catch_up.next_ask = now.steady.plus_ms(ASK_MS);
             self.pulse(now, out);
-            self.ask_for_renewals(now.clock.plus_ms(2 * heartbeat_ms(&self.timing())), out);
+            self.ask_for_renewals(now, now.clock.plus_ms(2 * heartbeat_ms(&self.timing())), out);
         }
         true
     }
 
     /// Asks every peer whose hold time runs out before `until`.
-    pub(super) fn ask_for_renewals(&self, until: Time, out: &mut Vec<Output>) {
-        let (hold_ms, put_off) = (self.hold_ms(), self.first_put_off());
-        for (to, _) in self.expiries() {
-            let prospect = self.links[&to].receiver.in_prospect(hold_ms, put_off);
+    pub(super) fn ask_for_renewals(&mut self, now: Moment, until: Time, out: &mut Vec<Output>) {
+        let hold_ms = self.hold_ms();
+        for (to, _) in self.expiries().collect::<Vec<_>>() {
+            if self.catch_up.is_waiting && !self.awaits_renewals() && !self.lasts(to, NEVER, now) {
+                // Release 0.2.0 answers with all its messages again, and those need the room.
+                let receiver = &mut self.links.entry(to).or_default().receiver;
+                receiver.drop_parked_before(now.clock.minus_ms(hold_ms));
+            }
+            let prospect = self.links[&to].receiver.in_prospect(hold_ms, self.put_off(to, now));
             if let Some((held, after)) = prospect.filter(|(_, at)| at.plus_ms(hold_ms) < until) {
                 let message = Message::Link(LinkMessage::Renew { held, after });
                 out.push(Output::Send { to, message });
@@ -154,21 +153,43 @@ impl Recorder {
         }
     }
 
-    /// Up to which date parked batches can be logged. That is one date at a time, since a batch
-    /// that moves its cursor voids the renewals at hand.
-    fn next_to_take(&self) -> Time {
-        let parked = self.links.values().filter_map(|link| link.receiver.first_parked());
-        parked.fold(self.first_expiry().min(self.first_put_off()).minus_ms(1), Time::min)
+    /// The peers whose parked batches can be logged next, and their date. That is one date at a
+    /// time, since a batch that moves its cursor voids the renewals at hand.
+    fn next_to_take(&self, now: Moment) -> Vec<(NodeId, Time)> {
+        let is_patient = self.catch_up.patience_ms > 0;
+        let before = if is_patient { self.first_expiry() } else { NEVER };
+        let parked = self.links.iter();
+        let parked = parked.filter_map(|(&peer, link)| Some((peer, link.receiver.first_parked()?)));
+        let mut due: Vec<_> = parked
+            .filter(|&(peer, date)| date < before && date < self.put_off(peer, now))
+            .collect();
+        let first = due.iter().map(|&(_, date)| date).min();
+        due.retain(|&(_, date)| Some(date) == first);
+        due
     }
 
-    /// The date of the first parked messages, for as long as it hopes to log them at the right time.
-    fn first_put_off(&self) -> Time {
-        let hopes = self.catch_up.patience_ms > max_patience_ms(&self.timing()) * 2 / 3;
-        let links = self.links.values().filter(|_| hopes && self.catch_up.is_waiting);
-        links
-            .filter_map(|link| link.receiver.first_parked_messages(self.catch_up.put_off_from))
-            .min()
-            .unwrap_or(NEVER)
+    /// The date from which a peer's parked batches are left until log time has caught up.
+    fn put_off(&self, peer: NodeId, now: Moment) -> Time {
+        let Some(first) = self.links[&peer].receiver.first_parked_messages() else { return NEVER };
+        let saves_link = !self.awaits_renewals()
+            && self.scribe.engine.has_beliefs(peer)
+            && !self.lasts(peer, first, now)
+            && self.lasts(peer, NEVER, now);
+        if saves_link { NEVER } else { first }
+    }
+
+    /// Whether a peer's beliefs last until now on its renewals, and its batches from before a date.
+    fn lasts(&self, peer: NodeId, before: Time, now: Moment) -> bool {
+        let prospect = self.links[&peer].receiver.in_prospect(self.hold_ms(), before);
+        prospect.is_some_and(|(_, last)| last.plus_ms(self.hold_ms()) > now.clock)
+    }
+
+    /// Whether renewals that leave messages out may yet come. No earlier release signs those, and
+    /// none can run under a roster in a later format.
+    fn awaits_renewals(&self) -> bool {
+        let may_be_mixed = self.scribe.cluster.rosters().format() == Format::First;
+        let kept_ms = if may_be_mixed { max_patience_ms(&self.timing()) * 2 / 3 } else { 0 };
+        self.catch_up.patience_ms > kept_ms
     }
 
     /// Why a hold time ran out.

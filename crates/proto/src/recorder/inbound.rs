@@ -120,11 +120,23 @@ impl Recorder {
         true
     }
 
-    /// Takes the batches whose time has come, up to the date `latest`. Says whether there were any.
-    pub(super) fn unpark(&mut self, now: Moment, latest: Time, out: &mut Vec<Output>) -> bool {
-        let horizon = now.upper_bound.plus_ms(MAX_DRAG_MS).min(latest);
+    /// Takes the batches whose time has come.
+    pub(super) fn unpark(&mut self, now: Moment, out: &mut Vec<Output>) {
+        let parked = self.links.iter().filter(|(_, link)| link.receiver.first_parked().is_some());
+        self.unpark_until(now, parked.map(|(&peer, _)| (peer, NEVER)).collect(), out);
+    }
+
+    /// The same for some peers, each up to a date. Says whether there were any.
+    pub(super) fn unpark_until(
+        &mut self,
+        now: Moment,
+        latest: Vec<(NodeId, Time)>,
+        out: &mut Vec<Output>,
+    ) -> bool {
         let mut due = Vec::new();
-        for (&peer, link) in &mut self.links {
+        for (peer, latest) in latest {
+            let horizon = now.upper_bound.plus_ms(MAX_DRAG_MS).min(latest);
+            let link = self.links.entry(peer).or_default();
             due.extend(std::iter::from_fn(|| Some((peer, link.receiver.unpark(horizon)?))));
         }
         due.sort_by_key(|(_, envelope)| envelope.batch.commitment.body.time);

@@ -241,7 +241,7 @@ impl Recorder {
             self.follow_roster(now, storage)?;
         }
         if std::mem::take(&mut self.is_resuming) {
-            self.ask_for_renewals(NEVER, out);
+            self.ask_for_renewals(now, NEVER, out);
         }
         if self.wait_for_renewals(now, out) {
             return Ok(());
@@ -255,7 +255,7 @@ impl Recorder {
             self.announce_absence(now, out);
             return Ok(());
         }
-        self.unpark(now, NEVER, out);
+        self.unpark(now, out);
         if self.halt.is_some() {
             return self.work_halted(now, storage, out);
         }

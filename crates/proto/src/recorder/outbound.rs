@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_log::{Batch, Commitment, Cursor, Entry, Message, Span};
+use inquest_log::{Batch, Commitment, Entry, Message, Span};
 use inquest_roster::{NodeId, Position, Time};
 
 use super::rate_limit::link_pace_ms;
@@ -109,19 +109,10 @@ impl Recorder {
         }
     }
 
-    /// Sends a span as of a past `date`. It vouches for no more of the log than it covers.
-    pub(super) fn send_backdated(
-        &mut self,
-        now: Moment,
-        to: NodeId,
-        cut: Cut,
-        date: Time,
-        out: &mut Vec<Output>,
-    ) {
+    /// Sends the next span of the durable part of the log, without waiting for a tick.
+    pub(super) fn send_span(&mut self, now: Moment, to: NodeId, out: &mut Vec<Output>) {
         let (mut post, links) = self.post(now, out);
-        let position = cut.span.end;
-        post.time = date;
-        post.sign(to, links.entry(to).or_default(), Some(cut), position, None);
+        post.span(to, links.entry(to).or_default());
     }
 
     /// No send that is logged from now on is dated before this.
@@ -172,7 +163,7 @@ struct Post<'a> {
 impl Post<'_> {
     /// Whether the link has a session to send a span of.
     fn span(&mut self, to: NodeId, link: &mut Link) -> bool {
-        let Some(cut) = link.sender.cut(self.now, self.scribe.position()) else { return false };
+        let Some(cut) = link.sender.cut(self.now, self.durable_end()) else { return false };
         self.commit(to, link, Some(cut));
         true
     }
@@ -192,19 +183,9 @@ impl Post<'_> {
     }
 
     fn commit(&mut self, to: NodeId, link: &mut Link, cut: Option<Cut>) {
-        let unsynced = self.scribe.unsynced.len() as u64;
-        let received = if unsynced == 0 { link.receiver.acknowledge() } else { None };
-        self.sign(to, link, cut, self.scribe.position() - unsynced, received);
-    }
-
-    fn sign(
-        &mut self,
-        to: NodeId,
-        link: &mut Link,
-        cut: Option<Cut>,
-        position: Position,
-        received: Option<Cursor>,
-    ) {
+        let position = self.durable_end();
+        let is_synced = position == self.scribe.position();
+        let received = if is_synced { link.receiver.acknowledge() } else { None };
         let (mut messages, mut serial) = (Vec::new(), 0);
         let sent = cut.map(|Cut { session, span, messages: cut }| {
             assert!(span.end <= position, "a span covers only what is durable");
@@ -225,6 +206,10 @@ impl Post<'_> {
         let (fan_in, parks_ms) = (self.fan_in, link.receiver.parks_ms);
         let envelope = Envelope { batch, serial, wants_ack, is_blocked, fan_in, parks_ms };
         self.link_message(to, LinkMessage::Batch(Box::new(envelope)));
+    }
+
+    fn durable_end(&self) -> Position {
+        self.scribe.position() - self.scribe.unsynced.len() as u64
     }
 
     fn link_message(&mut self, to: NodeId, message: LinkMessage) {

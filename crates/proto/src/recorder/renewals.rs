@@ -1,11 +1,13 @@
 //! Signing renewals: empty spans for times at which this node sent, or will send, no heartbeat.
 //!
 //! A renewal says no more than a heartbeat at that time would have said. Like one, it is dated
-//! after the log reached its cursor, and at most two hold times after a send that it leaves out.
+//! after the log reached its cursor, and leaves a send out only while the session would have
+//! lasted: for two hold times without an acknowledgement, not counting this node's own absences, and
+//! for ten in all.
 
 use std::collections::VecDeque;
 
-use inquest_log::{Commitment, Cursor, Message, Span};
+use inquest_log::{Commitment, Cursor, MAX_LAG_HOLDS, Message, Span};
 use inquest_roster::{NodeId, Position, Time};
 
 use super::{Moment, NEVER, Recorder};
@@ -33,12 +35,6 @@ impl Timeline {
         }
     }
 
-    /// A position that the log had reached by `time`.
-    fn end_at(&self, time: Time) -> Position {
-        let later = self.0.partition_point(|&(_, reached)| reached <= time);
-        later.checked_sub(1).map_or(0, |last| self.0[last].0)
-    }
-
     /// A time by which the log had every record before `end`.
     fn reached(&self, end: Position) -> Time {
         let first = self.0.partition_point(|&(reached, _)| reached < end);
@@ -61,14 +57,14 @@ impl Recorder {
         let sent = self.links.get(&peer).and_then(|link| link.sender.sent());
         if let Some(cursor) = sent.filter(|_| self.scribe.engine.has_sends(peer)) {
             let time = self.next_send_date(now);
-            let until = time.plus_ms(self.stall_ms()).min(self.last_date(peer, cursor.until));
+            let until = time.plus_ms(self.stall_ms()).min(self.last_date(now, peer, cursor.until));
             self.renew(peer, cursor, self.dates(cursor, time, until), out);
         }
     }
 
     /// Answers a peer that holds `held`, and has no commitment dated later than `after`. It gets
-    /// empty spans if they can keep its beliefs until its messages have come again. Otherwise it gets
-    /// the spans that it would have had meanwhile, each message in the first one dated after its send.
+    /// empty spans for the past, and its messages again under a new date, unless they have waited
+    /// too long.
     pub(super) fn renew_past(
         &mut self,
         now: Moment,
@@ -85,28 +81,15 @@ impl Recorder {
         }
         link.renew_at = now.steady.plus_ms(ANSWER_MS);
         self.keep_time(now);
-        let dates = self.dates(held, after, now.clock);
-        if self.links[&peer].sender.first_send_from(held.until).is_none() {
-            return self.renew(peer, held, dates, out);
+        let last = self.last_date(now, peer, held.until);
+        self.renew(peer, held, self.dates(held, after, now.clock.min(last)), out);
+        let sender = &mut self.links.entry(peer).or_default().sender;
+        let is_in_time = now.clock <= last.plus_ms(timing.hold_ms / 2);
+        if is_in_time && sender.first_send_from(held.until).is_some() {
+            sender.rewind(now.steady, held.until);
+            self.send_span(now, peer, out);
+            self.want(now.steady);
         }
-        self.links.entry(peer).or_default().sender.rewind(now.steady, held.until);
-        let last = self.last_date(peer, held.until);
-        if now.clock <= last.plus_ms(timing.hold_ms / 2) {
-            self.renew(peer, held, self.dates(held, after, now.clock.min(last)), out);
-            return self.want(now.steady);
-        }
-        for date in dates {
-            let end = self.timeline.end_at(date);
-            let Some(cut) = self.links.entry(peer).or_default().sender.cut(now.steady, end) else {
-                break;
-            };
-            if date > self.last_date(peer, cut.span.end) {
-                self.links.entry(peer).or_default().sender.rewind(now.steady, cut.span.start);
-                break;
-            }
-            self.send_backdated(now, peer, cut, date, out);
-        }
-        self.want(now.steady);
     }
 
     /// Dates for spans from `cursor` on that leave no gap of a hold time from `after` to `until`.
@@ -119,9 +102,13 @@ impl Recorder {
     }
 
     /// The latest date for a span to `peer` that ends at `end`.
-    fn last_date(&self, peer: NodeId, end: Position) -> Time {
-        let left_out = self.links[&peer].sender.first_send_from(end);
-        left_out.map_or(NEVER, |at| self.timeline.reached(at + 1).plus_ms(self.stall_ms()))
+    fn last_date(&self, now: Moment, peer: NodeId, end: Position) -> Time {
+        let sender = &self.links[&peer].sender;
+        let Some(left_out) = sender.first_send_from(end) else { return NEVER };
+        let sent = self.timeline.reached(left_out + 1);
+        let progress = sender.stalled_ms(now.steady).map_or(sent, |ms| now.clock.minus_ms(ms));
+        let latest = sent.plus_ms(self.timing().hold_ms.saturating_mul(MAX_LAG_HOLDS));
+        sent.max(progress).plus_ms(self.stall_ms()).min(latest)
     }
 
     fn renew(&mut self, to: NodeId, cursor: Cursor, dates: Vec<Time>, out: &mut Vec<Output>) {

@@ -1,7 +1,7 @@
 //! Pauses and restarts that need not reset a link, and ones that must.
 
-use inquest_log::{Commitment, Cursor, Entry, ResetReason};
-use inquest_roster::NodeId;
+use inquest_log::{Commitment, Cursor, Entry, Record, ResetReason};
+use inquest_roster::{NodeId, Time};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -40,8 +40,8 @@ fn a_pause_of_the_whole_fleet_resets_nothing_and_sends_only_what_is_new() {
         wire.run(3_000);
         assert_eq!(resets(&wire), [0; 4], "{pause_ms}");
         assert!(wire.holds(3, &route(10)) && !wire.holds(3, &route(0)));
-        // The one that was on its way is sent again, if it can then be logged when it is taken.
-        assert_eq!(wire.counters(0).messages_sent, 3 + u64::from(pause_ms == 8_000), "{pause_ms}");
+        // The one that was on its way is sent again, if a hold time ran out meanwhile.
+        assert_eq!(wire.counters(0).messages_sent, 3 + u64::from(pause_ms >= 8_000), "{pause_ms}");
         let withdrawal =
             wire.records(0).into_iter().find(|it| it.entry.event().is_some_and(|e| !e.present));
         assert!(withdrawal.unwrap().time >= asked);
@@ -171,37 +171,50 @@ fn a_shorter_hold_time_resets_no_live_link() {
     wire.audit();
 }
 
+/// The peer claims an absence again and again, and acknowledges nothing.
 #[test]
-fn a_peer_that_claims_an_absence_gets_no_span_that_hides_a_withdrawal_or_predates_it() {
-    let mut wire = converged(2, 0);
-    let held = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap();
-    wire.cuts.insert((1, 0));
-    wire.write(0, originations(0..1), false);
-    wire.run(10);
-    let is_send =
-        |entry: &Entry| entry.event().is_some_and(|e| e.tuple.is_outgoing() && !e.present);
-    let withdrawal = wire.records(0).into_iter().find(|record| is_send(&record.entry)).unwrap();
-    pause_all(&mut wire, 40_000);
-    for until in [held.until, withdrawal.position + 1] {
-        wire.now = wire.now.plus_ms(100);
-        let (now, mut out) = (wire.moment(0), Vec::new());
-        let after = withdrawal.time.minus_ms(30_000);
-        let ask = LinkMessage::Renew { held: Cursor { until, ..held }, after };
-        wire.ends[0].recorder.receive(now, NodeId(1), ask, &mut out);
-        let signed = out.into_iter().flat_map(|output| match output {
-            Output::Send { message: Message::Link(LinkMessage::Renewal(all)), .. } => all,
-            Output::Send { message: Message::Link(LinkMessage::Batch(one)), .. } => {
-                vec![one.batch.commitment]
+fn a_claimed_absence_leaves_a_withdrawal_out_no_longer_than_a_slow_peer_could() {
+    for (sender_away_ms, limit_ms) in [(0, 12_000), (40_000, 52_000), (100_000, 60_000)] {
+        let mut wire = converged(2, 0);
+        let held = wire.ends[1].recorder.links[&NodeId(0)].receiver.cursor().unwrap();
+        wire.kill(1);
+        wire.write(0, originations(0..1), false);
+        wire.run(10);
+        let is_send =
+            |entry: &Entry| entry.event().is_some_and(|e| e.tuple.is_outgoing() && !e.present);
+        let withdrawal = wire.records(0).into_iter().find(|it| is_send(&it.entry)).unwrap();
+        pause_all(&mut wire, sender_away_ms);
+        let mut left_out_until = Time(0);
+        for until in [held.until, withdrawal.position + 1].into_iter().cycle().take(150) {
+            wire.run(200);
+            let after = withdrawal.time.minus_ms(if until == held.until { 0 } else { 30_000 });
+            for Commitment { time, position, sent, .. } in
+                answer_to(&mut wire, LinkMessage::Renew { held: Cursor { until, ..held }, after })
+            {
+                assert!(position <= withdrawal.position || time >= withdrawal.time);
+                if sent.unwrap().until <= withdrawal.position {
+                    left_out_until = left_out_until.max(time);
+                }
             }
-            _ => Vec::new(),
-        });
-        let signed: Vec<_> = signed.map(|it| it.body).collect();
-        assert_eq!(signed.last().unwrap().time, wire.now);
-        for Commitment { time, position, sent, .. } in signed {
-            let covers = sent.unwrap().until > withdrawal.position;
-            assert_eq!((covers, position > withdrawal.position), (time >= withdrawal.time, covers));
         }
+        // The sender counts its absence from when it last ran, and that was at the send.
+        let left_out_ms = left_out_until.ms_since(withdrawal.time);
+        assert!((limit_ms - 500..=limit_ms + 10).contains(&left_out_ms), "{left_out_ms}");
     }
+}
+
+/// What node 0 signs for node 1.
+fn answer_to(wire: &mut Wire, ask: LinkMessage) -> Vec<Commitment> {
+    let (now, mut out) = (wire.moment(0), Vec::new());
+    wire.ends[0].recorder.receive(now, NodeId(1), ask, &mut out);
+    let signed = out.into_iter().flat_map(|output| match output {
+        Output::Send { message: Message::Link(LinkMessage::Renewal(all)), .. } => all,
+        Output::Send { message: Message::Link(LinkMessage::Batch(one)), .. } => {
+            vec![one.batch.commitment]
+        }
+        _ => Vec::new(),
+    });
+    signed.map(|it| it.body).collect()
 }
 
 #[test]
@@ -247,6 +260,20 @@ fn any_mix_of_absences_convicts_nobody_and_converges() {
     }
 }
 
+/// When the route for a prefix changed at a node.
+fn changes_of_route(wire: &Wire, index: usize, number: u32) -> Vec<Time> {
+    let cluster = &wire.ends[index].recorder.scribe.cluster;
+    let key = cluster.latest_program().parse_key(&route(number), cluster.roster()).unwrap();
+    let is_route = |it: &Record| it.entry.event().is_some_and(|it| it.tuple.key() == key.key());
+    wire.records(index).into_iter().filter(is_route).map(|it| it.time).collect()
+}
+
+#[track_caller]
+fn assert_appeared_once_since(wire: &Wire, index: usize, number: u32, since: Time) {
+    let times = changes_of_route(wire, index, number);
+    assert!(matches!(times[..], [time] if time >= since), "{times:?} before {since}");
+}
+
 #[test]
 fn a_node_that_was_paused_logs_a_message_when_it_takes_it() {
     for (seed, pause_ms) in (0..12).map(|seed| (seed, 6_500 + 400 * seed)) {
@@ -256,36 +283,101 @@ fn a_node_that_was_paused_logs_a_message_when_it_takes_it() {
         wire.run(100 * seed);
         wire.write(0, originations(5..6), true);
         wire.run(pause_ms + 3_000);
-        let key = wire.ends[2]
-            .recorder
-            .scribe
-            .engine
-            .program()
-            .parse_key(&route(5), wire.ends[2].recorder.scribe.cluster.roster())
-            .unwrap();
-        let is_route = |it: &inquest_log::Record| {
-            it.entry.event().is_some_and(|it| it.tuple.key() == key.key())
-        };
-        let times = Vec::from_iter(wire.records(2).into_iter().filter(is_route).map(|it| it.time));
-        assert!(
-            matches!(times[..], [time] if time >= woke),
-            "seed {seed}: {times:?} before {woke}"
-        );
+        assert_appeared_once_since(&wire, 2, 5, woke);
         assert_eq!(wire.resets(2), [], "seed {seed}");
         wire.audit();
     }
 }
 
-/// No renewal may leave the message out for that long, and a reset would be dated back as well.
-#[test]
-#[should_panic(expected = "it is dated before it was taken")]
-fn known_issue_a_message_that_waited_out_a_long_pause_of_both_ends_keeps_its_date() {
-    let mut wire = converged(4, 0);
+/// Node 0 has sent a route to node 1, which has yet to take it.
+fn with_a_route_on_its_way(nodes: usize) -> Wire {
+    let mut wire = converged(nodes, 0);
     wire.write(0, originations(10..11), true);
     wire.run(1);
-    let (logged, paused) = (wire.records(1).len(), wire.now);
-    pause_all(&mut wire, 50_000);
+    assert!(wire.is_sending(0) && !wire.holds(1, &route(10)));
+    wire
+}
+
+/// Past a minute the link is reset, and the message comes in the next session.
+#[test]
+fn a_message_that_waited_out_a_long_pause_of_both_ends_is_logged_when_it_is_taken() {
+    let pauses = [16_000, 50_000, 60_000, 64_000, 100_000, 200_000];
+    for (pause_ms, sender_lag_ms) in pauses.into_iter().flat_map(|ms| [(ms, 0), (ms, 2_000)]) {
+        let mut wire = with_a_route_on_its_way(4);
+        let woke = wire.now.plus_ms(pause_ms);
+        wire.ends[0].paused_until = woke.plus_ms(sender_lag_ms);
+        pause_all(&mut wire, pause_ms);
+        wire.run(12_000);
+        assert_appeared_once_since(&wire, 1, 10, woke);
+        assert_eq!(resets(&wire) == [0; 4], pause_ms <= 60_000, "{pause_ms} {sender_lag_ms}");
+        wire.audit();
+    }
+}
+
+#[test]
+fn a_message_from_a_sender_that_gave_up_is_logged_when_it_is_taken() {
+    let mut wire = with_a_route_on_its_way(2);
+    let woke = wire.now.plus_ms(30_000);
+    wire.ends[1].paused_until = woke;
+    wire.run(42_000);
+    assert_appeared_once_since(&wire, 1, 10, woke);
+    wire.audit();
+}
+
+#[test]
+fn a_message_from_a_sender_that_died_is_not_dated_into_a_pause() {
+    let mut wire = with_a_route_on_its_way(2);
+    wire.kill(0);
+    pause_all(&mut wire, 9_000);
+    wire.run(6_000);
+    assert_eq!(changes_of_route(&wire, 1, 10), []);
+    wire.audit();
+}
+
+#[test]
+fn a_dead_peer_dates_no_message_of_another_into_a_pause() {
+    let mut wire = converged(3, 0);
+    wire.kill(2);
+    let woke = wire.now.plus_ms(14_000);
+    wire.ends[1].paused_until = woke;
+    wire.run(8_000);
+    wire.write(0, originations(10..11), true);
+    wire.run(12_000);
+    assert_appeared_once_since(&wire, 1, 10, woke);
+    assert_eq!(wire.resets(1).len(), 1);
+    wire.audit();
+}
+
+#[test]
+fn a_paused_node_keeps_its_link_from_a_sender_that_signs_no_renewal() {
+    let mut wire = with_a_route_on_its_way(2);
+    wire.outdated.insert(0);
+    wire.ends[1].paused_until = wire.now.plus_ms(9_000);
+    wire.run(14_000);
+    assert!(wire.resets(1).is_empty() && wire.holds(1, &route(10)));
+    wire.audit();
+}
+
+fn paused_while_its_sender_stops() -> (Wire, Time) {
+    let mut wire = with_a_route_on_its_way(2);
+    let woke = wire.now.plus_ms(7_000);
+    wire.ends[1].paused_until = woke;
+    wire.stop_for(0, 11_000);
     wire.run(3_000);
-    let taken = wire.records(1).split_off(logged).into_iter().find(|it| it.entry.event().is_some());
-    assert!(taken.unwrap().time >= paused.plus_ms(50_000), "it is dated before it was taken");
+    (wire, woke)
+}
+
+#[test]
+fn a_paused_node_keeps_its_link_from_a_sender_that_is_restarting() {
+    let (wire, _) = paused_while_its_sender_stops();
+    assert!(wire.resets(1).is_empty() && wire.holds(1, &route(10)));
+    wire.audit();
+}
+
+/// The only other way is a reset, which would be dated back as well.
+#[test]
+#[should_panic(expected = "] before ")]
+fn known_issue_a_paused_node_dates_a_message_by_its_send_if_the_sender_has_stopped() {
+    let (wire, woke) = paused_while_its_sender_stops();
+    assert_appeared_once_since(&wire, 1, 10, woke);
 }
