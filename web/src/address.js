@@ -21,10 +21,10 @@ export function followUp(view) {
 }
 
 /** @param {Params} view */
-export function typedWindow({ typed_from, typed_to, from, to, at, around }) {
+export function typedWindow({ typed_from, typed_to, typed_around, from, to, at, around }) {
   if (typed_to) return { typed_from, typed_to };
   // The form has no such field, so it shows the exact window.
-  if (around) return {};
+  if (around || typed_around) return { typed_around: around ?? typed_around };
   return { typed_from: from === to ? undefined : from, typed_to: to ?? at ?? "now" };
 }
 
@@ -33,6 +33,11 @@ export function exactly({ verb, node, tuple, event, change, gone, burst, from, t
   const last = verb === "why" && !burst && !change;
   const about = event ? { event } : { node, tuple, change, gone, last, from, to };
   return given({ verb, ...about, lookback: `${lookback_ms}ms` });
+}
+
+/** Whether a view's window is from an answer, and was not typed. @param {Params} view */
+export function isFromAnswer(view) {
+  return Boolean(view.typed_to || view.typed_around);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 /** @import { Fault, Fleet, Table } from "./types.js" */
 
-import { linkTo } from "./address.js";
+import { given, inClusterTime, linkTo } from "./address.js";
 import { download, Problem, status, tables } from "./api.js";
 import { badge, el, facts, paged, section, someOf } from "./dom.js";
 import { action, faultCard, nextStep } from "./rows.js";
@@ -177,7 +177,8 @@ function provenFaults(fleet) {
     const path = `faults/${encodeURIComponent(fault.node)}/${fault.kind}`;
     // The log of a quarantined node has ended.
     const ended = fleet.nodes.find(({ name }) => name === fault.node && out.includes(name));
-    const href = linkTo({ verb: "effects", node: fault.node, at: ended?.sealed_until });
+    const effects = given({ verb: "effects", node: fault.node, at: ended?.sealed_until });
+    const href = linkTo(inClusterTime(effects));
     const made = faultCard(
       fault,
       action("Download evidence", () => download(path)),

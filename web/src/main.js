@@ -2,7 +2,15 @@
 
 /** @import { Answer, Params } from "./types.js" */
 
-import { exactly, given, here, inClusterTime, linkTo, typedWindow } from "./address.js";
+import {
+  exactly,
+  given,
+  here,
+  inClusterTime,
+  isFromAnswer,
+  linkTo,
+  typedWindow,
+} from "./address.js";
 import { answerPage } from "./answer.js";
 import { ask, changes, Problem } from "./api.js";
 import { changesPage } from "./changes.js";
@@ -70,11 +78,11 @@ async function render() {
 
 /** @param {Params} view @param {AbortSignal} signal @returns {Promise<Node[]>} */
 async function pageFor(view, signal) {
-  const { vertex, through, typed_from, typed_to, ...question } = view;
+  const { vertex, through, typed_from, typed_to, typed_around, ...question } = view;
   if (!question.verb || question.verb === "status") return fleetPage(signal, render);
   if (question.verb === "changes") return changesFor(view, signal);
   const answered = new AbortController();
-  const asked = typed_to ? inClusterTime(question) : question;
+  const asked = isFromAnswer(view) ? inClusterTime(question) : question;
   showEarlyCause(asked, main, AbortSignal.any([signal, answered.signal]));
   const reply = await ask(asked, signal)
     .catch((error) => {
@@ -106,7 +114,7 @@ async function pageFor(view, signal) {
 
 /** @param {Params} view @param {AbortSignal} signal */
 async function changesFor(view, signal) {
-  const { node, tuple, at, around, from, to } = view.typed_to ? inClusterTime(view) : view;
+  const { node, tuple, at, around, from, to } = isFromAnswer(view) ? inClusterTime(view) : view;
   const answer = await changes(given({ node, tuple, at, around, from, to }), signal);
   signal.throwIfAborted();
   const { lookback, ...exact } = exactly(answer.question);

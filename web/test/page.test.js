@@ -72,6 +72,9 @@ test("a permalink asks by the cluster's dates, and a typed time is passed on as 
   const typed = () => open(url, { verb: "get", node: "r-13", tuple: ROUTE, at });
   assert.equal(await askedUntil(typed), at);
   assert.equal(await askedUntil(() => page.reload()), `${at} cluster`);
+  const around = () => open(url, { verb: "get", node: "r-13", tuple: ROUTE, around: "-1s" });
+  await askedUntil(around);
+  assert.match((await askedUntil(() => page.reload())) ?? "", /Z cluster$/);
 });
 
 test("a user's text stays text, and the browser would refuse markup anyway", async () => {

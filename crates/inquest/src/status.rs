@@ -8,8 +8,8 @@ use anyhow::Context;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::{fault_in_full, printable};
-use inquest_query::{Asker, Fleet, HorizonState};
-use inquest_roster::Standing;
+use inquest_query::{Asker, Fleet, HorizonState, date_to_type};
+use inquest_roster::{Standing, Time};
 
 use crate::exit;
 
@@ -39,6 +39,8 @@ pub async fn status(dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
 pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let fleet = asker.status().await?;
+    let suggests_a_time = !json && !fleet.faults.is_empty();
+    let has_led = suggests_a_time && asker.leads([Time::now(); 2]).await[0].has_led;
     let current = fleet.faults.iter().zip(&fleet.evidence).map(|proven| (proven, false));
     let former = fleet.former_faults.iter().zip(&fleet.former_evidence).map(|p| (p, true));
     for ((fault, evidence), is_former) in current.chain(former) {
@@ -46,7 +48,7 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
             let note = format!("FORMER  under a key that {} no longer has:\n", fault.node);
             exit::print(&(if is_former { note } else { String::new() } + &fault_in_full(fault)));
             if fault.kind == FaultKind::Lied && !is_former {
-                exit::print(&next_steps(&fleet, &fault.node, args.save.is_some()));
+                exit::print(&next_steps(&fleet, &fault.node, args.save.is_some(), has_led));
             }
         }
         let Some(folder) = &args.save else { continue };
@@ -71,12 +73,12 @@ pub async fn faults(args: Faults, dir: &Dir, json: bool) -> anyhow::Result<ExitC
 }
 
 /// What is left to do about a proven liar.
-fn next_steps(fleet: &Fleet, liar: &str, is_saved: bool) -> String {
+fn next_steps(fleet: &Fleet, liar: &str, is_saved: bool, has_led: bool) -> String {
     let status = fleet.nodes.iter().find(|node| node.name == liar);
     let standing = status.map_or(Standing::Active, |node| node.standing);
     let end =
         status.and_then(|node| node.sealed_until.as_ref()).filter(|_| standing != Standing::Active);
-    let at = end.map(|end| format!(" --at {end}")).unwrap_or_default();
+    let at = end.map(|end| format!(" --at {}", date_to_type(end, has_led))).unwrap_or_default();
     let steps = [
         (!is_saved, "keep the evidence: inquest faults --save proofs".to_owned()),
         (true, format!("see what rests on its lies: inquest effects {liar}{at}")),

@@ -42,17 +42,17 @@ pub struct Lead {
     pub ms: u64,
     /// Whether the cluster leapt over that time, so that it is not also a date.
     pub is_skipped: bool,
-    /// Whether too few notaries tell of it to rule out a lie.
-    pub is_doubtful: bool,
+    /// The least and the most that it can be for a time that is counted back from the asker's clock.
+    pub relative_ms: [u64; 2],
+    /// Whether there has been a lead at any time.
+    pub has_led: bool,
 }
 
 impl Shifts {
     /// Works back from a lead of `present_ms` now.
     pub fn lead_at(&self, real: Time, present_ms: i64) -> Lead {
-        let skips = |it: &Shift| it.kind != ShiftKind::Slew && it.from < real && real < it.until;
-        let is_skipped = self.shifts.iter().any(skips);
-        let lead =
-            |ms: i64| Lead { ms: ms.try_into().unwrap_or(0), is_skipped, is_doubtful: false };
+        let is_skipped = self.shifts.iter().any(|shift| shift.skips(real));
+        let lead = |ms: i64| Lead { ms: ms.try_into().unwrap_or(0), is_skipped, ..Lead::default() };
         let mut after_ms = present_ms;
         for shift in self.shifts.iter().rev() {
             let before_ms = shift.lead_before_ms(after_ms);
@@ -71,15 +71,28 @@ impl Shifts {
     }
 
     pub fn greatest_lead_ms(&self, present_ms: i64) -> i64 {
-        let earlier = self.shifts.iter().rev().scan(present_ms, |lead_ms, shift| {
+        self.leads_before(present_ms).map(|(_, lead_ms)| lead_ms).fold(present_ms, i64::max)
+    }
+
+    /// The lead just before the cluster leapt over a time, if it did.
+    pub fn lead_before_skipping(&self, real: Time, present_ms: i64) -> Option<i64> {
+        self.leads_before(present_ms).find(|(shift, _)| shift.skips(real)).map(|(_, ms)| ms)
+    }
+
+    /// The latest first.
+    fn leads_before(&self, present_ms: i64) -> impl Iterator<Item = (&Shift, i64)> {
+        self.shifts.iter().rev().scan(present_ms, |lead_ms, shift| {
             *lead_ms = shift.lead_before_ms(*lead_ms);
-            Some(*lead_ms)
-        });
-        earlier.fold(present_ms, i64::max)
+            Some((shift, *lead_ms))
+        })
     }
 }
 
 impl Shift {
+    fn skips(&self, time: Time) -> bool {
+        self.kind != ShiftKind::Slew && self.from < time && time < self.until
+    }
+
     /// A reboot is taken to have caused as much of the lead after it as it can.
     fn lead_before_ms(&self, after_ms: i64) -> i64 {
         match self.kind {

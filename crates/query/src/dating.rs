@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
+use futures_util::future::try_join;
 use inquest_check::answer::Asked;
 use inquest_check::{Cluster, Scope};
-use inquest_net::Lead;
 use inquest_roster::{NodeId, Time};
 use jiff::Zoned;
 
@@ -25,23 +25,6 @@ pub struct Dated<T> {
     pub notes: Vec<String>,
     /// Whether a command that repeats it must say that its times are the cluster's.
     pub(crate) names_clock: bool,
-    pub(crate) unconfirmed: Unconfirmed,
-}
-
-/// Times that were taken for dates without asking, and whether the last is still to come.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Unconfirmed(Option<([Time; 2], bool)>);
-
-impl Unconfirmed {
-    /// A source that may lie can have such times refused, but not moved.
-    pub async fn check(self, source: &impl Source) -> Result<(), BadQuery> {
-        let Some((times, is_future)) = self.0 else { return Ok(()) };
-        let [from, to] = source.leads(times).await.unwrap_or_default();
-        match from.ms.max(to.ms) {
-            lead_ms if lead_ms > 0 && (!is_future || to.is_skipped) => Err(ambiguous(lead_ms)),
-            _ => Ok(()),
-        }
-    }
 }
 
 impl<T> Dated<T> {
@@ -67,59 +50,66 @@ pub async fn read_in_cluster_time<S: Source, T>(
     read: impl Fn(&Query, &Cluster, &Zoned) -> Result<T, BadQuery>,
     about: impl Fn(&T) -> Option<(Option<NodeId>, Scope)>,
 ) -> Result<Result<Dated<T>, BadQuery>, S::Error> {
-    let mut names_clock = [&query.at, &query.around, &query.from, &query.to]
-        .into_iter()
-        .filter_map(|text| When::parse(text.as_ref()?, now).ok()?.clock)
-        .any(|clock| clock != Clock::Asker);
+    let mut names_clock = query.times().any(|time| When::names_clock(time));
     query.pin_sealed(source).await?;
+    let now = &now_of(source, query, now).await?;
+    let when = |text: &String| When::parse(text, now).ok();
     let first = resolve(source, |cluster| read(query, cluster, now)).await;
     let (cluster, mut notes) = (source.cluster(), query.notes(now));
     let Some((node, typed)) = first.as_ref().ok().and_then(&about) else {
-        return Ok(first.map(|read| Dated {
-            read,
-            if_real: None,
-            notes,
-            names_clock,
-            unconfirmed: Unconfirmed::default(),
-        }));
+        return Ok(first.map(|read| Dated { read, if_real: None, notes, names_clock }));
     };
     let instant = Time::from(now.timestamp());
     let is_open = query.at.is_none() && query.to.is_none();
     let is_present = typed.to == instant || is_open && typed.to > instant;
-    let present = if is_present { source.present(node).await?.max(instant) } else { instant };
-
     let start = query.at.as_ref().or(query.around.as_ref()).or(query.from.as_ref());
     let end = query.at.as_ref().or(query.around.as_ref()).or(query.to.as_ref());
-    let clocks = [start, end.filter(|_| !is_present)].map(|text| match text {
-        Some(text) => When::parse(text, now).ok().and_then(|it| it.clock),
-        None => Some(Clock::Cluster),
-    });
-    let mut leads = [Lead::default(); 2];
-    let mut unconfirmed = Unconfirmed::default();
-    if S::MAY_LIE && !clocks.contains(&Some(Clock::Real)) {
-        let end = if clocks[1] == Some(Clock::Cluster) { typed.from } else { typed.to };
-        let may_be_real = clocks != [Some(Clock::Cluster); 2];
-        unconfirmed.0 = may_be_real.then_some(([typed.from, end], typed.to > instant));
-    } else if clocks != [Some(Clock::Cluster); 2] {
-        leads = source.leads([typed.from, typed.to]).await?;
-    }
-    names_clock |= leads.iter().any(|lead| lead.ms > 0);
-    if typed.to > instant && !leads[1].is_skipped && !clocks.contains(&Some(Clock::Real)) {
-        leads = Default::default();
+    // A minute, a day or an `around` that is still to come has been cut at its first instant.
+    let is_span = |end: When| end.last > end.first || query.around.is_some();
+    let is_cut = typed.to > instant && end.and_then(when).is_some_and(is_span);
+    let ends = [start, end.filter(|_| !is_present)].map(|text| text.and_then(when));
+    let clocks =
+        ends.each_ref().map(|end| end.as_ref().map_or(Some(Clock::Cluster), |it| it.clock));
+    let (are_dates, names_real) =
+        (clocks == [Some(Clock::Cluster); 2], clocks.contains(&Some(Clock::Real)));
+
+    let present =
+        async { if is_present || is_cut { source.present(node).await } else { Ok(instant) } };
+    let leads = async {
+        if are_dates && names_clock {
+            return Ok(Default::default());
+        }
+        let leads = source.leads([typed.from, typed.to]).await;
+        leads.or_else(|error| if names_real { Err(error) } else { Ok(Default::default()) })
+    };
+    let (present, mut leads) = try_join(present, leads).await?;
+    let present = present.max(instant);
+    names_clock |= leads.iter().any(|lead| lead.has_led);
+    if typed.to > instant && !leads[1].is_skipped && !names_real {
+        leads.iter_mut().for_each(|lead| lead.ms = 0);
     }
     let is_real = leads[usize::from(typed.to != instant)].is_skipped;
-    let [dated, if_real] = [is_real, true].map(|is_real| {
-        [0, 1].map(|end| match clocks[end] {
-            Some(Clock::Real) => leads[end].ms,
-            Some(Clock::Asker) if is_real || !leads[end].is_doubtful => leads[end].ms,
-            None if is_real => leads[end].ms,
-            _ => 0,
+    let [dated, if_real] = [false, true].map(|is_most| {
+        [0, 1].map(|end| {
+            let is_relative = ends[end].as_ref().is_some_and(|it| it.is_relative);
+            match clocks[end] {
+                Some(Clock::Cluster) => 0,
+                Some(Clock::Real) if is_relative => leads[end].relative_ms[1],
+                None if is_relative => leads[end].relative_ms[usize::from(is_most)],
+                None if !is_most && !is_real => 0,
+                _ => leads[end].ms,
+            }
         })
     });
-    if if_real == [0; 2] {
-        let now = now.saturating_add(Duration::from_millis(present.ms_since(instant)));
-        let read = if is_present { read(query, &cluster, &now) } else { first };
-        return Ok(read.map(|read| Dated { read, if_real: None, notes, names_clock, unconfirmed }));
+    // A source that may lie can have such times refused, but not moved.
+    if S::MAY_LIE && !names_real && if_real != [0; 2] {
+        return Ok(Err(ambiguous(if_real[0].max(if_real[1]))));
+    } else if if_real == [0; 2] {
+        let read = match is_present || is_cut {
+            true => read(query, &cluster, &later(now, present)),
+            false => first,
+        };
+        return Ok(read.map(|read| Dated { read, if_real: None, notes, names_clock }));
     }
 
     let read_ahead = |[from_ms, to_ms]: [u64; 2]| {
@@ -132,27 +122,53 @@ pub async fn read_in_cluster_time<S: Source, T>(
     if let Some(lead_ms) = dated.into_iter().find(|&lead_ms| lead_ms > 0) {
         let seconds = lead_ms / 1_000;
         notes.push(format!(
-            "the cluster's time was {seconds} s ahead then, so the dates here are later than real time"
+            "the cluster's time was {seconds} s ahead of this machine's clock then, so the dates here are later"
         ));
     }
     let other = (if_real != dated).then(|| read_ahead(if_real).ok()).flatten();
     let if_real = other.and_then(|other| Some(about(&other)?.1));
-    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes, names_clock, unconfirmed }))
+    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes, names_clock }))
 }
 
-/// A question with its window as it must be typed to get the same dates again. An answered window
-/// that ends in the future shows a lead, even if nobody was asked about one.
+/// What `03:12` or `-5m` is counted from. If all times are the cluster's, that is its present too.
+async fn now_of<S: Source>(source: &S, query: &Query, now: &Zoned) -> Result<Zoned, S::Error> {
+    let dates: Option<Vec<_>> = query.times().map(|time| When::of_the_cluster(time)).collect();
+    Ok(match dates.is_some_and(|dates| dates.iter().any(|date| Time::parse(date).is_none())) {
+        true => later(now, source.horizon().await?),
+        false => now.clone(),
+    })
+}
+
+fn later(now: &Zoned, time: Time) -> Zoned {
+    now.saturating_add(Duration::from_millis(time.ms_since(now.timestamp().into())))
+}
+
+/// A date as a shell word that means the same date again.
+pub fn date_to_type(date: &str, names_clock: bool) -> String {
+    shlex::try_quote(&with_clock(date, names_clock)).unwrap_or_default().into_owned()
+}
+
+/// A question with its window as it must be typed to get the same dates again.
 pub(crate) fn as_typed_again(asked: &Asked, names_clock: bool) -> Asked {
-    let is_ahead = Time::parse(&asked.to).is_some_and(|to| to.ms_since(Time::now()) >= MIN_LEAD_MS);
-    let clock = if names_clock || is_ahead { " cluster" } else { "" };
-    let [from, to] = [&asked.from, &asked.to].map(|time| format!("{time}{clock}"));
+    let names_clock = names_clock || is_ahead(&asked.to);
+    let [from, to] = [&asked.from, &asked.to].map(|date| with_clock(date, names_clock));
     Asked { from, to, ..asked.clone() }
+}
+
+fn with_clock(date: &str, names_clock: bool) -> String {
+    format!("{date}{}", if names_clock { " cluster" } else { "" })
+}
+
+/// A date in the future shows a lead, even if nobody was asked about one.
+pub(crate) fn is_ahead(date: &str) -> bool {
+    Time::parse(date).is_some_and(|date| date.ms_since(Time::now()) >= MIN_LEAD_MS)
 }
 
 pub(crate) fn ambiguous(lead_ms: u64) -> BadQuery {
     let reason = format!(
-        "that time is ambiguous: the cluster's time was {} s ahead then. End it with ` cluster` if \
-         an answer gave it, or with ` real` if a clock did",
+        "that time is ambiguous: the cluster's time was {} s ahead of this machine's clock then. \
+         End it with ` real` if it is by this clock, or with ` cluster` if an answer or the \
+         cluster's clock gave it",
         lead_ms / 1_000
     );
     BadQuery::Mistaken { reason, meant: None }

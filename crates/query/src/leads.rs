@@ -7,6 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inquest_net::{CallError, Client, Lead, Refusal, Request, Response, Shifts};
 use inquest_roster::Time;
+use itertools::Itertools;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout_at};
 
@@ -81,28 +82,54 @@ impl Poll {
     /// replied are enough for a doubt.
     fn lead_at(&self, real: Time) -> Lead {
         let leads = self.replies.iter().map(|(shifts, now)| lead_by(shifts, real, *now));
-        let mut leads: Vec<_> = leads.filter(|lead| lead.ms >= MIN_LEAD_MS).collect();
-        if 2 * leads.len() <= self.replies.len() {
-            return Lead::default();
+        let leads: Vec<_> = leads.collect();
+        let count = |holds: fn(&Lead) -> bool| leads.iter().filter(|lead| holds(lead)).count();
+        let median_ms = |of: fn(&Lead) -> u64| {
+            let told = leads.iter().map(of).filter(|&ms| ms >= MIN_LEAD_MS).sorted().collect_vec();
+            let is_most = 2 * told.len() > leads.len();
+            if is_most { told[told.len() / 2].saturating_add(SLACK_MS) } else { 0 }
+        };
+        let mut relative_ms =
+            [median_ms(|it| it.relative_ms[0]), median_ms(|it| it.relative_ms[1])];
+        if 2 * count(|it| it.relative_ms[0] >= MIN_LEAD_MS) <= self.asked {
+            relative_ms[0] = 0;
         }
-        leads.sort_unstable_by_key(|lead| lead.ms);
-        let is_skipped = 2 * leads.iter().filter(|lead| lead.is_skipped).count() > self.asked;
-        let ms = leads[leads.len() / 2].ms.saturating_add(SLACK_MS);
-        Lead { ms, is_skipped, is_doubtful: 2 * leads.len() <= self.asked }
+        Lead {
+            ms: median_ms(|it| it.ms),
+            is_skipped: 2 * count(|it| it.is_skipped && it.ms >= MIN_LEAD_MS) > self.asked,
+            relative_ms,
+            has_led: 2 * count(|it| it.has_led) > leads.len(),
+        }
     }
 }
 
-/// The asker's clock alone decides about a time that was skipped. Any other is in doubt only as far
-/// as the node's clock agrees, so that one slow clock does not put all history in doubt.
+/// If the asker's clock is behind the node's, either may be the wrong one.
+///
+/// A time is then in doubt only if the cluster leapt over it, and by enough to explain the
+/// difference, so that one slow clock does not put all history in doubt.
 fn lead_by(shifts: &Shifts, real: Time, now: Time) -> Lead {
-    let own_ms = own_lead_ms(shifts, now);
-    let agreed_ms = std::cmp::min_by_key(own_ms, shifts.lead_ms, |ms| ms.unsigned_abs());
-    // A slow reply makes the asker's measure too small, and never the node's.
-    let is_same = (0..MIN_LEAD_MS.cast_signed()).contains(&shifts.lead_ms.saturating_sub(own_ms));
-    let (own_ms, agreed_ms) =
-        if is_same { (shifts.lead_ms, shifts.lead_ms) } else { (own_ms, agreed_ms) };
-    let own = shifts.lead_at(real, own_ms);
-    if own.is_skipped { own } else { shifts.lead_at(real, agreed_ms) }
+    let (own_ms, node_ms) = (own_lead_ms(shifts, now), shifts.lead_ms);
+    let (behind_ms, min_ms) = (own_ms.saturating_sub(node_ms), MIN_LEAD_MS.cast_signed());
+    let has_led = !never_led(shifts, now);
+    if behind_ms < min_ms {
+        // A slow reply makes the asker's measure too small, and never the node's.
+        let is_same = behind_ms > -min_ms;
+        let agreed_ms = std::cmp::min_by_key(own_ms, node_ms, |ms| ms.unsigned_abs());
+        let lead = shifts.lead_at(real, if is_same { node_ms } else { agreed_ms });
+        return Lead { relative_ms: [lead.ms; 2], has_led, ..lead };
+    }
+    let [by_asker, by_node] = [own_ms, node_ms].map(|ms| shifts.lead_at(real, ms).ms);
+    let [before, node_before] = [own_ms, node_ms].map(|ms| shifts.lead_before_skipping(real, ms));
+    let may_be_right =
+        before.zip(node_before).is_some_and(|(own, node)| own.saturating_sub(node.max(0)) < min_ms);
+    let behind_ms = behind_ms.cast_unsigned();
+    let if_slow = behind_ms.saturating_add(shifts.lead_at(real.plus_ms(behind_ms), node_ms).ms);
+    Lead {
+        ms: if may_be_right { by_asker } else { by_node.min(by_asker) },
+        is_skipped: false,
+        relative_ms: [by_asker.min(if_slow), by_asker.max(if_slow)],
+        has_led,
+    }
 }
 
 fn own_lead_ms(shifts: &Shifts, now: Time) -> i64 {
@@ -138,9 +165,11 @@ mod tests {
     fn only_most_of_the_notaries_move_a_question() {
         let ms = LEAD_MS + SLACK_MS;
         assert_eq!(poll(3, 4).lead_at(NOW), Lead::default());
-        assert_eq!(poll(2, 0).lead_at(NOW), Lead { ms, is_skipped: false, is_doubtful: true });
-        assert_eq!(poll(4, 3).lead_at(NOW), Lead { ms, is_skipped: true, is_doubtful: false });
-        assert_eq!(poll(7, 0).lead_at(NOW.minus_ms(11_000)), Lead::default());
+        let none = Lead { has_led: true, ..Lead::default() };
+        assert_eq!(poll(2, 0).lead_at(NOW), Lead { ms, relative_ms: [0, ms], ..none });
+        let certain = Lead { ms, is_skipped: true, relative_ms: [ms; 2], ..none };
+        assert_eq!(poll(4, 3).lead_at(NOW), certain);
+        assert_eq!(poll(7, 0).lead_at(NOW.minus_ms(11_000)), none);
     }
 
     /// Each reply comes after its delay in milliseconds.
@@ -174,6 +203,33 @@ mod tests {
     fn an_asker_with_a_slow_clock_doubts_no_history() {
         let mut slow = poll(0, 7);
         slow.replies.iter_mut().for_each(|(_, now)| *now = now.minus_ms(LEAD_MS));
-        assert_eq!(slow.lead_at(NOW.minus_ms(2 * LEAD_MS)), Lead::default());
+        let lead = slow.lead_at(NOW.minus_ms(2 * LEAD_MS));
+        assert_eq!((lead.ms, lead.is_skipped), (0, false));
+    }
+
+    /// The fleet was off for a minute, until ten seconds ago, and its clocks are right.
+    fn after_a_stop(asker_behind_ms: u64) -> Poll {
+        let (until, kind) = (NOW.minus_ms(10_000), ShiftKind::Reboot { lead_before_ms: 0 });
+        let stop = Shift { from: until.minus_ms(60_000), until, gained_ms: 0, kind };
+        let shifts = Shifts { since: Time(0), shifts: vec![stop], date: Some(NOW), lead_ms: 0 };
+        let replies = vec![(shifts, NOW.minus_ms(asker_behind_ms)); 7];
+        Poll { asked: 7, replies, ended: Instant::now() }
+    }
+
+    #[test]
+    fn a_slow_clock_moves_no_time_inside_a_stop() {
+        let lead = |behind_ms| after_a_stop(behind_ms).lead_at(NOW.minus_ms(35_000));
+        // The fleet could have been off for half as long, and have booted with fast clocks.
+        assert_eq!((lead(30_000).ms, lead(30_000).is_skipped), (30_000 + SLACK_MS, false));
+        for behind_ms in [0, 1_900, 100_000] {
+            assert_eq!((lead(behind_ms).ms, lead(behind_ms).is_skipped), (0, false));
+        }
+    }
+
+    #[test]
+    fn a_relative_time_is_as_long_ago_by_a_slow_clock() {
+        let lead = |ago_ms: u64| after_a_stop(30_000).lead_at(NOW.minus_ms(30_000 + ago_ms));
+        assert_eq!(lead(5_000).relative_ms, [30_000 + SLACK_MS; 2]);
+        assert_eq!(lead(300_000).relative_ms, [0, 30_000 + SLACK_MS]);
     }
 }

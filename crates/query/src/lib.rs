@@ -39,7 +39,7 @@ mod when;
 pub use asker::{AskError, Asker};
 pub use audit::Audit;
 pub use changes::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, ask_changes};
-pub use dating::{Dated, read_in_cluster_time};
+pub use dating::{Dated, date_to_type, read_in_cluster_time};
 pub use early::with_early_cause;
 pub use fleet::{Fleet, HorizonState, NodeStatus, STALE_MS};
 pub use lane::{Size, in_lane};

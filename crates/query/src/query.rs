@@ -168,8 +168,11 @@ impl Query {
 
     /// What was assumed in reading the window, for whoever reads the answer.
     pub fn notes(&self, now: &Zoned) -> Vec<String> {
-        let times = [&self.at, &self.around, &self.from, &self.to].into_iter().flatten();
-        times.filter_map(|time| When::parse(time, now).ok()?.note).collect()
+        self.times().filter_map(|time| When::parse(time, now).ok()?.note).collect()
+    }
+
+    pub(crate) fn times(&self) -> impl Iterator<Item = &String> {
+        [&self.at, &self.around, &self.from, &self.to].into_iter().flatten()
     }
 
     pub(crate) fn node(&self, cluster: &Cluster) -> Result<NodeId, BadQuery> {

@@ -5,7 +5,7 @@ use inquest_check::{Answer, Cluster, Question, Scope, Subject};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
 
-use crate::dating::{Unconfirmed, ambiguous, as_typed_again};
+use crate::dating::{ambiguous, as_typed_again};
 use crate::screen::{Screen, printable, repeat_command};
 use crate::spelling::{self, may_be_about_a_typo};
 use crate::{BadQuery, Dated, Query, Source, Verb, read_in_cluster_time};
@@ -19,7 +19,6 @@ pub struct Typed {
     query: Query,
     /// See [`Dated::if_real`].
     if_real: Option<Scope>,
-    unconfirmed: Unconfirmed,
     notes: Vec<String>,
 }
 
@@ -54,12 +53,11 @@ impl Typed {
                 Err(mistake) => Err(mistake),
             };
         }
-        Ok(question.map(|Dated { read, if_real, notes, names_clock, unconfirmed }| Self {
+        Ok(question.map(|Dated { read, if_real, notes, names_clock }| Self {
             question: read,
             names_clock,
             query,
             if_real,
-            unconfirmed,
             notes,
         }))
     }
@@ -70,7 +68,6 @@ impl Typed {
         source: &impl Source,
         answer: &Answer,
     ) -> Result<Vec<String>, BadQuery> {
-        self.unconfirmed.check(source).await?;
         if let Some(notes) = self.review_at_once(answer, &source.cluster())? {
             return Ok(notes);
         }
@@ -139,7 +136,7 @@ pub struct Noted<'a> {
     pub answer: &'a Answer,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     pub notes: &'a [String],
-    /// Whether the command that repeats the question must say that its times are the cluster's.
+    /// Whether the commands that it suggests must say that their times are the cluster's.
     #[serde(skip)]
     pub names_clock: bool,
 }
@@ -152,7 +149,7 @@ impl Noted<'_> {
 
     /// The notes go before the last line, which is the command that repeats the question.
     pub fn text(&self, zone: TimeZone) -> String {
-        let mut text = Screen::new(self.answer, zone).verdict_asked_by(self.command());
+        let mut text = Screen::new(self.answer, zone).naming_clock(self.names_clock).verdict();
         let last_line = text.trim_end().rfind('\n').map_or(0, |at| at + 1);
         let notes = self.notes.iter().map(|note| format!("NOTE    {}\n", printable(note)));
         text.insert_str(last_line, &notes.collect::<String>());

@@ -17,14 +17,14 @@ pub struct When {
     pub note: Option<String>,
     /// Whose time it is, if the words tell.
     pub(crate) clock: Option<Clock>,
+    /// Whether it is counted back from now.
+    pub(crate) is_relative: bool,
 }
 
 /// These differ only after the cluster has followed fast clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Clock {
     Real,
-    /// Real, as a relative time is.
-    Asker,
     Cluster,
 }
 
@@ -51,24 +51,38 @@ enum Reason {
 impl When {
     /// `now` also gives the zone of a time that names none.
     pub fn parse(text: &str, now: &Zoned) -> Result<Self, BadTime> {
-        let typed = inquest_rules::unpasted(text);
-        let (typed, clock) = match typed.trim_end().rsplit_once(' ') {
-            Some((time, word)) if word.eq_ignore_ascii_case("real") => (time, Some(Clock::Real)),
-            Some((time, word)) if word.eq_ignore_ascii_case("cluster") => {
-                (time, Some(Clock::Cluster))
-            }
-            _ => (&typed[..], None),
-        };
-        let (typed, instant) =
-            (typed.trim_end(), |time, clock| Self { first: time, last: time, note: None, clock });
-        let relative = relative(typed, now).map(|time| instant(time, clock.or(Some(Clock::Asker))));
-        match relative.or_else(|| Some(instant(unix(typed)?, clock))) {
+        let (typed, clock) = split_off_clock(text);
+        let typed = &typed[..];
+        let instant =
+            |time, is_relative| Self { first: time, last: time, note: None, clock, is_relative };
+        let relative = relative(typed, now).map(|time| instant(time, true));
+        match relative.or_else(|| Some(instant(unix(typed)?, false))) {
             Some(when) => Ok(when),
             None => Stamp::read(typed)
                 .and_then(|stamp| Ok(Self { clock, ..stamp.when(now)? }))
                 .map_err(|reason| BadTime { text: text.to_owned(), reason }),
         }
     }
+
+    pub(crate) fn names_clock(text: &str) -> bool {
+        split_off_clock(text).1.is_some()
+    }
+
+    /// The time without its last word, if that is `cluster`.
+    pub(crate) fn of_the_cluster(text: &str) -> Option<String> {
+        let (time, clock) = split_off_clock(text);
+        (clock == Some(Clock::Cluster)).then_some(time)
+    }
+}
+
+fn split_off_clock(text: &str) -> (String, Option<Clock>) {
+    let typed = inquest_rules::unpasted(text);
+    let (time, clock) = match typed.trim_end().rsplit_once(' ') {
+        Some((time, word)) if word.eq_ignore_ascii_case("real") => (time, Some(Clock::Real)),
+        Some((time, word)) if word.eq_ignore_ascii_case("cluster") => (time, Some(Clock::Cluster)),
+        _ => (&typed[..], None),
+    };
+    (time.trim_end().to_owned(), clock)
 }
 
 /// A length of time such as `90s` or `7d`.
@@ -196,6 +210,12 @@ mod tests {
             ("2027-01-04T03:12+02:00[Asia/Tokyo]", "disagree"),
             ("2026-10-25 02:30", "+02:00 or +01:00"),
             ("2026-03-29 02:30", "skipped"),
+            ("2026-07-04 03:12 PST", "-08:00 or +08:00"),
+            ("03:12-03:15", "not a time"),
+            ("10:00-10:30", "not a time"),
+            ("13:00-14:00", "not a time"),
+            ("03:12:07-03:12:30", "not a time"),
+            ("03:12+01:00 +05:00", "not a time"),
         ] {
             let error = read(text, WINTER).unwrap_err();
             assert!(error.contains(reason), "{error}");
@@ -230,6 +250,12 @@ mod tests {
             }
         }
         assert!(read_count > 100, "{read_count}");
+    }
+
+    #[test]
+    fn what_looks_like_a_range_is_never_an_offset_silently() {
+        assert!(read("03:00-04:00", WINTER).unwrap().note.unwrap().contains("--from"));
+        assert_eq!(read("2027-01-04T03:00-04:00", WINTER).unwrap().note, None);
     }
 
     #[test]

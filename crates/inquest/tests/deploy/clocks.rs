@@ -54,7 +54,7 @@ fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
 
     // The same start may have been an accident.
     set_clocks(&site, 0.0);
-    eventually("the correction", || site.run(&["status"])["skewed"] == Value::Array(Vec::new()));
+    await_correction(&site);
     assert_get_has_a_new_write(&site, "r-1");
 }
 
@@ -72,6 +72,7 @@ fn a_start_with_fast_clocks_hides_no_history_and_denies_no_write() {
     set_clocks(&site, 0.0);
     site.put("r-0", "originate(10.2.0.0/16)");
     let real = Time::now().to_string();
+    await_correction(&site);
     for question in [&["get", "r-0"][..], &["find"]] {
         let answer = site.run(&[question, &["originate(10.2.0.0/16)", "--at", &real]].concat());
         assert_eq!(answer["tuples"], json!(["originate(10.2.0.0/16)"]));
@@ -107,6 +108,7 @@ fn a_small_lead_denies_no_write_at_its_real_time() {
         Some((site, Time::now())).filter(|&(_, confirmed)| confirmed < leap_end)
     };
     let (site, confirmed) = (0..5).find_map(write_within_the_leap).expect("a write in time");
+    await_correction(&site);
     let answer = site.run(&["get", "r-0", "originate(_)", "--at", &confirmed.to_string()]);
     assert_eq!(answer["tuples"], json!(["originate(10.2.0.0/16)"]), "the write is denied");
 }
@@ -118,6 +120,7 @@ fn a_time_that_was_shown_twice_is_refused_until_it_names_its_clock() {
     site.sealed_now();
     reboot(&mut site, 15.0);
     set_clocks(&site, 0.0);
+    await_correction(&site);
     let written = site.run(&["put", "r-0", "originate(10.1.0.0/16)"]);
     let leapt_to = Time::parse(written["time"].as_str().unwrap()).unwrap();
     let held = |at: &str| site.run(&["get", "r-0", "originate(_)", "--at", at])["tuples"].clone();
@@ -140,6 +143,63 @@ fn a_time_that_was_shown_twice_is_refused_until_it_names_its_clock() {
         site.run(&["get", "r-0", "originate(10.1.0.0/16)", "--at", &time])["complete"],
         true
     );
+}
+
+/// To the asker, the fleet might as well have booted with fast clocks.
+#[test]
+fn an_asker_with_a_slow_clock_has_no_time_moved_but_a_relative_one() {
+    let mut site = running_with_clocks([0.0; 4]);
+    site.put("r-0", "originate(10.1.0.0/16)");
+    reboot(&mut site, HOUR_S);
+    let written = site.run(&["put", "r-0", "originate(10.2.0.0/16)"]);
+    let in_the_stop = Time::now().to_string();
+    let get = ["get", "r-0", "originate(_)", "--at"];
+    let count =
+        |at: &str| site.run(&[&get[..], &[at]].concat())["tuples"].as_array().unwrap().len();
+    site.refuse(&[&get[..], &[&in_the_stop]].concat(), "is ambiguous");
+    assert_eq!(count(&format!("{in_the_stop} cluster")), 1);
+    assert_eq!(count(&format!("{in_the_stop} real")), 2);
+
+    let date = Time::parse(written["time"].as_str().unwrap()).unwrap();
+    eventually("later seals", || site.status("r-0").unwrap().horizon > date.plus_ms(3_000));
+    let time_of_day = date.plus_ms(1_000).timestamp().strftime("%TZ cluster").to_string();
+    for at in ["1ms ago", "1ms ago cluster", &time_of_day] {
+        assert_eq!(count(at), 2, "{at}");
+    }
+    let minute = date.timestamp().strftime("%FT%H:%MZ").to_string();
+    let history = site.run(&["history", "r-0", "originate(10.2.0.0/16)", "--at", &minute]);
+    assert_eq!(history["change_count"], 1);
+}
+
+#[test]
+fn the_commands_that_an_answer_suggests_work_after_fast_clocks() {
+    const TUPLE: &str = "originate(10.1.0.0/16)";
+    let mut site = running_with_clocks([0.0; 4]);
+    site.sealed_now();
+    reboot(&mut site, 15.0);
+    set_clocks(&site, 0.0);
+    let mut date = Time(0);
+    for verb in ["put", "drop"] {
+        eventually("a quiet time", || site.status("r-0").unwrap().horizon > date.plus_ms(6_000));
+        date = Time::parse(site.run(&[verb, "r-0", TUPLE])["time"].as_str().unwrap()).unwrap();
+    }
+    eventually("a second pass of those times", || Time::now() > date);
+
+    let (window, mut suggested) = (["--from", "-5m"], Vec::new());
+    let why = text_of(&site, &[&["why", "r-0", TUPLE][..], &window].concat());
+    let earlier = why.split_once("ask again with ").expect("two bursts").1.lines().next().unwrap();
+    suggested.push((format!("why r-0 '{TUPLE}' {earlier}"), "APPEARED"));
+    let changes = ["changes", "originate(_)", "--from", "-5m real"];
+    for answer in [site.run(&changes), through_a_gateway(&site, &changes)] {
+        let command = answer["keys"][0]["command"].as_str().unwrap();
+        suggested.push((command.strip_prefix("inquest ").unwrap().to_owned(), "GONE"));
+    }
+    for (command, expected) in suggested {
+        assert!(command.contains("Z cluster'"), "{command}");
+        let words = shlex::split(&command).unwrap();
+        let text = text_of(&site, &words.iter().map(String::as_str).collect::<Vec<_>>());
+        assert!(text.starts_with(expected), "{command}: {text}");
+    }
 }
 
 #[test]
@@ -203,10 +263,20 @@ fn set_clocks(site: &Site, ahead_s: f64) {
     NODES.into_iter().for_each(|name| site.set_clock(name, ahead_s));
 }
 
+/// A node reads its faked clock anew only once a second.
+fn await_correction(site: &Site) {
+    eventually("the correction", || site.run(&["status"])["skewed"] == Value::Array(Vec::new()));
+}
+
+fn text_of(site: &Site, words: &[&str]) -> String {
+    let output = site.command(words).output().unwrap();
+    assert!(output.status.success(), "{words:?}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 fn assert_asked_line_repeats(site: &Site, question: &[&str]) {
     let asked_line = |words: &[&str]| {
-        let text = String::from_utf8(site.command(words).output().unwrap().stdout).unwrap();
-        text.rsplit_once("ASKED   inquest ").expect("an answer").1.to_owned()
+        text_of(site, words).rsplit_once("ASKED   inquest ").expect("an answer").1.to_owned()
     };
     let line = asked_line(question);
     assert!(line.contains("Z cluster'"), "{line}");

@@ -98,7 +98,7 @@ impl Reply {
     }
 }
 
-/// The URL of a false gateway, which gives `body` to the first request whatever it asks.
+/// The URL of a false gateway, which gives `body` to the first request that is not about leads.
 pub fn replaying(body: Vec<u8>) -> String {
     replaying_cut(body, &[])
 }
@@ -112,12 +112,23 @@ pub fn replaying_cut(body: Vec<u8>, cuts: &'static [usize]) -> String {
     let reply = [head.as_bytes(), &body].concat();
     std::thread::spawn(move || {
         for &length in cuts.iter().chain([&reply.len()]) {
-            let (mut stream, _) = listener.accept().unwrap();
-            stream.read_exact(&mut [0]).unwrap();
+            let mut stream = next_request(&listener);
             stream.write_all(&reply[..length]).unwrap();
             let _ = stream.shutdown(Shutdown::Write);
             let _ = stream.read_to_end(&mut Vec::new());
         }
     });
     url
+}
+
+/// Hangs up on questions about leads.
+fn next_request(listener: &TcpListener) -> TcpStream {
+    const LEADS: &[u8] = b"POST /api/leads";
+    loop {
+        let (mut stream, mut start) = (listener.accept().unwrap().0, [0; LEADS.len()]);
+        stream.read_exact(&mut start).unwrap();
+        if start != LEADS {
+            return stream;
+        }
+    }
 }

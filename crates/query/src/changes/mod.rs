@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::report::{ChangedKey, ChangedTuple, Changes};
 use crate::allowance::Deadlines;
-use crate::dating::{as_typed_again, read_in_cluster_time};
+use crate::dating::read_in_cluster_time;
 use crate::{AskError, Asker, BadQuery, Query, Source, spelling};
 
 /// Resets are listed like a table of this name, and can be asked for by it.
@@ -45,6 +45,8 @@ pub struct ChangesQuestion {
     pattern: Pattern,
     keys: Counted,
     pub scope: Scope,
+    /// Whether the commands in the answer say that their times are the cluster's.
+    names_clock: bool,
 }
 
 /// The reason, and whether asking again can help.
@@ -107,7 +109,7 @@ impl Query {
         let node = self.node.as_ref().map(|_| self.node(cluster)).transpose()?;
         let pattern = pattern.or(first_input);
         let pattern = pattern.ok_or(BadQuery::Usage("the program has no inputs; give a table"))?;
-        Ok(ChangesQuestion { node, tuple, pattern, keys, scope })
+        Ok(ChangesQuestion { node, tuple, pattern, keys, scope, names_clock: false })
     }
 }
 
@@ -126,6 +128,7 @@ impl ChangesQuestion {
             pattern: key.clone(),
             keys: Counted { patterns: vec![key.clone()], resets: false },
             scope: Scope { from: window.from.min(window.to.minus_ms(earlier_ms)), ..window },
+            names_clock: false,
         }
     }
 
@@ -152,13 +155,10 @@ pub async fn ask_changes<S: Source>(
         Ok(dated) => dated,
         Err(mistake) => return Ok(Err(mistake)),
     };
-    let (unconfirmed, names_clock) = (dated.unconfirmed, dated.names_clock);
+    let names_clock = dated.names_clock;
     let (question, notes) = dated.covering_both(|question| &mut question.scope);
+    let question = ChangesQuestion { names_clock, ..question };
     let mut changes = source.changes(&question).await?;
-    changes.command = report::command(&as_typed_again(&changes.question, names_clock));
-    if let Err(mistake) = unconfirmed.check(source).await {
-        return Ok(Err(mistake));
-    }
     changes.notes.extend(notes);
     if let Some(typed) = query.tuple.filter(|_| changes.keys.is_empty() && !question.keys.resets) {
         match spelling::check_unchanged(source, &typed, &question.held()).await {

@@ -17,7 +17,8 @@ impl Changes {
         if asked != (Asked { lookback_ms: asked.lookback_ms, ..self.question }) {
             return None;
         }
-        let key = |key: &ChangedKey| key.relayed(question, &asked, cluster);
+        let typed = question.typed_again(cluster);
+        let key = |key: &ChangedKey| key.relayed(question, &typed, cluster);
         let tuple = |it: &ChangedTuple| {
             let busiest = key(&it.busiest)?;
             Some(ChangedTuple { tuple: busiest.tuple.clone(), busiest, ..*it })
@@ -26,7 +27,7 @@ impl Changes {
             complete: self.complete && self.missing.is_empty(),
             keys: self.keys.iter().map(key).collect::<Option<_>>()?,
             tuples: self.tuples.iter().map(tuple).collect::<Option<_>>()?,
-            command: command(&asked),
+            command: command(&typed),
             notes: vec![
                 "the gateway passed these counts on, and they were not checked here".into(),
             ],

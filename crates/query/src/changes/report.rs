@@ -10,6 +10,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{ChangesQuestion, Tally};
+use crate::dating::as_typed_again;
 use crate::screen::repeat_command;
 
 /// For each table.
@@ -89,7 +90,7 @@ impl Tally {
         cluster: &Cluster,
         seal: &Certified,
     ) -> Changes {
-        let (roster, asked) = (cluster.roster(), question.asked(cluster));
+        let (roster, asked) = (cluster.roster(), question.typed_again(cluster));
         let key = |listed| self.describe(listed, &asked, cluster);
         let tuple = |nodes: Vec<Listed>| {
             let busiest = self.describe(nodes[0], &asked, cluster)?;
@@ -127,7 +128,7 @@ impl Tally {
             },
             command: command(&asked),
             notes: Vec::new(),
-            question: asked,
+            question: question.asked(cluster),
         }
     }
 
@@ -149,6 +150,10 @@ impl Tally {
 }
 
 impl ChangesQuestion {
+    pub(super) fn typed_again(&self, cluster: &Cluster) -> Asked {
+        as_typed_again(&self.asked(cluster), self.names_clock)
+    }
+
     pub(super) fn asked(&self, cluster: &Cluster) -> Asked {
         Asked {
             verb: "changes".to_owned(),

@@ -150,7 +150,8 @@ async fn a_lead_that_few_notaries_tell_of_moves_no_relative_time() {
     let now: Zoned = "2027-01-04T12:00:00Z[UTC]".parse().unwrap();
     let typed = Time::from(now.timestamp()).minus_ms(300_000);
     for (is_doubtful, meant) in [(false, typed.plus_ms(60_000)), (true, typed)] {
-        let lead = Lead { ms: 60_000, is_skipped: false, is_doubtful };
+        let relative_ms = [if is_doubtful { 0 } else { 60_000 }, 60_000];
+        let lead = Lead { ms: 60_000, is_skipped: false, relative_ms, has_led: true };
         let source = Sealed(Arc::new(cluster()), lead);
         let mut query = Query { at: Some("-5m".into()), ..Query::default() };
         let about = |scope: &Scope| Some((None, *scope));

@@ -4,6 +4,7 @@ use inquest_check::answer::{Asked, Burst, Kind, Retry, Status, Vertex};
 use itertools::Itertools;
 
 use super::{LISTED, Screen, deed, words};
+use crate::date_to_type;
 
 impl<'a> Screen<'a> {
     pub(super) fn why_burst(&mut self, root: &'a Vertex, last: &Burst, earlier: &[Burst]) {
@@ -90,7 +91,7 @@ impl<'a> Screen<'a> {
         for earlier in retry.earlier.iter().rev().take(LISTED) {
             let (verb, until) = ("why-not".to_owned(), earlier.until.clone());
             let why_not = Asked { verb, from: until.clone(), to: until, ..asked.clone() };
-            self.line("", format!("{}: {}", earlier.tuple, words::repeat_command(&why_not)));
+            self.line("", format!("{}: {}", earlier.tuple, self.command(&why_not)));
         }
     }
 
@@ -110,6 +111,7 @@ impl<'a> Screen<'a> {
                 _ => "flipped",
             };
             let (from, to) = (self.clock(&burst.from, "%T%.3f"), &burst.to);
+            let to = date_to_type(to, self.names_clock);
             self.line("", format!("{did} at {from}: ask again with --at {to}"));
             if let Some(cause) = burst.causes.first().and_then(|id| self.vertex(id)) {
                 let what =

@@ -9,11 +9,13 @@ mod words;
 use std::fmt::Write;
 
 use foldhash::HashMap;
-use inquest_check::answer::{Accusation, Answer, Change, Kind, Outcome, Status, Vertex};
+use inquest_check::answer::{Accusation, Answer, Asked, Change, Kind, Outcome, Status, Vertex};
 use inquest_check::{ChangeKind, FaultKind};
 use inquest_roster::Time;
 use itertools::Itertools;
 use jiff::tz::TimeZone;
+
+use crate::dating::{as_typed_again, is_ahead};
 
 pub use words::{deed, outcome, repeat_command};
 
@@ -30,20 +32,27 @@ pub struct Screen<'a> {
     zone: TimeZone,
     by_id: HashMap<&'a str, &'a Vertex>,
     text: String,
+    /// Whether the commands that it suggests say that their times are the cluster's.
+    names_clock: bool,
 }
 
 impl<'a> Screen<'a> {
     pub fn new(answer: &'a Answer, zone: TimeZone) -> Self {
         let by_id = answer.vertices.iter().map(|vertex| (vertex.id.as_str(), vertex)).collect();
-        Self { answer, zone, by_id, text: String::new() }
+        Self {
+            answer,
+            zone,
+            by_id,
+            text: String::new(),
+            names_clock: is_ahead(&answer.question.to),
+        }
     }
 
-    pub fn verdict(self) -> String {
-        let command = repeat_command(&self.answer.question);
-        self.verdict_asked_by(command)
+    pub(crate) fn naming_clock(self, names_clock: bool) -> Self {
+        Self { names_clock: self.names_clock || names_clock, ..self }
     }
 
-    pub(crate) fn verdict_asked_by(mut self, command: String) -> String {
+    pub fn verdict(mut self) -> String {
         match self.answer.question.verb.as_str() {
             "get" | "find" => self.holdings(),
             "history" => self.history(),
@@ -61,8 +70,12 @@ impl<'a> Screen<'a> {
             self.line("LIMIT", limit.clone());
         }
         self.trust();
-        self.line("ASKED", command);
+        self.line("ASKED", self.command(&self.answer.question));
         self.text
+    }
+
+    fn command(&self, asked: &Asked) -> String {
+        repeat_command(&as_typed_again(asked, self.names_clock))
     }
 
     /// The last change and its cause, for as long as the whole answer is not there.

@@ -49,6 +49,7 @@ impl Stamp {
                 last: Time::from(end).minus_ms(1),
                 note: None,
                 clock: None,
+                is_relative: false,
             });
         };
         let (first, note) = match date {
@@ -57,7 +58,14 @@ impl Stamp {
         };
         let first = Time::from(first);
         let last = if self.has_seconds { first } else { first.plus_ms(MINUTE_MS - 1) };
-        Ok(When { first, last, note, clock: None })
+        let note = note.into_iter().chain(self.range_note()).reduce(|a, b| format!("{a}; {b}"));
+        Ok(When { first, last, note, clock: None, is_relative: false })
+    }
+
+    /// `03:00-04:00` looks like two times of day.
+    fn range_note(&self) -> Option<String> {
+        let offset = self.zone.range_like.as_ref().filter(|_| self.date.is_empty())?;
+        Some(format!("{offset} is read as an offset from UTC; give a range with --from and --to"))
     }
 
     fn take(&mut self, word: &str) -> Option<()> {

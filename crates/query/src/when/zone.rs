@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::{self, AmbiguousOffset, Offset, TimeZone};
-use jiff::{Timestamp, Zoned};
+use jiff::{Timestamp, ToSpan, Zoned};
 
 use super::Reason;
 
@@ -12,6 +12,8 @@ pub(super) struct Zone {
     offset: Option<Offset>,
     named: Option<TimeZone>,
     abbreviation: Option<String>,
+    /// The offset as it was typed, if that is a dash and a time of day.
+    pub range_like: Option<String>,
 }
 
 impl Zone {
@@ -21,7 +23,13 @@ impl Zone {
         let from_utc = ["UTC", "GMT", "Z"].iter().find_map(|utc| upper.strip_prefix(utc));
         match from_utc.unwrap_or(&upper) {
             "" => self.offset = self.offset.or(Some(Offset::UTC)),
-            signed if signed.starts_with(['+', '-']) => self.offset = Some(parse_offset(signed)?),
+            signed if signed.starts_with(['+', '-']) => {
+                let offset = parse_offset(signed)?;
+                let agrees = self.offset.is_none_or(|it| it == offset || it == Offset::UTC);
+                self.offset = Some(agrees.then_some(offset)?);
+                self.range_like =
+                    (word.starts_with('-') && word.contains(':')).then(|| word.into());
+            }
             _ if word.contains('/') => self.named = Some(TimeZone::get(word).ok()?),
             _ if word.len() <= 5 && word.bytes().all(|byte| byte.is_ascii_alphabetic()) => {
                 self.abbreviation.replace(upper).is_none().then_some(())?
@@ -72,13 +80,19 @@ impl Zone {
     }
 }
 
-/// `+1`, `+01`, `+0100` or `+01:00`.
+/// `+1`, `+01`, `+0100` or `+01:00`. One that no zone has is more likely the end of a range.
 fn parse_offset(text: &str) -> Option<Offset> {
     let (sign, digits) = text.split_at(1);
     let padding = if digits.split(':').next()?.len() == 1 { "0" } else { "" };
     let zone = jiff::fmt::temporal::DateTimeParser::new()
         .parse_time_zone(format!("{sign}{padding}{digits}"));
-    zone.ok()?.to_fixed_offset().ok()
+    let offset = zone.ok()?.to_fixed_offset().ok()?;
+    let (hours, seconds) = (offset.seconds() / 3_600, offset.seconds() % 3_600);
+    let is_used = match seconds / 60 {
+        -30 => matches!(hours, -2 | -3 | -9),
+        minutes => matches!(minutes, 0 | 30 | 45),
+    };
+    (is_used && seconds % 60 == 0 && (-12..=14).contains(&hours)).then_some(offset)
 }
 
 fn offsets_in(zone: &TimeZone, at: DateTime) -> Vec<Offset> {
@@ -90,18 +104,26 @@ fn offsets_in(zone: &TimeZone, at: DateTime) -> Vec<Offset> {
 }
 
 /// What an abbreviation meant at that time in the reader's own zone, or else in all that used it.
+/// People write PST in summer too, when only Manila does. So the other season's meanings count.
 fn abbreviated(name: &str, own: &TimeZone, at: DateTime) -> Result<Offset, Reason> {
-    let meaning = |zone: &TimeZone| {
+    let meaning = |zone: &TimeZone, at| {
         offsets_in(zone, at).into_iter().find(|offset| {
             let instant = offset.to_timestamp(at);
             instant.is_ok_and(|t| zone.to_offset_info(t).abbreviation().eq_ignore_ascii_case(name))
         })
     };
-    if let Some(offset) = meaning(own) {
+    if let Some(offset) = meaning(own, at) {
         return Ok(offset);
     }
-    let zones = tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok());
-    match zones.filter_map(|zone| meaning(&zone)).sorted().dedup().collect_vec()[..] {
+    let meanings = |at| {
+        let zones = tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok());
+        zones.filter_map(|zone| meaning(&zone, at)).collect_vec()
+    };
+    let mut offsets = meanings(at);
+    if !offsets.is_empty() {
+        offsets.extend(meanings(at.saturating_sub(6.months())));
+    }
+    match offsets.into_iter().sorted().dedup().collect_vec()[..] {
         [] => Err(Reason::Impossible(format!("no zone was called {name} on {}", at.date()))),
         [only] => Ok(only),
         ref several => {
