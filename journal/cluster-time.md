@@ -34,7 +34,7 @@ the wall clock, and those three were the median. A rolling upgrade or a crash lo
 |---|---|
 | Never leap, and catch up at a tenth | Three days off would take thirty to make up. |
 | Ask an operator before any leap | Every long outage would need a person, for an accident that is far rarer. |
-| Ask the nodes that stayed up | It helps only where the uptime does too, unless just the notaries were rebooted, and they may be liars. |
+| Ask the nodes that stayed up | It helps only where the uptime does too, unless just the notaries were rebooted, and they may be liars. [Added later](fast-notaries.md). |
 | **Note when the machine booted, by the notary's clock, under the kernel's boot id** | Kept. One small file, written again after each 250 ms of slewing. |
 
 The note only caps the start. A wall clock that is behind it is still believed down to the last seal, so that an outage
@@ -42,7 +42,7 @@ can use up a lead that the cluster has.
 
 A *right* jump forward, as after a virtual machine was frozen for a day, is followed once [a quorum has held it](corrected-clocks.md).
 
-After a reboot nothing is left to go by. A fleet that was off for three days, and one that was off for a minute and boots with clocks
+After a reboot of the whole fleet nothing is left to go by. A fleet that was off for three days, and one that was off for a minute and boots with clocks
 three days fast, have the same disks and read the same clocks. Every notary must act alike in both, and in the first it has to
 resume. So the wall clock is believed there, unless that would expire all history, and the rest of the system works with time that is ahead.
 

@@ -9,7 +9,7 @@
 and moves the window if most of them agree. The question that is then asked and proven is in the cluster's time, so digests and saved files are as before.
 The notes need no wall clock that was right at the time. The seal was no place for them: 0.2.0 would refuse the header.
 
-**What cannot be done.** A fleet that boots with fast clocks reads what one that was off for that long reads, so it dates records ahead. Those dates are signed, and later
+**What cannot be done.** A whole fleet that boots with fast clocks reads what one that was off for that long reads, so it dates records ahead. Those dates are signed, and later
 records cannot be dated before them. Letting the cluster's time stand still instead would stop every hold time. So each time after the leap is shown twice, by the cluster and later by true
 clocks, and only whoever types it knows which is meant. Both are asked. If the answers differ the time is ambiguous, as at the end of summer time, until it ends in `real` or `cluster`.
 

@@ -6,7 +6,8 @@
 //! Time that has been sealed cannot be taken back. So a notary's clock is not the machine's wall
 //! clock, but slews toward it: a step on every machine at once moves the cluster's time by a tenth
 //! of the time for which it lasts. The wall clock is taken as it is only after a reboot, or once a
-//! quorum's wall clocks have stayed ahead for a minute.
+//! quorum's wall clocks have stayed ahead for a minute, and then only if the rest of the fleet does
+//! not vouch against it.
 
 use std::collections::BTreeMap;
 
@@ -32,13 +33,15 @@ pub(crate) struct Clocks {
     tell_step_at: Option<Time>,
     /// The wall clocks that are said to have stayed ahead, this notary's included.
     steps: BTreeMap<NodeId, Reading>,
+    /// The time that most nodes vouch for, and until when it counts in place of a later wall clock.
+    limit: Option<(Reading, Time)>,
 }
 
 /// What a clock said, and the steady time then.
 #[derive(Clone, Copy)]
-struct Reading {
-    clock: Time,
-    at: Time,
+pub(crate) struct Reading {
+    pub clock: Time,
+    pub at: Time,
 }
 
 /// A slower reply says too little about when the clock was read.
@@ -58,7 +61,7 @@ const HOLD_AT_START_MS: u64 = 20_000;
 /// A step is told this often, and counts for three times as long.
 const TELL_STEP_MS: u64 = 2_000;
 /// A smaller step is left to slewing.
-const MIN_STEP_MS: u64 = 3_000;
+pub(crate) const MIN_STEP_MS: u64 = 3_000;
 /// An outage of this length is believed, however short the retention.
 const MIN_OUTAGE_LIMIT_MS: u64 = 14 * 86_400_000;
 
@@ -77,6 +80,7 @@ impl Clocks {
             others: BTreeMap::new(),
             tell_step_at: Some(now.steady.plus_ms(HOLD_AT_START_MS)),
             steps: BTreeMap::new(),
+            limit: None,
         }
     }
 
@@ -95,10 +99,22 @@ impl Clocks {
         self.slewed = self.slewed.max(now.steady.minus_ms(MAX_UNSEEN_MS));
         let step_ms = now.steady.ms_since(self.slewed) / SLEW_PERIOD_MS;
         self.slewed = self.slewed.plus_ms(step_ms * SLEW_PERIOD_MS);
-        self.set(within(now.wall, self.own(now), step_ms), now);
-        let is_ahead = now.wall.ms_since(self.own(now)) > MIN_STEP_MS;
+        let limit = self.limit.filter(|&(_, until)| now.steady < until);
+        let wall = limit.map_or(now.wall, |(limit, _)| now.wall.min(limit.advanced_to(now)));
+        self.set(within(wall, self.own(now), step_ms), now);
+        let is_ahead = self.is_wall_ahead(Now { wall, ..now });
         self.tell_step_at =
             is_ahead.then(|| self.tell_step_at.unwrap_or(now.steady.plus_ms(HOLD_MS)));
+    }
+
+    pub fn is_wall_ahead(&self, now: Now) -> bool {
+        now.wall.ms_since(self.own(now)) > MIN_STEP_MS
+    }
+
+    /// For a while, the wall clock is taken to read no later than a clock that reads this now.
+    pub fn limit(&mut self, clock: Option<Time>, for_ms: u64, now: Now) {
+        let until = now.steady.plus_ms(for_ms);
+        self.limit = clock.map(|clock| (Reading { clock, at: now.steady }, until));
     }
 
     /// The wall clock, whenever it is time to say that it has stayed ahead.
@@ -134,9 +150,13 @@ impl Clocks {
         }
     }
 
+    pub fn has_read(&self, notary: NodeId) -> bool {
+        self.others.contains_key(&notary)
+    }
+
     /// Brings this notary's clock near the median, once liars cannot be half of the readings.
     pub fn keep_near_median(&mut self, committee: &Committee, now: Now) {
-        let read = committee.notaries.iter().filter(|notary| self.others.contains_key(notary));
+        let read = committee.notaries.iter().filter(|&&notary| self.has_read(notary));
         if read.count() + 1 >= committee.quorum {
             let median = self.median(&committee.notaries, now);
             self.set(within(self.own(now), median, MAX_OFFSET_MS), now);
@@ -164,7 +184,7 @@ impl Clocks {
 }
 
 impl Reading {
-    fn advanced_to(self, now: Now) -> Time {
+    pub fn advanced_to(self, now: Now) -> Time {
         self.clock.plus_ms(now.steady.ms_since(self.at))
     }
 }

@@ -41,7 +41,7 @@ impl WriteBehind {
         let must_wait = match message {
             Message::Vote(_) | Message::Wish { .. } => true,
             // It repeats the last wish.
-            Message::Standing(_) => self.holds_wish(),
+            Message::Standing(_) | Message::Unsure(_) => self.holds_wish(),
             _ => false,
         };
         let held = match &mut self.writing {

@@ -47,3 +47,78 @@ fn short_steps_do_not_add_up_to_a_held_one() {
     }
     assert!(fleet.promises.latest().header.time < fleet.now().plus_ms(15_000));
 }
+
+fn lead_ms(fleet: &Fleet) -> u64 {
+    fleet.promises.latest().header.time.ms_since(fleet.now())
+}
+
+#[test]
+fn notaries_that_boot_with_clocks_ahead_go_by_the_nodes_that_kept_running() {
+    for seed in seeds(5) {
+        let mut fleet = Fleet::healthy([15, 20, 20, 15, 70][seed as usize % 5], seed);
+        fleet.network.loss = 0.01;
+        let mut booting = fleet.notaries();
+        booting.truncate(if seed % 5 < 2 { fleet.rosters.duties().quorum() } else { usize::MAX });
+        booting.iter().for_each(|&notary| fleet.machine(notary).crash());
+        fleet.run(5_000);
+        for notary in booting {
+            fleet.machine(notary).clock_error_ms = HOUR_MS;
+            fleet.start(notary);
+            fleet.run(300 * (seed % 2));
+        }
+        fleet.run_until(20_000, Fleet::is_healthy);
+        for _ in 0..9 {
+            fleet.run(10_000);
+            assert!(
+                lead_ms(&fleet) < 1_000 && fleet.is_healthy(),
+                "seed {seed}: {}",
+                lead_ms(&fleet)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_step_of_the_notaries_is_followed_only_once_most_nodes_have_made_it() {
+    let mut fleet = Fleet::healthy(20, 1);
+    fleet.notaries().iter().for_each(|&notary| fleet.machine(notary).clock_error_ms = HOUR_MS);
+    fleet.run(150_000);
+    assert!(lead_ms(&fleet) < 1_000, "{}", lead_ms(&fleet));
+    fleet.machines[..11].iter_mut().for_each(|machine| machine.clock_error_ms = HOUR_MS);
+    fleet.run_until(90_000, |fleet| lead_ms(fleet) > HOUR_MS as u64 - 10_000);
+}
+
+/// One node that has kept running could be a liar. Clocks that never agreed with a seal say nothing.
+#[test]
+fn a_fleet_that_was_off_resumes_whatever_one_node_or_unset_clocks_say() {
+    let mut fleet = Fleet::healthy(20, 1);
+    let notaries = fleet.notaries();
+    let others: Vec<_> = fleet.machines.iter().map(|it| it.node).collect();
+    for node in others.into_iter().filter(|node| !notaries.contains(node)).skip(1) {
+        fleet.machine(node).crash();
+    }
+    for notary in notaries {
+        fleet.machine(notary).crash();
+        fleet.machine(notary).clock_error_ms = HOUR_MS;
+    }
+    fleet.run(1_000);
+    fleet.start_all();
+    fleet.run_until(10_000, |fleet| lead_ms(fleet) > HOUR_MS as u64 - 10_000);
+}
+
+/// The replies wait in its socket, and then read like clocks that are minutes behind.
+#[test]
+fn a_pause_while_notaries_ask_the_time_sets_no_clock_back() {
+    for asked_for_ms in [0, 1, 2, 5, 10] {
+        let mut fleet = Fleet::healthy(20, 1);
+        let notaries = fleet.notaries();
+        notaries.iter().for_each(|&notary| fleet.machine(notary).crash());
+        fleet.run(1_000);
+        notaries.iter().for_each(|&notary| fleet.start(notary));
+        fleet.run(asked_for_ms);
+        let woken = fleet.now().plus_ms(120_000);
+        notaries.iter().for_each(|&notary| fleet.machine(notary).pause_until(woken));
+        fleet.run(120_000);
+        fleet.run_until(10_000, Fleet::is_healthy);
+    }
+}

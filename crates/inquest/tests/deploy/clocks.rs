@@ -40,6 +40,29 @@ fn notaries_that_restart_under_stepped_clocks_seal_no_future() {
 }
 
 #[test]
+fn notaries_that_boot_with_clocks_ahead_seal_no_future_while_other_nodes_run() {
+    let mut site = Site::running(11);
+    site.sealed_now();
+    let nodes = site.run(&["status"])["nodes"].as_array().unwrap().clone();
+    let notaries = nodes.iter().filter(|node| node["notary"] == true);
+    let quorum: Vec<_> = notaries.map(|node| node["name"].as_str().unwrap()).take(5).collect();
+    for name in &quorum {
+        site.kill(name);
+        fs::remove_file(site.path(&format!("nodes/{name}/notary/clock"))).unwrap();
+        site.set_clock(name, HOUR_S);
+    }
+    quorum.iter().for_each(|name| site.start(name));
+    quorum.iter().for_each(|name| site.await_ready(name));
+
+    // A step that is found at a start would be followed after 20 s.
+    let past_the_step = Time::now().plus_ms(25_000);
+    eventually("later seals", || site.status(quorum[0]).unwrap().horizon > past_the_step);
+    let written = site.run(&["put", quorum[0], "originate(10.1.0.0/16)"]);
+    let date = Time::parse(written["time"].as_str().unwrap()).unwrap();
+    assert!(date < Time::now().plus_ms(3_000), "{date}");
+}
+
+#[test]
 fn a_fleet_that_was_off_for_days_resumes_and_a_slow_asker_misses_nothing() {
     let mut site = running_with_clocks([0.0; 4]);
     reboot(&mut site, 72.0 * HOUR_S);

@@ -36,7 +36,9 @@ impl Notary {
         let (asked, wait_ms): (Vec<_>, _) = match &self.waking {
             Some(waking) => {
                 let height = self.height.number;
-                let unheard = notaries.iter().filter(|&&it| waking.wants_to_hear(it, height));
+                let unheard = notaries
+                    .iter()
+                    .filter(|&&it| waking.wants_to_hear(it, height) || !self.clocks.has_read(it));
                 (unheard.collect(), self.height.intervals.repeat_ms())
             }
             None => {
@@ -84,7 +86,9 @@ impl Notary {
             lock: height.lock.clone().filter(|_| theirs < (height.number, height.locked_round())),
         };
         if self.listening.is_none() || !self.is_seated() {
-            self.send(from, Message::Standing(Box::new(standing)));
+            let reply =
+                if self.timekeeping.doubts_start() { Message::Unsure } else { Message::Standing };
+            self.send(from, reply(Box::new(standing)));
         }
         self.tell_rollbacks(from, false);
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
@@ -92,14 +96,16 @@ impl Notary {
         }
     }
 
-    pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing) {
+    pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing, has_clock: bool) {
         let asked = Time(standing.nonce.wrapping_sub(self.greeting.salt));
         if !(self.greeting.started..=self.now.steady).contains(&asked) {
             return;
         }
         self.handover.hear(from, self.now.steady);
-        self.clocks.read(from, standing.clock, asked, self.now);
-        self.clocks.keep_near_median(&self.height.committee, self.now);
+        if has_clock {
+            self.clocks.read(from, standing.clock, asked, self.now);
+            self.clocks.keep_near_median(&self.height.committee, self.now);
+        }
         if let Some(waking) = &self.waking {
             let rank = |lock: &crate::Quorum| (lock.header.height, lock.votes.round);
             let best = waking.lock.as_deref().map(rank);
