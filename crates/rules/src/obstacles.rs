@@ -30,6 +30,8 @@ pub enum Obstacle {
     Blocked { rule: RuleId, by: Position },
     /// The rule's condition `text` is false of the records `on`.
     Condition { rule: RuleId, text: String, on: Support },
+    /// With the count or the `every` in `text`, the rule would cite too many records.
+    TooWide { rule: RuleId, text: String },
     /// The rules give a tuple that matches, but prefer another for its key.
     Outranked { candidate: Derivation, winner: Derivation },
     /// The rules give this tuple, and the node does not hold it. A send is owed until the next
@@ -129,7 +131,7 @@ impl Program {
     ) {
         way.obstacles.extend(self.blame(solver, step));
         // The other checks can be run again only if none was left out.
-        if !way.is_partial {
+        if !way.is_partial && !way.is_too_wide() {
             let counts = short_counts(solver, plan, step);
             way.short.extend(counts.into_iter().map(|rows| self.wanted(rows, &solver.scratch.env)));
         }
@@ -143,10 +145,14 @@ impl Program {
         let rule = solver.rule.id;
         let missing =
             |probe, solver: &Solver<S>| Obstacle::Missing(self.wanted(probe, &solver.scratch.env));
-        let filter = match step {
+        let (filter, binds) = match step {
             Step::Join(probe) => return vec![missing(probe, solver)],
-            Step::Filter { filter, .. } => &solver.rule.body.filters[*filter],
+            Step::Filter { filter, binds } => (&solver.rule.body.filters[*filter], *binds),
         };
+        if is_too_wide(solver, &filter.check, binds) {
+            let limit = format!("within the limit of {MAX_SUPPORT} causes for one record");
+            return vec![Obstacle::TooWide { rule, text: format!("{}, {limit}", filter.text) }];
+        }
         let (mut into, mut on) = (Vec::new(), solver.partial_support());
         match &filter.check {
             Check::Not(rows) => solver.each(rows, |_, row| {
@@ -166,14 +172,7 @@ impl Program {
             Check::Let { .. } | Check::Test { .. } => {}
         }
         if into.is_empty() {
-            // An `every` that lacks no partner can only have failed for its size.
-            let is_too_wide = matches!(filter.check, Check::Every { .. }) || on.len() > MAX_SUPPORT;
-            let mut text = filter.text.clone();
-            if is_too_wide {
-                text += &format!(", within the limit of {MAX_SUPPORT} causes for one record");
-                on = solver.partial_support();
-            }
-            into.push(Obstacle::Condition { rule, text, on });
+            into.push(Obstacle::Condition { rule, text: filter.text.clone(), on });
         }
         into
     }
@@ -194,6 +193,17 @@ impl Program {
         let is_held = reader.list(key).iter().any(|(_, held)| pattern.matches(held));
         (!is_held).then_some(Obstacle::Owed(winner))
     }
+}
+
+/// Whether a check that has stopped a rule did so for its size, or would once it passed.
+fn is_too_wide<S: Source>(solver: &mut Solver<S>, check: &Check, binds: bool) -> bool {
+    let cited = match check {
+        Check::Count { rows, .. } => solver.count(rows),
+        Check::Every { rows, .. } => 2 * solver.count(rows),
+        _ => return false,
+    };
+    // One that passes was too much together with the others.
+    cited + solver.rule.body.atoms.len() > MAX_SUPPORT || solver.run(check, binds).is_some()
 }
 
 /// The first plan accounts for every way to fail. But if it starts by listing one table, such as a

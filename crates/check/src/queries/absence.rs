@@ -24,6 +24,7 @@ pub(crate) use self::holding::Holding;
 pub use self::outset::WhyNotQuery;
 pub(crate) use self::outset::{Fate, Outset, WhyNotFinding};
 pub(crate) use self::premises::{LastChange, Premises};
+pub(crate) use self::severed::Dropped;
 use self::sweep::{Instant, Sweep};
 pub(crate) use self::ways::{Contest, Hindrance, Way};
 use super::changes::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, is_quiet, under_prefix};

@@ -8,7 +8,7 @@ use inquest_rules::{Cause, Kind};
 use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 
-use crate::stage::id;
+use crate::stage::{PREFIX, id};
 use crate::stories::{Story, World};
 
 #[test]
@@ -54,6 +54,31 @@ fn under_recursion_the_causes_are_the_cures() {
 #[test]
 fn under_recursion_through_a_negation_the_causes_are_the_cures() {
     judge_stories(60, |_| World::widest("closed"));
+}
+
+#[test]
+fn of_a_lost_selection_among_routes_each_cause_matters() {
+    let (mut judged, mut wrong) = (0, Vec::new());
+    for seed in 0..60 {
+        let story = Story::play(seed, |random| World::routing(random, 6));
+        let inputs = inputs_of(&story);
+        for (node, hop) in (0..6).cartesian_product(0..6).filter(|(node, hop)| node != hop) {
+            let asked = &format!("route({PREFIX}, r-{hop})");
+            let answer = story.stage.why_not(node, asked);
+            if answer.outcome == Some(Outcome::LostSelection) {
+                let case = Case { story: &story, inputs: &inputs, node, asked, stands: false };
+                judged += 1;
+                if let Err(flaw) = case.judge_selection(&answer) {
+                    let answer = describe(&story, &answer);
+                    wrong.push(format!(
+                        "seed {seed}, r-{node} {asked}: {flaw}; {answer} || {story}"
+                    ));
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} wrong answers of {judged}:\n{}", wrong.len(), wrong.join("\n"));
+    assert!(judged > 60, "only {judged} questions");
 }
 
 /// The last change of an input.
@@ -183,6 +208,32 @@ impl Case<'_> {
             }
         }
         Ok(!cures.is_empty())
+    }
+
+    /// If taking one input away or back is a cure, each cause is one with some value, or is half of one.
+    fn judge_selection(&self, answer: &Answer) -> Result<(), String> {
+        let is_named = |input: &&Input| answer.root_causes.contains(&input.id);
+        let is_undone = |input: &&Input| self.is_cured_by(&[&self.edit(input, &input.before)]);
+        let is_change = |input: &&Input| self.story.changes.iter().any(|it| it.id == input.id);
+        let cures = self.inputs.iter().filter(is_undone).collect_vec();
+        let named = self.inputs.iter().filter(is_named).flat_map(|it| self.other_values(it));
+        let partners = named.filter(|edit| !self.is_cured_by(&[edit])).collect_vec();
+        let is_bystander = |input: &&Input| {
+            !self.other_values(input).iter().any(|edit| {
+                let is_other = |it: &&Edit| (it.node, &it.key) != (edit.node, &edit.key);
+                let mut partners = partners.iter().filter(is_other);
+                self.is_cured_by(&[edit]) || partners.any(|it| self.is_cured_by(&[edit, it]))
+            })
+        };
+        if !answer.is_clean() {
+            return Err("it is not clean".to_owned());
+        } else if let Some(cure) = cures.iter().find(|it| is_change(it) && !is_named(it)) {
+            return Err(format!("it omits {}", cure.id));
+        }
+        match self.inputs.iter().filter(is_named).find(is_bystander) {
+            Some(input) if !cures.is_empty() => Err(format!("{} is a bystander", input.id)),
+            _ => Ok(()),
+        }
     }
 
     fn has_cure_of_two(&self) -> bool {

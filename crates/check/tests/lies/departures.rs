@@ -4,8 +4,9 @@ use inquest_check::answer::{Kind, Outcome};
 use inquest_check::{Answer, Question, Subject};
 use inquest_log::ResetReason;
 use inquest_roster::{Member, Standing};
+use inquest_rules::Engine;
 
-use crate::stage::{PREFIX, ROUTE, Stage, id, key};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key};
 
 const EXCLUDED: [Standing; 2] = [Standing::Retired, Standing::Quarantined];
 
@@ -84,6 +85,71 @@ fn an_older_withdrawal_does_not_hide_the_exclusion_of_the_last_origin() {
         assert_cause(&answer, Outcome::Withdrawn, "r-1", Kind::Reset);
         assert_eq!(answer.root_causes.len(), 2, "the older withdrawal is a cure too");
     }
+}
+
+/// The prefix has moved from `r-4` to `r-0`, at the other end of a chain.
+fn after_a_move() -> Stage {
+    let mut stage = withdrawn_at(4, &[(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.wait(9);
+    stage
+}
+
+#[test]
+fn an_older_withdrawal_does_not_hide_the_exclusion_of_a_node_on_the_way() {
+    for standing in EXCLUDED {
+        let mut stage = after_a_move();
+        exclude(&mut stage, 2, standing);
+        let question =
+            stage.question(Subject::WhyNot { node: id(4), pattern: stage.pattern(ROUTE) });
+        let before = answer(&stage, &question);
+        assert_cause(&before, Outcome::Withdrawn, "r-3", Kind::Reset);
+        assert_eq!(before.root_causes.len(), 2, "the older withdrawal is a cure too");
+        readmit(&mut stage, 2);
+        assert_eq!(answer(&stage, &question).digest, before.digest);
+    }
+}
+
+#[test]
+fn an_older_withdrawal_does_not_hide_a_node_that_died_before_it_was_retired() {
+    for dead in [0, 2] {
+        let mut stage = after_a_move();
+        stage.nodes[dead].is_dead = true;
+        stage.nodes[dead].outgoing.fill(None);
+        stage.wait(4);
+        stage.reset(dead + 1, dead);
+        stage.wait(1);
+        exclude(&mut stage, dead, Standing::Retired);
+        let answer = stage.why_not(4, ROUTE);
+        assert_eq!(answer.root_causes[0], answer.vertex(dead + 1, Kind::Reset).id);
+    }
+}
+
+#[test]
+fn an_older_withdrawal_does_not_hide_the_exclusion_of_two_nodes_in_a_row() {
+    let mut stage = after_a_move();
+    (1..3).for_each(|node| stage.nodes[node].is_dead = true);
+    stage.amend(|roster| roster.nodes[1].standing = Standing::Retired);
+    exclude(&mut stage, 2, Standing::Retired);
+    assert_cause(&stage.why_not(4, ROUTE), Outcome::Withdrawn, "r-3", Kind::Reset);
+}
+
+/// `r-2` took its route from `r-3`, and so had offered it none.
+#[test]
+fn an_excluded_node_that_would_have_offered_another_route_is_a_cause() {
+    let mut stage = Stage::converged(&[(0, 1, 9), (1, 2, 1), (2, 3, 1), (3, 4, 1)]);
+    stage.put(4, &format!("originate({PREFIX})"));
+    stage.wait(9);
+    exclude(&mut stage, 2, Standing::Retired);
+    // It is gone, and does not answer what the stage goes on delivering.
+    stage.nodes[2].engine = Engine::new(stage.cluster.latest_program().clone(), id(2));
+    stage.retract(4, &format!("originate({PREFIX})"));
+    stage.wait(2);
+    let answer = stage.why_not(4, ROUTE);
+    let causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+    let causes: Vec<_> = causes.map(|it| format!("{} {}", it.node, it.tuple)).collect();
+    assert!(answer.is_clean() && causes.len() == 2, "{causes:?}");
+    assert!(causes.iter().any(|it| it.starts_with("r-3") && it.contains("(r-2")), "{causes:?}");
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Logs that are built to cost a checker dear.
 
-use inquest_check::{Claim, Evidence, Lookup, Subject, View};
+use inquest_check::{Answer, Claim, Evidence, Lookup, Subject, View};
 use inquest_find::serve;
 use inquest_log::{Key, Message, Touched};
 use inquest_roster::{Hash, Member, SecretKey};
+use inquest_rules::MAX_SUPPORT;
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -153,4 +154,30 @@ fn evidence_at_a_hub_does_not_grow_with_its_peers() {
         let claim = Claim::Outdone { key: key.clone(), before: honest, among: among.to_vec() };
         assert!(prove(claim).is_none());
     }
+}
+
+/// The parts lack their pieces, and to give those would not help.
+#[test]
+fn a_rule_that_would_cite_too_much_is_explained_by_that_limit() {
+    let rules = "input part(index: int). input piece(index: int). input start().
+        derived whole(). derived all().
+        rule gather: whole() :- start(), every part(Index) has part(Index).
+        rule join: all() :- start(), every part(Index) has piece(Index).";
+    let mut stage = Stage::of(1, rules, &[]);
+    let from = stage.now;
+    (0..MAX_SUPPORT / 2).for_each(|index| _ = stage.put(0, &format!("part({index})")));
+    stage.put(0, "start()");
+    stage.wait(2);
+    let names_limit = |answer: &Answer| {
+        answer.vertices[0].note.as_ref().is_some_and(|it| it.contains("limit of 262144 causes"))
+    };
+    for text in ["whole()", "all()"] {
+        let answer = stage.why_not(0, text);
+        assert!(answer.is_clean() && names_limit(&answer), "{text}: {:?}", answer.missing);
+        assert_eq!(answer.root_causes, [answer.vertices[0].id.clone()]);
+    }
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern("whole()") });
+    question.scope.from = from;
+    assert!(names_limit(&stage.walk(question).1.answer));
 }

@@ -9,7 +9,8 @@ mod staying;
 
 use inquest_check::answer::{Kind, Outcome, Vertex};
 use inquest_check::{Answer, Scope, Subject};
-use inquest_rules::STANDARD;
+use inquest_rules::{STANDARD, Value};
+use itertools::Itertools;
 
 use crate::stage::{PREFIX, ROUTE, Stage, id};
 
@@ -245,4 +246,59 @@ fn what_came_during_the_window_is_not_blamed() {
     let sent = format!("r-1 InFlight advert(to r-2, {PREFIX}, 1, [r-1, r-0])");
     assert_reason(&answer, Outcome::SentNotReceived, &sent);
     assert_eq!(answer.root_causes.len(), 1);
+}
+
+/// `r-1` routes through `r-0`, so it has offered `r-0` nothing. It would, if `r-0` had no origin.
+#[test]
+fn a_route_is_not_lost_to_an_origin_whose_replacement_is_unheard_of() {
+    let links = [(0, 1, 1), (1, 2, 2), (2, 3, 9), (0, 3, 1), (1, 4, 1)];
+    let mut stage = Stage::converged(&links);
+    stage.put(2, ORIGIN);
+    stage.wait(2);
+    let asked = &format!("route({PREFIX}, r-2)");
+    let expected = ["r-0 Input link(r-3, 1)", "r-3 Input link(r-0, 1)", "r-3 Input link(r-2, 9)"];
+    let answer = stage.why_not(3, asked);
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::LostSelection));
+    assert_eq!(causes(&answer).into_iter().sorted().collect_vec(), expected);
+}
+
+#[test]
+fn a_lost_selection_does_not_wait_for_a_node_that_its_peers_have_given_up() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (0, 2, 1), (1, 2, 5), (0, 3, 1)]);
+    stage.put(1, ORIGIN);
+    stage.put(3, "originate(11.0.0.0/8)");
+    stage.wait(2);
+    stage.nodes[3].is_dead = true;
+    stage.nodes[3].outgoing.fill(None);
+    stage.wait(4);
+    stage.reset(0, 3);
+    stage.wait(1);
+    let answer = stage.why_not(2, &format!("route({PREFIX}, r-1)"));
+    assert!(answer.is_clean() && !causes(&answer).contains(&format!("r-0 Input {ORIGIN}")));
+}
+
+#[test]
+fn in_a_large_fleet_each_cause_of_a_lost_selection_is_tried() {
+    let mut stage = Stage::of(96, STANDARD, &mesh(96));
+    stage.put(0, ORIGIN);
+    stage.wait(2);
+    let before = stage.event(40, stage.held(40, ROUTE)).tuple;
+    stage.put(52, ORIGIN);
+    stage.wait(2);
+    let Some(Value::Node(hop)) = stage.cluster.latest_program().values(&before)[1] else {
+        panic!("a route has a next hop")
+    };
+    let asked = &format!("route({PREFIX}, r-{})", hop.index());
+    for is_sole_origin in [false, true] {
+        if is_sole_origin {
+            stage.retract(0, ORIGIN);
+            stage.wait(2);
+        }
+        let answer = stage.why_not(40, asked);
+        assert!(answer.is_clean() && answer.searched_from.is_none(), "{:?}", answer.missing);
+        assert!(answer.vertices[0].note.iter().all(|it| !it.contains("tried")));
+        if !is_sole_origin {
+            assert_reason(&answer, Outcome::LostSelection, &format!("r-52 Input {ORIGIN}"));
+        }
+    }
 }

@@ -152,10 +152,8 @@ fn of_what_holds_up_a_blocker_the_newest_comes_first() {
     assert_eq!(answer.root_causes[0], change, "{:?}", describe(&answer));
 }
 
-/// See `journal/open-lost-routes.md`.
 #[test]
-#[should_panic(expected = "an origin that does not matter is a cause")]
-fn known_issue_a_route_is_not_lost_to_an_origin_that_another_would_replace() {
+fn a_route_is_not_lost_to_an_origin_that_another_would_replace() {
     let mut stage = Stage::converged(&[(0, 1, 1), (0, 2, 1), (1, 2, 5)]);
     stage.put(1, &format!("originate({PREFIX})"));
     stage.wait(2);

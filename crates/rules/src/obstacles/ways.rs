@@ -39,6 +39,10 @@ impl Way {
         Self { obstacles, on, counted, is_guess, is_partial, rule, bound, short }
     }
 
+    pub fn is_too_wide(&self) -> bool {
+        self.obstacles.iter().any(|it| matches!(it, Obstacle::TooWide { .. }))
+    }
+
     pub fn missing(&self) -> impl Iterator<Item = &Pattern> {
         self.obstacles.iter().filter_map(|obstacle| match obstacle {
             Obstacle::Missing(pattern) | Obstacle::Unmet(pattern) => Some(pattern),

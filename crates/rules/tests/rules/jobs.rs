@@ -134,6 +134,6 @@ fn a_rule_that_would_cite_too_much_names_the_limit() {
 
     let whole = network.pattern("whole()");
     let Ok(obstacles) = network.program.obstacles(NodeId(0), &whole, &mut network.nodes[0].engine);
-    let [Obstacle::Condition { text, .. }] = &obstacles[..] else { panic!("{obstacles:?}") };
+    let [Obstacle::TooWide { text, .. }] = &obstacles[..] else { panic!("{obstacles:?}") };
     assert!(text.contains("limit of 262144 causes"), "{text}");
 }

@@ -119,7 +119,9 @@ impl Network {
             Obstacle::Blocked { by, .. } => {
                 format!("blocked by {}", show(&self.nodes[node].event(*by).unwrap().tuple))
             }
-            Obstacle::Condition { text, .. } => format!("not {text}"),
+            Obstacle::Condition { text, .. } | Obstacle::TooWide { text, .. } => {
+                format!("not {text}")
+            }
             Obstacle::Outranked { candidate, winner } => {
                 format!("lost on {}", self.program.decided_by(winner, candidate))
             }

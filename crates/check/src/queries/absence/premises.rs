@@ -11,7 +11,7 @@ use super::super::changes::{SNAPSHOTS_FOR_ALL, superseded};
 use super::super::state::held_before;
 use super::history::{History, replaced_by, row_of};
 use super::sweep::Instant;
-use super::{is_given, senders};
+use super::{is_given, senders, severed};
 use crate::{Scope, View};
 
 /// How many earlier values of one input are tried.
@@ -82,6 +82,17 @@ impl Premises {
         }
         let changes = changes.into_values().map(LastChange::with_each_value_once).collect();
         Ok(Self::Given { rows, changes, unsearched: history.unsearched })
+    }
+
+    /// Leaves out each sender whose link had been reset, and had not come back.
+    pub(super) fn without_severed(mut self, view: &View, scope: &Scope) -> Read<Self> {
+        if let Self::Believed { senders, .. } = &mut self {
+            for sender in std::mem::take(senders) {
+                let is_up = severed::dropped(view, scope, sender.0)?.is_empty();
+                senders.extend(is_up.then_some(sender));
+            }
+        }
+        Ok(self)
     }
 
     /// The keys that these depend on, each with its node.

@@ -1,18 +1,53 @@
-//! A link that was reset, and that no session has reopened.
+//! A link that was reset, and that no session has reopened, and a node that stood still.
 
-use inquest_log::{LinkKey, Reach, Read};
-use inquest_roster::{NodeId, Position};
+use foldhash::HashSet;
+use inquest_log::{LinkKey, Reach, Read, Record};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern};
 
+use super::roster_at;
 use crate::queries::changes::SNAPSHOTS_FOR_ONE;
+use crate::queries::trail::stalled_until;
 use crate::{Scope, View};
 
 /// How many of the beliefs that went in the reset are listed.
 const MAX_DROPPED: usize = 8;
 
-/// The first records that dropped a belief in the reset, each with the send as the peer has it. None
-/// if a session from the peer stood at the end of the window.
-pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<Vec<(Position, Pattern)>> {
+/// A record that dropped a belief in a reset.
+#[derive(Debug)]
+pub(crate) struct Dropped {
+    pub position: Position,
+    pub time: Time,
+    /// The send, as the peer has it.
+    pub sent: Pattern,
+}
+
+/// A node was paused or down at the end of a window.
+#[derive(Debug)]
+pub(crate) struct Standstill {
+    /// It began no sooner.
+    pub since: Time,
+    /// The peers that it had a session to, which are those that can have missed it.
+    pub peers: Vec<NodeId>,
+}
+
+impl Standstill {
+    pub(super) fn read(view: &View, scope: &Scope) -> Read<Option<Self>> {
+        if stalled_until(view, scope.to)? <= scope.to {
+            return Ok(None);
+        }
+        let sessions =
+            view.log.state(&LinkKey::Outgoing.prefix(), view.position_after(scope.to)?)?;
+        let keys: HashSet<_> = sessions.iter().map(|it| &it.key).collect();
+        let fleet = roster_at(view, scope.to)?.active();
+        let peers = fleet.filter(|&peer| keys.contains(&LinkKey::Outgoing.of(peer))).collect();
+        Ok(Some(Self { since: view.log.block_by_time(scope.to)?.opened, peers }))
+    }
+}
+
+/// The first records that dropped a belief in the reset. None if a session from the peer stood at the
+/// end of the window.
+pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<Vec<Dropped>> {
     let (key, end) = (LinkKey::Incoming.of(peer), view.position_after(scope.to)?);
     let mut dropped = Vec::new();
     if end <= view.floor || view.log.version(&key, end)?.is_some() {
@@ -24,14 +59,14 @@ pub(super) fn dropped(view: &View, scope: &Scope, peer: NodeId) -> Read<Vec<(Pos
         return Ok(dropped);
     };
     for position in reset.position + 1..end {
-        let entry = view.log.record(position)?.entry;
+        let Record { entry, time, .. } = view.log.record(position)?;
         if entry.opens_step() || dropped.len() == MAX_DROPPED {
             break;
         }
         let went = entry.event().filter(|it| it.cause == Cause::Reset { reset: reset.position });
         let keys = went.and_then(|it| view.cluster.latest_program().pattern_of_key(it.tuple.key()));
         let keys = keys.filter(|it| it.is_message() && it.peer() == Some(peer));
-        dropped.extend(keys.map(|it| (position, it.mirrored(view.node()))));
+        dropped.extend(keys.map(|it| Dropped { position, time, sent: it.mirrored(view.node()) }));
     }
     Ok(dropped)
 }

@@ -13,8 +13,7 @@ use inquest_rules::{Facts, Kind, Obstacle, Pattern, Program, Tuple, Way};
 
 use super::ways::Ways;
 use super::{Absence, is_given};
-use crate::queries::changes::is_quiet;
-use crate::queries::effects::all_versions;
+use crate::queries::changes::{MAX_VERSIONS, is_quiet, versions};
 use crate::view::tuples_matching;
 use crate::{Scope, View};
 
@@ -91,7 +90,9 @@ impl<'a> Sweep<'a> {
             cost += instant.cost;
             for pattern in instant.read {
                 if watched.insert(pattern.clone()) {
-                    let later = all_versions(self.view, &pattern, at..window.end)?;
+                    let (later, is_cut) =
+                        versions(self.view, &pattern, at..window.end, MAX_VERSIONS)?;
+                    cost += if is_cut { MAX_COST + 1 } else { 0 };
                     changes.extend(later.iter().map(|version| version.position));
                 }
             }

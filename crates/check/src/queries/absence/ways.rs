@@ -54,6 +54,8 @@ pub(crate) enum Hindrance {
         /// What it held back, unless that was an input.
         on: Option<Tuple>,
     },
+    /// The rule would cite too many records for this condition.
+    TooWide(String),
 }
 
 /// A selection that a match lost.
@@ -66,6 +68,8 @@ pub(crate) struct Contest {
     pub decided_by: String,
     /// Since when the key has had a value that wins. What the winner gained later decided nothing.
     pub since: Option<Time>,
+    /// Since when it has had any value, as far as that was searched.
+    pub held_since: Time,
     /// The node fell back on that value, so it won by no change of its own.
     pub is_fallback: bool,
     pub has_ever_won: bool,
@@ -122,6 +126,13 @@ impl<'a, 'i> Ways<'a, 'i> {
     /// `present` are the ways that the rules have just named for this state.
     pub fn complete(&mut self, mut present: Vec<rules::Way>) -> Read<Vec<Way>> {
         let program = self.state.program;
+        // Nothing that is put back makes a group smaller.
+        for way in present.extract_if(.., |way| way.is_too_wide()) {
+            self.add(&way, Vec::new(), &[])?;
+        }
+        if present.is_empty() {
+            return Ok(std::mem::take(&mut self.found));
+        }
         let is_range_of_inputs = |keys: &&Pattern| {
             !keys.is_exact() && program.table(keys.table()).is_some_and(|it| it.kind == Kind::Input)
         };
@@ -298,6 +309,7 @@ impl<'a, 'i> Ways<'a, 'i> {
                 Obstacle::Condition { text, on, .. } => {
                     Some(Hindrance::Condition { text: text.clone(), on: self.subject_among(on)? })
                 }
+                Obstacle::TooWide { text, .. } => Some(Hindrance::TooWide(text.clone())),
                 Obstacle::Outranked { candidate, winner } => self
                     .contest(candidate, winner, &lacking)?
                     .map(|it| Hindrance::Outranked(Box::new(it))),
@@ -374,6 +386,11 @@ impl<'a, 'i> Ways<'a, 'i> {
             let values = before.zip(derivation_of(&record));
             Ok(Some((record.time, values.is_some_and(|(old, new)| program.outranks(&old, &new)))))
         })?;
+        let mut history = self.history.clone();
+        let came = history.find(&key, |change| match replaced_by(view, change)? {
+            Some(_) => Ok(None),
+            None => Ok(Some(view.cause(change.position)?.time)),
+        })?;
         let candidates = program.evaluate(view.node(), &key, self.state)?;
         // Whatever has the key of a tuple that is only supposed does not hold the loser up.
         let mut loser = keys_of(view, &candidate.support, self.state.before)?;
@@ -384,6 +401,7 @@ impl<'a, 'i> Ways<'a, 'i> {
             loser,
             decided_by: program.decided_by(winner, candidate),
             since: overtaking.map(|(time, _)| time),
+            held_since: came.or(history.unsearched).unwrap_or(self.scope.cutoff()),
             is_fallback: overtaking.is_some_and(|(_, is_fallback)| is_fallback),
             has_ever_won: self.ending.is_some(),
         }))

@@ -35,7 +35,7 @@ pub(super) fn behind_until(
 
 /// A running node closes a block at every interval, even an empty one. If the block that was open at
 /// `since` took over two intervals, the node was paused or down until it closed.
-pub(super) fn stalled_until(view: &View, since: Time) -> Read<Time> {
+pub(crate) fn stalled_until(view: &View, since: Time) -> Read<Time> {
     let block = view.log.block_by_time(since)?;
     let block_ms = view.rules_at(block.positions.end.saturating_sub(1))?.1.block_ms;
     let stalled = block.closed.ms_since(block.opened) > block_ms.saturating_mul(2);

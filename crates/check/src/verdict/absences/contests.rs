@@ -34,6 +34,11 @@ impl Graph<'_> {
         Goal::Selection(self.why_not.selections.len() - 1)
     }
 
+    /// Since when the key of some selection has had a value.
+    pub(super) fn contested_since(&self) -> Option<Time> {
+        self.why_not.selections.iter().map(|it| it.contest.held_since).min()
+    }
+
     /// The ways to win each selection. Call this once all vertices are expanded.
     pub(super) fn ways_to_win(&self) -> Vec<Way> {
         let (mut found, ways) =

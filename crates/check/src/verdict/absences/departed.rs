@@ -1,14 +1,15 @@
-//! The inputs of nodes that the roster has excluded. No absence leads to those nodes.
+//! What the nodes that the roster has excluded had, and would send. No absence leads to those nodes.
 
-use inquest_log::Entry;
+use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 
 use super::Reason;
-use super::cures::{Cures, Leaf};
+use super::cures::{Goal, Leaf};
+use super::replica::Replica;
 use crate::WhyNotQuery;
 use crate::queries::{Left, Outset, WhyNotFinding};
-use crate::verdict::graph::Graph;
+use crate::verdict::graph::{Graph, Id};
 
 impl Graph<'_> {
     /// The excluded nodes whose logs reach into the lookback, and where they end.
@@ -19,23 +20,26 @@ impl Graph<'_> {
         ends.filter(|&(_, end)| end >= cutoff.max(Time(1))).collect()
     }
 
-    /// The exclusion among some cures that ended the last match, if the excluded node still had the
-    /// input that another took back with a `retraction`.
-    pub(super) fn exclusion_that_ended(
-        &mut self,
-        cures: &Cures,
-        retraction: usize,
-    ) -> Option<Leaf> {
-        let [(Reason::Expelled, ..)] = cures.leaves_of_one[..] else { return None };
-        let reset = *self.trail_from(self.why_not.ending?).last()?;
-        let leaf = *cures.leaves.iter().find(|it| it.0 == Reason::Expelled && it.2 == reset)?;
-        let Entry::Reset { peer, .. } = self.step_at(reset)?.record.entry else { return None };
-        let key = self.step_at(retraction)?.record.entry.event()?.tuple.key();
-        let input = Box::new(self.cluster.latest_program().pattern_of_key(key)?);
-        let (version, cutoff) = (self.why_not.outset?.roster_version, self.question.scope.cutoff());
-        let end = self.end_of_excluded(peer, version, cutoff);
-        let left = self.why_not_query(peer, WhyNotQuery::Left(input, end), Some(reset))?;
-        matches!(left, WhyNotFinding::Left(Left::Standing(_))).then_some(leaf)
+    /// The absent messages that an excluded node would send if it were back, unless one of the
+    /// `causes` stands for that already.
+    pub(super) fn held_up_by_exclusion(&mut self, causes: &[Leaf]) -> HashSet<Goal> {
+        let named: HashSet<_> = causes.iter().map(|&(.., at)| at).collect();
+        let outset = self.why_not.outset.filter(|_| !self.why_not.excluded.is_empty());
+        let departed = HashMap::from_iter(outset.map(|it| self.departed(it)).unwrap_or_default());
+        // No earlier change is looked for here, so no search for one has stopped short.
+        let (mut held_up, unsearched) = (HashSet::default(), self.unsearched);
+        for (at, leaf) in std::mem::take(&mut self.why_not.excluded) {
+            let Id::Absent(node, belief) = &self.vertices[at].id else { continue };
+            let sender =
+                belief.peer().filter(|it| departed.contains_key(it) && !named.contains(&leaf));
+            let (Some(sender), sent) = (sender, belief.mirrored(*node)) else { continue };
+            let sends = Replica::readmitted(self, at, sender, &sent, departed.clone()).trial(&[]);
+            if sends.is_ok_and(|sends| sends.iter().any(|it| sent.matches(it))) {
+                held_up.insert(Goal::Vertex(at));
+            }
+        }
+        self.unsearched = unsearched;
+        held_up
     }
 
     /// Gives the absence `at` the last record that an excluded node has of an input as a cause.

@@ -1,13 +1,14 @@
 //! Why a node lacked a message: it was not sent, it had not arrived, or its link had been reset.
 
 use inquest_log::{Key, Record};
-use inquest_roster::{NodeId, Position};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern};
+use itertools::Itertools;
 
 use super::Reason;
 use super::cures::{Goal, Toll, Way};
 use crate::WhyNotQuery;
-use crate::queries::{Absence, Fate, WhyNotFinding, is_exclusion};
+use crate::queries::{Absence, Dropped, Fate, WhyNotFinding, is_exclusion};
 use crate::verdict::graph::{Graph, Id};
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
@@ -22,10 +23,12 @@ impl<'w> Graph<'w> {
         belief: &'w Absence,
     ) -> Option<String> {
         // A vertex whatever the sender turns out to say, so that asking again only adds.
-        let reset = belief.reset.and_then(|(peer, went)| Some((peer, self.reset_under(at, went)?)));
+        let node = self.vertices[at].id.node();
+        let reset =
+            belief.reset.and_then(|(peer, went)| Some((peer, self.reset_under(at, node, went)?)));
         let reset_of = |peer| reset.filter(|it| it.0 == peer).map(|(_, reset)| reset);
         if pattern.peer().is_none() && !belief.senders.is_empty() {
-            self.why_not.open_to.insert(self.vertices[at].id.node());
+            self.why_not.open_to.insert(node);
         }
         for (peer, sent) in &belief.senders {
             let unsent = self.absent_cause(at, *peer, sent);
@@ -60,46 +63,67 @@ impl<'w> Graph<'w> {
             None => (Reason::Excluded, at),
         };
         self.why_not.ways.push(Way { leaves: vec![leaf], ..Way::to(at) });
+        self.why_not.excluded.push((at, leaf.1));
         Some(format!("the roster excludes {}", self.cluster.roster().name(peer)))
     }
 
     /// A choice is not all that is awaited if its message could not arrive. So where one is, each way
-    /// that waits for a send over a link that is down also needs that link back.
+    /// that waits for a send over a link that is down also needs that link back. A way that waits for
+    /// a node which stood still needs that node back, whichever link shows it.
     pub(super) fn follow_severed_links(&mut self) {
         let mut leaves = self.why_not.ways.iter().flat_map(|way| &way.leaves);
         if !leaves.any(|&(reason, _)| reason == Reason::NotChosen) {
             return;
         }
-        let first = self.vertices.len();
+        let (first, asked_at) = (self.vertices.len(), self.question.subject.about().0);
         for index in 0..self.why_not.ways.len() {
             let Way { goal, needs, leaves, .. } = &self.why_not.ways[index];
-            if let (&Goal::Vertex(at), &[(Goal::Vertex(unsent), _)], []) =
-                (goal, &needs[..], &leaves[..])
-                && let (Id::Absent(node, _), Id::Absent(peer, _)) =
-                    (&self.vertices[at].id, &self.vertices[unsent].id)
-                && node != peer
-                && let Some(reset) = self.severing(at, *peer)
-            {
-                self.why_not.ways[index].leaves.push((Reason::Reset, reset));
-            }
+            let Some(at) = goal.vertex() else { continue };
+            let node = self.vertices[at].id.node();
+            let reset = match (&needs[..], &leaves[..]) {
+                (&[(Goal::Vertex(unsent), _)], []) => {
+                    match (&self.vertices[at].id, &self.vertices[unsent].id) {
+                        (Id::Absent(..), &Id::Absent(peer, _)) if peer != node => self
+                            .severing(at, node, peer, Time(0))
+                            .or_else(|| self.standstill(unsent)),
+                        _ => None,
+                    }
+                }
+                (_, [(Reason::NotChosen, _)]) if Some(node) == asked_at => self.standstill(at),
+                _ => None,
+            };
+            self.why_not.ways[index].leaves.extend(reset.map(|reset| (Reason::Reset, reset)));
         }
         self.expand_from(first);
     }
 
-    /// The vertex of the reset that has kept the link from a peer down. A peer that has nothing to
-    /// send opens no session, so it must still stand by something that was dropped.
-    fn severing(&mut self, at: usize, peer: NodeId) -> Option<usize> {
-        let (node, query) = (self.vertices[at].id.node(), WhyNotQuery::Severed(peer));
+    /// If the node of a vertex stood still, the vertex of a reset with which a peer gave it up.
+    fn standstill(&mut self, at: usize) -> Option<usize> {
+        let (node, asked_at) = (self.vertices[at].id.node(), self.question.subject.about().0);
+        let WhyNotFinding::Standstill(Some(standstill)) =
+            self.why_not_query(node, WhyNotQuery::Standstill, Some(at))?
+        else {
+            return None;
+        };
+        let mut peers = standstill.peers.iter().sorted_by_key(|&&peer| Some(peer) != asked_at);
+        peers.find_map(|&peer| self.severing(at, peer, node, standstill.since))
+    }
+
+    /// The vertex of the reset, at or after a time, that has kept a node's link from a peer down. A
+    /// peer that has nothing to send opens no session, so it must still stand by something that was
+    /// dropped.
+    fn severing(&mut self, at: usize, node: NodeId, peer: NodeId, since: Time) -> Option<usize> {
+        let query = WhyNotQuery::Severed(peer);
         let WhyNotFinding::Severed(dropped) = self.why_not_query(node, query, Some(at))? else {
             return None;
         };
         let mut went = None;
-        for (position, sent) in dropped {
+        for Dropped { position, sent, .. } in dropped.iter().filter(|it| it.time >= since) {
             if self.absence(peer, sent, Some(at)).is_some_and(|it| !it.standing.is_empty()) {
                 went = went.or(Some(*position));
             }
         }
-        self.reset_under(at, went?)
+        self.reset_under(at, node, went?)
     }
 
     /// A node that stands still keeps what has been withdrawn since. To get that from it would cure
@@ -133,9 +157,10 @@ impl<'w> Graph<'w> {
         let Some(event) = send.entry.event() else { return };
         let key = Box::new(Key::from_slice(event.tuple.mirrored(sender).key()));
         let query = WhyNotQuery::Fate { key, sent: send.time };
-        let leaves = match self.why_not_query(self.vertices[at].id.node(), query, Some(at)) {
+        let node = self.vertices[at].id.node();
+        let leaves = match self.why_not_query(node, query, Some(at)) {
             Some(&WhyNotFinding::Fate(Fate::Reset(went))) => {
-                [self.reset_under(at, went).map(|reset| (Reason::Reset, reset)), None]
+                [self.reset_under(at, node, went).map(|reset| (Reason::Reset, reset)), None]
             }
             // It had arrived, and was ended by a later message that the sender's log lacks.
             Some(&WhyNotFinding::Fate(Fate::OnItsWay(Some(last)))) if last > send.position => {
@@ -160,13 +185,13 @@ impl<'w> Graph<'w> {
         });
     }
 
-    /// The vertex of the reset in which a belief `went`.
-    fn reset_under(&mut self, at: usize, went: Position) -> Option<usize> {
-        let went = self.cause(at, went)?;
+    /// The vertex of the reset in which a node's belief `went`.
+    fn reset_under(&mut self, at: usize, node: NodeId, went: Position) -> Option<usize> {
+        let went = self.cause_at(at, node, went)?;
         let step = self.step_at(went)?;
         match step.record.entry.event()?.cause {
             Cause::Reset { reset } if step.causes().contains(&reset) && !step.is_baseless() => {
-                self.record(self.vertices[at].id.node(), reset, Some(went))
+                self.record(node, reset, Some(went))
             }
             _ => Some(went),
         }

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use inquest_rules::{Pattern, Type, Value};
 use itertools::Itertools;
 
-use super::cures::{Goal, Leaf, Search, Toll, Way};
+use super::cures::{Cost, Goal, Leaf, Search, Toll, Way};
 use super::rehearsal::Rehearsal;
 use crate::Subject;
 use crate::answer::Outcome;
@@ -138,7 +138,15 @@ impl Graph<'_> {
         ways.extend(self.ways_to_pass());
         ways.append(&mut self.why_not.ways);
         ways.iter_mut().for_each(|way| self.weigh(way, &subject));
-        let leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+        let mut leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+        // An exclusion that is known to hold the thing up counts like any other change.
+        let held_up = self.held_up_by_exclusion(&leaves);
+        if !held_up.is_empty() {
+            for way in ways.iter_mut().filter(|it| held_up.contains(&it.goal)) {
+                *way = Way { cost: Cost::default(), ..way.clone() }.at_a_cost(Toll::Change);
+            }
+            leaves = self.causes_of_cures(&Search::new(&ways), root, &subject);
+        }
         let leaves = self.try_causes(root, leaves, &ways);
         let has_lost = ways
             .iter()
@@ -176,11 +184,6 @@ impl Graph<'_> {
                 || (is_hopeless && !failed.is_empty())
                 || (is_gone && cost.of(Toll::Unheard) > 0)
             {
-                let is_source =
-                    |it: &&Leaf| it.0 == Reason::Withdrawn && self.mentions(it.2, subject);
-                let source = leaves.iter().find(is_source).map(|it| it.2);
-                let exclusion = source.and_then(|it| self.exclusion_that_ended(&cures, it));
-                leaves.splice(..0, exclusion);
                 break;
             }
             let rehearsal = self.rehearse(&cures.one);

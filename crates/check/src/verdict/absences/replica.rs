@@ -3,14 +3,17 @@
 //! It starts from the inputs and beliefs that the logs have at the end of the window. A cell is the
 //! tuples under some keys at one node. It is read when a rule first asks for it, and a change spreads
 //! from each cell to those that have read it.
+//!
+//! Tables that rest on themselves, as routes do, are *rebuilt*: a trial empties what rests on an edit,
+//! and every belief then follows its sender. A sender whose link is down is left out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
-use inquest_roster::{NodeId, Position};
-use inquest_rules::{Facts, Kind, Pattern, TableId, Tuple};
+use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::{Derivation, Facts, Kind, Pattern, TableId, Tuple};
 use itertools::Itertools;
 
 use crate::WhyNotQuery;
@@ -26,6 +29,8 @@ const WORK_IN_ONE_PER_CELL: usize = 256;
 const WORK_PER_CELL: usize = 32;
 
 type Rows = Rc<[Tuple]>;
+/// A cell, and the index of a row in it.
+type Place = (usize, usize);
 
 pub(super) struct Replica<'g, 'w> {
     pub graph: &'g mut Graph<'w>,
@@ -35,11 +40,23 @@ pub(super) struct Replica<'g, 'w> {
     cells: Vec<Cell<'w>>,
     index: HashMap<(NodeId, Pattern), usize>,
     by_table: HashMap<(NodeId, TableId), Vec<usize>>,
-    /// The beliefs whose senders have not been read.
+    /// The beliefs whose senders are yet to be read.
     unheard: Vec<usize>,
+    rebuilding: Option<Rebuilding>,
     /// The cells that the last trial changed.
     changed: HashMap<usize, Rows>,
     work: usize,
+}
+
+#[derive(Default)]
+struct Rebuilding {
+    /// The nodes whose senders are all read, if not every one. A trial adds those that it changes.
+    /// Elsewhere, only those are read that a standing tuple rests on.
+    open: Option<HashSet<NodeId>>,
+    /// The excluded nodes that are taken to be back, and where their logs end.
+    departed: HashMap<NodeId, Time>,
+    /// The beliefs that are not what their senders give. Each trial has them catch up.
+    lagging: Vec<usize>,
 }
 
 struct Cell<'w> {
@@ -50,6 +67,9 @@ struct Cell<'w> {
     rows: Option<Rows>,
     /// For beliefs, the cells of the senders that could be read.
     sends: Vec<usize>,
+    is_heard: bool,
+    /// For derived tuples, the cells that they rest on as things are.
+    support: Vec<usize>,
     readers: BTreeSet<usize>,
 }
 
@@ -79,16 +99,66 @@ struct Reading<'r, 'g, 'w> {
     reader: usize,
     is_trial: bool,
     is_whole: bool,
+    /// To the rules, a row's index here is its position.
+    read: Vec<Place>,
+}
+
+/// A tuple that the rules give for a key, with the cells and keys that it rests on.
+pub(super) struct Candidate {
+    pub tuple: Tuple,
+    pub support: Vec<(usize, Tuple)>,
 }
 
 impl<'g, 'w> Replica<'g, 'w> {
-    pub fn new(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern) -> Self {
+    pub fn whole(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern) -> Self {
         let node = graph.vertices[root].id.node();
+        Self::new(graph, root, node, keys, None)
+    }
+
+    pub fn rebuilt(graph: &'g mut Graph<'w>, root: usize, keys: &Pattern) -> Self {
+        let node = graph.vertices[root].id.node();
+        Self::new(graph, root, node, keys, Some(Rebuilding::default()))
+    }
+
+    /// For keys at an excluded node. It is taken to be back, with the others that have `departed`.
+    pub fn readmitted(
+        graph: &'g mut Graph<'w>,
+        root: usize,
+        node: NodeId,
+        keys: &Pattern,
+        departed: HashMap<NodeId, Time>,
+    ) -> Self {
+        let open = Some(departed.keys().copied().collect());
+        Self::new(graph, root, node, keys, Some(Rebuilding { open, departed, lagging: Vec::new() }))
+    }
+
+    fn new(
+        graph: &'g mut Graph<'w>,
+        root: usize,
+        node: NodeId,
+        keys: &Pattern,
+        rebuilding: Option<Rebuilding>,
+    ) -> Self {
         let (cells, index, by_table, unheard, changed, work) = Default::default();
-        let mut replica = Self { graph, root, cells, index, by_table, unheard, changed, work };
+        let mut replica =
+            Self { graph, root, cells, index, by_table, unheard, rebuilding, changed, work };
         replica.cell(node, keys);
         replica.hear_senders();
         replica
+    }
+
+    /// The candidates for what was asked about, best first: as it is, or after the last trial.
+    pub fn candidates(&mut self, is_trial: bool) -> Vec<Candidate> {
+        let Some((candidates, read)) = self.evaluate(0, is_trial) else { return Vec::new() };
+        let key = |&position: &Position| {
+            let (cell, place) = read[position as usize];
+            Some((cell, self.rows(cell, is_trial)?[place].key_only()))
+        };
+        let candidate = |it: Derivation| Candidate {
+            support: it.support.iter().filter_map(key).collect(),
+            tuple: it.tuple,
+        };
+        candidates.into_iter().map(candidate).collect()
     }
 
     /// What was asked about, as it is.
@@ -145,25 +215,30 @@ impl<'g, 'w> Replica<'g, 'w> {
 
     /// What was asked about, once the fleet has settled after some edits.
     pub fn trial(&mut self, edits: &[&Edit]) -> Result<Rows, Stop> {
-        let limit = MAX_WORK.min(self.work + WORK_IN_ONE + WORK_IN_ONE_PER_CELL * self.cells.len());
+        let limit = self.work + WORK_IN_ONE;
         self.changed.clear();
-        let mut queue: VecDeque<_> =
-            edits.iter().flat_map(|it| self.holders(it)).unique().collect();
+        let mut first = edits.iter().flat_map(|it| self.holders(it)).collect_vec();
+        if self.rebuilding.is_some() {
+            first = self.clear_above(first);
+        }
+        let mut queue: VecDeque<_> = first.into_iter().unique().collect();
         let mut queued: HashSet<_> = queue.iter().copied().collect();
         let mut is_known = true;
         while let Some(at) = queue.pop_front() {
-            if self.work > limit {
+            if self.work > MAX_WORK.min(limit + WORK_IN_ONE_PER_CELL * self.cells.len()) {
                 return Err(Stop::TooLong);
             }
             queued.remove(&at);
             let first_new = self.cells.len();
             let rows = self.run(at, edits);
-            self.hear_senders();
-            let mut next = Vec::from_iter(first_new..self.cells.len());
             is_known &= rows.is_some() || self.cells[at].rows.is_none();
-            if let Some(rows) =
-                rows.filter(|rows| self.rows(at, true).is_some_and(|it| it != *rows))
-            {
+            let rows = rows.filter(|rows| self.rows(at, true).is_some_and(|it| it != *rows));
+            if rows.is_some() && matches!(self.cells[at].premises, Some(Premises::Derived(_))) {
+                self.open(self.cells[at].node);
+            }
+            let heard = self.hear_senders();
+            let mut next = Vec::from_iter((first_new..self.cells.len()).chain(heard));
+            if let Some(rows) = rows {
                 self.changed.insert(at, rows);
                 next.extend(&self.cells[at].readers);
             }
@@ -220,21 +295,32 @@ impl<'g, 'w> Replica<'g, 'w> {
         if known != at {
             return known;
         }
-        let query = WhyNotQuery::Premises(Box::new(keys.clone()));
+        let query = match self.rebuilding.as_ref().map(|it| it.departed.get(&node)) {
+            None => WhyNotQuery::Premises(Box::new(keys.clone())),
+            Some(None) => WhyNotQuery::LinkedPremises(Box::new(keys.clone())),
+            Some(Some(&end)) => WhyNotQuery::LeftPremises(Box::new(keys.clone()), end),
+        };
         let premises = match self.graph.why_not_query(node, query, Some(self.root)) {
-            Some(WhyNotFinding::Premises(premises)) => Some(premises),
+            Some(
+                WhyNotFinding::Premises(premises)
+                | WhyNotFinding::LinkedPremises(premises)
+                | WhyNotFinding::LeftPremises(premises, _),
+            ) => Some(premises),
             _ => None,
         };
         self.by_table.entry((node, keys.table())).or_default().push(at);
-        let (rows, sends, readers) = Default::default();
-        self.cells.push(Cell { node, keys, premises, rows, sends, readers });
+        let (rows, sends, is_heard, support, readers) = Default::default();
+        self.cells.push(Cell { node, keys, premises, rows, sends, is_heard, support, readers });
         self.cells[at].rows = match premises {
             Some(Premises::Given { rows, unsearched, .. }) => {
                 self.graph.unsearched = self.graph.unsearched.max(*unsearched);
                 Some(rows[..].into())
             }
             Some(Premises::Believed { rows, .. }) => {
-                self.unheard.push(at);
+                let open = self.rebuilding.as_ref().and_then(|it| it.open.as_ref());
+                if open.is_none_or(|open| open.contains(&node)) {
+                    self.listen(at);
+                }
                 Some(rows[..].into())
             }
             Some(Premises::Derived(_)) => self.derive(at, false),
@@ -243,19 +329,84 @@ impl<'g, 'w> Replica<'g, 'w> {
         at
     }
 
-    fn hear_senders(&mut self) {
+    /// Empties all that rests on some cells, so that a trial builds it up again and does not try every
+    /// dead path. Returns the cells to run.
+    fn clear_above(&mut self, edited: Vec<usize>) -> Vec<usize> {
+        let (mut cleared, mut done) = (edited, 0);
+        let mut is_cleared: HashSet<_> = cleared.iter().copied().collect();
+        while let Some(&at) = cleared.get(done) {
+            done += 1;
+            let first_new = self.cells.len();
+            if !matches!(self.cells[at].premises, Some(Premises::Given { .. })) {
+                self.changed.insert(at, Rows::default());
+                self.open(self.cells[at].node);
+            }
+            let heard = self.hear_senders();
+            let new = (first_new..self.cells.len()).chain(heard);
+            for above in new.chain(self.cells[at].readers.iter().copied()) {
+                let Cell { support, sends, .. } = &self.cells[above];
+                if support.iter().chain(sends).any(|it| is_cleared.contains(it))
+                    && is_cleared.insert(above)
+                {
+                    cleared.push(above);
+                }
+            }
+            self.work += WORK_PER_CELL;
+        }
+        let readers = cleared.iter().flat_map(|&at| &self.cells[at].readers);
+        let lagging = self.rebuilding.iter().flat_map(|it| &it.lagging);
+        cleared.iter().chain(readers).chain(lagging).copied().collect()
+    }
+
+    fn open(&mut self, node: NodeId) {
+        let open = self.rebuilding.as_mut().and_then(|it| it.open.as_mut());
+        if open.is_some_and(|open| open.insert(node)) {
+            for table in self.graph.cluster.latest_program().tables() {
+                let cells = self.by_table.get(&(node, table.id)).cloned().unwrap_or_default();
+                cells.into_iter().for_each(|at| self.listen(at));
+            }
+        }
+    }
+
+    /// If a cell has beliefs, its senders are to be read.
+    fn listen(&mut self, at: usize) {
+        let is_belief = matches!(self.cells[at].premises, Some(Premises::Believed { .. }));
+        if is_belief && !std::mem::replace(&mut self.cells[at].is_heard, true) {
+            self.unheard.push(at);
+        }
+    }
+
+    /// Whether a sender is read. An excluded one sends nothing, unless it is taken to be back.
+    fn is_within(&self, sender: NodeId) -> bool {
+        let fleet = self.graph.why_not.outset.map_or(&[][..], |outset| &outset.fleet);
+        let is_within = |it: &Rebuilding| {
+            it.departed.contains_key(&sender) || fleet.binary_search(&sender).is_ok()
+        };
+        self.rebuilding.as_ref().is_none_or(is_within)
+    }
+
+    /// Returns the beliefs whose senders it has read.
+    fn hear_senders(&mut self) -> Vec<usize> {
+        let mut heard = Vec::new();
         while let Some(at) = self.unheard.pop() {
-            let Some(Premises::Believed { senders, .. }) = self.cells[at].premises else {
+            let Some(Premises::Believed { senders, rows, .. }) = self.cells[at].premises else {
                 continue;
             };
             for (sender, keys) in senders {
+                if !self.is_within(*sender) {
+                    continue;
+                }
                 let send = self.cell(*sender, keys);
                 if self.cells[send].rows.is_some() {
                     self.cells[send].readers.insert(at);
                     self.cells[at].sends.push(send);
                 }
             }
+            let is_lagging = by_key(rows.iter().cloned()) != self.sent_to(&self.cells[at], false);
+            self.rebuilding.iter_mut().for_each(|it| it.lagging.extend(is_lagging.then_some(at)));
+            heard.push(at);
         }
+        heard
     }
 
     fn rows(&self, at: usize, is_trial: bool) -> Option<Rows> {
@@ -273,10 +424,14 @@ impl<'g, 'w> Replica<'g, 'w> {
         let mut own = edits.iter().filter(|it| it.node == cell.node).collect_vec();
         own.retain(|edit| cell.keys.matches_key(edit.key.key()));
         own.iter().for_each(|edit| set(&mut rows, &edit.key, edit.to.as_ref()));
-        // A belief that has not kept up with its sender would not follow it now.
         let (sent, resent) = (self.sent_to(cell, false), self.sent_to(cell, true));
+        if self.rebuilding.is_some() && !cell.sends.is_empty() {
+            let heard: HashSet<_> = cell.sends.iter().map(|&it| self.cells[it].node).collect();
+            rows.retain(|key, _| !heard.contains(&key.peer()));
+        }
         for key in sent.keys().chain(resent.keys()).unique() {
-            if rows.get(key) == sent.get(key) {
+            // Otherwise a belief that has not kept up with its sender would not follow it now.
+            if self.rebuilding.is_some() || rows.get(key) == sent.get(key) {
                 set(&mut rows, key, resent.get(key));
             }
         }
@@ -292,12 +447,30 @@ impl<'g, 'w> Replica<'g, 'w> {
     }
 
     fn derive(&mut self, at: usize, is_trial: bool) -> Option<Rows> {
+        let (mut winners, read) = self.evaluate(at, is_trial)?;
+        winners.dedup_by(|one, other| one.tuple.key() == other.tuple.key());
+        let support = winners.iter().flat_map(|it| &it.support).map(|&it| read[it as usize].0);
+        if self.rebuilding.is_some() {
+            let support = support.sorted().dedup().collect_vec();
+            support.iter().for_each(|&it| self.listen(it));
+            if !is_trial {
+                self.cells[at].support = support;
+            }
+        }
+        Some(winners.into_iter().map(|it| it.tuple).collect())
+    }
+
+    /// The candidates for a cell, and what their positions stand for.
+    fn evaluate(&mut self, at: usize, is_trial: bool) -> Option<(Vec<Derivation>, Vec<Place>)> {
         let (node, keys) = (self.cells[at].node, self.cells[at].keys.clone());
-        let program = self.graph.program_at(node, self.graph.question.scope.to, Some(self.root))?;
-        let mut reading = Reading { replica: self, reader: at, is_trial, is_whole: true };
+        let end = self.rebuilding.as_ref().and_then(|it| it.departed.get(&node).copied());
+        let to = self.graph.question.scope.to;
+        let time = end.unwrap_or(to).min(to);
+        let program = self.graph.program_at(node, time, Some(self.root))?;
+        let mut reading =
+            Reading { replica: self, reader: at, is_trial, is_whole: true, read: Vec::new() };
         let Ok(candidates) = program.evaluate(node, &keys, &mut reading);
-        let tuples = candidates.into_iter().map(|it| it.tuple);
-        reading.is_whole.then(|| tuples.dedup_by(|one, other| one.key() == other.key()).collect())
+        reading.is_whole.then_some((candidates, reading.read))
     }
 }
 
@@ -313,7 +486,9 @@ impl Facts for Reading<'_, '_, '_> {
         let rows = rows.unwrap_or_default();
         self.replica.work += 1 + rows.len();
         self.replica.graph.spend(self.replica.cells[at].node, 1 + rows.len());
-        Ok((0..).zip(rows.iter().cloned()).collect())
+        let first = self.read.len() as Position;
+        self.read.extend((0..rows.len()).map(|place| (at, place)));
+        Ok((first..).zip(rows.iter().cloned()).collect())
     }
 }
 

@@ -1,5 +1,7 @@
 //! A stuck job is explained by about as much as is stuck.
 
+use std::ops::RangeInclusive;
+
 use inquest_check::answer::Outcome;
 use inquest_check::{Answer, Scope, Subject};
 use inquest_roster::{Standing, Time};
@@ -56,9 +58,13 @@ fn shuffle(width: usize) -> Vec<Vec<usize>> {
 }
 
 fn why_not_since(stage: &Stage, from: Time, text: &str) -> Answer {
+    why_not_during(stage, 0, from..=stage.now.minus_ms(1), text)
+}
+
+fn why_not_during(stage: &Stage, node: usize, window: RangeInclusive<Time>, text: &str) -> Answer {
     let mut question =
-        stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(text) });
-    question.scope = Scope { from, ..question.scope };
+        stage.question(Subject::WhyNot { node: id(node), pattern: stage.pattern(text) });
+    question.scope = Scope { from: *window.start(), to: *window.end(), ..question.scope };
     stage.walk(question).1.answer
 }
 
@@ -199,6 +205,42 @@ fn a_task_is_not_just_running_on_a_worker_that_fell_silent() {
     stage.wait(1);
     let answer = stage.why_not(0, "done(j)");
     assert!(answer.is_clean() && answer.outcome == Some(Outcome::NotChosen));
+}
+
+/// `r-1` runs the parent of a task on `r-2`, and has sent nothing there, when `r-0` resets its link.
+fn with_a_silent_parent(is_paused: bool) -> (Stage, Time) {
+    let mut stage = Stage::new(&[]);
+    submit(&mut stage, &[Vec::new(), vec![0]], 1);
+    stage.wait(1);
+    stage.nodes[1].outgoing[0] = None;
+    stage.nodes[1].is_dead = is_paused;
+    stage.wait(4);
+    stage.reset(0, 1);
+    stage.wait(1);
+    let at = stage.now.minus_ms(1);
+    stage.nodes[1].is_dead = false;
+    stage.close(1_000);
+    (stage, at)
+}
+
+#[test]
+fn a_task_is_not_just_running_if_its_parent_is_on_a_paused_worker() {
+    let asked =
+        [(0, "partition(j, t1)"), (0, "done(j)"), (2, "ready(j, t1)"), (1, "output(j, t0)")];
+    let (stage, at) = with_a_silent_parent(true);
+    for (node, text) in asked {
+        let answer = why_not_during(&stage, node, at..=at, text);
+        assert_eq!(causes(&answer), ["r-0 Reset reset(r-1)"], "{text}");
+        assert!(answer.is_clean() && answer.outcome == Some(Outcome::SentNotReceived), "{text}");
+    }
+}
+
+#[test]
+fn a_cut_link_that_the_output_would_not_take_is_no_cause() {
+    let (stage, at) = with_a_silent_parent(false);
+    let answer = why_not_during(&stage, 0, at..=at, "partition(j, t1)");
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NotChosen));
+    assert_eq!(causes(&answer), ["r-1 Absent finish(j, t0)"]);
 }
 
 #[test]

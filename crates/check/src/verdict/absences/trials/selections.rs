@@ -1,0 +1,102 @@
+//! Trials for a lost selection in a table that rests on itself.
+//!
+//! The winner may rest on something that it could do without, and a change on neither path may keep
+//! a better value from the loser. So the inputs on both paths are tried, and the changes elsewhere.
+
+use inquest_rules::Pattern;
+use itertools::Itertools;
+
+use super::super::cures::{Leaf, Way};
+use super::super::replica::{Candidate, Replica};
+use super::{MAX_TOGETHER, Part, Suspect, Trials};
+use crate::answer::Outcome;
+use crate::verdict::graph::Graph;
+
+impl<'w> Graph<'w> {
+    /// As [`Self::suspects`], if some of the `proposed` causes are those of a selection.
+    pub(super) fn suspects_of_selection(
+        &mut self,
+        root: usize,
+        asked: Pattern,
+        proposed: &[Leaf],
+        ways: &[Way],
+    ) -> Option<(Vec<Suspect<'w>>, bool)> {
+        // The other prefixes of an address are other keys.
+        self.why_not.outset.filter(|it| it.is_recursive && it.others.is_empty())?;
+        proposed.iter().find(|it| is_of_selection(it))?;
+        let (node, since) = (self.vertices[root].id.node(), self.contested_since()?);
+        let program = self.program_at(node, self.question.scope.to, Some(root))?;
+        let mut replica = Replica::rebuilt(self, root, &asked);
+        let winner = replica.candidates(false).into_iter().next();
+        let (standing, suspects, untried) = Default::default();
+        let mut trials = Trials { replica, asked, standing, suspects, untried };
+        // Otherwise a message that is on its way is all that is lacking.
+        if !trials.replica.graph.wanted.is_empty() || trials.cures(&[]) {
+            return None;
+        }
+        trials.gather_proposed(proposed, ways);
+        trials.gather_changes();
+        // What was set up before the key had a value is no change, and there is a fleet's worth of it.
+        trials.suspects.retain_mut(|it| {
+            let (None, Some((_, change))) = (it.leaf, it.change) else { return true };
+            it.edits.truncate(1);
+            change.time > since
+                || change.earlier.iter().any(Option::is_some)
+                || program.is_negated(change.key.table())
+        });
+        trials.try_sides(winner.as_ref());
+        if trials.suspects.iter().any(|it| it.is_open && !it.edits.is_empty()) {
+            let note = &mut trials.replica.graph.vertices[root].note;
+            *note = Some(note.take().into_iter().chain([UNTRIED.to_owned()]).join("; "));
+        }
+        trials.replica.graph.why_not.has_tried_sides = true;
+        trials.finish(root)
+    }
+}
+
+const UNTRIED: &str = "not every cause could be tried, so one may not matter";
+
+impl Trials<'_, '_> {
+    fn try_sides(&mut self, winner: Option<&Candidate>) {
+        self.order().into_iter().for_each(|at| self.try_alone(at));
+        if !self.replica.graph.wanted.is_empty() {
+            return;
+        }
+        let left = self.left(|it| it.leaf.is_some());
+        left.iter().skip(MAX_TOGETHER).for_each(|&at| self.suspects[at].is_open = true);
+        for (&one, &other) in left.iter().take(MAX_TOGETHER).tuple_combinations() {
+            if [one, other].iter().any(|&at| self.suspects[at].is_off_the_sides()) {
+                self.try_pair(one, other);
+            }
+        }
+        if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
+            let left = self.left(|it| it.leaf.is_some());
+            left.into_iter().for_each(|at| self.try_against(winner, at));
+        }
+    }
+
+    /// It has a part in a cure if it puts the loser ahead of the `winner`, although a third candidate
+    /// then takes the key.
+    fn try_against(&mut self, winner: Option<&Candidate>, at: usize) {
+        let is_winner = |it: &Candidate| winner.is_some_and(|winner| winner.support == it.support);
+        for edit in 0..self.suspects[at].edits.len() {
+            self.cures(&[(at, edit)]);
+            let mut candidates = self.replica.candidates(true).into_iter();
+            let first = candidates.find(|it| self.asked.matches(&it.tuple) || is_winner(it));
+            if first.is_some_and(|it| self.asked.matches(&it.tuple)) {
+                return self.suspects[at].part = Part::InPair;
+            }
+        }
+    }
+}
+
+impl Suspect<'_> {
+    /// Whether it is more than an input that a candidate has always rested on.
+    fn is_off_the_sides(&self) -> bool {
+        self.is_upset(false) || !self.leaf.as_ref().is_some_and(is_of_selection)
+    }
+}
+
+fn is_of_selection(&(_, outcome, _): &Leaf) -> bool {
+    outcome == Some(Outcome::LostSelection)
+}
