@@ -6,7 +6,7 @@ use inquest_roster::NodeId;
 
 use crate::expr::{Env, Slots};
 use crate::rule::{Check, Rule};
-use crate::{Kind, Pattern, Program, Table, Tuple};
+use crate::{Kind, Pattern, Program, Tuple};
 
 impl Program {
     /// The inputs and received messages that the rules read for these keys, directly or through
@@ -38,19 +38,7 @@ impl Program {
 
     /// Whether these keys follow from inputs and choices, with no loop through messages.
     pub fn is_layered(&self, keys: &Pattern) -> bool {
-        let mut layered = BTreeSet::new();
-        loop {
-            let follows = |table: &&Table| {
-                let mut read = self.writers_of(table.head_space()).flat_map(|it| it.body.reads());
-                table.kind == Kind::Choice
-                    || read.all(|(_, atom)| layered.contains(&self.table_at(atom.space).id))
-            };
-            let next: BTreeSet<_> = self.tables().iter().filter(follows).map(|it| it.id).collect();
-            if next == layered {
-                return layered.contains(&keys.table());
-            }
-            layered = next;
-        }
+        !self.is_recursive(keys.table())
     }
 
     /// The key of `read`, and those of its values that can decide whether a rule gives a tuple that
