@@ -9,4 +9,4 @@ for a prefix that it had had, and `changes` left out its writes. Both were compl
 
 **Test.** `an_excluded_node_whose_row_has_gone_back_is_a_gap`.
 
-**What is left.** The note is from just before the change, so a backup from the two seconds in between leaves no gap. Nor does a version that notes nothing.
+**What is left.** The note is from just before the change, so a backup from the two seconds in between leaves no gap until the row [is back](quarantined-row-never-returned.md). Nor does a version that notes nothing.

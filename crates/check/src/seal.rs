@@ -102,6 +102,18 @@ impl Seal {
         self.certificate.has_correct_signer(&self.header, rosters)
     }
 
+    /// Hashes the whole table.
+    pub fn excerpt(&self, node: NodeId) -> Excerpt {
+        self.excerpt_from(&self.table.tree(), node)
+    }
+
+    /// `tree` must be that of the table.
+    pub fn excerpt_from(&self, tree: &Tree, node: NodeId) -> Excerpt {
+        let (header, certificate) = (self.header.clone(), self.certificate.clone());
+        let (row, path) = (self.table.row(node).cloned(), tree.path(node));
+        Excerpt { header, certificate, node, row, path }
+    }
+
     pub fn certify(self, rosters: &Rosters) -> Result<Certified, Uncertified> {
         self.certificate.verify(&self.header, Phase::Precommit, rosters)?;
         let next = self.header.next_roster_version;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use inquest_check::seal::{Certificate, Header, Row, Seal, Table, Tree};
+use inquest_check::seal::{Certificate, Excerpt, Header, Row, Seal, Table, Tree};
 use inquest_log::{Abridged, Extension, Head};
 use inquest_roster::{Hash, NodeId, Roster, Rosters, Signed, Standing, Time};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub(crate) struct Tip {
     pub rosters: Rosters,
     /// Those that the notary knows. They bear on its votes, and not on how a seal follows.
     pub rollbacks: Vec<Arc<Rollback>>,
+    /// Likewise: the rows with which the logs of excluded nodes ended in a lost seal.
+    pub last_rows: BTreeMap<NodeId, Arc<Excerpt>>,
 }
 
 /// What a leader adds to the table. Both lists are by ascending signer.
@@ -91,6 +93,7 @@ impl Tip {
             ledger: ledger.clone(),
             rosters: rosters.clone(),
             rollbacks: Vec::new(),
+            last_rows: BTreeMap::new(),
         })
     }
 
@@ -106,6 +109,7 @@ impl Tip {
             tree: draft.tree,
             rosters: rosters.clone(),
             rollbacks: Vec::new(),
+            last_rows: BTreeMap::new(),
         }
     }
 
@@ -123,7 +127,7 @@ impl Tip {
 
     /// Whether the next seal may have this head. Its signature is not checked.
     pub fn admits(&self, head: &Signed<Head>, extension: &Extension) -> bool {
-        self.lists(head) && self.peaks_after(head, extension).is_some()
+        self.lists_head(head) && self.peaks_after(head, extension).is_some()
     }
 
     /// The least that proves an admitted head to a notary with this tip.
@@ -145,7 +149,7 @@ impl Tip {
         // A report that only names holders is kept whole too, so its extension must be a real one.
         let only_holders =
             || lacks_holding(self.table(), report) && extension.ending_at(&head.body).is_some();
-        self.lists(head) && holding_fits && (self.admits(head, extension) || only_holders())
+        self.lists_head(head) && holding_fits && (self.admits(head, extension) || only_holders())
     }
 
     /// Whether the next seal may have this statement. Its signature is not checked.
@@ -179,7 +183,7 @@ impl Tip {
                 table.insert(reheld(old, &holding.body));
             }
         }
-        let all_listed = heads.iter().all(|(head, _)| self.lists(head))
+        let all_listed = heads.iter().all(|(head, _)| self.lists_head(head))
             && holdings.iter().all(|holding| self.lists(holding));
         Some(Draft { tree: table.tree(), table, peaks, has_former_key: !all_listed })
     }
@@ -201,6 +205,18 @@ impl Tip {
         let closed = self.table().row(node).map_or(Time(0), |row| row.head.body.closed);
         let later = self.rollbacks.iter().filter(move |it| closed < it.lost.header.time);
         later.filter(move |it| it.may_concern(node, &self.rosters))
+    }
+
+    /// The head with which a lost seal is known to have ended the log of a node that is still out.
+    pub fn last_head(&self, node: NodeId) -> Option<&Signed<Head>> {
+        let excerpt = self.last_rows.get(&node)?;
+        let version = excerpt.header.next_roster_version.min(self.header().next_roster_version);
+        let row = excerpt.row.as_ref().filter(|_| self.rosters.is_excluded_since(node, version));
+        row.map(|row| &row.head)
+    }
+
+    fn lists_head(&self, head: &Signed<Head>) -> bool {
+        self.last_head(head.signer).map_or_else(|| self.lists(head), |last| last == head)
     }
 
     /// Whether the sealed roster has the signer as active, under the key that it claims to use. A

@@ -38,17 +38,17 @@ impl Tip {
         let (header, certificate) = (later.header.clone(), later.certificate.clone());
         let seal = Arc::new(Seal { header, certificate, table: self.table().clone() });
         let ledger = Arc::new(Ledger { seal, peaks: self.ledger.peaks.clone() });
-        Self { ledger, tree: self.tree.clone(), rosters: rosters.clone(), rollbacks: Vec::new() }
+        Self {
+            ledger,
+            tree: self.tree.clone(),
+            rosters: rosters.clone(),
+            rollbacks: Vec::new(),
+            last_rows: self.last_rows.clone(),
+        }
     }
 
     pub fn excerpt(&self, node: NodeId) -> Arc<Excerpt> {
-        Arc::new(Excerpt {
-            header: self.header().clone(),
-            certificate: self.seal().certificate.clone(),
-            node,
-            row: self.table().row(node).cloned(),
-            path: self.tree.path(node),
-        })
+        Arc::new(self.seal().excerpt_from(&self.tree, node))
     }
 }
 

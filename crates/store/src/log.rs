@@ -58,6 +58,7 @@ struct State {
 }
 
 const CLAIM_FILE: &str = "claim";
+const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
     /// Reads the list of files and the last block, whatever the length of the log.
@@ -138,6 +139,16 @@ impl LogStore {
             self.0.folder.save(CLAIM_FILE, &blocks.to_le_bytes())?;
         }
         Ok(())
+    }
+
+    /// What was last passed to [`LogStore::keep_last_row`].
+    pub fn last_row(&self) -> io::Result<Option<Vec<u8>>> {
+        self.0.folder.load(LAST_ROW_FILE)
+    }
+
+    /// Saves the proof of where the seal has ended this log.
+    pub fn keep_last_row(&self, proof: &[u8]) -> io::Result<()> {
+        self.0.folder.save(LAST_ROW_FILE, proof)
     }
 
     /// The file for a block, if there is one.

@@ -86,13 +86,9 @@ impl Survey {
     /// For the `next` version. The row of a node that it lets back in counts only if it is final.
     pub fn log_ends(&self, next: &Roster) -> LogEnds {
         let (Some(seal), last) = (&self.seal, self.rosters.latest()) else { return Vec::new() };
-        let is_final = |node| {
-            let mut unsealed = self.rosters.versions().skip(self.in_office() as usize);
-            unsealed.all(|it| !it.is_active(node))
-        };
         let nodes = last.members().map(|(node, _)| node);
         let moved = nodes.filter(|&node| match next.is_active(node) {
-            true => is_final(node),
+            true => self.rosters.is_excluded_since(node, self.in_office()),
             false => last.is_active(node),
         });
         let end = |node| seal.row(node).map(|row| row.head.body.closed);

@@ -207,10 +207,14 @@ impl Trial {
     }
 
     fn retire_while_overdue(&mut self) {
+        self.exclude_while_overdue(Standing::Retired);
+    }
+
+    fn exclude_while_overdue(&mut self, standing: Standing) {
         self.confirm_writes();
         self.write_while_cut_off();
         let owner = self.owner.index();
-        self.world.amend(|roster| roster.nodes[owner].standing = Standing::Retired);
+        self.world.amend(|roster| roster.nodes[owner].standing = standing);
         self.run(8_000);
         self.world.act(Action::Mend);
         self.run(8_000);

@@ -5,6 +5,7 @@ mod ageing;
 mod budget;
 mod disposal;
 mod intake;
+mod last_row;
 mod orphan;
 mod refill;
 mod repair;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_roster::{COPIES, NodeId, Time};
-use inquest_seal::Report;
 use inquest_store::{LogStore, Shelf};
 
 use super::{CopyMessage, Fetch, Grown};
@@ -55,8 +55,8 @@ pub struct Witness {
 #[derive(Debug)]
 pub enum WitnessOutput {
     Send(NodeId, CopyMessage),
-    /// For a notary: the head of an owner that is gone.
-    Report(NodeId, Arc<Report>),
+    /// For a notary: the head of an owner that is gone, or the proof that it was sealed.
+    Report(NodeId, inquest_seal::Message),
     Evidence(Box<Evidence>),
     /// For the node's [`Audits`](super::Audits).
     Grown(Grown),

@@ -22,8 +22,8 @@ impl Machine for Witness {
             WitnessOutput::Send(to, message) => {
                 Output::Send { to, message: Message::Copy(message) }
             }
-            WitnessOutput::Report(to, report) => {
-                Output::Send { to, message: Message::Seal(inquest_seal::Message::Report(report)) }
+            WitnessOutput::Report(to, message) => {
+                Output::Send { to, message: Message::Seal(message) }
             }
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
             WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),

@@ -12,6 +12,12 @@ impl Rosters {
         self.versions.iter().filter_map(|version| version.log_end(node)).max()
     }
 
+    /// Whether there is such a version, and neither it nor a later one has the node as active.
+    pub fn is_excluded_since(&self, node: NodeId, version: u32) -> bool {
+        let mut since = self.versions.iter().skip(version as usize).peekable();
+        since.peek().is_some() && since.all(|it| !it.roster.is_active(node))
+    }
+
     /// Where the node's log ended while `version` excluded it, if it has been let back in since.
     pub fn end_before_return(&self, node: NodeId, version: u32) -> Option<Time> {
         let mut since = self.versions.iter().skip(version as usize);

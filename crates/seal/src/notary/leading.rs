@@ -144,6 +144,9 @@ impl Notary {
             None => self.offers.changes(&self.tip, lot_proof),
             Some(_) => Changes { lot_proof, ..Changes::default() },
         };
+        for proof in self.last_rows_of(changes.heads.iter().map(|(head, _)| head.signer)) {
+            self.broadcast(&proof);
+        }
         let encoded = Proposed::encode(&changes, self.skip.as_ref());
         let (hash, draft) = (hash_changes(&encoded), self.tip.draft(&changes, time)?);
         let header = self.header_for(&draft, (hash, &changes), time, version, round)?;

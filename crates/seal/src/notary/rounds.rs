@@ -129,7 +129,8 @@ impl Notary {
         if followed && self.now.steady.ms_since(last.began) <= last.intervals.grace_ms() {
             self.height.streak = last.streak.saturating_add(1);
         }
-        let before = std::mem::replace(&mut self.tip, tip);
+        let mut before = std::mem::replace(&mut self.tip, tip);
+        self.tip.last_rows = std::mem::take(&mut before.last_rows);
         self.tip.rollbacks = self.rollbacks().to_vec();
         (self.tip_changes, self.skip, self.current) = (changes, skip, true);
         self.forget_shown();

@@ -97,6 +97,9 @@ impl Notary {
     }
 
     fn pass_on(&mut self, reports: Vec<Arc<Report>>) {
+        for proof in self.last_rows_of(reports.iter().map(|report| report.head.signer)) {
+            self.send(self.height.round.leader, proof);
+        }
         for batch in reports.chunks(MAX_REPORTS_PER_MESSAGE) {
             self.send(self.height.round.leader, Message::Forward(batch.to_vec()));
         }

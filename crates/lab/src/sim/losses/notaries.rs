@@ -70,6 +70,27 @@ fn so_does_a_node_that_was_retired_after_the_backup() {
     }
 }
 
+/// Its witnesses also hold writes that were never confirmed. Each keeper restarts before and after.
+#[test]
+fn an_excluded_node_gets_back_the_very_row_that_was_sealed_last() {
+    for standing in [Standing::Quarantined, Standing::Retired] {
+        for (seed, stop) in [(25, Stop::Restore), (26, Stop::Wipe)] {
+            let mut trial = Trial::of_plain_node(seed);
+            trial.back_up_all();
+            trial.exclude_while_overdue(standing);
+            let sealed = trial.sealed_until();
+            trial.kill_all();
+            trial.stop_notaries(stop);
+            for _ in 0..2 {
+                trial.start_all_but_the_owner();
+                trial.assert_nothing_is_lost();
+                assert_eq!(trial.sealed_until(), sealed, "{standing:?}");
+                trial.kill_all();
+            }
+        }
+    }
+}
+
 /// Its witnesses hold writes that were never confirmed.
 #[test]
 fn the_row_of_a_node_that_was_retired_before_the_backup_stays() {
@@ -197,6 +218,10 @@ impl Trial {
         }
         self.run(1_000);
         self.world.history.seals.clear();
+    }
+
+    fn kill_all(&mut self) {
+        self.world.nodes().for_each(|node| self.world.act(Action::Stop(node, Stop::Kill)));
     }
 
     fn start_all_but_the_owner(&mut self) {

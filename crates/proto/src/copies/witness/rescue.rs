@@ -3,14 +3,16 @@
 //! Without a rollback nothing is offered: what was not sealed was never confirmed. Every keeper gives
 //! the owner the same time to answer, so that one with an abandoned branch has no head start.
 //! A spare lets the owner's witnesses speak first, and so waits for those that are down.
+//! For an excluded owner, a keeper offers the [row that was sealed last](LastRow), if it has that.
 
 use std::sync::Arc;
 
 use inquest_check::{Certified, Row};
 use inquest_roster::{COPIES, NodeId, Time};
-use inquest_seal::{Report, has_lapsed, rescuers};
+use inquest_seal::{Message, Report, has_lapsed, rescuers};
 use inquest_store::LogStore;
 
+use super::last_row::LastRow;
 use super::{Context, WitnessOutput};
 use crate::copies::{CopyMessage, extension};
 
@@ -21,37 +23,46 @@ const PROMPT_ROUNDS: u32 = 60;
 const LONG_PAUSE_MS: u64 = 20_000;
 const SEAL_AGE_MS: u64 = 5_000;
 
-#[derive(Default)]
 pub(super) struct Rescue {
     /// The latest lost seal that is known.
     lost: Time,
     /// How many rounds have gone by since then without a word from the owner.
     rounds: u32,
     next_round: Time,
+    last_row: LastRow,
 }
 
 impl Rescue {
+    pub fn new(store: &LogStore) -> Self {
+        Self { lost: Time(0), rounds: 0, next_round: Time(0), last_row: LastRow::load(store) }
+    }
+
     pub fn owner_spoke(&mut self) {
         self.rounds = 0;
     }
 
     /// Call it about once a second.
     pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
-        let (Some(lost), Some(head)) = (context.lost_seal, store.head()) else { return };
+        let Some(tail) = store.head() else { return };
+        self.last_row.tend(store, context);
+        let Some(lost) = context.lost_seal else { return };
         if self.lost != lost {
-            *self = Self { lost, rounds: 0, next_round: context.now };
+            (self.lost, self.rounds, self.next_round) = (lost, 0, context.now);
         }
         // A seal from before the rollback still has the row.
         let Some(seal) = context.last_seal().filter(|seal| seal.time() > lost) else {
             return context.wants_seal = true;
         };
         let (rosters, owner) = (context.cluster.rosters(), store.owner());
+        let proof = self.last_row.lost(seal, context).cloned();
+        let head =
+            proof.as_ref().and_then(|it| it.row.as_ref()).map_or(tail, |row| row.head.clone());
         let is_behind =
             |row: &Row| row.head.body.closed < lost && row.head.body.blocks < head.body.blocks;
         if context.now < self.next_round || !seal.row(owner).is_none_or(is_behind) {
             return;
         }
-        if awaits_witness(seal, owner, context) {
+        if proof.is_none() && awaits_witness(seal, owner, context) {
             self.rounds = 0;
             context.recent_seal(LONG_PAUSE_MS);
             return;
@@ -71,8 +82,10 @@ impl Rescue {
         let sealed = row.map_or(0, |row| row.body.blocks);
         let Ok(extension) = extension(store, &head.body, sealed, has_lapsed) else { return };
         let report = Arc::new(Report { head, extension, holding: None });
-        let offer = |notary| WitnessOutput::Report(notary, report.clone());
-        context.out.extend(rescuers(rosters, owner).map(offer));
+        for message in proof.map(Message::LastRow).into_iter().chain([Message::Report(report)]) {
+            let offer = |notary| WitnessOutput::Report(notary, message.clone());
+            context.out.extend(rescuers(rosters, owner).map(offer));
+        }
     }
 }
 

@@ -1,0 +1,71 @@
+//! Keeps the certified row with which an excluded owner's log ends.
+//!
+//! After a rollback, it shows the notaries exactly how far that log was sealed. The owner's signature
+//! cannot: its key may have been stolen, and a copy may go on beyond the seal.
+
+use std::sync::Arc;
+
+use inquest_check::seal::Excerpt;
+use inquest_check::{Certified, Row};
+use inquest_roster::{NodeId, Time, decode, encode};
+use inquest_store::LogStore;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+
+/// How often a seal is fetched, until one has the exclusion.
+const SEAL_AGE_MS: u64 = 1_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct LastRow {
+    excerpt: Option<Arc<Excerpt>>,
+    /// Whether the notaries have since had a shorter row.
+    was_lost: bool,
+}
+
+impl LastRow {
+    pub fn load(store: &LogStore) -> Self {
+        let bytes = store.last_row().inspect_err(|error| tracing::error!("{error}"));
+        bytes.ok().flatten().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// Call it about once a second.
+    pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
+        let (owner, cluster) = (store.owner(), context.cluster);
+        let Some(seal) = context.last_seal().filter(|seal| excludes(seal, owner, context)) else {
+            if !cluster.roster().is_active(owner) {
+                context.recent_seal(SEAL_AGE_MS);
+            }
+            return;
+        };
+        let closed = |row: Option<&Row>| row.map_or(Time(0), |row| row.head.body.closed);
+        let kept = closed(self.excerpt.as_ref().and_then(|it| it.row.as_ref()));
+        if kept < closed(seal.row(owner)) {
+            *self = Self { excerpt: Some(Arc::new(seal.seal().excerpt(owner))), was_lost: false };
+        } else if kept > closed(seal.row(owner)) && !self.was_lost {
+            self.was_lost = true;
+        } else {
+            return;
+        }
+        if let Err(error) = store.keep_last_row(&encode(self)) {
+            tracing::error!("{error}");
+        }
+    }
+
+    /// The row to give back, if the notaries have lost it and `seal` still excludes the owner.
+    pub fn lost(&self, seal: &Certified, context: &Context) -> Option<&Arc<Excerpt>> {
+        let is_last = |it: &&Arc<Excerpt>| {
+            let rosters = context.cluster.rosters();
+            rosters.is_excluded_since(it.node, it.header.next_roster_version)
+                && it.certificate.has_correct_signer(&it.header, rosters)
+                && excludes(seal, it.node, context)
+        };
+        self.excerpt.as_ref().filter(|_| self.was_lost).filter(is_last)
+    }
+}
+
+/// Whether the seal after this one can take no head of `owner`.
+fn excludes(seal: &Certified, owner: NodeId, context: &Context) -> bool {
+    let roster = context.cluster.rosters().version(seal.seal().header.next_roster_version);
+    roster.is_some_and(|roster| !roster.is_active(owner))
+}
