@@ -30,6 +30,6 @@ upgrade, since release 0.2.0 gives none; its greetings now count.
 **Cost.** One more sync a second on each node that is no notary. A restarted notary does not vote for up to 2 s while a node is down. A new cluster has no
 seal until all its notaries have started. A skip takes 3 to 5 s.
 
-**What is left.** After a skip, a liar can replace the part of its own log that the older table lacks. A node that is down for good keeps its older row, or
+**What is left.** After a skip, a liar can replace the part of its own log that the older table lacks, which [is then a gap](liar-replaced-its-past.md). A node that is down for good keeps its older row, or
 none if all tables were lost. A node that was merely down at the lost horizon admits a gap too. A backup that is newer than that horizon, about 2 s before
 the last seal, shows none.

@@ -14,6 +14,8 @@ The node was readmitted on its own disk. The same questions then had the input, 
 | Notaries mark it in the row | Notaries that are restored from before the quarantine would mark too early a time, and deny confirmed writes for good. |
 | A gap for the last second | Every `never_originated` would be partial for a week after any quarantine. |
 
+`effects` of a liar had the same hole, for a message that the node took in that second (`nor_does_a_liars_message_that_it_took_in_that_second`).
+
 **Tests.** `an_input_that_is_sealed_only_after_a_readmission_enters_no_earlier_answer`, and `what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantine` on real processes.
 
 **Cost.** A few bytes in such a version. Amendments without them are encoded as before.

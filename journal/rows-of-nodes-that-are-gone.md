@@ -20,4 +20,4 @@ old and empty disks anywhere, with restarts, rotation, retirement and expiry.
 **Cost.** The row is back about 12 s after the rollback is known. Until then the node is a gap. Its last unconfirmed writes can be sealed with the rest.
 
 **What is left.** A liar that runs can get another log sealed before its witnesses act. That is just what a correct node does that was restored
-with its witnesses. A correct witness then shows the two heads, and the liar is named for lost data.
+with its witnesses. That time [is then a gap](liar-replaced-its-past.md).

@@ -208,6 +208,13 @@ impl Certified {
 }
 
 impl Excerpt {
+    /// Whether this seal is later than `lost`, and cannot be of its history. Signatures are not checked.
+    pub fn rules_out(&self, lost: &Self) -> bool {
+        let blocks = |excerpt: &Self| excerpt.row.as_ref().map(|row| row.head.body.blocks);
+        let goes_back = self.header.height <= lost.header.height || blocks(self) < blocks(lost);
+        lost.node == self.node && lost.header.time < self.header.time && goes_back
+    }
+
     pub fn verify(&self, rosters: &Rosters) -> Result<(), Uncertified> {
         if Tree::root_from(self.node, self.row.as_ref(), &self.path) != Some(self.header.table) {
             return Err(Uncertified::Table);

@@ -16,6 +16,10 @@ const MAX_PIECES: usize = 3;
 const MAX_LOST_SPANS: usize = 12;
 /// How the digest of a lost span begins.
 const LOST_SPAN: &[u8] = b"span";
+/// Each witness has places of its own for the heads that it kept, so the owner cannot fill them.
+const MAX_KEPT: usize = 4;
+/// How their digest begins. The witness follows.
+const KEPT: &[u8] = b"kept";
 
 /// Names a fault, whichever witness found it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,12 +48,23 @@ impl FaultId {
             let tagged = [LOST_SPAN, &Hash::of_value("lost span", &span).0].concat();
             digest = *tagged.first_chunk().expect("a hash has 32 bytes");
         }
-        let key_since = key_since(fault.node, evidence.roster_version(), cluster);
+        let mut key_since = key_since(fault.node, evidence.roster_version(), cluster);
+        if let Some(kept) = evidence.kept() {
+            let hash = Hash::of_value("kept heads", &kept.name());
+            let tagged = [KEPT, &kept.heads.signer.0.to_le_bytes(), &hash.0].concat();
+            (digest, key_since) = (*tagged.first_chunk().expect("a hash has 32 bytes"), 0);
+        }
         Self { node: fault.node, key_since, kind: fault.kind, digest }
     }
 
     fn is_lost_span(&self) -> bool {
         self.kind == FaultKind::LostData && self.digest.starts_with(LOST_SPAN)
+    }
+
+    /// The witness, if this names kept heads. They are no fault, and are only for askers.
+    fn keeper(&self) -> Option<[u8; 2]> {
+        let rest = self.digest.strip_prefix(KEPT).filter(|_| self.kind == FaultKind::LostData);
+        rest?.first_chunk().copied()
     }
 
     fn file_name(&self) -> String {
@@ -71,6 +86,10 @@ impl Faults {
         self.index.lock().clone()
     }
 
+    pub fn proven(&self) -> Vec<FaultId> {
+        self.ids().into_iter().filter(|id| id.keeper().is_none()).collect()
+    }
+
     /// How many active nodes have a fault of this kind under the key that they have now.
     pub fn nodes_with(&self, kind: FaultKind, cluster: &Cluster) -> usize {
         let nodes = self.current(kind, cluster).into_iter().map(|id| id.node);
@@ -83,22 +102,27 @@ impl Faults {
     /// The faults of a kind that are under their nodes' present keys.
     fn current(&self, kind: FaultKind, cluster: &Cluster) -> Vec<FaultId> {
         let latest = |node| key_since(node, cluster.roster().version, cluster);
-        self.ids()
+        self.proven()
             .into_iter()
             .filter(|id| (id.kind, id.key_since) == (kind, latest(id.node)))
             .collect()
     }
 
-    /// The faults that can change an answer: lies, and lost spans.
+    /// The faults that can change an answer: lies, and lost spans. And kept heads, which can too.
     pub fn for_askers(&self, cluster: &Cluster) -> Vec<FaultId> {
         let losses = self.current(FaultKind::LostData, cluster);
         let spans = losses.into_iter().filter(FaultId::is_lost_span);
-        self.current(FaultKind::Lied, cluster).into_iter().chain(spans).collect()
+        let kept = self.ids().into_iter().filter(|id| id.keeper().is_some());
+        self.current(FaultKind::Lied, cluster).into_iter().chain(spans).chain(kept).collect()
     }
 
     pub fn wants(&self, id: &FaultId) -> bool {
-        let group = |id: &FaultId| (id.node, id.key_since, id.kind, id.is_lost_span());
-        let places = if id.is_lost_span() { MAX_LOST_SPANS } else { MAX_PIECES };
+        let group = |id: &FaultId| (id.node, id.key_since, id.kind, id.is_lost_span(), id.keeper());
+        let places = match id.keeper() {
+            Some(_) => MAX_KEPT,
+            None if id.is_lost_span() => MAX_LOST_SPANS,
+            None => MAX_PIECES,
+        };
         let index = self.index.lock();
         !index.contains(id) && index.iter().filter(|kept| group(kept) == group(id)).count() < places
     }
@@ -143,13 +167,13 @@ impl Faults {
     /// The pieces after the first `skip`, until they fill `bytes`; and how many there are in all.
     pub fn list(&self, skip: u64, mut bytes: usize) -> (Vec<Evidence>, u64) {
         let mut pieces = Vec::new();
-        for id in self.ids().iter().skip(usize::try_from(skip).unwrap_or(usize::MAX)) {
+        for id in self.proven().iter().skip(usize::try_from(skip).unwrap_or(usize::MAX)) {
             let Some((evidence, length)) = self.load(id) else { continue };
             pieces.push(evidence);
             let Some(left) = bytes.checked_sub(length) else { break };
             bytes = left;
         }
-        (pieces, self.count() as u64)
+        (pieces, self.proven().len() as u64)
     }
 }
 
@@ -207,6 +231,19 @@ mod tests {
         assert!(faults.keep(id(0, 7), &evidence()).is_err() && !faults.retry());
         disk.set_full(false);
         assert!(faults.retry() && faults.load(&id(0, 7)).is_some());
+    }
+
+    #[test]
+    fn kept_heads_have_places_for_each_witness_and_are_listed_as_no_fault() {
+        let faults = Faults::open(MemoryDisk::new(1).folder()).unwrap();
+        let keep = |witness, number| {
+            let digest = *[KEPT, &[witness, 0, number, 0]].concat().first_chunk().unwrap();
+            let id = FaultId { kind: FaultKind::LostData, digest, ..id(0, 0) };
+            faults.keep(id, &evidence()).unwrap()
+        };
+        assert_eq!((0..9).filter(|&number| keep(2, number)).count(), MAX_KEPT);
+        assert!(keep(3, 0));
+        assert!(matches!(faults.list(0, usize::MAX), (pieces, 0) if pieces.is_empty()));
     }
 
     #[test]

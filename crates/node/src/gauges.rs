@@ -40,7 +40,7 @@ impl Gauges {
             holders: own.holders,
             seal_height: own.seal_height,
             horizon: own.horizon,
-            faults: self.faults.count() as u64,
+            faults: self.faults.proven().len() as u64,
             bytes_sent: traffic.bytes_sent.load(Relaxed),
             bytes_received: traffic.bytes_received.load(Relaxed),
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, Evidence, LostSpan};
+use inquest_check::{Certified, Cluster, Evidence, KeptHeads, LostSpan};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
 
@@ -81,6 +81,8 @@ pub enum Input {
     RolledBack(LostSpan),
     /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost.
     LostSeal(Time),
+    /// From the witness, for the notary: heads of the lost time that the sealed log may lack.
+    Kept(KeptHeads),
     /// From the witness, for the auditor.
     Grown(Grown),
 }
@@ -94,6 +96,7 @@ impl Input {
             Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
             Self::Seal(_) => &[Role::Witness],
             Self::LostSeal(_) => &[Role::Owner, Role::Witness],
+            Self::Kept(_) => &[Role::Notary],
             Self::Grown(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),
         }

@@ -25,10 +25,7 @@ pub(crate) struct Rollbacks(Vec<Arc<Rollback>>);
 impl Rollback {
     /// None if the later seal can be of the same history. Signatures are not checked.
     pub fn between(lost: &Arc<Excerpt>, later: &Arc<Excerpt>) -> Option<Self> {
-        let blocks = |excerpt: &Excerpt| excerpt.row.as_ref().map(|row| row.head.body.blocks);
-        let goes_back = later.header.height <= lost.header.height || blocks(later) < blocks(lost);
-        (lost.node == later.node && lost.header.time < later.header.time && goes_back)
-            .then(|| Self { lost: lost.clone(), later: later.clone() })
+        later.rules_out(lost).then(|| Self { lost: lost.clone(), later: later.clone() })
     }
 
     /// Whether `node` was active under any roster that the lost seals may have been under.

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use crate::{Cluster, Evidence, Fault, FaultKind};
 
 /// A proven lie or an admitted [`LostSpan`](crate::LostSpan), under a key that its node still had when this was checked.
+/// Or genuine [`Kept`](crate::Kept) heads, whose fault names their owner and is never shown.
 #[derive(Debug)]
 pub struct KnownLie {
     evidence: Evidence,
@@ -20,7 +21,10 @@ pub struct KnownLie {
 impl KnownLie {
     pub fn check(evidence: Evidence, cluster: &Cluster) -> Option<Self> {
         let matters = |it: &Fault| it.kind == FaultKind::Lied || evidence.lost_span().is_some();
-        let fault = evidence.verify(cluster).ok().filter(matters)?;
+        let fault = match evidence.kept() {
+            Some(kept) => kept.check(cluster).ok()?,
+            None => evidence.verify(cluster).ok().filter(matters)?,
+        };
         let is_own = !evidence.is_under_former_key(cluster) && !evidence.is_inherited(cluster);
         is_own.then_some(Self {
             evidence,

@@ -6,6 +6,7 @@
 mod claim;
 mod fault;
 mod index;
+mod kept;
 mod known;
 mod narrow;
 mod pairs;
@@ -19,6 +20,7 @@ mod words;
 
 pub use claim::Claim;
 pub use fault::{Fault, FaultKind};
+pub use kept::{Kept, KeptHeads};
 pub use known::KnownLie;
 pub use statements::{Damaged, LostSpan, Served};
 pub(crate) use steps::is_upgrade;
@@ -68,6 +70,8 @@ pub enum Evidence {
     Damage(Signed<Damaged>),
     /// The owner says that a span of its log lacks writes.
     LostSpan(Signed<LostSpan>),
+    /// Heads that the owner's log had before a rollback. They prove no fault, and only [`KnownLie`] takes them.
+    Kept(Box<Kept>),
 }
 
 /// Why evidence proves nothing.
@@ -153,12 +157,17 @@ impl Evidence {
             Self::TwoVotes(votes) => votes[0].signer,
             Self::Damage(damaged) => damaged.signer,
             Self::LostSpan(span) => span.signer,
+            Self::Kept(kept) => kept.heads.body.owner,
         }
     }
 
     /// What it says is missing, whether or not it is genuine.
     pub fn lost_span(&self) -> Option<LostSpan> {
         if let Self::LostSpan(span) = self { Some(span.body) } else { None }
+    }
+
+    pub fn kept(&self) -> Option<&Kept> {
+        if let Self::Kept(kept) = self { Some(kept) } else { None }
     }
 
     /// The roster version that lists the key under which the accused signed, or the older key
@@ -175,12 +184,15 @@ impl Evidence {
             Self::TwoVotes(votes) => older(votes),
             Self::Damage(damaged) => damaged.roster_version,
             Self::LostSpan(span) => span.roster_version,
+            Self::Kept(kept) => kept.heads.roster_version,
         }
     }
 
     /// Whether the accused no longer has the key that it is signed with, so that a thief may.
+    /// Kept heads are a witness's word too, and outlast the key.
     pub fn is_under_former_key(&self, cluster: &Cluster) -> bool {
-        cluster.key_changed(self.accused(), self.roster_version(), cluster.roster().version)
+        self.kept().is_none()
+            && cluster.key_changed(self.accused(), self.roster_version(), cluster.roster().version)
     }
 
     /// Whether the blocks that it cites say that they were written under a key that the head's has
@@ -215,6 +227,7 @@ impl Evidence {
                 span.verify(cluster.rosters())?;
                 ("lost-span", span.body.finding())
             }
+            Self::Kept(_) => return Err(Unproven::False),
         };
         let mut fault = finding.against(cluster, self.accused(), offence);
         if self.is_under_former_key(cluster) {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use inquest_log::Head;
 use inquest_roster::NodeId;
 use itertools::Itertools;
 
 use super::graph::{Graph, Id};
-use crate::{Fault, FaultKind, KnownLie, LostSpan};
+use crate::queries::Finding;
+use crate::{Fault, FaultKind, KnownLie, LogQuery, LostSpan};
 
 impl<'w> Graph<'w> {
     /// A lie that disproves a record of the answer is a fault of the answer.
@@ -29,19 +31,40 @@ impl<'w> Graph<'w> {
     /// A span in which a node lacked writes is a gap in each answer about that time, and about that
     /// node or the whole fleet.
     fn admit_lost_spans(&mut self) {
-        let (scope, asked) = (self.question.scope, self.question.subject.about().0);
-        let mut owners = None;
+        let (scope, mut owners) = (self.question.scope, None);
         for loss in self.known {
             let Some(LostSpan { from, until }) = loss.evidence().lost_span() else { continue };
             let node = loss.fault().node;
-            if (from < scope.to && scope.from <= until)
-                && (asked.is_none_or(|asked| asked == node)
-                    || owners.get_or_insert_with(|| self.owners()).contains(&node))
-            {
+            if from < scope.to && scope.from <= until && self.is_about(node, &mut owners) {
                 self.admit_fault(loss.fault().clone(), loss.evidence(), None);
                 self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
             }
         }
+    }
+
+    /// It is a gap if a log lacks what a witness had of it before a rollback.
+    pub fn look_for_kept_heads(&mut self) {
+        let mut owners = None;
+        for kept in self.known.iter().filter_map(|it| it.evidence().kept()) {
+            let (node, head) = (kept.heads.body.owner, kept.head_for(&self.question.scope));
+            if let Some(Head { blocks, root, closed, .. }) = head
+                && self.is_about(node, &mut owners)
+                && let Some(Finding::Extends(false)) =
+                    self.query(node, LogQuery::Extends { blocks, root }, None)
+            {
+                let may_return = self.seal.row(node).is_none_or(|row| {
+                    row.head.body.blocks < blocks && row.head.body.closed < closed
+                });
+                let reason = "its sealed log lacks blocks that it had signed before the notaries were restored";
+                self.gap(node, None, reason, may_return);
+            }
+        }
+    }
+
+    /// Whether the question is about that node or the whole fleet, or the answer shows its records.
+    fn is_about(&self, node: NodeId, owners: &mut Option<HashSet<NodeId>>) -> bool {
+        self.question.subject.about().0.is_none_or(|asked| asked == node)
+            || owners.get_or_insert_with(|| self.owners()).contains(&node)
     }
 
     /// The nodes whose records the answer shows.

@@ -2,7 +2,7 @@
 
 use inquest_check::answer::{Kind, Outcome};
 use inquest_check::{Answer, Question, Subject};
-use inquest_log::ResetReason;
+use inquest_log::{Entry, Message, ResetReason};
 use inquest_roster::{Member, Standing};
 use inquest_rules::Engine;
 
@@ -273,6 +273,25 @@ fn seal_an_input_after_a_readmission(notes_end: bool) {
             assert!(after.is_clean() && after.digest == before.digest, "the answer has changed");
         }
     }
+}
+
+#[test]
+fn nor_does_a_liars_message_that_it_took_in_that_second() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.open(0, 1);
+    stage.wait(3);
+    let (from, sent_at) = (stage.now.minus_ms(500), stage.log(0, Entry::Flush));
+    let tuple = stage.tuple(&format!("advert(r-0, {PREFIX}, 0, [r-0])"));
+    stage.nodes[0].outgoing[1].as_mut().unwrap().1.push(Message { tuple, present: true, sent_at });
+    let batch = stage.tell(0, 1);
+    stage.accept(1, &batch);
+    exclude(&mut stage, 1, Standing::Quarantined);
+    let mut question = stage.question(Subject::Effects { node: id(0), pattern: None });
+    question.scope.from = from;
+    let before = answer(&stage, &question);
+    readmit(&mut stage, 1);
+    assert!(before.complete, "{:?}", before.missing);
+    assert_eq!(answer(&stage, &question).digest, before.digest);
 }
 
 /// The notaries have been restored from a backup, and its witnesses have yet to give its row back.

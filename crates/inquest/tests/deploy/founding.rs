@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use inquest_check::FaultKind;
@@ -233,14 +232,13 @@ fn grown(founders: usize, nodes: usize, with_backup: bool) -> (Site, Vec<String>
 
 fn back_up(site: &mut Site, name: &str) {
     site.kill(name);
-    let paths = [format!("nodes/{name}"), format!("{name}.backup")].map(|it| site.path(&it));
-    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    site.copy(&format!("nodes/{name}"), &format!("{name}.backup"));
     site.start(name);
     site.await_ready(name);
 }
 
 /// Puts the node's backup in its place, if it has one.
-fn lose_disk(site: &Site, name: &str) {
+pub fn lose_disk(site: &Site, name: &str) {
     let (folder, backup) =
         (site.path(&format!("nodes/{name}")), site.path(&format!("{name}.backup")));
     fs::remove_dir_all(&folder).unwrap();

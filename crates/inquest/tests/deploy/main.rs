@@ -8,6 +8,7 @@ mod founding;
 mod handovers;
 mod mistakes;
 mod remnants;
+mod replaced;
 mod revocations;
 mod roster;
 mod site;

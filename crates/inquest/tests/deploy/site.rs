@@ -170,6 +170,11 @@ impl Site {
         fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
     }
 
+    pub fn copy(&self, from: &str, to: &str) {
+        let paths = [from, to].map(|it| self.path(it));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+
     pub fn await_ready(&self, name: &str) {
         eventually(name, || self.page(name, "/ready").starts_with("HTTP/1.1 200"));
     }

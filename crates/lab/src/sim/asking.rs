@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, KnownLie, Question, Scope, Subject, Verdict};
+use inquest_check::{Certified, Cluster, FaultKind, KnownLie, Question, Scope, Subject, Verdict};
 use inquest_find::{Reply, Request, Walk, serve};
 use inquest_net::Response;
 use inquest_roster::{NodeId, Position, Signer, Time, decode};
@@ -178,7 +178,7 @@ pub(super) fn ask_through(
         walk = walk.as_if_large();
     }
     lies.iter().for_each(|lie| _ = walk.know(lie.clone()));
-    let liars = lies.iter().filter(|lie| lie.evidence().lost_span().is_none());
+    let liars = lies.iter().filter(|lie| lie.fault().kind == FaultKind::Lied);
     let (verdict, known) = (walk.run(reply), liars.map(|lie| lie.fault().node).collect());
     let is_worth_checking = !verdict.answer.is_clean() || number.is_multiple_of(8);
     let checks_offline = is_worth_checking.then(|| {

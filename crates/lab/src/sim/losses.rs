@@ -8,6 +8,7 @@ mod choices;
 mod histories;
 mod mixes;
 mod notaries;
+mod replaced;
 mod restored;
 
 use std::collections::BTreeSet;

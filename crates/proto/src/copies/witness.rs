@@ -6,6 +6,7 @@ mod budget;
 mod disposal;
 mod intake;
 mod last_row;
+mod lost_time;
 mod orphan;
 mod refill;
 mod repair;
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use inquest_check::{Certified, Cluster, Evidence};
+use inquest_check::{Certified, Cluster, Evidence, KeptHeads};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
 
@@ -58,6 +59,8 @@ pub enum WitnessOutput {
     /// For a notary: the head of an owner that is gone, or the proof that it was sealed.
     Report(NodeId, inquest_seal::Message),
     Evidence(Box<Evidence>),
+    /// To be signed and published, with the proof of the rollback.
+    Kept(KeptHeads),
     /// For the node's [`Audits`](super::Audits).
     Grown(Grown),
     /// Asks for a call of [`Witness::seal`]. Rare while all is well.

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
-use inquest_check::{Evidence, Seal};
+use inquest_check::{Evidence, Kept, Seal};
 use inquest_roster::{Hash, Time};
 use inquest_seal::{Notary, NotaryOutput, Save, Saved};
 use inquest_store::{Folder, Journal};
@@ -119,6 +119,16 @@ impl NotaryMachine {
                 running.notary.receive(now, from, message, &mut said)
             }
             Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
+            Input::Kept(heads) => {
+                let latest = running.notary.rollbacks().iter().max_by_key(|it| it.lost.header.time);
+                if let Some(rollback) = latest.map(|it| [it.lost.clone(), it.later.clone()]) {
+                    let kept =
+                        Kept { rollback, heads: self.credentials.fresh_signer().sign(heads) };
+                    if kept.is_from_a_witness(self.credentials.cluster.rosters()) {
+                        out.push(Output::Evidence(Box::new(Evidence::Kept(Box::new(kept)))));
+                    }
+                }
+            }
             Input::Timer => {
                 running.notary.tick(now, &mut said);
                 while running.advance_write(now, self.aside, self.boot, &mut said)? {}

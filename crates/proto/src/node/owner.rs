@@ -200,7 +200,7 @@ impl Owner {
                     recovery.lost_seal(time);
                 }
             }
-            Input::Seal(_) | Input::Grown(_) => {}
+            Input::Seal(_) | Input::Kept(_) | Input::Grown(_) => {}
         }
         Ok(())
     }

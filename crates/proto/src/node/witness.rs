@@ -26,6 +26,7 @@ impl Machine for Witness {
                 Output::Send { to, message: Message::Seal(message) }
             }
             WitnessOutput::Evidence(evidence) => Output::Evidence(evidence),
+            WitnessOutput::Kept(heads) => Output::Local(Input::Kept(heads)),
             WitnessOutput::Grown(grown) => Output::Local(Input::Grown(grown)),
             WitnessOutput::Refilling(logs) => Output::Refilling(logs),
             WitnessOutput::FetchSeal => Output::Local(Input::WantSeal),

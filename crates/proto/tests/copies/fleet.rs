@@ -526,7 +526,9 @@ impl Fleet {
                 WitnessOutput::Refilling(logs) => self.nodes[node.index()].refilling = Some(logs),
                 WitnessOutput::Grown(_) if !self.replays_copies => {}
                 WitnessOutput::Grown(grown) => self.audit(node, |it, now, _| it.grown(now, grown)),
-                WitnessOutput::Report(..) => unreachable!("no witness is told of a rollback"),
+                WitnessOutput::Report(..) | WitnessOutput::Kept(_) => {
+                    unreachable!("no witness is told of a rollback")
+                }
                 WitnessOutput::FetchSeal => {
                     let seal = self.certified();
                     self.give_seal(node, seal);

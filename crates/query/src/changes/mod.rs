@@ -208,7 +208,10 @@ async fn members(
     let (cluster, scope) = (asker.cluster(), Scope { lookback_ms: 0, ..question.scope });
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
-    if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node)) {
+    if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
+        && let known = asker.walker().known_lies(&cluster, |it| it == node).await
+        && known.iter().all(|it| it.evidence().kept().is_none())
+    {
         return Ok((vec![node], Leavers::new(), Gaps::new()));
     }
     let members = Question { subject: Subject::Members, scope };
@@ -220,7 +223,7 @@ async fn members(
     let asked = |name: &str| {
         cluster.roster().find(name).ok().filter(|&node| question.node.is_none_or(|it| it == node))
     };
-    let gaps = answer.missing.into_iter();
+    let gaps = answer.missing.into_iter().rev();
     let gaps = gaps.filter_map(|gap| Some((asked(&gap.node)?, (gap.reason, gap.retry))));
     let nodes = answer.nodes.iter().filter_map(|name| asked(name)).collect();
     Ok((nodes, answer.leavers.into_iter().collect(), gaps.collect()))
@@ -264,7 +267,8 @@ impl Tally {
 
     /// A node that was restored has admitted that its log lacks writes for a time.
     fn note_lost_span(&mut self, node: NodeId, LostSpan { from, until }: LostSpan, scope: Scope) {
-        if from < scope.to && scope.from <= until {
+        let is_open = self.gaps.get(&node).is_none_or(|&(_, retry)| retry);
+        if from < scope.to && scope.from <= until && is_open {
             self.gaps.insert(node, (format!("it lacked writes from {from} to {until}"), false));
         }
     }

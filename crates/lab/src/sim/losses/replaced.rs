@@ -1,0 +1,128 @@
+//! An owner that gets another branch sealed after a rollback, and does not admit it.
+
+use std::sync::Arc;
+
+use inquest_check::{Answer, Evidence, Kept, KeptHeads, KnownLie, Question, Scope, Subject};
+use inquest_roster::{COPIES, Incarnation, NodeId, Signer, Time};
+
+use super::Trial;
+use crate::sim::asking::{ask_through, reply};
+use crate::sim::plan::{Action, Stop};
+
+/// The owner goes on from its backup, as if no witness had more. One of them has, and is then either
+/// offered the new branch or shown nothing of it. It may hold the only proof of the rollback.
+#[test]
+fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
+    for (seed, is_hidden, is_only_proof) in
+        [(27, false, false), (28, true, false), (30, false, true)]
+    {
+        let mut trial = Trial::of_plain_node(seed);
+        let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
+        trial.run(40_000);
+        trial.back_up_all();
+        trial.confirm_writes();
+        trial.run(3_000);
+        let written = trial.world.now.minus_ms(2_500);
+        assert!(trial.answers(written, &[]).iter().all(|it| it.complete && !it.tuples.is_empty()));
+
+        trial.run(if is_only_proof { 60_000 } else { 0 });
+        let disk = trial.world.host(witness).disk.backup();
+        let (notaries, keepers) = (trial.notaries(), trial.witnesses());
+        let is_hit = |it: &NodeId| {
+            is_only_proof || *it == owner || notaries.contains(it) || keepers.contains(it)
+        };
+        for node in trial.world.nodes().filter(is_hit) {
+            trial.world.act(Action::Stop(node, Stop::Restore));
+        }
+        trial.run(1_000);
+        trial.world.history.seals.clear();
+        trial.recover();
+        trial.world.host(witness).backup = Some(disk);
+        trial.world.act(Action::Stop(witness, Stop::Restore));
+        if is_hidden {
+            trial.world.act(Action::Stop(owner, Stop::Kill));
+        }
+        trial.world.start(witness);
+        trial.run(12_000);
+
+        let published = trial.world.history.published.iter().filter(|(_, by, _)| *by != owner);
+        let known: Vec<_> = published.map(|(.., evidence)| evidence.clone()).collect();
+        let name = trial.world.cluster.roster().name(owner);
+        let has_gap = |it: &Answer| it.missing.iter().any(|gap| gap.node == name && !gap.retry);
+        assert!(trial.answers(written, &known).iter().all(has_gap), "the past has changed");
+        for time in [before, trial.world.now.minus_ms(20_000)] {
+            assert!(!trial.answers(time, &known).iter().any(has_gap));
+        }
+    }
+}
+
+#[test]
+fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
+    let mut trial = Trial::of_plain_node(29);
+    let (owner, witness) = (trial.owner, trial.plain_witness());
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(3_000);
+    let written = trial.world.now.minus_ms(2_500);
+    let lost = trial.world.history.latest_seal().unwrap().seal().excerpt(owner);
+    trial.notaries().into_iter().for_each(|it| trial.world.act(Action::Stop(it, Stop::Restore)));
+    trial.world.history.seals.clear();
+    trial.recover();
+    assert!(trial.world.history.published.iter().all(|(.., it)| it.accused() != owner));
+
+    let mut seals = trial.world.history.seals.values().map(|(_, seal)| seal.seal().excerpt(owner));
+    let later = Arc::new(seals.find(|it| it.rules_out(&lost)).unwrap());
+    let (blocks, lost) = (lost.row.as_ref().unwrap().head.body.blocks, Arc::new(lost));
+    let copy = trial.world.host(witness).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
+    let heads: Vec<_> =
+        KeptHeads::lengths(blocks - 1).map(|it| copy.label(it - 1).unwrap().head).collect();
+    let (cluster, stranger) = (trial.world.cluster.clone(), trial.bystander());
+    let mut kept = |by: NodeId, later: &Arc<_>, heads: &[_]| {
+        let key = trial.world.host(by).key.clone();
+        let signer = Signer::new(key, cluster.rosters(), by, Incarnation::default());
+        let heads = signer.sign(KeptHeads { owner, heads: heads.to_vec() });
+        Evidence::Kept(Box::new(Kept { rollback: [lost.clone(), Arc::clone(later)], heads }))
+    };
+    let (mut forged, mut spaced) = (heads.clone(), heads.clone());
+    forged[0].body.root = heads[1].body.root;
+    spaced.remove(1);
+    let unsound = [
+        kept(stranger, &later, &heads),
+        kept(witness, &lost, &heads),
+        kept(witness, &later, &forged),
+        kept(witness, &later, &spaced),
+        kept(witness, &later, &[]),
+    ];
+    assert!(unsound.into_iter().all(|it| KnownLie::check(it, &cluster).is_none()));
+    let sound = kept(witness, &later, &heads);
+    assert!(sound.verify(&cluster).is_err() && KnownLie::check(sound.clone(), &cluster).is_some());
+    assert!(trial.answers(written, &[sound]).iter().all(Answer::is_clean));
+}
+
+impl Trial {
+    fn plain_witness(&self) -> NodeId {
+        let mut witnesses = self.witnesses().into_iter().take(COPIES);
+        witnesses.find(|node| !self.notaries().contains(node)).unwrap()
+    }
+
+    /// What the owner held at a time, by `get` and by `find`.
+    fn answers(&self, time: Time, known: &[Evidence]) -> [Answer; 2] {
+        let (world, cluster) = (&self.world, &self.world.cluster);
+        let pattern = cluster.latest_program().parse_pattern("evict", cluster.roster()).unwrap();
+        let known = known.iter().filter_map(|it| KnownLie::check(it.clone(), cluster));
+        let known: Vec<_> = known.map(Arc::new).collect();
+        let get = Subject::Get { node: self.owner, pattern: pattern.clone() };
+        [get, Subject::Find { pattern }].map(|subject| {
+            let question =
+                Question { subject, scope: Scope { from: time, to: time, lookback_ms: 0 } };
+            let seal = world.history.latest_seal().unwrap();
+            let asked =
+                ask_through(cluster, seal, 8, &question, false, &known, |source, request| {
+                    reply(world, source, request)
+                });
+            let asked = asked.unwrap();
+            assert!(asked.checks_offline == Some(true));
+            asked.verdict.answer
+        })
+    }
+}
