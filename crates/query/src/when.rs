@@ -180,6 +180,8 @@ mod tests {
             "Mon, 04 Jan 2027 03:12:07 +0000",
             "2027-01-04 03:12:07 +0000 UTC",
             "2027-01-04 05:12:07 UTC+2",
+            "2027-01-04 04:12:07 CET (UTC +1)",
+            "Mon, 04 Jan 2027 11:12:07 +0800 (SGT)",
             "[04/Jan/2027:03:12:07 +0000]",
             "2027-01-04 04:12:07,000",
             "January 4, 2027 at 4:12:07\u{202f}AM",
@@ -216,6 +218,10 @@ mod tests {
             ("13:00-14:00", "not a time"),
             ("03:12:07-03:12:30", "not a time"),
             ("03:12+01:00 +05:00", "not a time"),
+            ("03:12 +0000 -0500", "not a time"),
+            ("03:12 CET UTC", "not a time"),
+            ("03:12 Asia/Tokyo Europe/Berlin", "not a time"),
+            ("2027-01-04T03:12:07Z rael", "not a time"),
         ] {
             let error = read(text, WINTER).unwrap_err();
             assert!(error.contains(reason), "{error}");

@@ -34,7 +34,7 @@ impl Stamp {
         for word in words.filter(|word| !word.is_empty()) {
             stamp.take(word).ok_or(Reason::Unreadable)?;
         }
-        Ok(stamp)
+        if stamp.zone.has_stray_word() { Err(Reason::Unreadable) } else { Ok(stamp) }
     }
 
     pub fn when(&self, now: &Zoned) -> Result<When, Reason> {

@@ -10,6 +10,8 @@ use super::Reason;
 #[derive(Default)]
 pub(super) struct Zone {
     offset: Option<Offset>,
+    /// Whether the offset was given as a number, and not only by a word for UTC.
+    has_number: bool,
     named: Option<TimeZone>,
     abbreviation: Option<String>,
     /// The offset as it was typed, if that is a dash and a time of day.
@@ -25,18 +27,25 @@ impl Zone {
             "" => self.offset = self.offset.or(Some(Offset::UTC)),
             signed if signed.starts_with(['+', '-']) => {
                 let offset = parse_offset(signed)?;
-                let agrees = self.offset.is_none_or(|it| it == offset || it == Offset::UTC);
-                self.offset = Some(agrees.then_some(offset)?);
+                let agrees = !self.has_number || self.offset == Some(offset);
+                (self.offset, self.has_number) = (Some(agrees.then_some(offset)?), true);
                 self.range_like =
                     (word.starts_with('-') && word.contains(':')).then(|| word.into());
             }
-            _ if word.contains('/') => self.named = Some(TimeZone::get(word).ok()?),
+            _ if word.contains('/') => {
+                self.named.replace(TimeZone::get(word).ok()?).is_none().then_some(())?
+            }
             _ if word.len() <= 5 && word.bytes().all(|byte| byte.is_ascii_alphabetic()) => {
                 self.abbreviation.replace(upper).is_none().then_some(())?
             }
             _ => return None,
         }
         Some(())
+    }
+
+    /// An abbreviation may explain a numeric offset. Beside `UTC` it is another zone, or a typo.
+    pub fn has_stray_word(&self) -> bool {
+        self.offset.is_some() && !self.has_number && self.abbreviation.is_some()
     }
 
     /// The offsets at which clocks showed `at`, earliest instant first. None if they skipped it.
