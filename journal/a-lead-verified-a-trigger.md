@@ -12,3 +12,6 @@ The same held for the trail behind a reset that turns out not to count: its edge
 **Tests.** `a_lead_verifies_no_trigger_of_a_condition_that_it_passes`, and the two seeds. The second member has no test of its own.
 
 **Cost.** None measured. In an answer with a liar, such a trigger is now `unverified`, like the rest of the lead's trail.
+
+**A bug in the fix.** In seed 2300005425 a complete answer doubted a true step between two verified ones, because only a lead's trail had added it. The rule is needed only beside a gap,
+so it now holds only there, and the cost above is gone. The seed is the test.

@@ -21,7 +21,7 @@ impl Graph<'_> {
         let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
         while let Some(at) = queue.pop() {
             if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
-                let added = usize::from(self.trails.passed.contains(&at));
+                let added = usize::from(!self.gaps.is_empty() && self.trails.passed.contains(&at));
                 queue.extend(&self.vertices[at].next[added..]);
                 queue.extend(self.trails.unshown.get(&at).into_iter().flatten());
                 queue.extend(behind_resets.get(&at).into_iter().flatten());

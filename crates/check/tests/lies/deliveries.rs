@@ -13,6 +13,10 @@ const OFFER: &str = "advert(to r-1, 10.0.0.0/8)";
 fn equivocation(alter: impl Fn(&Stage, &mut Vec<Message>)) -> Stage {
     let mut stage = Stage::new(&[(0, 1, 1)]);
     stage.put(0, ORIGINATE);
+    told_otherwise(stage, alter)
+}
+
+fn told_otherwise(mut stage: Stage, alter: impl Fn(&Stage, &mut Vec<Message>)) -> Stage {
     stage.flush(0);
     let mut queue = std::mem::take(&mut stage.nodes[0].outgoing[1].as_mut().unwrap().1);
     alter(&stage, &mut queue);
@@ -136,4 +140,20 @@ fn a_send_that_is_dated_after_its_arrival_is_not_verified_as_in_flight() {
     let answer = effects_of_the_origin(&stage);
     assert_eq!(answer.named(), ["r-0 unreached"]);
     assert_ne!(answer.vertex(0, Kind::InFlight).status, Status::Verified);
+}
+
+/// The search for the start of the lookback ends at the false date, so the send does not count as standing.
+#[test]
+fn an_altered_send_is_not_verified_behind_a_record_from_the_future() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, ORIGINATE);
+    stage.nodes[0].skew_ms = 3_600_000;
+    stage.log(0, Entry::Flush);
+    stage.nodes[0].skew_ms = 0;
+    let mut stage = told_otherwise(stage, |it, queue| dearer(it, queue));
+    stage.wait(1);
+    stage.lookback_ms = 1_500;
+    let answer = stage.why_not(0, OFFER);
+    assert_eq!(answer.vertex(0, Kind::Send).status, Status::Faulty, "{answer:#?}");
+    assert!(answer.faults.iter().all(|fault| fault.node == "r-0"));
 }

@@ -1,6 +1,7 @@
 //! Seeds, under the current roster format, that once broke a promise.
 
 use super::run;
+use crate::lies::Kind;
 
 #[test]
 fn a_liar_is_named_for_a_kept_belief_whose_position_its_sender_used_again() {
@@ -20,4 +21,14 @@ fn a_partial_why_beside_a_flood_verifies_no_more_than_the_complete_one() {
 #[test]
 fn effects_beside_a_backdater_show_no_arrived_message_as_on_its_way() {
     assert_eq!(run(2_100_003_093, None).violations, []);
+}
+
+#[test]
+fn a_complete_why_verifies_a_trigger_between_two_verified_steps() {
+    assert_eq!(run(2_300_005_425, None).violations, []);
+}
+
+#[test]
+fn a_false_date_at_the_start_of_the_lookback_hides_no_altered_send() {
+    assert_eq!(run(2_320_000_201, Some(Kind::Random)).violations, []);
 }
