@@ -15,7 +15,7 @@ for them at the notaries, so the owner cannot crowd them out.
 | A gap from two conflicting heads | The liar need not show its new branch to a correct witness, and a lying witness could swap the two. |
 | A gap on a witness's word | One lying witness would spoil answers about a correct node. |
 
-**What failed.** The first version noted heads only once the rollback was known. A witness that holds the only proof can be offered the new branch before that. So it also notes
+**What failed.** The first version noted heads only once the rollback was known. If the only proof is with a node that is down, a witness can be offered the new branch before that. So it also notes
 them before any block that does not extend its tail, and keeps those for a minute.
 
 **Tests.** `a_past_that_was_replaced_after_a_rollback_is_a_gap` and `a_witness_cannot_make_a_gap_in_a_log_that_is_whole` in the simulator, and

@@ -10,26 +10,29 @@ use crate::sim::asking::{ask_through, reply};
 use crate::sim::plan::{Action, Stop};
 
 /// The owner goes on from its backup, as if no witness had more. One of them has, and is then either
-/// offered the new branch or shown nothing of it. It may hold the only proof of the rollback.
+/// offered the new branch or shown nothing of it. It may hear of the rollback only afterwards.
 #[test]
 fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
-    for (seed, is_hidden, is_only_proof) in
+    for (seed, is_hidden, is_proof_late) in
         [(27, false, false), (28, true, false), (30, false, true)]
     {
         let mut trial = Trial::of_plain_node(seed);
         let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
-        trial.run(40_000);
+        trial.run(50_000);
         trial.back_up_all();
         trial.confirm_writes();
         trial.run(3_000);
         let written = trial.world.now.minus_ms(2_500);
         assert!(trial.answers(written, &[]).iter().all(|it| it.complete && !it.tuples.is_empty()));
 
-        trial.run(if is_only_proof { 60_000 } else { 0 });
+        trial.run(if is_proof_late { 90_000 } else { 0 });
         let disk = trial.world.host(witness).disk.backup();
         let (notaries, keepers) = (trial.notaries(), trial.witnesses());
+        let is_other = |it: &NodeId| ![owner, witness].contains(it) && !notaries.contains(it);
+        let prover = trial.world.nodes().find(is_other).unwrap();
+        let proof = trial.world.host(prover).disk.backup();
         let is_hit = |it: &NodeId| {
-            is_only_proof || *it == owner || notaries.contains(it) || keepers.contains(it)
+            is_proof_late || *it == owner || notaries.contains(it) || keepers.contains(it)
         };
         for node in trial.world.nodes().filter(is_hit) {
             trial.world.act(Action::Stop(node, Stop::Restore));
@@ -37,6 +40,10 @@ fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
         trial.run(1_000);
         trial.world.history.seals.clear();
         trial.recover();
+        if is_proof_late {
+            let folder = disk.folder().subfolder("notary").unwrap();
+            folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
+        }
         trial.world.host(witness).backup = Some(disk);
         trial.world.act(Action::Stop(witness, Stop::Restore));
         if is_hidden {
@@ -44,6 +51,12 @@ fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
         }
         trial.world.start(witness);
         trial.run(12_000);
+        if is_proof_late {
+            trial.world.host(prover).backup = Some(proof);
+            trial.world.act(Action::Stop(prover, Stop::Restore));
+            trial.world.start(prover);
+            trial.run(12_000);
+        }
 
         let published = trial.world.history.published.iter().filter(|(_, by, _)| *by != owner);
         let known: Vec<_> = published.map(|(.., evidence)| evidence.clone()).collect();
