@@ -115,7 +115,7 @@ impl Edit {
         ensure!(
             !next.is_confusable_after(base.latest().version),
             "rules, the hold time and nodes' keys cannot change safely while a node runs an earlier \
-             release; upgrade or stop {} first",
+             release; upgrade or stop {} first, or quarantine one that is out of your control",
             names(base.latest(), &old)
         );
 

@@ -100,6 +100,17 @@ impl<'a> Step<'a> {
         if !self.leaving.is_empty() && !has_quorum {
             return Err(Obstacle::Outgoing(office.quorum(), down()));
         }
+        // A node of an earlier release cannot vote for a version that it cannot read.
+        let old_voters = survey.on_old_release(survey.roster(survey.in_office())).into_iter();
+        let old_voters = old_voters.filter(|&it| office.is_notary(it)).count();
+        let lacks_readers =
+            self.format > Format::First && seats - absent.len() - old_voters < office.quorum();
+        if !self.leaving.is_empty() && lacks_readers {
+            return Err(match absent.is_empty() {
+                true => Obstacle::OldRelease,
+                false => Obstacle::Outgoing(office.quorum(), down()),
+            });
+        }
         if !is_urgent && 2 * absent.len() >= seats {
             return Err(Obstacle::Minority(seats - absent.len(), seats, down()));
         }

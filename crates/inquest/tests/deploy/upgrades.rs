@@ -87,3 +87,25 @@ fn a_node_takes_no_such_version_from_the_old_command() {
     push("r-0", |next| next.timing.retention_ms *= 2).unwrap();
     eventually("version 1", || site.status("r-3").unwrap().roster_version == 1);
 }
+
+/// It cannot read that version, and so cannot vote for it.
+#[test]
+fn the_last_old_node_is_not_taken_out_while_that_needs_its_vote() {
+    let mut site = Site::founded_in_the_first_format(5);
+    let _old = downgrade(&mut site, "r-4");
+    site.kill("r-3");
+    for change in ["quarantine", "retire"] {
+        site.refuse(&["roster", change, "r-4"], "too few can; start r-3");
+        assert_eq!(site.dir.rosters().unwrap().latest().version, 0);
+    }
+}
+
+#[test]
+fn a_liar_that_poses_as_an_old_node_holds_up_changes_only_until_its_quarantine() {
+    let mut site = Site::founded_in_the_first_format(4);
+    site.sealed_now();
+    let _liar = downgrade(&mut site, "r-3");
+    site.refuse(&["roster", "hold", "7"], "quarantine");
+    assert_eq!(site.run(&["roster", "quarantine", "r-3"])["adopted"], 3);
+    assert_eq!(site.run(&["roster", "hold", "7"])["adopted"], 3);
+}
