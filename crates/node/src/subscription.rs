@@ -96,14 +96,18 @@ impl Subscription {
         }
     }
 
-    /// Changes are cloned outside the lock, which the recorder needs too.
     fn take(&self, most: usize) -> Option<Part<Change>> {
+        self.take_at(most, Instant::now())
+    }
+
+    /// Changes are cloned outside the lock, which the recorder needs too.
+    fn take_at(&self, most: usize, now: Instant) -> Option<Part<Change>> {
         let followed = |slices: Vec<Slice>| {
             let changes = slices.iter().flat_map(Slice::changes);
             changes.filter(|it| self.tables.contains(&it.tuple.table())).cloned().collect_vec()
         };
         loop {
-            let part = self.subscribers.0.lock().take(self.id, most, &self.inboxes)?;
+            let part = self.subscribers.0.lock().take(self.id, most, &self.inboxes, now)?;
             return Some(match part {
                 Part::State { changes, more } => Part::State { changes: followed(changes), more },
                 Part::Changes(changes) => match followed(changes) {
@@ -161,11 +165,17 @@ impl Feeds {
         self.last_id
     }
 
-    fn take(&mut self, id: u64, most: usize, inboxes: &Inboxes) -> Option<Part<Slice>> {
+    fn take(
+        &mut self,
+        id: u64,
+        most: usize,
+        inboxes: &Inboxes,
+        now: Instant,
+    ) -> Option<Part<Slice>> {
         let feed = self.by_id.get_mut(&id)?;
-        let part = feed.take(most);
+        let part = feed.take(most, now);
         if feed.awaited_tables().is_some() {
-            self.ask_for_copy(inboxes, Instant::now());
+            self.ask_for_copy(inboxes, now);
         }
         part
     }
@@ -177,7 +187,10 @@ impl Feeds {
         }
         let tables = awaited.flatten().copied().unique().collect_vec();
         if !self.has_room() {
-            self.by_id.values_mut().for_each(|feed| feed.drop_state_if_overdue(now));
+            // One copy leaves room for another. Sparing it keeps slow readers from ousting each
+            // other for ever.
+            let spared = self.by_id.values().filter_map(|feed| feed.copy_being_read(now)).min();
+            self.by_id.values_mut().for_each(|feed| feed.drop_state_if_overdue(spared, now));
         }
         if self.has_room() {
             let id = self.next_id();

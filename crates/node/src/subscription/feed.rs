@@ -57,7 +57,8 @@ enum Phase {
 
 struct State {
     unread: VecDeque<Slice>,
-    is_begun: bool,
+    copied: Instant,
+    last_read: Option<Instant>,
     due: Instant,
 }
 
@@ -106,7 +107,8 @@ impl Feed {
     pub fn start(&mut self, copied: &[TableId], copy: &HashMap<TableId, Slice>, now: Instant) {
         if self.phase == Phase::Asked && self.tables.iter().all(|table| copied.contains(table)) {
             let unread = self.tables.iter().filter_map(|table| copy.get(table)).cloned().collect();
-            self.state = Some(State { unread, is_begun: false, due: now + READING_TIME });
+            let due = now + READING_TIME;
+            self.state = Some(State { unread, copied: now, last_read: None, due });
             self.phase = Phase::Following;
             self.filled.notify_one();
         }
@@ -139,24 +141,31 @@ impl Feed {
     /// A state that it has begun to read is finished before the next.
     pub fn interrupt(&mut self) {
         if self.phase != Phase::Abandoned {
-            self.state.take_if(|state| !state.is_begun);
+            self.state.take_if(|state| state.last_read.is_none());
             self.stop_following(Phase::Behind);
         }
     }
 
-    pub fn drop_state_if_overdue(&mut self, now: Instant) {
-        if let Some(state) = self.state.take_if(|state| state.due < now) {
-            self.stop_following(if state.is_begun { Phase::Abandoned } else { Phase::Behind });
+    /// When its copy was made, unless it has stalled.
+    pub fn copy_being_read(&self, now: Instant) -> Option<Instant> {
+        let state = self.state.as_ref()?;
+        (now < state.last_read? + READING_TIME).then_some(state.copied)
+    }
+
+    /// `spared` is when the copy was made that may take any time.
+    pub fn drop_state_if_overdue(&mut self, spared: Option<Instant>, now: Instant) {
+        if let Some(state) = self.state.take_if(|it| it.due < now && Some(it.copied) != spared) {
+            self.stop_following(state.last_read.map_or(Phase::Behind, |_| Phase::Abandoned));
         }
     }
 
-    pub fn take(&mut self, most: usize) -> Option<Part<Slice>> {
+    pub fn take(&mut self, most: usize, now: Instant) -> Option<Part<Slice>> {
         if let Some(mut state) = self.state.take() {
             let changes = take_first(&mut state.unread, most);
             let tuples: usize = changes.iter().map(|slice| slice.range.len()).sum();
             let (due, more) =
                 (state.due + TIME_PER_TUPLE * tuples as u32, !state.unread.is_empty());
-            self.state = more.then_some(State { is_begun: true, due, ..state });
+            self.state = more.then_some(State { last_read: Some(now), due, ..state });
             return Some(Part::State { changes, more });
         }
         if self.phase == Phase::Behind {

@@ -144,6 +144,28 @@ fn watchers_that_come_one_by_one_and_stall_lose_their_copies_to_one_that_waits()
     assert_eq!((node.copy(2), state(&idle, 9).0), (1, node.changes(0, 0..2)));
 }
 
+/// If it were dropped too, watchers that stall and come back would keep it from ever finishing.
+#[test]
+fn the_oldest_copy_that_is_being_read_is_finished_however_slowly() {
+    for is_other_stalled in [true, false] {
+        let (node, tuples) = (Node::new(), MAX_COPIED_TUPLES / 2);
+        let [slow, other] = [(); 2].map(|()| (node.subscribe(&[0]), node.copy(tuples)).0);
+        let (copied, waiting) = (Instant::now(), node.subscribe(&[1]));
+        assert!(state(&other, 1).1);
+        for reads in 1..=4 {
+            let now = copied + READING_TIME * reads / 2;
+            assert!(matches!(slow.take_at(1, now), Some(Part::State { more: true, .. })));
+            if !is_other_stalled {
+                other.take_at(1, now);
+            }
+            node.review_at(now);
+        }
+        assert_eq!((node.copy(1), state(&waiting, 1).0), (1, node.changes(1, 0..1)));
+        assert!(matches!(other.take(1), Some(Part::Abandoned)));
+        assert_eq!(state(&slow, usize::MAX), (node.changes(0, 4..tuples), false));
+    }
+}
+
 #[test]
 fn a_stalled_watcher_keeps_a_copy_of_any_size_while_that_is_in_nobodys_way() {
     let node = Node::new();
