@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use inquest_check::{Answer, Cut, LogQuery, Meter, Question, Rejected, Subject, Task};
+use inquest_check::{
+    Answer, Cut, Evidence, KnownLie, LogQuery, LostSpan, Meter, Question, Rejected, Subject, Task,
+};
 use inquest_find::{Job, Progress, Walk, serve};
 use inquest_roster::Time;
+use itertools::iproduct;
 
 use crate::stage::{ROUTE, Stage, id};
 
@@ -76,6 +79,28 @@ fn wherever_a_question_is_cut_it_says_so_and_its_proof_gives_the_same_answer() {
         for looks in (0..looks).step_by(looks / 40 + 1) {
             let (answer, _) = cut_after(&stage, &question, looks);
             assert_only_lacks_what_is_too_large(&answer);
+            if answer.complete {
+                assert_eq!(Answer { stats: whole.stats, ..answer }, whole, "at {looks}");
+            }
+        }
+    }
+}
+
+/// A log can run out of its own time while the others go on.
+#[test]
+fn wherever_one_log_or_all_run_out_of_time_every_gap_may_be_retried() {
+    let stage = ring();
+    for (question, late) in iproduct!(questions(&stage), [0..4, 0..1, 1..2, 2..3, 3..4]) {
+        let (whole, looks) = cut_after(&stage, &question, usize::MAX);
+        for looks in (0..looks).step_by(looks / 8 + 1) {
+            let taken = Arc::new(AtomicUsize::new(0));
+            let answer = limited(&stage, &question, |job| {
+                let (taken, is_late) = (taken.clone(), late.contains(&job.node().index()));
+                let is_over = move || taken.fetch_add(1, Relaxed) >= looks && is_late;
+                job.limit(move || is_over().then_some(Cut::OutOfTime));
+            });
+            assert!(answer.faults.is_empty(), "{:?}", answer.faults);
+            assert!(answer.missing.iter().all(|it| it.retry), "{:?}", answer.missing);
             if answer.complete {
                 assert_eq!(Answer { stats: whole.stats, ..answer }, whole, "at {looks}");
             }
@@ -173,9 +198,12 @@ fn a_question_is_cut_at_its_limit_on_work_and_its_proof_checks_within_twice_that
         };
         let (walk, whole) = within(u64::MAX);
         assert!(whole.complete && !within(walk.work() / 2).1.complete);
-        for most in (2..=9).map(|quarters| walk.work() * quarters / 4) {
+        for most in (8..=36).map(|sixteenths| walk.work() * sixteenths / 16) {
             let (walk, answer) = within(most);
             assert_only_lacks_what_is_too_large(&answer);
+            if answer.complete {
+                assert_eq!(answer, Answer { stats: answer.stats, ..whole.clone() }, "at {most}");
+            }
             let offline =
                 walk.proof().check_within(&stage.cluster, None, vec![], Meter::for_proof(most));
             assert_eq!(Answer { stats: answer.stats, ..offline.unwrap().0.answer }, answer);
@@ -209,4 +237,25 @@ fn a_proof_that_takes_too_much_work_is_refused_after_the_same_work_on_any_number
             assert!(meter.spent() < needed + needed / 10, "it went on past its limit");
         }
     }
+}
+
+/// A proof about the whole fleet has up to 48 for each node, and any node may sign that many.
+#[test]
+fn the_lost_spans_of_the_largest_fleet_leave_a_true_proof_within_the_limit() {
+    const SPANS: u64 = 48;
+    let stage = ring();
+    let work_with = |spans| {
+        let mut walk = stage.start(stage.question(Subject::Find { pattern: stage.pattern(ROUTE) }));
+        for end in 1..=spans {
+            let span = stage.nodes[0].signer.sign(LostSpan { from: Time(0), until: Time(end) });
+            let known = KnownLie::check(Evidence::LostSpan(span), &stage.cluster).unwrap();
+            assert!(walk.know(Arc::new(known)));
+        }
+        walk.run(|source, request| stage.reply(source, request));
+        let meter = Meter::for_proof(u64::MAX);
+        walk.proof().check_within(&stage.cluster, None, vec![], meter.clone()).unwrap();
+        meter.spent()
+    };
+    let (for_one_node, margin) = (work_with(SPANS) - work_with(0), 1 << 33);
+    assert!(for_one_node > 0 && for_one_node * u64::from(u16::MAX) < margin, "{for_one_node}");
 }
