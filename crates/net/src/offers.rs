@@ -104,7 +104,13 @@ mod tests {
     async fn an_offer_that_is_cut_short_or_too_long_gives_its_room_back() {
         let room = Partials::new(ROOM);
         assert!(offer(ROOM, ROOM / 2, &room).await.is_err());
-        assert!(offer(u32::MAX as usize, 2 * ROOM, &room).await.is_err());
+        assert_eq!(room.held.lock().bytes, 0);
+        let too_long = offer(u32::MAX as usize, 2 * ROOM, &room).await.unwrap_err();
+        assert_ne!(too_long.kind(), io::ErrorKind::TimedOut);
+        assert_eq!(room.held.lock().bytes, 0);
+        let closed = [&(ROOM as u32).to_le_bytes()[..], &vec![7; ROOM / 2]].concat();
+        let closed = take(tokio::io::join(&closed[..], tokio::io::sink()), 0, &room).await;
+        assert_eq!(closed.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
         assert_eq!(room.held.lock().bytes, 0);
         assert_eq!(offer(ROOM, ROOM, &room).await.unwrap().len(), ROOM);
     }
