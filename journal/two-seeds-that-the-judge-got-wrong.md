@@ -10,3 +10,7 @@ no other value in between. Seed 91001598 is the same for a route that a correct 
 Seed 91002706 looked alike, but there [the answer was wrong](a-repeated-retraction-as-the-change.md).
 
 **Test.** The seeds, in `seeds_of_a_sweep_that_once_showed_something_false`.
+
+**2300006211: a `get` without a liar's send.** The liar ignored an offer, and so withdrew its own. The offer was withdrawn 130 ms before the instant asked about, and the liar logged no flush
+in between, so the lawful run still had the send. The honest run that looks the same flushes at once. The judge allowed that for absences and lists of changes, and now for `get` and `find`.
+A change to the links has since moved the seed off this case, so it was confirmed on the earlier code and is no test.

@@ -4,6 +4,7 @@ use inquest_check::answer::{Burst, Change, Vertex};
 use inquest_check::{ChangeKind, Subject};
 use inquest_roster::Position;
 use inquest_rules::Tuple;
+use itertools::Itertools;
 
 use super::{Part, on_its_way, record_of};
 
@@ -24,11 +25,17 @@ impl Part<'_> {
             _ => return None,
         };
         shown.sort_unstable();
+        let is_liar = self.comparison.truth.liars.contains(&self.comparison.node);
         let is_so = run.moments_at(self.question.scope.to)?.any(|moment| {
-            let mut held: Vec<_> =
-                run.held(pattern, moment).into_iter().map(|it| self.show(it)).collect();
-            held.sort_unstable();
-            held == shown
+            let held = run.held(pattern, moment);
+            let is_shown = |held: &[&Tuple]| {
+                held.iter().map(|it| self.show(it)).sorted_unstable().eq(shown.iter().cloned())
+            };
+            // A liar that has logged no flush since a send lost its grounds could have logged one.
+            let stays =
+                |it: &&Tuple| !it.is_outgoing() || self.comparison.owed(it, moment).is_some();
+            is_shown(&held)
+                || is_liar && is_shown(&held.iter().copied().filter(stays).collect_vec())
         });
         (!is_so).then_some("is not what the node should have held")
     }
