@@ -9,5 +9,3 @@
 **Test.** `a_witness_that_was_long_away_proves_a_lie_from_hundreds_of_blocks_back`.
 
 **Cost.** A returning witness replays its whole absence, at the lowest priority. One small file is synced each minute.
-
-**What is left.** A witness on an empty disk counts as new, and goes back 128 blocks.

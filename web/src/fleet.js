@@ -111,6 +111,8 @@ function summary(fleet, states, earlier, failure) {
     !failure &&
       !fleet.faults_complete &&
       el("p", "warning", "Too few notaries replied, so more faults may be proven."),
+    fleet.cut_short.length > 0 &&
+      el("p", "warning", `A restore may have cut short the log of ${fleet.cut_short.join(", ")}.`),
     el(
       "div",
       "figures",

@@ -165,6 +165,8 @@ export interface Fleet {
   skewed: string[];
   faults: Fault[];
   faults_complete: boolean;
+  /** Nodes that are out, and whose logs a restore may have cut short. */
+  cut_short: string[];
   nodes: {
     name: string;
     standing: "active" | "quarantined" | "retired";

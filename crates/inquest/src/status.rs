@@ -99,9 +99,12 @@ fn summary(fleet: &Fleet) -> String {
         1..=LISTED => names.join(", "),
         all => format!("{} and {} more", names[..LISTED].join(", "), all - LISTED),
     };
-    let at_fault = |kind| {
+    let at_fault = |kind, in_doubt: &[String]| {
         let faults = fleet.faults.iter().filter(|fault| fault.kind == kind);
-        match (faults.map(|fault| fault.node.clone()).collect::<Vec<_>>(), fleet.faults_complete) {
+        let mut nodes: Vec<_> = faults.map(|fault| fault.node.clone()).collect();
+        let unproven = in_doubt.iter().filter(|it| !nodes.contains(it));
+        nodes.extend(unproven.map(|it| format!("{it} (perhaps)")).collect::<Vec<_>>());
+        match (nodes, fleet.faults_complete) {
             (nodes, true) => names(&nodes),
             (nodes, false) if nodes.is_empty() => format!("unknown: {TOO_FEW}"),
             (nodes, false) => format!("{}, and perhaps more: {TOO_FEW}", names(&nodes)),
@@ -138,8 +141,8 @@ fn summary(fleet: &Fleet) -> String {
         format!("LATE    {}", names(&fleet.late)),
         format!("SILENT  {}", names(&fleet.not_serving)),
         format!("SKEWED  {}", names(&skewed.collect::<Vec<_>>())),
-        format!("LIARS   {}", at_fault(FaultKind::Lied)),
-        format!("LOST    {}", at_fault(FaultKind::LostData)),
+        format!("LIARS   {}", at_fault(FaultKind::Lied, &[])),
+        format!("LOST    {}", at_fault(FaultKind::LostData, &fleet.cut_short)),
         format!("BARRED  {}", names(&barred)),
     ];
     let more = if fleet.faults.is_empty() {

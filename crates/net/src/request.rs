@@ -61,6 +61,8 @@ pub enum Request {
     /// The node's row in the latest seal that it has seen, if that is later than `after`. Gives
     /// [`Response::Seen`].
     Seen { after: Time },
+    /// The proofs that seals were lost. Gives [`Response::Rollbacks`].
+    Rollbacks,
 }
 
 /// Nothing in a response is to be believed until the caller has checked it.
@@ -95,6 +97,8 @@ pub enum Response {
     Holdings(Holdings),
     Shifts(crate::Shifts),
     Seen(Option<Box<Excerpt>>),
+    /// Each is a lost seal, and a later one of another history.
+    Rollbacks(Vec<[Excerpt; 2]>),
 }
 
 /// A node's own word on what is on its disk.

@@ -7,7 +7,7 @@ use std::time::Instant;
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Replays;
-use inquest_proto::{Phase, Status};
+use inquest_proto::{Phase, Rollback, Status};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -26,6 +26,7 @@ pub(crate) struct Board {
     pub seal: watch::Sender<Option<Certified>>,
     /// The node's row in the latest seal that it has seen, in this run or an earlier one.
     pub seen: Mutex<Option<Arc<Excerpt>>>,
+    pub rollbacks: Mutex<Vec<Arc<Rollback>>>,
     /// The roster version whose notaries sign the next seal, as far as is known.
     pub sealed_version: AtomicU32,
     pub shifts: Mutex<ShiftLog>,
@@ -34,10 +35,22 @@ pub(crate) struct Board {
 
 impl Board {
     pub fn new(me: NodeId, cluster: Arc<Cluster>, sealed_version: u32, shifts: ShiftLog) -> Self {
-        let (status, replays, refilling, seal, seen) = Default::default();
+        let (status, replays, refilling, seal, seen, rollbacks) = Default::default();
         let (cluster, sealed_version) = (watch::Sender::new(cluster), sealed_version.into());
         let (shifts, waking) = (shifts.into(), Waking::new(Instant::now()).into());
-        Self { me, cluster, status, replays, refilling, seal, seen, sealed_version, shifts, waking }
+        Self {
+            me,
+            cluster,
+            status,
+            replays,
+            refilling,
+            seal,
+            seen,
+            rollbacks,
+            sealed_version,
+            shifts,
+            waking,
+        }
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {

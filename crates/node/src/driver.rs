@@ -140,7 +140,7 @@ impl Job {
         match self {
             Self::Input(input) => Some(input),
             Self::OfRetired { from, framed } => Self::Message { from, framed }.into_input(role).filter(
-                |input| matches!(input, Input::Message { message, .. } if message.hands_over_a_log()),
+                |input| matches!(input, Input::Message { message, .. } if message.hands_over_a_log(from)),
             ),
             Self::Message { from, framed } => {
                 let message: Message = crate::bounded::decode(framed.get(1..)?)?;
@@ -185,6 +185,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
                 newer
             })),
             Output::Seen(seen) => *node.board.seen.lock() = Some(seen),
+            Output::Rollbacks(proofs) => *node.board.rollbacks.lock() = proofs,
             Output::Local(input) => node.inboxes.tell(&input),
             Output::Interrupted => node.subscribers.interrupt(),
         }

@@ -132,6 +132,11 @@ impl RequestHandler {
                 let seen = board.seen.lock().clone().filter(|seen| seen.header.time > *after);
                 Response::Seen(seen.map(|seen| Box::new(Arc::unwrap_or_clone(seen))))
             }
+            Request::Rollbacks => {
+                let pair =
+                    |it: &Arc<inquest_proto::Rollback>| [(*it.lost).clone(), (*it.later).clone()];
+                Response::Rollbacks(board.rollbacks.lock().iter().map(pair).collect())
+            }
             Request::Holdings => self.holdings(),
             Request::HasWhole { owner, head } => match self.has_whole(*owner, head) {
                 true => Response::Done,

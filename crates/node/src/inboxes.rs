@@ -113,7 +113,7 @@ impl Handler for Inboxes {
             (Lane::Gossip, _) => self.message(from, lane, framed),
             (Lane::Quick, _) => true,
             (_, Some(Role::Notary)) if former.is_outgoing => self.message(from, lane, framed),
-            (_, Some(role @ (Role::Notary | Role::Witness))) if former.is_retired => {
+            (_, Some(role @ (Role::Notary | Role::Witness | Role::Owner))) if former.is_retired => {
                 let length = framed.len();
                 self.machine(role)
                     .push(sender(from, lane), length, Job::OfRetired { from, framed })

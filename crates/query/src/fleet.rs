@@ -9,7 +9,9 @@ use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_net::{CallError, Refusal, Request, Response};
+use inquest_proto::Rollback;
 use inquest_roster::{COPIES, NodeId, Standing, Time};
+use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -59,6 +61,9 @@ pub struct Fleet {
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
     pub faults: Vec<Accusation>,
+    /// The nodes that are out, and whose logs a restore of the notaries may have cut short.
+    #[serde(default)]
+    pub cut_short: Vec<String>,
     /// The evidence for each of `faults`.
     #[serde(skip)]
     pub evidence: Vec<Evidence>,
@@ -99,15 +104,14 @@ impl Asker {
                 tokio::join!(self.unserved(&seal), self.waiting(&seal), self.seen_after(&seal));
             Ok::<_, AskError>((asked, seal))
         };
-        let (sealed, (offered, faults_complete), reports) =
-            tokio::join!(sealed, self.offered_evidence(), self.own_reports());
+        let (sealed, (offered, faults_complete), reports, rollbacks) =
+            tokio::join!(sealed, self.offered_evidence(), self.own_reports(), self.rollbacks());
         let (((unserved, waiting, later), seal), cluster) = (sealed?, self.cluster());
         let roster = cluster.roster();
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let short = reports.iter().filter(|(_, it)| it.is_short_of_copies);
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
-        for evidence in itertools::Itertools::unique_by(offered.into_iter(), inquest_roster::encode)
-        {
+        for evidence in offered.into_iter().unique_by(inquest_roster::encode) {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
                 let is_former = evidence.is_under_former_key(&cluster);
@@ -150,6 +154,7 @@ impl Asker {
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults_complete,
             faults,
+            cut_short: cut_short(&cluster, &seal, &rollbacks),
             evidence,
             former_faults,
             former_evidence,
@@ -175,10 +180,32 @@ impl Asker {
     }
 
     async fn offered_evidence(&self) -> (Vec<Evidence>, bool) {
+        self.offered(|notary| self.evidence_at(notary)).await
+    }
+
+    async fn rollbacks(&self) -> Vec<Rollback> {
+        let cluster = self.cluster();
+        let ask = |notary| async move {
+            match self.client().call(notary, &Request::Rollbacks).await {
+                Ok(Response::Rollbacks(pairs)) if pairs.len() <= Rollback::MAX_KEPT => Some(pairs),
+                _ => None,
+            }
+        };
+        let pairs = self.offered(ask).await.0.into_iter().unique_by(inquest_roster::encode);
+        let claimed =
+            pairs.map(|[lost, later]| Rollback { lost: lost.into(), later: later.into() });
+        claimed.filter(|rollback| rollback.is_genuine(cluster.rosters())).collect()
+    }
+
+    /// All that some notaries give, and whether enough replied for one to be correct.
+    async fn offered<T, F>(&self, ask: impl Fn(NodeId) -> F) -> (Vec<T>, bool)
+    where
+        F: Future<Output = Option<Vec<T>>>,
+    {
         let cluster = self.cluster();
         let notaries = cluster.rosters().duties().notaries();
         let asked: Vec<_> = notaries.choose_multiple(&mut rand::rng(), ASKED).copied().collect();
-        let mut calls: FuturesUnordered<_> = asked.iter().map(|&n| self.evidence_at(n)).collect();
+        let mut calls: FuturesUnordered<_> = asked.iter().map(|&notary| ask(notary)).collect();
         let (mut offered, mut replies, mut deadline) = (Vec::new(), 0, Instant::now() + PATIENCE);
         while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
             replies += usize::from(reply.is_some());
@@ -207,6 +234,20 @@ impl Asker {
         }
         Some(all)
     }
+}
+
+/// A node that is out admits nothing, and its row cannot show whether the node had gone on under the lost
+/// seals. A rollback counts for as long as questions can be asked about its time.
+fn cut_short(cluster: &Cluster, seal: &Certified, rollbacks: &[Rollback]) -> Vec<String> {
+    let (roster, rosters) = (cluster.roster(), cluster.rosters());
+    let oldest = seal.time().minus_ms(roster.timing.retention_ms);
+    let is_short = |&node: &NodeId| {
+        let end = seal.row(node).map_or(Time(0), |row| row.head.body.closed);
+        let mut recent = rollbacks.iter().filter(|it| it.lost.header.time >= oldest);
+        !roster.is_active(node)
+            && recent.any(|it| it.may_concern(node, rosters) && end < it.lost.header.horizon)
+    };
+    roster.members().map(|(node, _)| node).filter(is_short).map(|node| roster.name(node)).collect()
 }
 
 fn describe(

@@ -104,6 +104,10 @@ impl Roster {
         self.members().map(|(node, _)| node).filter(|&node| self.is_active(node))
     }
 
+    pub fn is_retired(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.standing == Standing::Retired)
+    }
+
     pub fn is_active(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| member.standing == Standing::Active)
     }

@@ -263,6 +263,12 @@ impl Reporter {
             && let Ok(certified) = Arc::unwrap_or_clone(seal).certify(&self.rosters)
         {
             self.fetch_at = None;
+            let node = self.signer.node;
+            // Nobody gives a retired node its row, and it may have seen a seal that was lost since.
+            if self.rosters.latest().is_retired(node) {
+                let excerpt = Arc::new(certified.seal().excerpt(node));
+                out.push(ReporterOutput::Send(node, Message::Seen(Some(excerpt))));
+            }
             out.push(ReporterOutput::Seal(certified));
         }
     }

@@ -7,9 +7,6 @@ use inquest_check::seal::Excerpt;
 use inquest_roster::{NodeId, Rosters, Time};
 use serde::{Deserialize, Serialize};
 
-/// How many rollbacks a node remembers.
-const MAX_KEPT: usize = 4;
-
 /// Two certified seals that no one history has, shown by one node's rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rollback {
@@ -23,6 +20,9 @@ pub struct Rollback {
 pub(crate) struct Rollbacks(Vec<Arc<Rollback>>);
 
 impl Rollback {
+    /// How many a node remembers.
+    pub const MAX_KEPT: usize = 4;
+
     /// None if the later seal can be of the same history. Signatures are not checked.
     pub fn between(lost: &Arc<Excerpt>, later: &Arc<Excerpt>) -> Option<Self> {
         later.rules_out(lost).then(|| Self { lost: lost.clone(), later: later.clone() })
@@ -35,7 +35,7 @@ impl Rollback {
         (first..=last).any(|version| rosters.version(version).is_none_or(|it| it.is_active(node)))
     }
 
-    pub(crate) fn is_genuine(&self, rosters: &Rosters) -> bool {
+    pub fn is_genuine(&self, rosters: &Rosters) -> bool {
         Self::between(&self.lost, &self.later).is_some()
             && is_vouched(&self.lost, rosters)
             && is_vouched(&self.later, rosters)
@@ -56,14 +56,14 @@ impl Rollbacks {
 
     pub fn wants(&self, new: &Rollback) -> bool {
         let later = self.0.iter().filter(|kept| kept.lost.header.time > new.lost.header.time);
-        later.count() < MAX_KEPT && !self.0.iter().any(|kept| kept.covers(new))
+        later.count() < Rollback::MAX_KEPT && !self.0.iter().any(|kept| kept.covers(new))
     }
 
     pub fn add(&mut self, new: Arc<Rollback>) {
         self.0.retain(|kept| !new.covers(kept));
         self.0.push(new);
         self.0.sort_by_key(|kept| Reverse(kept.lost.header.time));
-        self.0.truncate(MAX_KEPT);
+        self.0.truncate(Rollback::MAX_KEPT);
     }
 }
 

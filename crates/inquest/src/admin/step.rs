@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_net::{Request, Response};
-use inquest_roster::{COPIES, Duties, Format, NodeId, Roster, Rosters, Standing};
+use inquest_roster::{COPIES, Duties, Format, NodeId, Roster, Rosters};
 
 use super::names;
 use super::survey::Survey;
@@ -210,7 +210,7 @@ impl<'a> Step<'a> {
     }
 
     fn is_retired(&self, node: NodeId) -> bool {
-        self.new.member(node).is_some_and(|member| member.standing == Standing::Retired)
+        self.new.is_retired(node)
     }
 
     fn absent(&self, duties: &Duties) -> Vec<NodeId> {

@@ -111,43 +111,66 @@ fn so_does_one_that_sealed_alone_on_an_old_disk() {
 }
 
 #[test]
-#[should_panic(expected = "its own write is back")]
-fn known_issue_a_founder_that_sealed_alone_loses_those_writes_if_it_rejoins_under_a_new_key() {
-    let (mut site, names) = grown(1, 5, true);
-    names.iter().for_each(|name| site.kill(name));
-    lose_disk(&site, "r-0");
-    site.start("r-0");
-    site.await_ready("r-0");
-    site.put("r-0", LATER);
-    site.kill("r-0");
+fn so_does_one_that_gets_a_new_key_before_it_meets_the_fleet() {
+    for from_backup in [false, true] {
+        let mut site = changed_behind_a_lone_founder("rotate", from_backup);
+        fs::copy(site.dir.roster_path(), site.path("r-0.json")).unwrap();
+        site.start("r-0");
+        await_both_writes(&site);
+    }
+}
 
+#[test]
+fn one_that_is_retired_before_it_meets_the_fleet_admits_the_loss_and_prints_its_inputs() {
+    for from_backup in [false, true] {
+        let mut site = changed_behind_a_lone_founder("retire", from_backup);
+        if from_backup {
+            fs::copy(site.dir.roster_path(), site.path("r-0.json")).unwrap();
+        }
+        site.start("r-0");
+        eventually("its admission", || {
+            let output = site.command(&["status"]).output().unwrap();
+            String::from_utf8_lossy(&output.stdout).contains("LOST    r-0\n")
+        });
+        eventually("its input", || {
+            fs::read_to_string(site.path("r-0.log")).unwrap().contains(LATER)
+        });
+    }
+}
+
+/// The founder is down, and has not met the fleet since it sealed alone.
+fn changed_behind_a_lone_founder(change: &str, from_backup: bool) -> Site {
+    let (mut site, names) = sealed_alone(5, from_backup);
+    site.kill("r-0");
     names[1..].iter().for_each(|name| site.start(name));
     site.sealed_now();
-    site.run(&["roster", "rotate", "r-0"]);
-    fs::copy(site.dir.roster_path(), site.path("r-0.json")).unwrap();
-    site.start("r-0");
-    site.await_ready("r-0");
-    site.await_holding("r-0", SEALED, true);
-    site.sealed_now();
-    let output = site.command(&["get", "r-0", "originate(_)"]).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stdout).contains(LATER), "its own write is back");
+    site.run(&["roster", change, "r-0"]);
+    site
 }
 
 /// Nobody can tell the founder better while the later nodes are down.
-fn founder_seals_alone(from_backup: bool) {
-    let (mut site, names) = grown(1, 4, from_backup);
+fn sealed_alone(nodes: usize, from_backup: bool) -> (Site, Vec<String>) {
+    let (mut site, names) = grown(1, nodes, from_backup);
     names.iter().for_each(|name| site.kill(name));
     lose_disk(&site, "r-0");
     site.start("r-0");
     site.await_ready("r-0");
     site.put("r-0", LATER);
+    (site, names)
+}
 
-    names[1..].iter().for_each(|name| site.start(name));
+fn await_both_writes(site: &Site) {
     eventually("both writes", || {
         let output = site.command(&["get", "r-0", "originate(_)"]).output().unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
         output.status.success() && text.contains(SEALED) && text.contains(LATER)
     });
+}
+
+fn founder_seals_alone(from_backup: bool) {
+    let (mut site, names) = sealed_alone(4, from_backup);
+    names[1..].iter().for_each(|name| site.start(name));
+    await_both_writes(&site);
     let faults = site.faults();
     let founder = (site.node("r-0"), FaultKind::LostData);
     assert!(!faults.is_empty() && faults.iter().all(|it| (it.node, it.kind) == founder));
@@ -157,7 +180,7 @@ fn founder_seals_alone(from_backup: bool) {
 fn status_shows_no_earlier_horizon_while_only_a_notary_on_an_old_disk_runs() {
     let mut site = Site::running(8);
     let names: Vec<_> = (0..8).map(|number| format!("r-{number}")).collect();
-    back_up(&mut site, "r-0");
+    stop_for_backup(&mut site, "r-0");
     let backed_up = site.sealed_now();
     eventually("later seals", || site.status("r-7").unwrap().horizon > backed_up.plus_ms(4_000));
     let seen = site.status("r-7").unwrap();
@@ -214,7 +237,7 @@ fn grown(founders: usize, nodes: usize, with_backup: bool) -> (Site, Vec<String>
     let names: Vec<_> = (0..nodes).map(|number| format!("r-{number}")).collect();
     let (mut site, owner) = (Site::running(founders), &names[founders - 1]);
     if with_backup {
-        back_up(&mut site, owner);
+        stop_for_backup(&mut site, owner);
     }
     for name in &names[founders..] {
         let address = site.free_address().to_string();
@@ -230,11 +253,15 @@ fn grown(founders: usize, nodes: usize, with_backup: bool) -> (Site, Vec<String>
     (site, names)
 }
 
-fn back_up(site: &mut Site, name: &str) {
+fn stop_for_backup(site: &mut Site, name: &str) {
     site.kill(name);
-    site.copy(&format!("nodes/{name}"), &format!("{name}.backup"));
+    back_up(site, name);
     site.start(name);
     site.await_ready(name);
+}
+
+pub fn back_up(site: &Site, name: &str) {
+    site.copy(&format!("nodes/{name}"), &format!("{name}.backup"));
 }
 
 /// Puts the node's backup in its place, if it has one.

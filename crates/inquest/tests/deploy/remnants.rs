@@ -1,14 +1,14 @@
-//! Copies that have only the start of a log.
+//! Logs that are left in part, or only with a retired node.
 
 use std::fs;
 
+use crate::founding::{back_up, lose_disk};
 use crate::site::{Site, eventually};
 
 const EARLY: &str = "originate(10.0.0.0/16)";
 
 #[test]
-#[should_panic(expected = "the write that the retired witness has")]
-fn known_issue_a_retired_witness_does_not_give_back_the_start_of_a_lost_log() {
+fn a_retired_witness_gives_back_the_start_of_a_lost_log() {
     let mut site = Site::running(5);
     let witness = site.node("r-1");
     eventually("a copy at r-1", || site.status("r-0").unwrap().holders.contains(&witness));
@@ -27,6 +27,7 @@ fn known_issue_a_retired_witness_does_not_give_back_the_start_of_a_lost_log() {
         }
         site.start(name);
     }
+    eventually("r-1 to show its part", || site.page("r-0", "/ready").contains("are with r-1"));
     eventually("r-0 to record", || {
         if site.page("r-0", "/ready").contains("waiting for an operator") {
             site.command(&["accept-loss", "r-0", "--why", "all disks"]).output().unwrap();
@@ -36,4 +37,62 @@ fn known_issue_a_retired_witness_does_not_give_back_the_start_of_a_lost_log() {
     let mut stream = site.attach("r-0");
     stream.send(r#"{"watch": ["originate"]}"#);
     assert!(stream.receive().to_string().contains(EARLY), "the write that the retired witness has");
+}
+
+#[test]
+fn and_the_row_of_a_dead_node_after_a_restore() {
+    let (mut site, restored) = backed_up();
+    site.put("r-7", EARLY);
+    let written = site.sealed_now();
+    site.kill("r-8");
+    site.kill("r-7");
+    restore_without(&mut site, &restored, "r-7");
+    site.run(&["roster", "retire", "r-8"]);
+    fs::copy(site.dir.roster_path(), site.path("r-8.json")).unwrap();
+    site.start("r-8");
+    eventually("the write", || {
+        let at = written.to_string();
+        let output = site.command(&["get", "r-7", "originate(_)", "--at", &at]).output().unwrap();
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains(EARLY)
+    });
+}
+
+#[test]
+fn status_lists_a_retired_node_as_lost_if_its_copies_were_all_restored() {
+    // The last node is no witness of r-1. It runs on, and proves the rollback.
+    let (mut site, restored) = backed_up();
+    site.put("r-1", EARLY);
+    site.sealed_now();
+    site.run(&["roster", "retire", "r-1"]);
+    site.kill("r-1");
+    site.sealed_now();
+    let is_listed = |site: &Site| {
+        let output = site.command(&["status"]).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        text.lines().any(|line| line.starts_with("LOST") && line.contains("r-1 (perhaps)"))
+    };
+    assert!(!is_listed(&site));
+    restore_without(&mut site, &restored, "r-1");
+    eventually("r-1 under LOST", || is_listed(&site));
+}
+
+/// Nine nodes, and those that have a backup: all but the last, which is no notary.
+fn backed_up() -> (Site, Vec<String>) {
+    let mut site = Site::running(9);
+    let names: Vec<_> = (0..8).map(|number| format!("r-{number}")).collect();
+    names.iter().for_each(|name| site.kill(name));
+    names.iter().for_each(|name| back_up(&site, name));
+    names.iter().for_each(|name| site.start(name));
+    names.iter().for_each(|name| site.await_ready(name));
+    (site, names)
+}
+
+fn restore_without(site: &mut Site, names: &[String], dead: &str) {
+    let names = names.iter().filter(|&name| name != dead);
+    names.clone().for_each(|name| site.kill(name));
+    for name in names {
+        lose_disk(site, name);
+        fs::copy(site.dir.roster_path(), site.path(&format!("{name}.json"))).unwrap();
+        site.start(name);
+    }
 }

@@ -23,6 +23,12 @@ impl Fetch {
         blocks
     }
 
+    /// The label of the last block that a store has before the one that is asked for.
+    pub(super) fn next_best(&self, store: &LogStore) -> Option<SignedBlock> {
+        let label = store.label(store.last_before(self.head.blocks.checked_sub(1)?)?)?;
+        Some(SignedBlock { label, pages: Vec::new() })
+    }
+
     /// The blocks of a reply, up to the first that is not what was asked for or fails `check`.
     pub(crate) fn verified<T>(
         self,

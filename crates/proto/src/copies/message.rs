@@ -31,6 +31,7 @@ pub enum CopyMessage {
     Release,
     /// "How much of my log do you have?" Anyone may ask anyone.
     AskTail,
+    /// Nobody dials a retired keeper, so it says this unasked.
     Tail(Option<Signed<Head>>),
     /// "I am starting, and will go on from this many blocks."
     Claim(u64),
@@ -40,7 +41,8 @@ pub enum CopyMessage {
     Challenge(PageId),
     Sample(Option<Packed>),
     Fetch(Fetch),
-    /// Newest first. Empty if the sender lacks the block, or may not show it.
+    /// Newest first. Empty if the sender lacks the block, or may not show it. A starting owner is
+    /// then shown the last block before it, without pages.
     Fetched(Fetch, Vec<SignedBlock>),
     /// "This node is gone, and you are in line to keep its log." Sent to that node itself, it asks
     /// whether it is still there.

@@ -17,6 +17,7 @@ pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPL
 pub(crate) use extension::extension;
 pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
+pub(crate) use recovery::was_quarantined;
 pub use recovery::{Loss, Recovery, Resume};
 pub use replicator::{Copied, Replicator};
 pub use witness::{Witness, WitnessOutput};

@@ -187,7 +187,8 @@ impl Witness {
             self.next_upkeep = now.plus_ms(UPKEEP_MS);
             self.with_replicas(now, out, Replica::upkeep);
             self.review_refill(now, out);
-            if self.seal.as_ref().is_none_or(|(_, at)| now.ms_since(*at) > IDLE_SEAL_MS) {
+            let is_recent = self.seal.as_ref().is_some_and(|it| now.ms_since(it.1) <= IDLE_SEAL_MS);
+            if !is_recent || self.has_yet_to_see_retirement() {
                 self.request_seal(now, out);
             }
         }
@@ -210,6 +211,12 @@ impl Witness {
 
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.cluster = cluster;
+    }
+
+    fn has_yet_to_see_retirement(&self) -> bool {
+        let version = self.seal.as_ref().map_or(0, |(seal, _)| seal.seal().header.roster_version);
+        let sealed = self.cluster.rosters().version(version);
+        self.cluster.roster().is_retired(self.me) && sealed.is_none_or(|it| !it.is_retired(self.me))
     }
 
     /// Whether there is a replica for `owner`, and room for more of its log.
@@ -274,7 +281,10 @@ impl Witness {
         self.in_flight.retain(|&(.., arrival)| now < arrival);
         let is_repeat = self.in_flight.iter().any(|&(to, it, _)| (to, it) == (from, fetch));
         (!is_repeat && self.reader(from, now).has_credit(now)).then(|| {
-            let blocks = store.map_or(Vec::new(), |store| fetch.answer(&store));
+            let mut blocks = store.as_ref().map_or(Vec::new(), |store| fetch.answer(store));
+            if blocks.is_empty() && fetch.recovering && from == fetch.owner {
+                blocks.extend(store.and_then(|store| fetch.next_best(&store)));
+            }
             let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
             self.reader(from, now).spend(bytes);
             self.in_flight.push((

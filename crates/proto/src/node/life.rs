@@ -6,12 +6,13 @@ use std::mem::replace;
 use inquest_check::{Claim, Cluster, Evidence, Row};
 use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time};
+use inquest_rules::Tuple;
 use inquest_store::{Folder, Journal, LogStore};
 
 use super::lost_spans::LostSpans;
 use crate::copies::{Copied, CopyMessage, Outbox, Replicator, Resume, extension};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
-use crate::salvage::{Salvage, carry_past_oversize, remnants};
+use crate::salvage::{Salvage, carry_past_oversize};
 use crate::{Author, NEVER, Output, Phase, Status};
 
 /// One is in use. The other takes over when records outlast the block that was being packed.
@@ -46,13 +47,14 @@ pub(super) struct Keeper {
 
 impl Life {
     /// Closes the first block of a new incarnation, with the journal's records and the resets.
-    /// `operator` has accepted the loss, if there is one.
+    /// `operator` has accepted the loss, if there is one, and `remnants` are what is left after a total one.
     pub fn begin(
         identity: Identity,
         data: &Folder,
         store: LogStore,
         resume: &Resume,
         operator: Option<Author>,
+        remnants: Vec<Tuple>,
         now: Moment,
     ) -> io::Result<Self> {
         let [one, other] = JOURNAL_FILES.map(|name| {
@@ -75,7 +77,7 @@ impl Life {
         let past = match operator {
             None => Past::Kept { log: &log, journal: records },
             Some(operator) if resume.has_lost_everything() => {
-                Past::Lost { head: resume.head, remnants: remnants(&store)?, operator }
+                Past::Lost { head: resume.head, remnants, operator }
             }
             Some(operator) => Past::Cut { log: &log, journal: records, operator },
         };

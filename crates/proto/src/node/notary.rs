@@ -1,11 +1,12 @@
 //! Gives the notary a disk. Writes run aside, so that a slow disk delays only its votes.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use inquest_check::{Evidence, Kept, Seal};
 use inquest_roster::{Hash, Time};
-use inquest_seal::{Notary, NotaryOutput, Save, Saved};
+use inquest_seal::{Notary, NotaryOutput, Rollback, Save, Saved};
 use inquest_store::{Folder, Journal};
 
 use super::abandoned::Abandoned;
@@ -40,6 +41,8 @@ pub(super) struct NotaryMachine {
     /// The time of the last [`Output::Seen`].
     seen: Time,
     losses: Losses,
+    /// As in the last [`Output::Rollbacks`].
+    rollbacks: Vec<Arc<Rollback>>,
     /// The time of the latest lost seal that the witness has been told of.
     lost_seal: Option<Time>,
     /// When to say next for whom a notary without a seal waits.
@@ -89,6 +92,7 @@ impl NotaryMachine {
             announced: Time(0),
             failing: false,
             losses,
+            rollbacks: Vec::new(),
             lost_seal: None,
             complain_at: None,
         }
@@ -144,12 +148,17 @@ impl NotaryMachine {
         spans.extend(self.losses.take(now.steady, running.notary.rollbacks(), cluster.rosters()));
         if let Some(seen) = running.notary.seen().filter(|it| it.header.time > self.seen) {
             self.seen = seen.header.time;
+            spans.extend(self.abandoned.see_end(seen, &cluster));
             out.push(Output::Seen(seen.clone()));
         }
         for span in spans {
             let admission = Evidence::LostSpan(self.credentials.fresh_signer().sign(span));
             out.push(Output::Evidence(Box::new(admission)));
             out.push(Output::Local(Input::RolledBack(span)));
+        }
+        if self.rollbacks != running.notary.rollbacks() {
+            self.rollbacks = running.notary.rollbacks().to_vec();
+            out.push(Output::Rollbacks(self.rollbacks.clone()));
         }
         let lost_seal = running.notary.rollbacks().iter().map(|it| it.lost.header.time).max();
         if lost_seal > self.lost_seal {

@@ -11,15 +11,16 @@ use inquest_check::LostSpan;
 use inquest_check::seal::{Header, Row};
 use inquest_log::Head;
 use inquest_roster::{NodeId, Time};
-use inquest_rules::TableId;
+use inquest_rules::{TableId, Tuple};
 use inquest_seal::{Reporter, ReporterOutput, has_lapsed};
 use inquest_store::{Folder, LogStore};
 
 use super::life::Life;
 use super::{Credentials, RETRY_MS};
 use crate::clock::Clock;
-use crate::copies::{Copied, CopyMessage, Outbox, Recovery};
+use crate::copies::{Copied, CopyMessage, Loss, Outbox, Recovery, Resume};
 use crate::recorder::{Identity, Moment, Recorder};
+use crate::salvage::Gathering;
 use crate::{
     Author, Conduct, Input, Machine, Message, NEVER, Now, Outcome, Output, Phase, Refusal, Status,
     Tuning,
@@ -52,6 +53,8 @@ pub(super) struct Owner {
     trouble: Option<String>,
     /// Who has accepted the loss that the present recovery waits on.
     acceptance: Option<Author>,
+    /// The parts of the log that keepers have shown in the present recovery.
+    gathering: Gathering,
     /// Whether the last start failed because a reset does not fit.
     is_stuck: bool,
     /// Who has let a node whose reset does not fit start again from its inputs alone.
@@ -94,6 +97,7 @@ impl Machine for Owner {
         let stage = match &self.stage {
             Stage::Resting { until } => *until,
             Stage::StandingBy { .. } => NEVER,
+            Stage::CatchingUp(_) if self.is_gathering() => self.gathering.next_deadline(),
             Stage::CatchingUp(recovery) => recovery.next_deadline(),
             Stage::Writing(life) => life.next_deadline(),
         };
@@ -130,6 +134,7 @@ impl Owner {
             credentials,
             conduct,
             data,
+            gathering: Gathering::new(store.clone()),
             store,
             tuning,
             clock: Clock::default(),
@@ -223,6 +228,7 @@ impl Owner {
                     recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
                 }
                 self.stage = Stage::CatchingUp(Box::new(recovery));
+                self.gathering = Gathering::new(self.store.clone());
             }
             Stage::CatchingUp(recovery) => recovery.tick(now.steady, &mut self.outbox),
             Stage::Writing(life) => {
@@ -252,9 +258,11 @@ impl Owner {
     }
 
     fn copy_message(&mut self, now: Now, from: NodeId, message: CopyMessage) {
+        let sealed = self.sealed_head();
         match &mut self.stage {
             Stage::Resting { .. } | Stage::StandingBy { .. } => {}
             Stage::CatchingUp(recovery) => {
+                self.gathering.receive(from, &message, sealed, self.credentials.cluster.rosters());
                 recovery.receive(now.steady, from, message, &mut self.outbox)
             }
             Stage::Writing(life) => life.receive(now.steady, from, message),
@@ -264,17 +272,22 @@ impl Owner {
     /// Passes on what each part has to say to the others.
     fn settle(&mut self, now: Now, out: &mut Vec<Output>) -> io::Result<()> {
         self.hear_reporter(now, out);
-        if let Stage::CatchingUp(recovery) = &self.stage
-            && let Some(resume) = recovery.finish()
-        {
+        if let Some((resume, remnants)) = self.finish_recovery(now)? {
             let (signer, cluster) =
                 (self.credentials.fresh_signer(), self.credentials.cluster.clone());
             let (conduct, tuning) = (self.conduct.clone(), self.tuning);
             let identity = Identity { cluster, signer, conduct, tuning };
             let (store, operator) = (self.store.clone(), self.acceptance.take());
             let operator = operator.filter(|_| resume.lost).or(self.fresh_start.take());
-            let mut life =
-                Life::begin(identity, &self.data, store, &resume, operator, self.moment(now))?;
+            let mut life = Life::begin(
+                identity,
+                &self.data,
+                store,
+                &resume,
+                operator,
+                remnants,
+                self.moment(now),
+            )?;
             self.is_stuck = false;
             self.rolled_back.iter().for_each(|&span| life.salvage.allow(span));
             self.stage = Stage::Writing(Box::new(life));
@@ -299,6 +312,35 @@ impl Owner {
             self.trouble = None;
         }
         Ok(())
+    }
+
+    /// Where the log goes on from, and what is left of its inputs if it is lost.
+    fn finish_recovery(&mut self, now: Now) -> io::Result<Option<(Resume, Vec<Tuple>)>> {
+        let Some(resume) = self.stage.resume() else { return Ok(None) };
+        let rosters = self.credentials.cluster.rosters();
+        let remnants = match resume.has_lost_everything() {
+            true => self.gathering.advance(now.steady, rosters, &mut self.outbox)?,
+            false => Some(Vec::new()),
+        };
+        Ok(remnants.map(|remnants| (resume, remnants)))
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.stage.resume().is_some_and(|resume| resume.has_lost_everything())
+    }
+
+    /// What `recovery` waits for, with the keepers of the parts of a log that is not to be had whole.
+    fn awaited(&self, recovery: &Recovery) -> String {
+        let roster = self.credentials.cluster.roster();
+        let keepers: Vec<_> = self.gathering.keepers().map(|node| roster.name(node)).collect();
+        let (awaited, keepers) = (recovery.waiting_for(), keepers.join(", "));
+        if self.is_gathering() {
+            format!("the parts of its log from {keepers}")
+        } else if recovery.at_stake() == Some(Loss::Everything) && !keepers.is_empty() {
+            format!("{awaited}; parts of it are with {keepers}")
+        } else {
+            awaited
+        }
     }
 
     fn hear_reporter(&mut self, now: Now, out: &mut Vec<Output>) {
@@ -421,9 +463,9 @@ impl Owner {
         match &self.stage {
             Stage::Resting { .. } | Stage::StandingBy { .. } => {}
             Stage::CatchingUp(recovery) => {
-                status.awaits_lost_data = recovery.at_stake().is_some();
+                status.awaits_lost_data = recovery.at_stake().is_some() && !self.is_gathering();
                 status.waiting_for.take_if(|_| status.awaits_lost_data);
-                status.waiting_for.get_or_insert_with(|| recovery.waiting_for());
+                status.waiting_for.get_or_insert_with(|| self.awaited(recovery));
             }
             Stage::Writing(life) => life.describe(&mut status),
         }
@@ -448,6 +490,10 @@ impl Owner {
 }
 
 impl Stage {
+    fn resume(&self) -> Option<Resume> {
+        if let Self::CatchingUp(recovery) = self { recovery.finish() } else { None }
+    }
+
     /// The recorder, once it may record.
     fn recorder(&mut self) -> Option<&mut Recorder> {
         match self {

@@ -22,7 +22,8 @@ pub(super) struct Branch {
     pub end: Head,
     /// The head of the next block to read.
     wanted: Head,
-    /// Whether the block after it names that head by hash. Then it may be under a former key.
+    /// Whether the block after it names that head by hash, or the node's own disk has it. Then it may
+    /// be under a former key.
     is_linked: bool,
     /// The last head that the branch shares with the log, once that is known.
     pub fork: Option<Head>,
@@ -69,11 +70,12 @@ pub(super) fn is_under_present_key(rosters: &Rosters, me: NodeId, head: &Signed<
 }
 
 impl Branch {
-    pub fn new(end: Head, now: Time) -> Self {
+    /// `end` must be genuine if it `is_linked`.
+    pub fn new(end: Head, is_linked: bool, now: Time) -> Self {
         Self {
             end,
             wanted: end,
-            is_linked: false,
+            is_linked,
             fork: None,
             is_broken: false,
             is_full: false,
@@ -97,7 +99,7 @@ impl Branch {
 
     /// The part that there was no room for.
     pub fn rest(&self, now: Time) -> Option<Self> {
-        self.is_full.then(|| Self { is_linked: self.is_linked, ..Self::new(self.wanted, now) })
+        self.is_full.then(|| Self::new(self.wanted, self.is_linked, now))
     }
 
     /// The latest first.

@@ -7,13 +7,14 @@
 //!
 //! | a keeper might | why it cannot |
 //! |---|---|
-//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now. |
+//! | make up a write | Each block must lead by hash to a head that the node signed with the key that it has now, or that it has set aside itself. |
 //! | bring back an overwritten one | Any later write of the key wins, even one that [changed nothing](unchanged). |
 //! | show the same blocks twice | A restored write keeps its first time, and is no later than itself. |
 //! | bring in one that was never confirmed | Only blocks from the time of a [proven rollback](Salvage::allow) are taken. |
 
 mod admissions;
 mod branch;
+mod gathering;
 mod remnants;
 mod unchanged;
 mod verdict;
@@ -25,11 +26,12 @@ use inquest_log::Head;
 use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
 use inquest_store::LogStore;
 
-use crate::copies::{CopyMessage, Outbox};
+use crate::copies::{CopyMessage, Outbox, was_quarantined};
 use crate::recorder::{Moment, Recorder};
 use admissions::Admissions;
 use branch::Branch;
-pub(crate) use remnants::{carry_past_oversize, remnants};
+pub(crate) use gathering::Gathering;
+pub(crate) use remnants::{Remnants, carry_past_oversize};
 pub(crate) use unchanged::RELOG_MS;
 use unchanged::UnchangedWrites;
 use verdict::Since;
@@ -97,7 +99,7 @@ impl Salvage {
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
         match message {
             CopyMessage::Stray(head) if self.is_news(from, &head, signer) => {
-                self.branches.insert(from, Branch::new(head.body, now));
+                self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 let Self { rosters, store, spans, settled, .. } = self;
@@ -150,7 +152,13 @@ impl Salvage {
             && broken.len() < MAX_BROKEN
             && !broken.contains(&head.body.root)
             && branch::is_abandoned(&self.store, &head.body) == Some(true)
-            && branch::is_under_present_key(&self.rosters, self.store.owner(), head)
+            && (self.was_own(keeper, head)
+                || branch::is_under_present_key(&self.rosters, self.store.owner(), head))
+    }
+
+    /// Whether the node itself has set the branch aside. No thief of a former key can put one there.
+    fn was_own(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
+        keeper == self.store.owner() && !was_quarantined(&self.rosters, head)
     }
 
     fn begin_restoring(&mut self, recorder: &mut Recorder) {

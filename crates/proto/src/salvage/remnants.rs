@@ -1,9 +1,11 @@
 //! What is left of a node's inputs when its log is not whole.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::iter::successors;
 
 use inquest_log::{Head, Log, Read, Unchanged};
+use inquest_roster::Time;
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
@@ -12,32 +14,62 @@ use super::verdict::{LastWrites, Stranded};
 use crate::copies::is_oversize;
 use crate::recorder::Recorder;
 
-/// The inputs and choices that stand by the blocks that can still be read, in the order in which
-/// they were given. A damaged block costs only its own writes, and a damaged snapshot not even those.
-pub(crate) fn remnants(store: &LogStore) -> io::Result<Vec<Tuple>> {
-    let (mut last_writes, mut end) = (LastWrites::default(), u64::MAX);
-    store.reread()?;
-    while let Some(number) = store.try_last_before(end)? {
-        end = number;
-        let Some(block) = store.try_block(number)? else { continue };
-        let (pages, Some(info)) = (block.page_set(), block.outline()) else { continue };
-        let log = Log::new(block.head(), &pages);
-        let snapshot = info.has_snapshot.then(|| log.snapshot_before(info.positions.end));
-        if info.has_snapshot {
-            last_writes.add_earlier(owed_at(&Log::new(block.head(), store)).unwrap_or_default());
+/// The writes in whichever blocks can still be read, back to the latest snapshot among them. A damaged
+/// block costs only its own writes, and a damaged snapshot not even those.
+#[derive(Default)]
+pub(crate) struct Remnants {
+    /// By the time at which each block was closed, and its number.
+    blocks: BTreeMap<(Time, u64), Vec<Stranded>>,
+    /// The latest block that needs no earlier one.
+    base: Option<(Time, u64)>,
+}
+
+impl Remnants {
+    pub fn read(store: &LogStore) -> io::Result<Self> {
+        let (mut remnants, mut end) = (Self::default(), u64::MAX);
+        store.reread()?;
+        while let Some(number) = store.try_last_before(end)?.filter(|_| remnants.base.is_none()) {
+            end = number;
+            store.try_block(number)?.inspect(|block| remnants.add(block, Some(store)));
         }
+        Ok(remnants)
+    }
+
+    /// Whether the block that ends in `head`, or one before it, can matter.
+    pub fn may_need(&self, head: &Head) -> bool {
+        head.blocks > 0 && Some((head.closed, head.blocks)) > self.base
+    }
+
+    /// `store` has the block, if any does.
+    pub fn add(&mut self, block: &SignedBlock, store: Option<&LogStore>) {
+        let (pages, head) = (block.page_set(), block.head());
+        let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
+        let log = Log::new(head, &pages);
+        let snapshot = info.has_snapshot.then(|| log.snapshot_before(info.positions.end));
         let writes = match snapshot {
             // Its copy of the last write that changed nothing may be of a key that has gone since.
             Some(Ok(snapshot)) => writes_among(snapshot.records, None),
-            _ => writes_in(&block),
+            _ => writes_in(block),
         };
-        last_writes.add_earlier(writes.unwrap_or_default());
-        if info.is_self_contained() {
-            break;
+        let mut writes = writes.unwrap_or_default();
+        if info.has_snapshot {
+            let owed = store.map_or_else(|| owed_at(&log), |it| owed_at(&Log::new(head, it)));
+            writes.extend(owed.unwrap_or_default());
         }
+        let place = (head.closed, head.blocks);
+        if info.is_self_contained() {
+            (self.blocks, self.base) = (self.blocks.split_off(&place), Some(place));
+        }
+        self.blocks.extend((!writes.is_empty()).then_some((place, writes)));
     }
-    let standing = last_writes.in_order().into_iter().filter(|write| write.present);
-    Ok(standing.map(|write| write.tuple).collect())
+
+    /// The inputs and choices that stand by those blocks, in the order in which they were given.
+    pub fn standing(self) -> Vec<Tuple> {
+        let mut last_writes = LastWrites::default();
+        self.blocks.into_values().rev().for_each(|writes| last_writes.add_earlier(writes));
+        let standing = last_writes.in_order().into_iter().filter(|write| write.present);
+        standing.map(|write| write.tuple).collect()
+    }
 }
 
 /// The choices that wait at the end of a log. A snapshot says only where they are listed.

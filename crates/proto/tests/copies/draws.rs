@@ -96,6 +96,15 @@ fn a_witness_that_was_away_proves_a_lie_from_before_the_last_snapshot() {
 
 #[test]
 fn a_witness_that_was_long_away_proves_a_lie_from_hundreds_of_blocks_back() {
+    lie_during_a_long_absence(|fleet| fleet.start(1));
+}
+
+#[test]
+fn so_does_one_that_comes_back_on_an_empty_disk() {
+    lie_during_a_long_absence(|fleet| fleet.restart_on(1, inquest_store::MemoryDisk::new(1)));
+}
+
+fn lie_during_a_long_absence(come_back: fn(&mut Fleet)) {
     let mut fleet = running(4, 0);
     fleet.looks_away = vec![0, 2, 3];
     fleet.run(5_000);
@@ -106,7 +115,7 @@ fn a_witness_that_was_long_away_proves_a_lie_from_hundreds_of_blocks_back() {
         fleet.nodes[0].extra.push(Entry::Flush);
         fleet.run(200);
     }
-    fleet.start(1);
+    come_back(&mut fleet);
     fleet.run_until(20_000, |fleet| accused(fleet) == [0]);
 }
 

@@ -52,6 +52,10 @@ impl Notary {
     }
 
     pub(super) fn on_ask_seal(&mut self, from: NodeId, after: u64) {
+        // A retired node cannot ask for its row, and may hold what a rollback has lost.
+        if self.rosters.latest().is_retired(from) {
+            self.tell_rollbacks(from, true);
+        }
         if let Some(seal) = self.latest().filter(|seal| seal.header.height > after) {
             self.send(from, Message::Seal(seal.clone()));
         }

@@ -7,6 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Trial;
 use crate::sim::plan::{Action, Stop};
+use crate::sim::world::World;
 
 /// What becomes of the owner, after its writes and before the disks are lost.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,9 +26,12 @@ enum Fate {
 /// `INQUEST_MIXES=100..200` runs other seeds than the usual few.
 #[test]
 fn one_sound_copy_outlasts_any_mix_of_old_and_empty_disks() {
-    let seeds = std::env::var("INQUEST_MIXES").unwrap_or("0..7".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(suffer_a_mix);
+    seeds().for_each(|seed| suffer_a_mix(seed, false));
+}
+
+#[test]
+fn so_it_does_if_its_keeper_is_retired_for_being_late() {
+    seeds().for_each(|seed| suffer_a_mix(seed, true));
 }
 
 /// The keeper is not named in the restored row, and its first writes are under the former key.
@@ -44,13 +48,21 @@ fn a_late_keeper_gives_back_writes_from_before_a_rotation() {
     trial.assert_nothing_is_lost();
 }
 
-fn suffer_a_mix(seed: u64) {
+fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("INQUEST_MIXES").unwrap_or("0..7".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn suffer_a_mix(seed: u64, retires_keeper: bool) {
     use Fate::*;
     let fate =
         [Stays, Restarts, Rotates, Dies, Retires, RetiresLater, ReturnsLate][seed as usize % 7];
     let mut trial = Trial::new(seed);
     let (owner, is_aged) = (trial.owner, trial.world.rng.random_ratio(1, 4));
-    let prelude = trial.world.rng.random_range(0..4);
+    let is_gone = matches!(fate, Dies | Retires | RetiresLater);
+    // With the owner and that keeper out, a spare's abandoned branch is all that is left, and is sealed.
+    let prelude = trial.world.rng.random_range(0..4).max(i32::from(is_gone && retires_keeper));
     match prelude {
         0 => trial.abandon_a_long_branch(),
         1 => trial.replace_the_witnesses(),
@@ -62,9 +74,13 @@ fn suffer_a_mix(seed: u64) {
     trial.confirm_writes();
     let mut keepers = trial.witnesses()[..COPIES].to_vec();
     trial.meet(fate);
-    let is_gone = matches!(fate, Dies | Retires | RetiresLater);
-    keepers.extend((!is_gone).then_some(owner));
-    let (keeper, stops) = trial.draw_stops(&keepers, fate);
+    keepers.extend((!is_gone && !retires_keeper).then_some(owner));
+    let (keeper, mut stops) = trial.draw_stops(&keepers, fate);
+    if retires_keeper {
+        stops.push((keeper, Stop::PowerLoss));
+        // Or else it has a sound copy too.
+        stops.extend((!is_gone).then_some((owner, Stop::Restore)));
+    }
     println!(
         "{fate:?} {owner:?}, aged: {is_aged}, prelude {prelude}, sound: {keeper:?}, {stops:?}"
     );
@@ -75,16 +91,27 @@ fn suffer_a_mix(seed: u64) {
     let is_away = is_gone || fate == ReturnsLate;
     let active = trial.world.cluster.roster().active();
     let mut order: Vec<_> = active.filter(|&it| it != owner || !is_away).collect();
+    order.retain(|&it| it != keeper || !retires_keeper);
     order.shuffle(&mut trial.world.rng);
     let pause_ms = *[0, 300, 3_000].choose(&mut trial.world.rng).unwrap();
     for node in order {
         trial.world.start(node);
         trial.run(pause_ms);
     }
+    if retires_keeper {
+        trial.take_out(keeper, true);
+    }
     trial.run(if fate == Dies { 20_000 } else { 0 });
     // Notaries that are all empty wait for the last of them, until it is retired.
     if fate == RetiresLater || fate == Dies && trial.world.history.seals.is_empty() {
         trial.retire_owner();
+    }
+    if retires_keeper {
+        trial.run(20_000);
+        trial.world.start(keeper);
+        // A former notary announces its last seal, which may be higher than the fleet's.
+        trial.run(1_000);
+        trial.world.history.seals.clear();
     }
     trial.run(50_000);
     trial.accept_the_losses_of_others();
@@ -93,6 +120,16 @@ fn suffer_a_mix(seed: u64) {
         trial.confirm_writes();
     }
     trial.assert_nothing_is_lost();
+    if retires_keeper {
+        trial.wait(|world| world.cluster.roster().active().any(|it| has_row(world, it, owner)));
+    }
+}
+
+fn has_row(world: &World, keeper: NodeId, owner: NodeId) -> bool {
+    let head = world.history.latest_seal().unwrap().row(owner).unwrap().head.body;
+    let mut copy =
+        world.hosts[keeper.index()].process.iter().flat_map(|it| it.node.shelf.pages(owner));
+    copy.any(|copy| copy.has(&head))
 }
 
 impl Trial {
@@ -106,19 +143,22 @@ impl Trial {
                 return self.run(40_000);
             }
             Fate::Restarts => {}
-            Fate::Rotates => {
-                let key = SecretKey::from_seed(self.world.rng.random());
-                self.world.amend(|roster| {
-                    let member = &mut roster.nodes[owner.index()];
-                    (member.key, member.standing) = (key.public(), Standing::Active);
-                });
-                self.world.host(owner).key = key;
-                self.world.host(owner).cluster = self.world.cluster.clone();
-            }
+            Fate::Rotates => self.rotate_key(),
         }
         self.world.act(Action::Stop(owner, Stop::Kill));
         self.recover();
         self.confirm_writes();
+    }
+
+    pub(super) fn rotate_key(&mut self) {
+        let owner = self.owner;
+        let key = SecretKey::from_seed(self.world.rng.random());
+        self.world.amend(|roster| {
+            let member = &mut roster.nodes[owner.index()];
+            (member.key, member.standing) = (key.public(), Standing::Active);
+        });
+        self.world.host(owner).key = key;
+        self.world.host(owner).cluster = self.world.cluster.clone();
     }
 
     /// After the backup, so that the restored row names none of those that hold the writes.

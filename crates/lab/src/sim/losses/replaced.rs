@@ -113,7 +113,7 @@ fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
 }
 
 impl Trial {
-    fn plain_witness(&self) -> NodeId {
+    pub(super) fn plain_witness(&self) -> NodeId {
         let mut witnesses = self.witnesses().into_iter().take(COPIES);
         witnesses.find(|node| !self.notaries().contains(node)).unwrap()
     }

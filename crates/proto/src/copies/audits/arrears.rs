@@ -1,4 +1,5 @@
-//! The blocks of each copy that its live replay has passed over, as after an absence of this node.
+//! The blocks of each copy that its live replay has passed over, as after an absence of this node,
+//! or before it had the copy.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,8 @@ pub(super) struct Arrears {
     data: Folder,
     /// For each log, the first block that has yet to be replayed here.
     next: BTreeMap<NodeId, u64>,
+    /// The oldest block of each log that was to be had in this run. An older one may yet turn up.
+    oldest: BTreeMap<NodeId, u64>,
     save_at: Time,
     /// One log at a time is made up.
     replay: Option<(NodeId, LiveReplay)>,
@@ -26,7 +29,14 @@ impl Arrears {
     pub fn load(data: Folder) -> Self {
         let next = data.load(FILE).ok().flatten().and_then(|bytes| decode(&bytes).ok());
         let next: BTreeMap<_, _> = next.unwrap_or_default();
-        Self { data, next, save_at: Time(0), replay: None, has_work: false }
+        Self {
+            data,
+            next,
+            oldest: BTreeMap::new(),
+            save_at: Time(0),
+            replay: None,
+            has_work: false,
+        }
     }
 
     /// Takes note of how far the live replays have come.
@@ -35,7 +45,13 @@ impl Arrears {
         let has_new_log = live.keys().any(|owner| !self.next.contains_key(owner));
         for (&owner, replay) in live {
             let covered = replay.covered();
-            let next = self.next.entry(owner).or_insert(covered.start);
+            let next = self.next.entry(owner).or_insert(0);
+            let oldest = replay.oldest_to_be_had();
+            if let Some(oldest) = oldest.filter(|it| it < self.oldest.entry(owner).or_insert(*it)) {
+                self.oldest.insert(owner, oldest);
+                *next = oldest.min(*next);
+                self.replay.take_if(|(replayed, _)| *replayed == owner);
+            }
             if covered.start <= *next {
                 *next = covered.end;
             }

@@ -31,6 +31,8 @@ pub struct Grown {
     pub(in crate::copies) owner: NodeId,
     /// See [`Offer::base`](crate::copies::Offer::base).
     pub(in crate::copies) base: u64,
+    /// Whether there is no older block left to fetch.
+    pub(in crate::copies) complete: bool,
     /// The last block's pages, which the witness has unpacked already. It holds them only until
     /// the next block, so a replay that lags reads from the disk, and no memory piles up.
     pub(in crate::copies) unpacked: Weak<PageSet>,
@@ -110,15 +112,23 @@ impl LiveReplay {
     }
 
     /// A replay of the blocks from `from` to this one's first, or of those that have not expired,
-    /// once the copy has them.
+    /// once the copy has them or all that is to be had of them.
     pub fn passed_over(&self, from: u64) -> Option<Self> {
         // The oldest block that is kept has the snapshot for the next.
         let tries = 1 + usize::from(from <= self.store.floor());
         let owed = from.max(self.store.floor())..self.first;
-        let first = owed.take(tries).find(|&number| self.can_start_at(number))?;
+        let start = owed.clone().take(tries).find(|&number| self.can_start_at(number));
+        let oldest = self.oldest_to_be_had().map(|oldest| oldest.max(owed.start));
+        let first = start.or(oldest.filter(|oldest| owed.contains(oldest)))?;
+        let seeks_snapshot = !self.can_start_at(first);
         let grown = Grown { base: first, unpacked: Weak::new(), ..self.grown };
         let replay = Self::new(self.store.clone(), grown, self.max_bytes, self.heard);
-        Some(Self { first, next: first, until: self.first, ..replay })
+        Some(Self { first, next: first, until: self.first, seeks_snapshot, ..replay })
+    }
+
+    /// Where the whole part of the copy begins, once nobody has more of it to give.
+    pub fn oldest_to_be_had(&self) -> Option<u64> {
+        self.grown.complete.then(|| self.store.whole_from())
     }
 
     pub fn end_rest(&mut self) {

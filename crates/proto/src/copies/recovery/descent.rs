@@ -56,6 +56,8 @@ pub(super) enum Progress {
 
 struct Source {
     node: NodeId,
+    /// A retired one is not waited for, since no operator could end that wait.
+    is_active: bool,
     timeouts: u32,
 }
 
@@ -66,11 +68,12 @@ enum Verdict {
 }
 
 impl Descent {
+    /// Each of the `sources` comes with whether it is active.
     pub fn new(
         head: Head,
         (sealed, has_lapsed): (Head, bool),
         named: Vec<NodeId>,
-        sources: impl Iterator<Item = NodeId>,
+        sources: impl Iterator<Item = (NodeId, bool)>,
     ) -> Self {
         Self {
             head,
@@ -79,7 +82,9 @@ impl Descent {
             base: None,
             wanted: head,
             fetched: Vec::new(),
-            sources: sources.map(|node| Source { node, timeouts: 0 }).collect(),
+            sources: sources
+                .map(|(node, is_active)| Source { node, is_active, timeouts: 0 })
+                .collect(),
             lacking: Vec::new(),
             named,
             asked: None,
@@ -104,13 +109,13 @@ impl Descent {
 
     /// Those of them that have let a question time out.
     pub fn late(&self) -> impl Iterator<Item = NodeId> {
-        self.sources.iter().filter(|source| source.timeouts > 0).map(|source| source.node)
+        self.sources.iter().filter(|it| it.is_active && it.timeouts > 0).map(|source| source.node)
     }
 
     /// `node` has shown a copy since the start, and is asked next.
-    pub fn add_source(&mut self, node: NodeId) {
+    pub fn add_source(&mut self, node: NodeId, is_active: bool) {
         if self.sources.iter().chain(&self.lacking).all(|source| source.node != node) {
-            self.sources.push_front(Source { node, timeouts: 0 });
+            self.sources.push_front(Source { node, is_active, timeouts: 0 });
             self.asked = None;
         }
     }
@@ -151,10 +156,14 @@ impl Descent {
     /// Silence is no sign that a block is lost: its reply may be on its way.
     fn time_out(&mut self) {
         self.asked = None;
-        let Some(Source { node, timeouts }) = self.sources.pop_front() else { return };
+        let Some(Source { node, is_active, timeouts }) = self.sources.pop_front() else { return };
         let is_needed = self.wanted.blocks <= self.sealed.blocks || self.named.contains(&node);
-        if is_needed || timeouts + 1 < MAX_TIMEOUTS {
-            self.sources.push_back(Source { node, timeouts: timeouts.saturating_add(1) });
+        if is_needed && is_active || timeouts + 1 < MAX_TIMEOUTS {
+            self.sources.push_back(Source {
+                node,
+                is_active,
+                timeouts: timeouts.saturating_add(1),
+            });
         }
         if timeouts >= MAX_TIMEOUTS {
             // They may have got the block since.

@@ -4,7 +4,7 @@
 //! notaries have gone back. Any node that saw a lost seal proves that, and the proof reaches all.
 
 use inquest_log::Head;
-use inquest_roster::{Member, Signed, Standing, Time};
+use inquest_roster::{Member, Rosters, Signed, Standing, Time};
 
 use super::Recovery;
 
@@ -20,6 +20,14 @@ pub(super) struct FormerKeys {
     /// The time of the latest seal that is proven lost.
     lost_seal: Option<Time>,
     waits_since: Option<Time>,
+}
+
+/// Whether the node was ever quarantined with the key that signed `head`.
+pub(crate) fn was_quarantined(rosters: &Rosters, head: &Signed<Head>) -> bool {
+    let member = |version| rosters.version(version)?.member(head.signer);
+    let key = member(head.roster_version).map(|it| it.key);
+    let listings = (head.roster_version..).map_while(member);
+    listings.take_while(|it| Some(it.key) == key).any(|it| it.standing == Standing::Quarantined)
 }
 
 impl Recovery {
@@ -71,11 +79,8 @@ impl Recovery {
 
     /// Whether its key was quarantined, or this disk has all that the node signed with it.
     fn is_ruled_out(&self, tail: &Signed<Head>) -> bool {
-        let (key, whole_before) =
-            (self.member(tail.roster_version).map(|it| it.key), self.former_keys.whole_before);
-        let listings = (tail.roster_version..).map_while(|version| self.member(version));
-        let mut listings = listings.take_while(|it| Some(it.key) == key);
-        let was_quarantined = listings.any(|it| it.standing == Standing::Quarantined);
+        let whole_before = self.former_keys.whole_before;
+        let was_quarantined = was_quarantined(&self.rosters, tail);
         let is_beyond_disk = tail.roster_version < whole_before
             && self.is_replaced(tail, whole_before)
             && !self

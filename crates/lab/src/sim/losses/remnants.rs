@@ -1,0 +1,198 @@
+//! Writes whose only copy is part of a log, or is with a node that has been retired.
+
+use inquest_proto::{Author, Input, Role};
+use inquest_roster::{NodeId, Standing};
+use inquest_store::{MemoryDisk, Shelf};
+
+use super::{Action, Stop, Trial};
+
+const FIRST: &str = "evict(first, t)";
+const GONE: &str = "evict(gone, t)";
+const LOST: &str = "evict(lost, t)";
+
+#[test]
+fn a_loss_is_accepted_with_the_start_of_the_log_that_a_witness_has() {
+    for (seed, is_retired) in [(30, false), (31, true)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let keeper = trial.plain_witness();
+        trial.confirm_each(&[(FIRST, true), (GONE, true), (GONE, false)]);
+        trial.take_out(keeper, is_retired);
+        trial.confirm_each(&[(LOST, true)]);
+        trial.lose_all_copies_but(keeper);
+        trial.accept_loss();
+        assert_eq!([FIRST, GONE, LOST].map(|it| trial.stands(it)), [true, false, false]);
+    }
+}
+
+#[test]
+fn so_it_is_with_the_blocks_on_both_sides_of_a_gap_in_a_copy() {
+    let mut trial = Trial::of_plain_node(32);
+    let keeper = trial.plain_witness();
+    trial.leave_a_gap_at(keeper);
+    trial.lose_all_copies_but(keeper);
+    trial.accept_loss();
+    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
+}
+
+#[test]
+fn so_it_is_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
+    let mut trial = Trial::of_plain_node(35);
+    let keeper = trial.plain_witness();
+    trial.leave_a_gap_at(keeper);
+    trial.rotate_key();
+    trial.lose_all_copies_but(keeper);
+    trial.accept_loss();
+    assert!(trial.stands(GONE));
+}
+
+#[test]
+fn a_node_gets_its_whole_log_from_a_retired_witness() {
+    let mut trial = Trial::of_plain_node(33);
+    let keeper = trial.plain_witness();
+    trial.confirm_each(&[(FIRST, true)]);
+    trial.run(2_000);
+    trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+    trial.take_out(keeper, true);
+    trial.lose_all_copies_but(keeper);
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_witness_that_was_retired_for_being_late_gives_back_what_a_restore_lost() {
+    let mut trial = Trial::of_plain_node(34);
+    let keeper = trial.plain_witness();
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(3_000);
+    trial.restore_all_but(keeper);
+    trial.take_out(keeper, true);
+    trial.wait(|world| world.cluster.roster().active().all(|node| world.is_recording(node)));
+    trial.recover();
+    trial.assert_nothing_is_lost();
+}
+
+#[test]
+fn and_the_row_of_a_node_that_is_gone() {
+    // With a node that runs on, the rollback is known before the witness is back.
+    for (seed, is_cold) in [(36, true), (37, false)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let (keeper, owner) = (trial.plain_witness(), trial.owner);
+        let is_plain = |&node: &NodeId| {
+            !trial.notaries().contains(&node) && !trial.witnesses().contains(&node)
+        };
+        let prover = trial.world.nodes().filter(|&node| node != owner).find(is_plain).unwrap();
+        trial.back_up_all();
+        trial.confirm_writes();
+        trial.run(3_000);
+        trial.world.act(Action::Stop(keeper, Stop::Kill));
+        let is_hit = |&node: &NodeId| node != keeper && (is_cold || node != prover);
+        trial
+            .world
+            .nodes()
+            .filter(is_hit)
+            .for_each(|node| trial.world.act(Action::Stop(node, Stop::Restore)));
+        trial.world.history.seals.clear();
+        trial
+            .world
+            .nodes()
+            .filter(|&node| node != keeper && node != owner)
+            .for_each(|node| trial.world.start(node));
+        trial.take_out(keeper, true);
+        trial.run(60_000);
+        trial.world.start(keeper);
+        trial.run(50_000);
+        trial.assert_nothing_is_lost();
+    }
+}
+
+impl Trial {
+    /// It has [`FIRST`] before the gap, and [`GONE`] after it.
+    fn leave_a_gap_at(&mut self, keeper: NodeId) {
+        let owner = self.owner;
+        self.world.host(owner).snapshot_floor = None;
+        self.world.act(Action::Stop(owner, Stop::Kill));
+        self.recover();
+        self.confirm_each(&[(FIRST, true)]);
+        self.run(3_000);
+        let missing =
+            self.world.history.latest_seal().unwrap().row(owner).unwrap().head.body.blocks;
+        self.run(3_000);
+        self.confirm_each(&[(GONE, true)]);
+        self.world.act(Action::Stop(owner, Stop::Kill));
+        self.run(3_000);
+        self.world.act(Action::Stop(keeper, Stop::Kill));
+
+        let open = |disk: &MemoryDisk| Shelf::open(&disk.folder()).unwrap().log(owner).unwrap();
+        let copy = open(&self.world.host(keeper).disk);
+        let kept = (0..copy.head().unwrap().body.blocks).filter(|&number| number != missing);
+        let blocks: Vec<_> = kept.map(|number| copy.block(number).unwrap()).collect();
+        drop(copy);
+        self.lose_copy_at(keeper);
+        let copy = open(&self.world.host(keeper).disk);
+        blocks.iter().for_each(|block| copy.append(block).unwrap());
+        assert_eq!((copy.first(), copy.whole_from()), (Some(0), missing + 1));
+    }
+
+    fn confirm_each(&mut self, writes: &[(&str, bool)]) {
+        for &(text, present) in writes {
+            self.give(text, present);
+            self.await_confirmation();
+        }
+    }
+
+    pub(super) fn take_out(&mut self, keeper: NodeId, is_retired: bool) {
+        self.world.act(Action::Stop(keeper, Stop::Kill));
+        if is_retired {
+            self.world.amend(|roster| roster.nodes[keeper.index()].standing = Standing::Retired);
+            // As a real node's transport does. Restored notaries may need a former one's vote.
+            let rosters = self.world.cluster.rosters();
+            let was_notary = rosters
+                .versions()
+                .any(|it| rosters.duties_at(it.version).unwrap().is_notary(keeper));
+            self.world.meddler = Box::new(move |from, to, message| {
+                let is_heard = message.hands_over_a_log(from)
+                    || was_notary && message.roles() == [Role::Notary];
+                (from != keeper || to == keeper || is_heard).then_some(message)
+            });
+        }
+        self.run(6_000);
+    }
+
+    /// The notaries keep their seals.
+    fn lose_all_copies_but(&mut self, keeper: NodeId) {
+        self.world.nodes().filter(|&node| node != keeper).for_each(|node| self.lose_copy_at(node));
+        self.world.heal();
+    }
+
+    fn lose_copy_at(&mut self, node: NodeId) {
+        self.world.act(Action::Stop(node, Stop::Kill));
+        let logs = self.world.host(node).disk.folder().subfolder("logs").unwrap();
+        let copy = logs.subfolder(&self.owner.0.to_string()).unwrap();
+        copy.list().unwrap().iter().for_each(|file| copy.remove(file).unwrap());
+    }
+
+    fn accept_loss(&mut self) {
+        let owner = self.owner;
+        self.wait(|world| {
+            world.hosts[owner.index()].process.as_ref().unwrap().status.awaits_lost_data
+        });
+        let operator = Author { who: "operator".into(), why: "a fire".into() };
+        self.world.tell(owner, Input::AcceptLoss(operator));
+        self.recover();
+    }
+
+    /// By the blocks since the loss, which only the owner's disk is sure to have.
+    fn stands(&self, text: &str) -> bool {
+        let process = self.world.hosts[self.owner.index()].process.as_ref().unwrap();
+        let store = process.node.shelf.pages(self.owner).unwrap();
+        let (head, key) = (store.head().unwrap().body, self.change(text, true).tuple);
+        let log = inquest_log::Log::new(&head, &store);
+        let origin = log.block(head.blocks - 1).unwrap().origin;
+        assert!(origin > 0);
+        let is_given = |record: inquest_log::Record| {
+            record.entry.event().is_some_and(|it| it.present && it.tuple.key() == key.key())
+        };
+        log.records(origin..head.end).map(Result::unwrap).any(is_given)
+    }
+}

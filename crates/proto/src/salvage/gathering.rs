@@ -1,0 +1,121 @@
+//! Collects what the keepers have left of a log, before its node goes on without the whole.
+//!
+//! The pages that would link such a part to the sealed head are lost. So each run of blocks must end in
+//! that head, or in one that the node signed with the key that it has now.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use inquest_log::Head;
+use inquest_roster::{NodeId, Rosters, Time};
+use inquest_rules::Tuple;
+use inquest_store::{LogStore, SignedBlock};
+
+use super::branch::is_under_present_key;
+use super::remnants::Remnants;
+use crate::NEVER;
+use crate::copies::{CopyMessage, Fetch, Outbox};
+
+/// A question is repeated after this long, and then after twice as long each time.
+const FETCH_TIMEOUT_MS: u64 = 1_000;
+/// A retired keeper is then given up. An active one is waited for until it is taken off the roster.
+const MAX_TIMEOUTS: u32 = 6;
+
+/// For one start of the node. It only listens until [`Gathering::advance`] is called.
+pub(crate) struct Gathering {
+    store: LogStore,
+    /// Those that have shown a part, and have yet to give all of it.
+    keepers: BTreeMap<NodeId, Keeper>,
+    remnants: Option<Remnants>,
+}
+
+struct Keeper {
+    /// The head of the next block to get from it.
+    wanted: Head,
+    next_ask: Time,
+    timeouts: u32,
+}
+
+impl Keeper {
+    fn at(wanted: Head) -> Self {
+        Self { wanted, next_ask: Time(0), timeouts: 0 }
+    }
+
+    fn fetch(&self, owner: NodeId) -> Fetch {
+        Fetch { owner, head: self.wanted, down_to: 0, recovering: true }
+    }
+}
+
+impl Gathering {
+    /// `store` is the node's own log.
+    pub fn new(store: LogStore) -> Self {
+        Self { store, keepers: BTreeMap::new(), remnants: None }
+    }
+
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.keepers.keys().copied()
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.keepers.values().map(|keeper| keeper.next_ask).min().unwrap_or(NEVER)
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: &CopyMessage,
+        sealed: Head,
+        rosters: &Rosters,
+    ) {
+        let owner = self.store.owner();
+        let is_genuine = |head| is_under_present_key(rosters, owner, head);
+        match (message, &mut self.remnants) {
+            (CopyMessage::Tail(Some(tail)), None) if is_genuine(tail) => {
+                self.keepers.insert(from, Keeper::at(tail.body));
+            }
+            (CopyMessage::Tail(Some(tail)), None) if tail.body.blocks >= sealed.blocks => {
+                self.keepers.insert(from, Keeper::at(sealed));
+            }
+            (CopyMessage::Tail(_), None) => drop(self.keepers.remove(&from)),
+            (CopyMessage::Fetched(fetch, blocks), Some(remnants))
+                if self.keepers.get(&from).is_some_and(|it| it.fetch(owner) == *fetch) =>
+            {
+                // A keeper that lacks the block shows the last one that it has before it.
+                let shown = blocks.first().map(|block| &block.label.head);
+                let shown = shown.filter(|it| it.body.blocks < fetch.head.blocks && is_genuine(it));
+                let mut next = shown.map(|head| head.body);
+                for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
+                    remnants.add(&block, None);
+                    next = Some(block.label.previous);
+                }
+                self.keepers.remove(&from);
+                self.keepers.extend(next.map(|next| (from, Keeper::at(next))));
+            }
+            _ => {}
+        }
+    }
+
+    /// Asks for what is still to come. At the end, gives the inputs and choices that stand.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        rosters: &Rosters,
+        out: &mut Outbox,
+    ) -> io::Result<Option<Vec<Tuple>>> {
+        let remnants = match &mut self.remnants {
+            Some(remnants) => remnants,
+            unread => unread.insert(Remnants::read(&self.store)?),
+        };
+        self.keepers.retain(|&node, keeper| {
+            let is_awaited = rosters.latest().is_active(node)
+                || rosters.latest().is_retired(node) && keeper.timeouts < MAX_TIMEOUTS;
+            is_awaited && remnants.may_need(&keeper.wanted)
+        });
+        for (&node, keeper) in self.keepers.iter_mut().filter(|(_, it)| it.next_ask <= now) {
+            out.push((node, CopyMessage::Fetch(keeper.fetch(self.store.owner()))));
+            keeper.next_ask = now.plus_ms(FETCH_TIMEOUT_MS << keeper.timeouts.min(MAX_TIMEOUTS));
+            keeper.timeouts = keeper.timeouts.saturating_add(1);
+        }
+        Ok(self.remnants.take_if(|_| self.keepers.is_empty()).map(Remnants::standing))
+    }
+}
