@@ -447,8 +447,8 @@ impl<'g, 'w> Replica<'g, 'w> {
     }
 
     fn derive(&mut self, at: usize, is_trial: bool) -> Option<Rows> {
-        let (mut winners, read) = self.evaluate(at, is_trial)?;
-        winners.dedup_by(|one, other| one.tuple.key() == other.tuple.key());
+        let (candidates, read) = self.evaluate(at, is_trial)?;
+        let winners = Derivation::winners(candidates);
         let support = winners.iter().flat_map(|it| &it.support).map(|&it| read[it as usize].0);
         if self.rebuilding.is_some() {
             let support = support.sorted().dedup().collect_vec();
