@@ -131,6 +131,34 @@ fn a_rerun_of_too_many_nodes_says_so_and_keeps_the_cause() {
     }
 }
 
+/// The origin is the last to be taken in, so its offer is one that the region does not account for.
+#[test]
+fn a_message_from_beyond_the_region_is_not_said_not_to_follow() {
+    let links: Vec<_> = (1..129).map(|node| ((node - 1) / 4, node, 1)).collect();
+    let mut stage = Stage::of(129, STANDARD, &links);
+    stage.wait(7);
+    let cause = format!("r-128@{}", stage.put(128, ORIGIN));
+    stage.wait(1);
+    let why = burst(&stage, 4, ROUTE);
+    assert!(why.is_clean() && why.root_causes == [cause], "{:?}", why.root_causes);
+    assert!(matches!(&why.limits[..], [it] if it.contains("nearest 128")), "{:?}", why.limits);
+}
+
+#[test]
+fn a_very_large_answer_reruns_no_loop_and_says_so() {
+    let mut stage = quiet(&LINE);
+    for prefix in 0..1_100 {
+        stage.put(0, &format!("originate(20.{}.{}.0/24)", prefix / 256, prefix % 256));
+    }
+    stage.wait(7);
+    stage.retract(1, "link(r-0, 1)");
+    stage.wait(2);
+    let pattern = Some(stage.pattern("link(r-0)"));
+    let effects = stage.ask(Subject::Effects { node: id(1), pattern });
+    assert!(effects.is_clean() && effects.vertices.len() > 10_000, "{}", effects.vertices.len());
+    assert!(matches!(&effects.limits[..], [it] if it.starts_with("it has over 10000 events")));
+}
+
 #[test]
 fn a_repeated_retraction_is_not_the_change() {
     let mut stage = quiet(&LINE);

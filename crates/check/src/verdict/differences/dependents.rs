@@ -163,6 +163,9 @@ impl Spread<'_, '_, '_> {
     /// The tuples that stand only with the input, or only without it.
     fn changed(&mut self, keys: &Keys, input: Place) -> Result<Vec<Tuple>, Unfit> {
         if !self.rerun.is_layered(&keys.1) {
+            if !self.rerun.can_afford_loops() {
+                return Ok(Vec::new());
+            }
             let reached = std::mem::take(&mut self.reached).iter().chain([&keys.0]);
             if reached.filter(|&&node| self.rerun.take_in(node)).count() > 0 {
                 self.has_grown = true;

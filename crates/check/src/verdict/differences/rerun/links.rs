@@ -34,6 +34,8 @@ pub(super) struct Links<'w> {
     caught_up: Set,
     /// The changes that may be behind the former.
     behind_fixed: Set,
+    /// One of the former is not just from a sender for which the region had no room.
+    is_fixed_in_region: bool,
     /// By receiver: what its senders' rules give, and it had not taken.
     untaken: BTreeMap<NodeId, BTreeSet<(NodeId, Key, Option<Tuple>)>>,
     /// The node that is taken to have kept up with all its links.
@@ -75,6 +77,10 @@ impl<'w> Rerun<'_, 'w> {
     /// behind those.
     pub fn unexplained(&self) -> (Set, Set) {
         (self.links.fixed, self.links.behind_fixed)
+    }
+
+    pub fn has_unexplained_in_region(&self) -> bool {
+        self.links.is_fixed_in_region
     }
 
     /// The sends that some node had not taken by the end, and that would have given `keys` another
@@ -300,7 +306,7 @@ impl<'w> Rerun<'_, 'w> {
             let Some([at_first, at_last]) =
                 given.as_ref().map(|it| it.each_ref().map(|it| it.get(key)))
             else {
-                link.others.push((key.clone(), self.fixed(keys, None, [first, last])?));
+                link.others.push((key.clone(), self.fixed(keys, &link, [first, last])?));
                 continue;
             };
             let belief = if at_last != last && reset.is_none() {
@@ -308,7 +314,7 @@ impl<'w> Rerun<'_, 'w> {
                 untaken.insert((link.sends.0, key.clone(), at_last.cloned()));
                 match self.late_changes(keys, &link.sends, key, last)? {
                     Some(late) if at_first == first => Belief::Behind(late),
-                    _ => self.fixed(keys, Some(&link.sends), [first, last])?,
+                    _ => self.fixed(keys, &link, [first, last])?,
                 }
             } else if at_first == first {
                 continue;
@@ -325,20 +331,22 @@ impl<'w> Rerun<'_, 'w> {
         Ok(link)
     }
 
-    /// `sends` are the sender's keys, if its rules can be run.
     fn fixed(
         &mut self,
         keys: &Keys,
-        sends: Option<&Keys>,
+        link: &Link,
         ends: [Option<&'w Tuple>; 2],
     ) -> Result<Belief<'w>, Unfit> {
         if ends[0] != ends[1] {
             if self.links.fixed == 0 {
                 self.links.fixed = self.bit(self.group(keys))?;
             }
-            self.links.behind_fixed |= match sends.filter(|_| self.is_layered(&keys.1)) {
-                Some(sends) => self.held(sends, Run::Without(0))?.1,
-                None => Set::MAX,
+            let is_layered = self.is_layered(&keys.1);
+            self.links.is_fixed_in_region |=
+                is_layered || !self.loops.has_no_room_for(link.sends.0);
+            self.links.behind_fixed |= match is_layered && link.is_followed {
+                true => self.held(&link.sends, Run::Without(0))?.1,
+                false => Set::MAX,
             };
         }
         Ok(Belief::Fixed(ends))

@@ -15,6 +15,9 @@ use crate::queries::TrailFinding;
 
 /// The most nodes in a region.
 const MAX_NODES: usize = 128;
+/// The most vertices of an answer whose loops are rerun. Each hop takes more findings, and each wait
+/// for those another try at the whole verdict.
+const MAX_VERTICES: usize = 10_000;
 
 #[derive(Default)]
 pub(super) struct Loops {
@@ -49,6 +52,10 @@ struct Settling {
 impl Loops {
     pub fn has(&self, node: NodeId) -> bool {
         self.region.contains(&node)
+    }
+
+    pub fn has_no_room_for(&self, node: NodeId) -> bool {
+        self.region.len() == MAX_NODES && !self.has(node)
     }
 
     pub fn were_met(&self) -> bool {
@@ -90,9 +97,20 @@ impl Settling {
 }
 
 impl Rerun<'_, '_> {
+    /// Whether the answer is small enough to rerun a loop. If not, it says so.
+    pub fn can_afford_loops(&mut self) -> bool {
+        let vertices = self.graph.trails.digested.unwrap_or(self.graph.vertices.len());
+        if vertices > MAX_VERTICES {
+            self.limits.insert(format!(
+                "it has over {MAX_VERTICES} events, so changes under a loop were weighed one key at a time"
+            ));
+        }
+        vertices <= MAX_VERTICES
+    }
+
     /// Adds a node to the region. False if it was there, or if the region is full.
     pub fn take_in(&mut self, node: NodeId) -> bool {
-        if self.loops.region.len() == MAX_NODES && !self.loops.has(node) {
+        if self.loops.has_no_room_for(node) {
             self.limits.insert(format!(
                 "the rules were rerun at the nearest {MAX_NODES} nodes, so changes further off were weighed one key at a time"
             ));
