@@ -102,6 +102,21 @@ fn a_message_that_no_rules_account_for_limits_the_rerun_and_says_so() {
     assert!(matches!(&why.limits[..], [it] if it.starts_with("some messages do not follow")));
 }
 
+/// By the end, the vote follows from what its sender holds.
+#[test]
+fn an_input_that_makes_good_a_false_send_is_no_cause() {
+    let mut stage = voters(1, 0);
+    let other = stage.put(1, "yes(other)");
+    stage.wait(7);
+    stage.log(1, Entry::Flush);
+    stage.forge(1, stage.derived(1, "cast", "vote(to r-0, k)", other, &[other]));
+    stage.wait(1);
+    let late = format!("r-1@{}", stage.put(1, "yes(k)"));
+    stage.wait(2);
+    let why = burst(&stage, 0, "won(k)");
+    assert!(!why.faults.is_empty() && !why.root_causes.contains(&late), "{why:#?}");
+}
+
 #[test]
 fn a_dead_node_beyond_what_changed_leaves_no_gap() {
     let mut stage = quiet(&LINE);
