@@ -101,6 +101,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "left a long offer unfinished")]
+    async fn known_issue_a_long_offer_passes_while_later_junk_fills_the_room() {
+        let (room, (mut sender, stream)) = (Partials::new(ROOM), tokio::io::duplex(ROOM));
+        let mut real = Box::pin(take(stream, 0, &room));
+        sender.write_u32_le(ROOM as u32 / 2).await.unwrap();
+        sender.write_all(&vec![7; ROOM / 4]).await.unwrap();
+        assert!(timeout(TIMEOUT / 2, &mut real).await.is_err());
+        offer(ROOM, ROOM, &room).await.unwrap();
+        sender.write_all(&vec![7; ROOM / 4]).await.unwrap();
+        real.await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn an_offer_that_is_cut_short_or_too_long_gives_its_room_back() {
         let room = Partials::new(ROOM);
         assert!(offer(ROOM, ROOM / 2, &room).await.is_err());
