@@ -32,3 +32,8 @@ fn a_complete_why_verifies_a_trigger_between_two_verified_steps() {
 fn a_false_date_at_the_start_of_the_lookback_hides_no_altered_send() {
     assert_eq!(run(2_320_000_201, Some(Kind::Random)).violations, []);
 }
+
+#[test]
+fn a_backdated_withdrawal_is_no_gap_at_its_correct_sender() {
+    assert_eq!(run(2_300_008_578, None).violations, []);
+}

@@ -9,7 +9,7 @@ use super::Reason;
 use super::cures::{Goal, Toll, Way};
 use crate::WhyNotQuery;
 use crate::queries::{Absence, Dropped, Fate, WhyNotFinding, is_exclusion};
-use crate::verdict::graph::{Graph, Id};
+use crate::verdict::graph::{Graph, Id, Trust};
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
 const PROMPT_MS: u64 = 1_000;
@@ -164,7 +164,9 @@ impl<'w> Graph<'w> {
             }
             // It had arrived, and was ended by a later message that the sender's log lacks.
             Some(&WhyNotFinding::Fate(Fate::OnItsWay(Some(last)))) if last > send.position => {
-                if self.gaps.iter().all(|gap| gap.node != sender) {
+                // A receiver that backdates that message makes the sender look so, too.
+                let is_false = matches!(self.vertices[at].trust, Trust::Faulty(_));
+                if !is_false && self.gaps.iter().all(|gap| gap.node != sender) {
                     self.gap(sender, Some(at), "its log lacks a message that its peer has", false);
                 }
                 [None, None]
