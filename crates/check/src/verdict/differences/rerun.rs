@@ -163,20 +163,20 @@ impl<'g, 'w> Rerun<'g, 'w> {
         self.bits.get(&place).copied()
     }
 
-    /// The last changes of the keys through which a change is read, from the top down to itself.
-    /// It leaves out those in a loop.
-    pub fn way_to(&mut self, change: usize) -> Vec<Place> {
+    /// The last changes of the keys through which `asked` reads a change, from the top down to that
+    /// change. It stands alone if one of them is in a loop, or has not changed since.
+    pub fn way_to(&mut self, asked: &Keys, change: usize) -> Vec<Place> {
         let Change { place, time, ref read_as, .. } = self.changes[change];
         let readers = std::iter::successors(Some(read_as), |it| self.first_reader.get(it));
-        let readers = readers.skip(1).cloned().collect_vec();
-        let mut way = Vec::from_iter(place);
-        for keys in readers.iter().take(readers.len().saturating_sub(1)) {
+        let mut readers = readers.skip(1).cloned().collect_vec();
+        let is_whole = readers.pop().as_ref() == Some(asked);
+        let steps = readers.iter().rev().map(|keys| {
             let courses = self.courses(keys).ok().flatten().into_iter().flat_map(BTreeMap::values);
             let last = courses.filter_map(|it| it.turns.last()).filter(|it| it.time >= time);
-            way.extend(last.exactly_one().ok().map(|turn| (keys.0, turn.position)));
-        }
-        way.reverse();
-        way
+            last.exactly_one().ok().map(|turn| (keys.0, turn.position))
+        });
+        let steps: Option<Vec<_>> = steps.collect();
+        steps.filter(|_| is_whole).into_iter().flatten().chain(place).collect()
     }
 
     pub fn courses(
