@@ -16,7 +16,8 @@ The run with nothing undone has to end as the fleet did. Such a cause has no rec
 causes that are one step from their effect. It now accepts a change or an untaken send behind the end of a burst, if the rules read it for that key and the whole trail is verified.
 
 On 140 nodes, `effects` of a withdrawal (71,911 events) went from 40 s to over 60 s, since each wait for findings starts the whole verdict again. Loops are now rerun only for answers of up to 10,000 events.
-In the same healthy fleet, `why` said that messages did not follow, when they had only come from beyond the region. `reruns.rs` has a test for each.
+On 5 nodes, `effects` of a link that carried 500 prefixes took 169 s of CPU in place of 4 s, so the answer may also have at most 128 keys of one node.
+On the 140 nodes, `why` said that messages did not follow, when they had only come from beyond the region. `reruns.rs` has a test for each.
 
 **Cost.** `lab bench incident --nodes 24 --rate 50 --seed 1 --qps 3 --seconds 30 --window-s 10`, debug builds on 4 cores of a busy machine, one run each: all 90 answers were right before and after.
 The p50 went from 97 to 206 ms, the p99 from 496 to 581 ms, and the gateway's CPU for each question from 76 to 116 ms. A `why` about a route takes 130 to 220 ms longer, and is partial while a node of its region has no source.

@@ -161,17 +161,23 @@ fn a_message_from_beyond_the_region_is_not_said_not_to_follow() {
 
 #[test]
 fn a_very_large_answer_reruns_no_loop_and_says_so() {
-    let mut stage = quiet(&LINE);
-    for prefix in 0..1_100 {
-        stage.put(0, &format!("originate(20.{}.{}.0/24)", prefix / 256, prefix % 256));
+    for (prefixes, limit) in [(100, "it has over 128 keys"), (1_100, "it has over 10000 events")] {
+        let mut stage = quiet(&LINE);
+        for prefix in 0..prefixes {
+            stage.put(0, &format!("originate(20.{}.{}.0/24)", prefix / 256, prefix % 256));
+        }
+        stage.wait(7);
+        stage.retract(1, "link(r-0, 1)");
+        stage.wait(2);
+        let pattern = Some(stage.pattern("link(r-0)"));
+        let effects = stage.ask(Subject::Effects { node: id(1), pattern });
+        assert!(effects.is_clean() && effects.vertices.len() > 10 * prefixes);
+        assert!(
+            matches!(&effects.limits[..], [it] if it.starts_with(limit)),
+            "{:?}",
+            effects.limits
+        );
     }
-    stage.wait(7);
-    stage.retract(1, "link(r-0, 1)");
-    stage.wait(2);
-    let pattern = Some(stage.pattern("link(r-0)"));
-    let effects = stage.ask(Subject::Effects { node: id(1), pattern });
-    assert!(effects.is_clean() && effects.vertices.len() > 10_000, "{}", effects.vertices.len());
-    assert!(matches!(&effects.limits[..], [it] if it.starts_with("it has over 10000 events")));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::{HashMap, HashSet};
 use inquest_roster::NodeId;
 use inquest_rules::Pattern;
+use itertools::Itertools;
 
 use super::{Keys, Rerun, Run, Set, Tuples, Unfit};
 use crate::TrailQuery;
@@ -18,11 +19,15 @@ const MAX_NODES: usize = 128;
 /// The most vertices of an answer whose loops are rerun. Each hop takes more findings, and each wait
 /// for those another try at the whole verdict.
 const MAX_VERTICES: usize = 10_000;
+/// The most keys of one node in it. The lookups for each can pass a whole table.
+const MAX_KEYS: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Loops {
     region: HashSet<NodeId>,
     start: Start,
+    /// Once that is known, the bound that the answer exceeds, if any, and what it counts.
+    excess: Option<Option<(usize, &'static str)>>,
     /// By sender: the beliefs that follow it.
     readers: HashMap<NodeId, BTreeSet<Keys>>,
     /// The run with nothing undone, and the latest other one.
@@ -100,12 +105,25 @@ impl Rerun<'_, '_> {
     /// Whether the answer is small enough to rerun a loop. If not, it says so.
     pub fn can_afford_loops(&mut self) -> bool {
         let vertices = self.graph.trails.digested.unwrap_or(self.graph.vertices.len());
-        if vertices > MAX_VERTICES {
-            self.limits.insert(format!(
-                "it has over {MAX_VERTICES} events, so changes under a loop were weighed one key at a time"
-            ));
-        }
-        vertices <= MAX_VERTICES
+        let graph = &*self.graph;
+        let key = |at: usize| {
+            let event = graph.step_at(at)?.record.entry.event()?;
+            Some((graph.vertices[at].id.node(), event.tuple.key()))
+        };
+        let is_wide = || {
+            let by_node = (0..vertices).filter_map(key).unique().counts_by(|(node, _)| node);
+            by_node.values().any(|&keys| keys > MAX_KEYS)
+        };
+        let size = *self.loops.excess.get_or_insert_with(|| match vertices > MAX_VERTICES {
+            true => Some((MAX_VERTICES, "events")),
+            false => is_wide().then_some((MAX_KEYS, "keys of one node")),
+        });
+        self.limits.extend(size.map(|(most, what)| {
+            format!(
+                "it has over {most} {what}, so changes under a loop were weighed one key at a time"
+            )
+        }));
+        size.is_none()
     }
 
     /// Adds a node to the region. False if it was there, or if the region is full.
