@@ -37,3 +37,8 @@ fn a_false_date_at_the_start_of_the_lookback_hides_no_altered_send() {
 fn a_backdated_withdrawal_is_no_gap_at_its_correct_sender() {
     assert_eq!(run(2_300_008_578, None).violations, []);
 }
+
+#[test]
+fn a_doubted_send_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist() {
+    assert_eq!(run(2_300_009_038, None).violations, []);
+}
