@@ -3,7 +3,7 @@
 //! A sender signs no new message while an earlier batch is overdue, and signs afresh one that was
 //! not taken. So a late signature is often the doing of a receiver that was paused or slow.
 
-use inquest_log::{Entry, LinkKey, Read};
+use inquest_log::{BlockInfo, Entry, LinkKey, Read, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Cause;
 
@@ -37,7 +37,7 @@ pub(super) fn behind_until(
 /// `since` took over two intervals, the node was paused or down until it closed.
 pub(crate) fn stalled_until(view: &View, since: Time) -> Read<Time> {
     let block = view.log.block_by_time(since)?;
-    let block_ms = view.rules_at(block.positions.end.saturating_sub(1))?.1.block_ms;
+    let block_ms = interval_of(view, &block)?;
     let stalled = block.closed.ms_since(block.opened) > block_ms.saturating_mul(2);
     Ok(if stalled { block.closed } else { since })
 }
@@ -46,7 +46,7 @@ pub(crate) fn stalled_until(view: &View, since: Time) -> Read<Time> {
 /// the block was overdue, or a send that was due by then went out only much later.
 pub(super) fn had_stalled_by(view: &View, time: Time) -> Read<bool> {
     let block = view.log.block_by_time(time)?;
-    let block_ms = view.rules_at(block.positions.end.saturating_sub(1))?.1.block_ms;
+    let block_ms = interval_of(view, &block)?;
     if block.closed.ms_since(time) <= block_ms {
         return Ok(false);
     } else if time.ms_since(block.opened) > block_ms.saturating_mul(2) {
@@ -62,4 +62,13 @@ pub(super) fn had_stalled_by(view: &View, time: Time) -> Read<bool> {
         }
     }
     Ok(false)
+}
+
+/// The interval at which blocks were to close. An idle node's log may have no record at all.
+fn interval_of(view: &View, block: &BlockInfo) -> Read<u64> {
+    let (_, timing) = match block.positions.clone().next_back() {
+        Some(last) => view.rules_at(last)?,
+        None => view.cluster.rules(block.roster_version).ok_or(Unread::Unsealed)?,
+    };
+    Ok(timing.block_ms)
 }

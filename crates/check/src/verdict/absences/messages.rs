@@ -83,9 +83,12 @@ impl<'w> Graph<'w> {
             let reset = match (&needs[..], &leaves[..]) {
                 (&[(Goal::Vertex(unsent), _)], []) => {
                     match (&self.vertices[at].id, &self.vertices[unsent].id) {
-                        (Id::Absent(..), &Id::Absent(peer, _)) if peer != node => self
-                            .severing(at, node, peer, Time(0))
-                            .or_else(|| self.standstill(unsent)),
+                        (Id::Absent(..), &Id::Absent(peer, _)) if peer != node => {
+                            let gaps = self.gaps.len();
+                            let reset = self.severing(at, node, peer, Time(0));
+                            let is_up = reset.is_none() && self.gaps.len() == gaps;
+                            if is_up { self.standstill(unsent) } else { reset }
+                        }
                         _ => None,
                     }
                 }
@@ -105,8 +108,15 @@ impl<'w> Graph<'w> {
         else {
             return None;
         };
-        let mut peers = standstill.peers.iter().sorted_by_key(|&&peer| Some(peer) != asked_at);
-        peers.find_map(|&peer| self.severing(at, peer, node, standstill.since))
+        for &peer in standstill.peers.iter().sorted_by_key(|&&peer| Some(peer) != asked_at) {
+            let gaps = self.gaps.len();
+            let reset = self.severing(at, peer, node, standstill.since);
+            // Once that peer can be read, its reset would take the place of a later peer's.
+            if reset.is_some() || self.gaps.len() > gaps {
+                return reset;
+            }
+        }
+        None
     }
 
     /// The vertex of the reset, at or after a time, that has kept a node's link from a peer down. A

@@ -236,6 +236,37 @@ fn a_task_is_not_just_running_if_its_parent_is_on_a_paused_worker() {
 }
 
 #[test]
+fn a_node_that_has_logged_nothing_is_no_gap_beside_a_choice() {
+    let mut stage = Stage::new(&[]);
+    stage.put(0, "task(j, t0)");
+    stage.wait(1);
+    let answer = stage.why_not(0, "partition(j, t0)");
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::NotChosen), "{answer:#?}");
+}
+
+#[test]
+fn the_reset_that_shows_a_pause_does_not_depend_on_who_can_be_read() {
+    let mut stage = Stage::new(&[(1, 3, 1), (1, 4, 1)]);
+    stage.put(1, "originate(10.0.0.0/8)");
+    submit(&mut stage, &[Vec::new(), vec![0]], 1);
+    stage.wait(1);
+    stage.nodes[1].outgoing.fill(None);
+    stage.nodes[1].is_dead = true;
+    stage.wait(4);
+    (3..5).for_each(|peer| stage.reset(peer, 1));
+    stage.wait(1);
+    let at = stage.now.minus_ms(1);
+    stage.nodes[1].is_dead = false;
+    stage.close(1_000);
+    let whole = why_not_during(&stage, 0, at..=at, "done(j)");
+    assert_eq!(causes(&whole), ["r-3 Reset reset(r-1)"]);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(3)).then_some(reply));
+    let partial = why_not_during(&stage, 0, at..=at, "done(j)");
+    let is_kept = |id: &String| whole.vertices.iter().any(|it| it.id == *id);
+    assert!(!partial.complete && partial.vertices.iter().all(|it| is_kept(&it.id)));
+}
+
+#[test]
 fn a_cut_link_that_the_output_would_not_take_is_no_cause() {
     let (stage, at) = with_a_silent_parent(false);
     let answer = why_not_during(&stage, 0, at..=at, "partition(j, t1)");
