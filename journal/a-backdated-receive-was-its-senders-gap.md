@@ -6,4 +6,4 @@
 
 **Fix.** A faulty absence lists no gap at the sender.
 
-**Test.** The seed, in `a_backdated_withdrawal_is_no_gap_at_its_correct_sender`.
+**Tests.** `a_backdated_withdrawal_is_no_gap_at_its_correct_sender`, both as a staged case and as the seed.

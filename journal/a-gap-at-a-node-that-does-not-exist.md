@@ -6,6 +6,6 @@
 
 **Fix.** Without a receive, the search starts at the doubted node's own record.
 
-**Test.** The seed, in `a_doubted_send_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist`.
+**Tests.** `a_false_offer_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist`, and the seed in `a_doubted_send_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist`.
 
 **Wrong guess.** That the run's liar had logged a link to a made-up node.

@@ -14,4 +14,4 @@ The same held for the trail behind a reset that turns out not to count: its edge
 **Cost.** None measured. In an answer with a liar, such a trigger is now `unverified`, like the rest of the lead's trail.
 
 **A bug in the fix.** In seed 2300005425 a complete answer doubted a true step between two verified ones, because only a lead's trail had added it. The rule is needed only beside a gap,
-so it now holds only there, and the cost above is gone. The seed is the test.
+so it now holds only there, and the cost above is gone. The tests are `a_complete_answer_verifies_a_trigger_that_only_a_lead_added` and the seed.

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use inquest_check::answer::Kind;
+use inquest_check::answer::{Kind, Status};
 use inquest_check::{Answer, Question, Scope, Subject};
-use inquest_log::ResetReason;
+use inquest_log::{Entry, ResetReason};
 use itertools::Itertools;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -150,6 +150,29 @@ fn a_better_offer_that_never_came_is_shown() {
     let noted = answer.vertices.iter().filter_map(|it| Some((&*it.node, it.note.as_deref()?)));
     let note = "r-1 had not taken this, which would have given another value";
     assert_eq!(noted.collect_vec(), [("r-0", note)]);
+}
+
+/// The way to the offer that `r-1` had not taken leads from `r-3` to `r-0` with no receive between.
+#[test]
+fn a_false_offer_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist() {
+    let mut stage = Stage::new(&DIAMOND);
+    stage.put(0, ORIGIN);
+    let (route, link) = (stage.held(0, ROUTE), stage.held(0, "link(r-2)"));
+    (1..=2).for_each(|peer| stage.open(0, peer));
+    stage.log(0, Entry::Flush);
+    // Both cite the link to `r-2`.
+    let [send, _] = [1, 2].map(|peer| {
+        let sent = format!("advert(to r-{peer}, {PREFIX}, 0, [r-0])");
+        stage.forge(0, stage.derived(0, "export", &sent, route, &[route, link]))
+    });
+    stage.deliver(0, 2);
+    let offer = stage.tell(2, 3);
+    stage.accept(3, &offer);
+    stage.close(1_000);
+    let answer = burst(&stage, 3, ROUTE);
+    let send = answer.vertices.iter().find(|it| it.id == format!("r-0@{send}")).unwrap();
+    assert_eq!(send.status, Status::Faulty);
+    assert!(answer.complete, "{:?}", answer.missing);
 }
 
 /// `r-1` also leaves the offer of `r-2` untaken, which is too dear to matter.

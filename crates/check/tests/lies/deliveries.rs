@@ -157,3 +157,26 @@ fn an_altered_send_is_not_verified_behind_a_record_from_the_future() {
     assert_eq!(answer.vertex(0, Kind::Send).status, Status::Faulty, "{answer:#?}");
     assert!(answer.faults.iter().all(|fault| fault.node == "r-0"));
 }
+
+/// At the time that is asked about the offer stands, and its receiver claims to have its withdrawal.
+#[test]
+fn a_backdated_withdrawal_is_no_gap_at_its_correct_sender() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let asked = stage.now.plus_ms(300);
+    stage.now = stage.now.plus_ms(500);
+    stage.retract(0, ORIGINATE);
+    let batch = stage.tell(0, 1);
+    stage.nodes[1].skew_ms = -400;
+    stage.accept(1, &batch);
+    stage.nodes[1].skew_ms = 0;
+    stage.wait(1);
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(1), pattern: stage.pattern(ROUTE) });
+    (question.scope.from, question.scope.to) = (asked, asked);
+    let answer = stage.walk(question).1.answer;
+    assert_eq!(
+        (answer.root_status(), answer.named()),
+        (Status::Faulty, vec!["r-1 bad-batch".into()])
+    );
+    assert!(answer.complete, "{:?}", answer.missing);
+}

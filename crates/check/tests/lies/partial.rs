@@ -2,6 +2,7 @@
 
 use inquest_check::Answer;
 use inquest_check::answer::{Kind, Status};
+use inquest_log::Entry;
 
 use crate::bursts::{ORIGIN, burst};
 use crate::stage::{ROUTE, Stage, id};
@@ -47,4 +48,34 @@ fn a_lead_verifies_no_trigger_of_a_condition_that_it_passes() {
     stage.close(1_000);
     let partial = assert_only_fills_in(stage, 5);
     assert!(partial.vertices.iter().any(|it| it.kind == Kind::Retract), "{partial:#?}");
+}
+
+/// `r-2` loses its route through `r-1`, which tries a dead way before it gives up. `r-3` then drops
+/// its own route for no reason. Only the trail of a lead behind that passes the first loss at `r-1`.
+#[test]
+fn a_complete_answer_verifies_a_trigger_that_only_a_lead_added() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1), (2, 3, 5), (0, 3, 1)]);
+    stage.retract(0, ORIGIN);
+    stage.flush(0);
+    stage.deliver(0, 1);
+    let lost = format!("r-1@{}", stage.nodes[1].records.len() - 1);
+    pass(&mut stage, &[(1, 2), (2, 1), (2, 3)]);
+    let unrelated = stage.held(3, "link(r-2)");
+    stage.forge(
+        3,
+        stage.derived(3, "learn", "route(10.0.0.0/8, r-0, 1, [r-3, r-0])", unrelated, &[]),
+    );
+    stage.log(3, Entry::Flush);
+    let trigger = stage.nodes[3].records.len() as u64 - 2;
+    stage.forge(
+        3,
+        stage.derived(3, "export", "advert(to r-2, 10.0.0.0/8, 1, [r-3, r-0])", trigger, &[]),
+    );
+    stage.deliver(3, 2);
+    pass(&mut stage, &[(2, 1)]);
+    stage.wait(1);
+    let answer = burst(&stage, 2, ROUTE);
+    assert!(answer.complete && !answer.faults.is_empty(), "{answer:#?}");
+    let lost = answer.vertices.iter().find(|it| it.id == lost).unwrap();
+    assert_eq!((lost.kind, lost.status), (Kind::Disappear, Status::Verified));
 }
