@@ -19,7 +19,11 @@ On 140 nodes, `effects` of a withdrawal (71,911 events) went from 40 s to over 6
 On 5 nodes, `effects` of a link that carried 500 prefixes took 169 s of CPU in place of 4 s, so the answer may also have at most 128 keys of one node.
 On the 140 nodes, `why` said that messages did not follow, when they had only come from beyond the region. `reruns.rs` has a test for each.
 
+On 140 nodes at 1,000 events a second, the p50 of `lab bench incident` went from 0.15-0.38 s to 1.8-3.0 s, and 64 of 1,000 questions were refused for memory. Each node of a region costs its table of offers and the index of the period.
+The region is now sized by what that takes at its first node. On 40 such nodes, the extra bytes of a `why` fell from 0.8-1.0 MB to 0.4 MB, and they no longer grow with the fleet. Rerunning only where several inputs changed
+would not help, since it takes the same logs to learn that. The test is `a_busy_node_has_a_smaller_region`.
+
 **Cost.** `lab bench incident --nodes 24 --rate 50 --seed 1 --qps 3 --seconds 30 --window-s 10`, debug builds on 4 cores of a busy machine, one run each: all 90 answers were right before and after.
 The p50 went from 97 to 206 ms, the p99 from 496 to 581 ms, and the gateway's CPU for each question from 76 to 116 ms. A `why` about a route takes 130 to 220 ms longer, and is partial while a node of its region has no source.
 
-**Limit.** A region has at most 128 nodes. Beyond that the answer has a `LIMIT` line. A node that saw no change is not looked behind, since its messages would be the same.
+**Limit.** A region has 8 to 128 nodes. Beyond that the answer has a `LIMIT` line. A node that saw no change is not looked behind, since its messages would be the same.

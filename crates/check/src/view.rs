@@ -189,11 +189,17 @@ impl<'a> View<'a> {
         if let Some(key) = pattern.exact_key() {
             return Ok(Vec::from_iter(self.log.version(key, before)?));
         }
+        let versions = self.passed(pattern, before)?;
+        Ok(versions.iter().filter(|version| pattern.matches_key(&version.key)).cloned().collect())
+    }
+
+    /// The live entries that a search for a pattern passes, unless that is one key.
+    pub(crate) fn passed(&self, pattern: &Pattern, before: Position) -> Read<Arc<[Version]>> {
         let prefix = pattern.prefix();
         let read = || self.log.state(prefix, before).map(Arc::from);
         let versions = remembered(&self.memo.states, (prefix.into(), before), read)?;
         self.pages.spend(versions.len())?;
-        Ok(versions.iter().filter(|version| pattern.matches_key(&version.key)).cloned().collect())
+        Ok(versions)
     }
 
     /// The record that the index has as live under one key.

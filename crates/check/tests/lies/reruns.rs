@@ -146,6 +146,23 @@ fn a_rerun_of_too_many_nodes_says_so_and_keeps_the_cause() {
     }
 }
 
+/// Each log of a busy fleet would add as much to read as that of `r-1`.
+#[test]
+fn a_busy_node_has_a_smaller_region() {
+    let links: Vec<_> = (1..30).map(|node| (node - 1, node, 1)).collect();
+    let mut stage = Stage::of(30, STANDARD, &links);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    (0..10_000).for_each(|job| _ = stage.put(1, &format!("job(j{job})")));
+    let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
+    stage.wait(1);
+    let why = burst(&stage, 1, ROUTE);
+    assert!(why.is_clean() && why.root_causes == [cause], "{:?}", why.root_causes);
+    let is_small =
+        |it: &String| (8..15).any(|nodes| it.contains(&format!("nearest {nodes} nodes")));
+    assert!(matches!(&why.limits[..], [it] if is_small(it)), "{:?}", why.limits);
+}
+
 /// The origin is the last to be taken in, so its offer is one that the region does not account for.
 #[test]
 fn a_message_from_beyond_the_region_is_not_said_not_to_follow() {

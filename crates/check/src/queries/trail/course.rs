@@ -47,6 +47,13 @@ impl Course {
         Ok(courses)
     }
 
+    /// About how many entries it takes to read the courses of some keys.
+    pub(super) fn extent(view: &View, keys: &Pattern, period: Period) -> Read<u64> {
+        let Range { start, end } = period.positions(view)?;
+        let live = if keys.exact_key().is_some() { 1 } else { view.passed(keys, start)?.len() };
+        Ok((end - start).saturating_add(live as u64))
+    }
+
     pub fn last(&self) -> Option<&Tuple> {
         self.turns.last().map_or(self.first.as_ref(), |turn| turn.tuple.as_ref())
     }

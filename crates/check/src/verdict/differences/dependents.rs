@@ -163,7 +163,7 @@ impl Spread<'_, '_, '_> {
     /// The tuples that stand only with the input, or only without it.
     fn changed(&mut self, keys: &Keys, input: Place) -> Result<Vec<Tuple>, Unfit> {
         if !self.rerun.is_layered(&keys.1) {
-            if !self.rerun.can_afford_loops() {
+            if !self.rerun.can_afford_loops() || !self.rerun.make_room(keys, false)? {
                 return Ok(Vec::new());
             }
             let reached = std::mem::take(&mut self.reached).iter().chain([&keys.0]);

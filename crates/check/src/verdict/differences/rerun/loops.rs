@@ -14,8 +14,13 @@ use super::{Keys, Rerun, Run, Set, Tuples, Unfit};
 use crate::TrailQuery;
 use crate::queries::TrailFinding;
 
-/// The most nodes in a region.
+/// The fewest and the most nodes that a region has room for.
+const MIN_NODES: usize = 8;
 const MAX_NODES: usize = 128;
+/// About how many entries its logs may take to read, since those fill the asker's memory.
+const MAX_ENTRIES: u64 = 150_000;
+/// So many times more if causes compete, which is rare, and then one may be a bystander.
+const CONTEST_FACTOR: u64 = 3;
 /// The most vertices of an answer whose loops are rerun. Each hop takes more findings, and each wait
 /// for those another try at the whole verdict.
 const MAX_VERTICES: usize = 10_000;
@@ -25,6 +30,8 @@ const MAX_KEYS: usize = 128;
 #[derive(Default)]
 pub(super) struct Loops {
     region: HashSet<NodeId>,
+    /// How many nodes it may have. Zero until that is known.
+    room: usize,
     start: Start,
     /// Once that is known, the bound that the answer exceeds, if any, and what it counts.
     excess: Option<Option<(usize, &'static str)>>,
@@ -60,7 +67,7 @@ impl Loops {
     }
 
     pub fn has_no_room_for(&self, node: NodeId) -> bool {
-        self.region.len() == MAX_NODES && !self.has(node)
+        self.region.len() == self.room && !self.has(node)
     }
 
     pub fn were_met(&self) -> bool {
@@ -126,11 +133,36 @@ impl Rerun<'_, '_> {
         size.is_none()
     }
 
+    /// Sizes the region by how much there is to read at its first node. False until that is known.
+    pub fn make_room(&mut self, (node, keys): &Keys, is_contested: bool) -> Result<bool, Unfit> {
+        if self.loops.room > 0 {
+            return Ok(true);
+        }
+        let mut extents = Vec::new();
+        for source in self.program.sources(*node, keys) {
+            // They are needed next, and have the same pages.
+            self.courses(&(*node, source.clone()))?;
+            let query = TrailQuery::Extent(Box::new((source, self.period)));
+            extents.push(match self.finding(*node, query)? {
+                Some(&TrailFinding::Extent(entries)) => Some(entries),
+                _ => None,
+            });
+        }
+        if extents.contains(&None) {
+            return Ok(false);
+        }
+        let entries = MAX_ENTRIES * if is_contested { CONTEST_FACTOR } else { 1 };
+        let room = entries / extents.into_iter().flatten().fold(1, u64::max);
+        self.loops.room = (room as usize).clamp(MIN_NODES, MAX_NODES);
+        Ok(true)
+    }
+
     /// Adds a node to the region. False if it was there, or if the region is full.
     pub fn take_in(&mut self, node: NodeId) -> bool {
         if self.loops.has_no_room_for(node) {
+            let room = self.loops.room;
             self.limits.insert(format!(
-                "the rules were rerun at the nearest {MAX_NODES} nodes, so changes further off were weighed one key at a time"
+                "the rules were rerun at the nearest {room} nodes, so changes further off were weighed one key at a time"
             ));
             return false;
         }
@@ -142,11 +174,17 @@ impl Rerun<'_, '_> {
     }
 
     /// Takes in the senders of some keys, and in turn those of each node that saw a change in what
-    /// its rules read, or that stood still. The nearest come first.
+    /// its rules read, or that stood still. The nodes of the answer's recent events come
+    /// first, and then the nearest.
     pub fn take_in_upstream(&mut self, asked: &Keys) -> Result<(), Unfit> {
         let mut queue = VecDeque::from([asked.clone()]);
         let mut seen = HashSet::default();
         self.take_in(asked.0);
+        for at in 0..self.graph.trails.digested.unwrap_or(0) {
+            if self.graph.step_at(at).is_some_and(|it| it.record.time >= self.period.since) {
+                self.take_in(self.graph.vertices[at].id.node());
+            }
+        }
         // Which nodes are the nearest must not depend on which logs have come.
         while self.has_read_all() && !queue.is_empty() {
             let mut next = Vec::new();
