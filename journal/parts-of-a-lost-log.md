@@ -7,7 +7,7 @@ The same held for an active keeper's part, and for a whole copy with a retired w
 
 **Fix.** A retired keeper shows its tails unasked, and may send tails, strays, proofs of rollbacks and the heads of other nodes that are gone.
 Notaries tell it of rollbacks when it asks for a seal. After a total loss the node collects the keepers' blocks, across gaps, back to the latest snapshot. Each run of blocks must end in the sealed head, or in a
-head under the present key. A retired keeper is given up after about a minute of silence, since no operator could end that wait.
+head under the present key. A retired keeper is [given up](retired-keeper-drew-out-a-loss.md) in the end, since no operator could end that wait.
 
 **Tests.** `crates/lab/src/sim/losses/remnants.rs`, `so_it_does_if_its_keeper_is_retired_for_being_late` in `mixes.rs` beside it, and
 `crates/inquest/tests/deploy/remnants.rs`.
@@ -15,5 +15,4 @@ head under the present key. A retired keeper is given up after about a minute of
 **Cost.** `accept-loss` waits for the parts. A running retired node sends one head a second for each copy.
 
 **Not done.** A retired node may not offer its own head. Whoever has that machine could sign a later branch, which would displace the witnesses' true one.
-If a gone node's only current witness is retired before it speaks, a spare's abandoned branch may be sealed. That cannot be taken back, and waiting would lose
-the spare's writes whenever the witness is gone for good. The mixes leave that one combination out; seed 5 showed it.
+For a spare's abandoned branch, see [its own entry](disowned-branch-was-sealed.md).

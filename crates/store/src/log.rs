@@ -58,6 +58,7 @@ struct State {
 }
 
 const CLAIM_FILE: &str = "claim";
+const DISOWNED_FILE: &str = "disowned";
 const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
@@ -149,6 +150,16 @@ impl LogStore {
     /// Saves the proof of where the seal has ended this log.
     pub fn keep_last_row(&self, proof: &[u8]) -> io::Result<()> {
         self.0.folder.save(LAST_ROW_FILE, proof)
+    }
+
+    /// Whether the owner has said that its log went on without the block that ends in `head`.
+    pub fn is_disowned(&self, head: &Head) -> io::Result<bool> {
+        Ok(self.0.folder.load(DISOWNED_FILE)?.is_some_and(|root| root == head.root.0))
+    }
+
+    /// Saves that word, in place of any earlier one.
+    pub fn disown(&self, head: &Head) -> io::Result<()> {
+        self.0.folder.save(DISOWNED_FILE, &head.root.0)
     }
 
     /// The file for a block, if there is one.

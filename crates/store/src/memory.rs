@@ -130,6 +130,16 @@ impl MemoryDisk {
         flipped.count() > 0
     }
 
+    /// Damages the first place in each file that has these bytes. Whether there was any.
+    pub fn flip_in(&self, bytes: &[u8]) -> bool {
+        let contents = &mut self.0.lock().contents;
+        let flipped = contents.iter_mut().filter_map(|content| {
+            let place = content.bytes.windows(bytes.len()).position(|it| it == bytes);
+            place.map(|place| content.bytes[place] ^= 1)
+        });
+        flipped.count() > 0
+    }
+
     /// An independent copy, as a backup of a running machine would be.
     pub fn backup(&self) -> Self {
         let copy = Self(Arc::new(Mutex::new(self.0.lock().clone())));

@@ -57,8 +57,10 @@ pub enum CopyMessage {
     Vouched(Span),
     /// For the node's [`Audits`](super::Audits).
     Audit(AuditMessage),
-    /// "I keep a block that ends in this head, and your log may lack it." Not answered.
+    /// "I keep a block that ends in this head, and your log may lack it." Answered only if it does.
     Stray(Signed<Head>),
+    /// "My log has gone on without that block."
+    Disowned(Head),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -138,6 +138,9 @@ impl Witness {
             CopyMessage::Release => {
                 return self.with_replica(from, now, out, Replica::released);
             }
+            CopyMessage::Disowned(head) => {
+                return self.with_replica(from, now, out, |replica, _| replica.disowned(&head));
+            }
             CopyMessage::Fetched(fetch, blocks) => {
                 return self.with_replica(fetch.owner, now, out, |replica, context| {
                     replica.fetched(from, fetch, blocks, context);

@@ -115,7 +115,7 @@ impl Life {
         match message {
             CopyMessage::Stray(_) if self.unannounced > 0 => {}
             CopyMessage::Stray(_) | CopyMessage::Fetched(..) => {
-                self.salvage.receive(now, from, message, signer)
+                self.salvage.receive(now, from, message, signer, outbox)
             }
             _ => replicator.receive(now, from, message, outbox),
         }

@@ -18,8 +18,12 @@ use crate::copies::{CopyMessage, Fetch, Outbox};
 
 /// A question is repeated after this long, and then after twice as long each time.
 const FETCH_TIMEOUT_MS: u64 = 1_000;
-/// A retired keeper is then given up. An active one is waited for until it is taken off the roster.
-const MAX_TIMEOUTS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
+/// An active keeper is waited for until it is taken off the roster. No operator could end the wait for
+/// a retired one, so that has this long in all, and earns more with each block and byte that it gives.
+const RETIRED_PATIENCE_MS: u64 = 30_000;
+const MS_PER_BLOCK: u64 = 20;
+const BYTES_PER_MS: u64 = 100;
 
 /// For one start of the node. It only listens until [`Gathering::advance`] is called.
 pub(crate) struct Gathering {
@@ -34,11 +38,20 @@ struct Keeper {
     wanted: Head,
     next_ask: Time,
     timeouts: u32,
+    first_asked: Option<Time>,
+    /// How long it may take from then on, if it is retired.
+    patience_ms: u64,
 }
 
 impl Keeper {
     fn at(wanted: Head) -> Self {
-        Self { wanted, next_ask: Time(0), timeouts: 0 }
+        Self {
+            wanted,
+            next_ask: Time(0),
+            timeouts: 0,
+            first_asked: None,
+            patience_ms: RETIRED_PATIENCE_MS,
+        }
     }
 
     fn fetch(&self, owner: NodeId) -> Fetch {
@@ -84,12 +97,18 @@ impl Gathering {
                 let shown = blocks.first().map(|block| &block.label.head);
                 let shown = shown.filter(|it| it.body.blocks < fetch.head.blocks && is_genuine(it));
                 let mut next = shown.map(|head| head.body);
+                let mut earned_ms = 0;
                 for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
                     remnants.add(&block, None);
                     next = Some(block.label.previous);
+                    earned_ms += MS_PER_BLOCK + block.packed_bytes() as u64 / BYTES_PER_MS;
                 }
-                self.keepers.remove(&from);
-                self.keepers.extend(next.map(|next| (from, Keeper::at(next))));
+                if let Some((keeper, next)) = self.keepers.remove(&from).zip(next) {
+                    let (first_asked, patience_ms) =
+                        (keeper.first_asked, keeper.patience_ms + earned_ms);
+                    self.keepers
+                        .insert(from, Keeper { first_asked, patience_ms, ..Keeper::at(next) });
+                }
             }
             _ => {}
         }
@@ -107,13 +126,14 @@ impl Gathering {
             unread => unread.insert(Remnants::read(&self.store)?),
         };
         self.keepers.retain(|&node, keeper| {
+            let waited_ms = now.ms_since(*keeper.first_asked.get_or_insert(now));
             let is_awaited = rosters.latest().is_active(node)
-                || rosters.latest().is_retired(node) && keeper.timeouts < MAX_TIMEOUTS;
+                || rosters.latest().is_retired(node) && waited_ms < keeper.patience_ms;
             is_awaited && remnants.may_need(&keeper.wanted)
         });
         for (&node, keeper) in self.keepers.iter_mut().filter(|(_, it)| it.next_ask <= now) {
             out.push((node, CopyMessage::Fetch(keeper.fetch(self.store.owner()))));
-            keeper.next_ask = now.plus_ms(FETCH_TIMEOUT_MS << keeper.timeouts.min(MAX_TIMEOUTS));
+            keeper.next_ask = now.plus_ms(FETCH_TIMEOUT_MS << keeper.timeouts.min(MAX_DOUBLINGS));
             keeper.timeouts = keeper.timeouts.saturating_add(1);
         }
         Ok(self.remnants.take_if(|_| self.keepers.is_empty()).map(Remnants::standing))

@@ -96,7 +96,20 @@ impl Salvage {
         self.rosters = rosters;
     }
 
-    pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: CopyMessage,
+        signer: &Signer,
+        out: &mut Outbox,
+    ) {
+        if let CopyMessage::Stray(head) = &message
+            && head.incarnation != signer.incarnation
+            && branch::is_abandoned(&self.store, &head.body) == Some(true)
+        {
+            out.push((from, CopyMessage::Disowned(head.body)));
+        }
         match message {
             CopyMessage::Stray(head) if self.is_news(from, &head, signer) => {
                 self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));

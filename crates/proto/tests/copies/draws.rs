@@ -109,14 +109,35 @@ fn lie_during_a_long_absence(come_back: fn(&mut Fleet)) {
     fleet.looks_away = vec![0, 2, 3];
     fleet.run(5_000);
     fleet.kill(1);
+    lie_and_go_on(&mut fleet);
+    come_back(&mut fleet);
+    fleet.run_until(20_000, |fleet| accused(fleet) == [0]);
+}
+
+/// For 600 blocks. Gives the number of the first.
+fn lie_and_go_on(fleet: &mut Fleet) -> u64 {
     let before = fleet.tail(0, 0).blocks;
-    lie(&mut fleet, 0);
+    lie(fleet, 0);
     while fleet.tail(0, 0).blocks < before + 600 {
         fleet.nodes[0].extra.push(Entry::Flush);
         fleet.run(200);
     }
-    come_back(&mut fleet);
-    fleet.run_until(20_000, |fleet| accused(fleet) == [0]);
+    before
+}
+
+#[test]
+fn a_lie_in_an_old_block_that_is_found_damaged_is_proven_after_the_repair() {
+    let mut fleet = running(4, 0);
+    (fleet.looks_away, fleet.replays_copies) = (vec![0, 2, 3], false);
+    // A replay that has begun would go on by itself.
+    fleet.kill(1);
+    fleet.start(1);
+    let first = lie_and_go_on(&mut fleet);
+    assert!(accused(&fleet).is_empty());
+    let block = fleet.store(1, 0).unwrap().block(first).unwrap();
+    assert!(block.pages.iter().all(|page| fleet.nodes[1].disk.flip_in(&page.bytes)));
+    fleet.replays_copies = true;
+    fleet.run_until(10_000, |fleet| accused(fleet) == [0]);
 }
 
 #[test]

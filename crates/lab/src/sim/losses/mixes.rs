@@ -61,8 +61,7 @@ fn suffer_a_mix(seed: u64, retires_keeper: bool) {
     let mut trial = Trial::new(seed);
     let (owner, is_aged) = (trial.owner, trial.world.rng.random_ratio(1, 4));
     let is_gone = matches!(fate, Dies | Retires | RetiresLater);
-    // With the owner and that keeper out, a spare's abandoned branch is all that is left, and is sealed.
-    let prelude = trial.world.rng.random_range(0..4).max(i32::from(is_gone && retires_keeper));
+    let prelude = trial.world.rng.random_range(0..4);
     match prelude {
         0 => trial.abandon_a_long_branch(),
         1 => trial.replace_the_witnesses(),

@@ -1,8 +1,11 @@
 //! Writes whose only copy is part of a log, or is with a node that has been retired.
 
-use inquest_proto::{Author, Input, Role};
-use inquest_roster::{NodeId, Standing};
-use inquest_store::{MemoryDisk, Shelf};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use inquest_proto::copies::CopyMessage;
+use inquest_proto::{Author, Input, Message, Role};
+use inquest_roster::{COPIES, NodeId, Standing};
+use inquest_store::{MemoryDisk, Shelf, SignedBlock};
 
 use super::{Action, Stop, Trial};
 
@@ -106,7 +109,74 @@ fn and_the_row_of_a_node_that_is_gone() {
     }
 }
 
+#[test]
+fn a_branch_that_its_node_has_disowned_waits_for_a_retired_witness() {
+    for (seed, is_retired) in [(38, false), (39, true)] {
+        let mut trial = Trial::of_plain_node(seed);
+        trial.abandon_a_long_branch();
+        trial.restore_without_the_owner_and_a_witness(is_retired);
+        trial.assert_nothing_is_lost();
+    }
+}
+
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_so_does_one_whose_keeper_was_never_told_so() {
+    let mut trial = Trial::of_plain_node(38);
+    trial.world.meddler = Box::new(|_, _, message| {
+        (!matches!(message, Message::Copy(CopyMessage::Disowned(_)))).then_some(message)
+    });
+    trial.abandon_a_long_branch();
+    trial.restore_without_the_owner_and_a_witness(false);
+    trial.assert_nothing_is_lost();
+}
+
+/// It steps from one true head to the next, each just in time, and gives no block.
+#[test]
+fn a_retired_keeper_cannot_draw_out_an_accepted_loss() {
+    let mut trial = Trial::of_plain_node(40);
+    let (keeper, owner) = (trial.plain_witness(), trial.owner);
+    trial.world.host(owner).snapshot_floor = None;
+    trial.run(40_000);
+    trial.take_out(keeper, true);
+    trial.lose_all_copies_but(keeper);
+    let copy = trial.world.host(keeper).process.as_ref().unwrap().node.shelf.pages(owner).unwrap();
+    trial.await_operator();
+    let replies = AtomicU32::new(0);
+    trial.world.meddler = Box::new(move |from, to, message| match message {
+        Message::Copy(CopyMessage::Fetched(fetch, _)) if from == keeper && fetch.down_to == 0 => {
+            let label = copy.label(fetch.head.blocks.checked_sub(2)?)?;
+            let shown = vec![SignedBlock { label, pages: Vec::new() }];
+            let is_due = replies.fetch_add(1, Ordering::Relaxed) % 3 == 2;
+            is_due.then_some(Message::Copy(CopyMessage::Fetched(fetch, shown)))
+        }
+        _ => (from != keeper || to == keeper || message.hands_over_a_log(from)).then_some(message),
+    });
+    trial.accept_loss();
+}
+
 impl Trial {
+    /// The witness has the only newer copy. It is retired, and started long afterwards.
+    fn restore_without_the_owner_and_a_witness(&mut self, retires_owner: bool) {
+        let (keeper, owner, witnesses) = (self.plain_witness(), self.owner, self.witnesses());
+        self.confirm_writes();
+        let is_hit = |it: &NodeId| self.notaries().contains(it) || witnesses[..COPIES].contains(it);
+        let hit: Vec<_> = self.world.nodes().filter(is_hit).filter(|&it| it != keeper).collect();
+        self.world.nodes().for_each(|node| self.world.act(Action::Stop(node, Stop::Kill)));
+        hit.into_iter().for_each(|node| self.world.act(Action::Stop(node, Stop::Restore)));
+        self.run(1_000);
+        self.world.history.seals.clear();
+        let others = self.world.nodes().filter(|&node| node != keeper && node != owner);
+        others.for_each(|node| self.world.start(node));
+        self.take_out(keeper, true);
+        if retires_owner {
+            self.retire_owner();
+        }
+        self.run(60_000);
+        self.world.start(keeper);
+        self.run(50_000);
+    }
+
     /// It has [`FIRST`] before the gap, and [`GONE`] after it.
     fn leave_a_gap_at(&mut self, keeper: NodeId) {
         let owner = self.owner;
@@ -172,13 +242,17 @@ impl Trial {
         copy.list().unwrap().iter().for_each(|file| copy.remove(file).unwrap());
     }
 
-    fn accept_loss(&mut self) {
+    fn await_operator(&mut self) {
         let owner = self.owner;
         self.wait(|world| {
             world.hosts[owner.index()].process.as_ref().unwrap().status.awaits_lost_data
         });
+    }
+
+    fn accept_loss(&mut self) {
+        self.await_operator();
         let operator = Author { who: "operator".into(), why: "a fire".into() };
-        self.world.tell(owner, Input::AcceptLoss(operator));
+        self.world.tell(self.owner, Input::AcceptLoss(operator));
         self.recover();
     }
 

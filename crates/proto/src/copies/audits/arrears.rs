@@ -2,6 +2,7 @@
 //! or before it had the copy.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use inquest_check::{Cluster, Evidence};
 use inquest_roster::{NodeId, Time, decode, encode};
@@ -17,8 +18,8 @@ pub(super) struct Arrears {
     data: Folder,
     /// For each log, the first block that has yet to be replayed here.
     next: BTreeMap<NodeId, u64>,
-    /// The oldest block of each log that was to be had in this run. An older one may yet turn up.
-    oldest: BTreeMap<NodeId, u64>,
+    /// The blocks of each log that were left out in this run, as missing or damaged. They may yet turn up.
+    left_out: BTreeMap<NodeId, Range<u64>>,
     save_at: Time,
     /// One log at a time is made up.
     replay: Option<(NodeId, LiveReplay)>,
@@ -32,7 +33,7 @@ impl Arrears {
         Self {
             data,
             next,
-            oldest: BTreeMap::new(),
+            left_out: BTreeMap::new(),
             save_at: Time(0),
             replay: None,
             has_work: false,
@@ -46,10 +47,11 @@ impl Arrears {
         for (&owner, replay) in live {
             let covered = replay.covered();
             let next = self.next.entry(owner).or_insert(0);
-            let oldest = replay.oldest_to_be_had();
-            if let Some(oldest) = oldest.filter(|it| it < self.oldest.entry(owner).or_insert(*it)) {
-                self.oldest.insert(owner, oldest);
-                *next = oldest.min(*next);
+            if let Some(left_out) = self.left_out.get_mut(&owner)
+                && let Some(from) = replay.oldest_to_be_had().map(|it| it.max(left_out.start))
+                && from < left_out.end
+            {
+                (*next, left_out.end) = (from.min(*next), from);
                 self.replay.take_if(|(replayed, _)| *replayed == owner);
             }
             if covered.start <= *next {
@@ -82,7 +84,13 @@ impl Arrears {
             replay.step(now, cluster, found);
             replay.end_rest();
             let next = replay.covered().end;
-            self.has_work = self.next.insert(*owner, next) != Some(next);
+            let owed = self.next.insert(*owner, next).unwrap_or(next);
+            self.has_work = owed != next;
+            if owed < replay.whole_from() {
+                let known = self.left_out.get(owner).filter(|it| !it.is_empty());
+                let start = known.map_or(owed, |it| it.start.min(owed));
+                self.left_out.insert(*owner, start..replay.whole_from());
+            }
         }
     }
 

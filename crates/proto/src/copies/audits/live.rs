@@ -131,6 +131,10 @@ impl LiveReplay {
         self.grown.complete.then(|| self.store.whole_from())
     }
 
+    pub fn whole_from(&self) -> u64 {
+        self.store.whole_from()
+    }
+
     pub fn end_rest(&mut self) {
         self.rests_until = None;
     }

@@ -3,12 +3,14 @@
 //! Without a rollback nothing is offered: what was not sealed was never confirmed. Every keeper gives
 //! the owner the same time to answer, so that one with an abandoned branch has no head start.
 //! A spare lets the owner's witnesses speak first, and so waits for those that are down.
+//! A row takes only one branch. So one that the owner has disowned also waits for retired witnesses.
 //! For an excluded owner, a keeper offers the [row that was sealed last](LastRow), if it has that.
 
 use std::sync::Arc;
 
 use inquest_check::{Certified, Row};
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_log::Head;
+use inquest_roster::{COPIES, NodeId, Rosters, Signed, Time};
 use inquest_seal::{Message, Report, has_lapsed, rescuers};
 use inquest_store::LogStore;
 
@@ -30,11 +32,30 @@ pub(super) struct Rescue {
     rounds: u32,
     next_round: Time,
     last_row: LastRow,
+    /// The last tail that the owner has disowned.
+    disowned: Option<Head>,
 }
 
 impl Rescue {
     pub fn new(store: &LogStore) -> Self {
-        Self { lost: Time(0), rounds: 0, next_round: Time(0), last_row: LastRow::load(store) }
+        let tail = store.head().map(|tail| tail.body);
+        let disowned = tail.filter(|tail| store.is_disowned(tail).unwrap_or(true));
+        let last_row = LastRow::load(store);
+        Self { lost: Time(0), rounds: 0, next_round: Time(0), last_row, disowned }
+    }
+
+    /// The owner says that its log lacks `head`.
+    pub fn disowned(&mut self, head: &Head, store: &LogStore) {
+        if store.head().is_some_and(|tail| tail.body == *head)
+            && self.disowned.replace(*head) != Some(*head)
+            && let Err(error) = store.disown(head)
+        {
+            tracing::error!("{error}");
+        }
+    }
+
+    pub fn is_disowned(&self, store: &LogStore) -> bool {
+        store.head().is_some_and(|tail| Some(tail.body) == self.disowned)
     }
 
     pub fn owner_spoke(&mut self) {
@@ -62,7 +83,9 @@ impl Rescue {
         if context.now < self.next_round || !seal.row(owner).is_none_or(is_behind) {
             return;
         }
-        if proof.is_none() && awaits_witness(seal, owner, context) {
+        let awaits_retired =
+            self.is_disowned(store) && has_retired_successor(&head, rosters, context.me);
+        if proof.is_none() && (awaits_retired || awaits_witness(seal, owner, context)) {
             self.rounds = 0;
             context.recent_seal(LONG_PAUSE_MS);
             return;
@@ -97,4 +120,11 @@ fn awaits_witness(seal: &Certified, owner: NodeId, context: &Context) -> bool {
         rosters.duties().witness_line(owner).take(COPIES).chain(named.copied()).collect();
     let is_down = |&node: &NodeId| rosters.latest().is_active(node) && seal.is_overdue(node);
     !witnesses.contains(&context.me) && witnesses.iter().any(is_down)
+}
+
+/// Whether another node that may have kept the log since `tail`, as a witness or a spare, is retired.
+fn has_retired_successor(tail: &Signed<Head>, rosters: &Rosters, me: NodeId) -> bool {
+    let duties = (tail.roster_version..).map_while(|version| rosters.duties_at(version));
+    let is_retired = |node| node != me && rosters.latest().is_retired(node);
+    { duties }.any(|it| it.witness_line(tail.signer).take(2 * COPIES).any(is_retired))
 }

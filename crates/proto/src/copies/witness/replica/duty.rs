@@ -40,6 +40,10 @@ impl Replica {
         self.rescue.owner_spoke();
     }
 
+    pub fn disowned(&mut self, head: &Head) {
+        self.rescue.disowned(head, &self.store);
+    }
+
     /// Asks an owner that makes no offers whether it is still there. One that is only slow, or has
     /// a full disk, stays in charge of its copies.
     pub(super) fn watch_owner(&mut self, context: &mut Context) {
@@ -69,6 +73,8 @@ impl Replica {
     }
 
     pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, context: &mut Context) {
+        // The keeper would take a disowned branch for the owner's last.
+        let tail = tail.filter(|_| !self.rescue.is_disowned(&self.store));
         if let Duty::Orphan(orphan) = &mut self.duty {
             orphan.answered(keeper, tail, &self.store, context);
         }
