@@ -19,3 +19,6 @@ starting node may wait for any of its witnesses, and `check` may exit 3 for keys
 - That a lost tail matters only at the time of the gap's vertex. `why` also checks that nothing changed from there to the window's end, and `find` checks steps that it does not show.
 - That any reset between correct nodes needs a fault. Nodes that share only a job open their sessions anew, so only neighbours count.
 - That every last `history` of a retired node lists its writes. One whose window goes past the end of the log lists nothing, and has a gap.
+- That a node which has lost its whole log is still a neighbour. Its links went with its inputs, so its sessions run out with no route on them. A reset still counts in the other
+  direction, and once a census shows the link again.
+- That a liar which floods seals on time. Nothing promises that. Its gap must say where its log ends, and `status` must agree and later show more.

@@ -117,6 +117,11 @@ class Timeline:
         statuses = self.statuses[max(0, first - 1) : last + 1]
         return {witness for one in statuses for witness in _row(one, node).get("witnesses", [])}
 
+    def sealed_until(self, node: str, instant: float) -> float:
+        """The furthest that `status` had shown a node sealed before an instant."""
+        before = (status for status in self.statuses if status.end < instant)
+        return max((seconds(_row(one, node).get("sealed_until")) for one in before), default=-inf)
+
     def is_sealing(self, call: Call) -> bool:
         """Whether a quorum was in reach throughout a call, and had had its 10 s to come back."""
         return self.has_quorum(call.machine, call.start - HORIZON_S, call.end)
@@ -194,10 +199,8 @@ class Timeline:
         """Each end of a log that may be lost: from where it was seen sealed, until it is back."""
         found = []
         for fault, backs in self.recoveries:
-            before = [status for status in self.statuses if status.end < fault.start]
             for node in backs if fault.kind in LOSE_A_TAIL else ():
-                sealed = (seconds(_row(status, node).get("sealed_until")) for status in before)
-                since = -inf if fault.kind == "total-loss" else max(sealed, default=-inf)
+                since = -inf if fault.kind == "total-loss" else self.sealed_until(node, fault.start)
                 found.append((node, since, backs[node]))
         return found
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from math import inf
 
 from ..record import QUESTIONS, Call, History, Json, seconds
-from ..timeline import LOSE_A_TAIL, Timeline
+from ..timeline import LOSE_A_TAIL, SEALING_S, Timeline
 from . import HORIZON_S, RECOVERY_S, Findings
 from .blame import HIDING
 
@@ -15,6 +15,7 @@ def gaps_fill_after_healing(history: History) -> Findings:
     timeline = Timeline(history)
     for call in (call for call in history.of(*QUESTIONS, "audit") if call.reply):
         gaps = [gap for gap in call.reply["missing"] if not _is_passing(gap, call, timeline)]
+        gaps = [gap for gap in gaps if not _is_a_flooders_delay(gap, call, timeline)]
         gaps = [gap for gap in gaps if not _may_stay(gap, call, timeline)]
         yield f"[{call}] still lacks {gaps[0]}" if gaps else None
 
@@ -80,6 +81,16 @@ def _is_passing(gap: Json, call: Call, timeline: Timeline) -> bool:
     )
     witnesses = timeline.witnesses(gap["node"], call.start - RECOVERY_S, call.end)
     return bool(_culprits(gap) & away or witnesses & lately) or not timeline.is_sealing(call)
+
+
+def _is_a_flooders_delay(gap: Json, call: Call, timeline: Timeline) -> bool:
+    """A liar that floods seals late. `status` must agree on its end, and later show more."""
+    end = re.search(r"only up to (\S+)$", gap["reason"])
+    is_flooding = "flood" in timeline.setup.liars.get(gap["node"], [])
+    if not (end and is_flooding and gap.get("retry", True)):
+        return False
+    before = timeline.sealed_until(gap["node"], call.start - SEALING_S)
+    return before <= seconds(end[1]) < timeline.sealed_until(gap["node"], inf)
 
 
 def _may_stay(gap: Json, call: Call, timeline: Timeline) -> bool:

@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
+from ..clients import LINKS
 from ..record import ATTEMPT, COPIES, PROCESS, Call, History, seconds
 from ..timeline import SILENCING, Timeline
+from ..tuples import Link
 from . import RECOVERY_S, Findings
 
 MOST_COPIES = 6
@@ -109,5 +111,23 @@ def short_absences_reset_no_link(history: History) -> Findings:
                 map(history.is_correct, (node, peer))
             )
             lost = timeline.lost_to(history.setup.machines[node], faults)
-            wrong += [key] if is_owed and not {node, peer} & lost else []
+            if is_owed and not {node, peer} & lost:
+                wrong += [] if _has_lost_link(timeline, peer, node, end) else [key]
         yield f"[{call}] has {wrong[0]['tuple']} at {wrong[0]['node']}" if wrong else None
+
+
+def _has_lost_link(timeline: Timeline, sender: str, receiver: str, until: float) -> bool:
+    """Whether a link went with the sender's whole log, and no census has shown it since.
+
+    The sender then offers the receiver no route, and leaves an idle session to run out.
+    """
+    lost = timeline.losses.get(sender, until)
+    censuses = (call for call in timeline.history.of("find") if call.args["tuple"] == LINKS)
+    links = (
+        Link.parse(text)
+        for call in censuses
+        if call.reply and lost < seconds(call.args["to"]) <= until
+        for node, text in zip(call.reply["nodes"], call.reply["tuples"], strict=True)
+        if node == sender
+    )
+    return lost < until and not any(link and link.peer == receiver for link in links)

@@ -189,6 +189,17 @@ class JudgeTest(unittest.TestCase):
             self.history.faults = [fault]
             self.caught_by("short_absences_reset_no_link")
 
+    def test_a_lost_log_excuses_a_reset_only_of_a_link_that_went_with_it(self) -> None:
+        check = "short_absences_reset_no_link"
+        for node, start in (("r-1", 41), ("r-3", 150)):
+            self.history.faults = [Fault("total-loss", start, start + 2, [node])]
+            self.caught_by(check)
+        self.history.faults = [Fault("total-loss", 41, 43, ["r-3"])]
+        self.assertNotIn(check, self.broken())
+        census = next(call for call in self.history.of("find") if call.args["tuple"] == "link(_)")
+        census.reply |= {"nodes": ["r-3"], "tuples": ["link(r-1, 1)"]}
+        self.caught_by(check)
+
     def test_a_lost_write_behind_a_gap(self) -> None:
         gap = {**GAP, "node": "r-0", "under": None}
         self.calls["last"].reply |= {"changes": [], "change_count": 0, "complete": False}
@@ -498,6 +509,21 @@ class JudgeTest(unittest.TestCase):
         self.caught_by("gaps_fill_after_healing")
         self.history.setup.liars["r-7"].append("withhold-log")
         self.assertEqual(self.broken(), set())
+
+    def test_a_liar_that_floods_may_seal_late_if_status_bears_that_out(self) -> None:
+        def sealed(until: float) -> str:
+            return f"it has sealed its log only up to {rfc3339(until)}"
+
+        gap = {**GAP, "node": "r-7", "reason": sealed(155)}
+        self.calls["partial"].start = self.calls["partial"].end = 161
+        self.calls["partial"].reply["missing"] = [gap]
+        self.caught_by("gaps_fill_after_healing")
+        self.history.setup.liars["r-7"].append("flood")
+        self.assertEqual(self.broken(), set())
+        reasons = [{"reason": reason} for reason in (sealed(100), sealed(300), "silent")]
+        for change in (*reasons, {"node": "r-6"}, {"retry": False}):
+            with mock.patch.dict(gap, change):
+                self.caught_by("gaps_fill_after_healing")
 
     def test_a_node_that_is_gone_for_good_is_a_gap_only_from_then_on(self) -> None:
         self.calls["partial"].start = self.calls["partial"].end = 161
