@@ -1,4 +1,4 @@
-//! A liar that holds a false step back does not hide the news that it had by then.
+//! A liar that holds a false step back, or misdates it, does not hide the news that it had.
 
 use inquest_check::Answer;
 use inquest_check::answer::Kind;
@@ -10,27 +10,65 @@ use crate::stage::{PREFIX, ROUTE, Stage};
 /// `r-2` hears of a withdrawal, and goes on offering the route to `r-3`. It holds that offer back
 /// for `ms`, and meanwhile `r-4` tells it of another route at each of `news_ms`.
 fn held_back(ms: u64, news_ms: &[u64]) -> Answer {
-    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (2, 4, 9)]);
-    let link = stage.held(2, "link(r-1)");
+    let mut stage = line();
+    withdraw(&mut stage, 2);
+    offer_falsely(&mut stage, 2);
+    deliver_after(&mut stage, 2, ms, news_ms);
+    ask(stage)
+}
+
+fn line() -> Stage {
+    quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (2, 4, 9)])
+}
+
+/// The withdrawal gets as far as `to`, which does not pass it on.
+fn withdraw(stage: &mut Stage, to: usize) {
     stage.retract(0, ORIGIN);
-    for from in [0, 1] {
+    for from in 0..to {
         let withdrawal = stage.tell(from, from + 1);
         stage.accept(from + 1, &withdrawal);
     }
-    stage.log(2, Entry::Flush);
-    let sent = format!("advert(to r-3, {PREFIX}, 2, [r-2, r-1, r-0])");
-    stage.forge(2, stage.derived(2, "export", &sent, link, &[]));
-    let dated = stage.now;
-    for (&after, write) in news_ms.iter().zip([Stage::put, Stage::retract].iter().cycle()) {
-        stage.close(dated.plus_ms(after).ms_since(stage.now));
-        write(&mut stage, 4, ORIGIN);
-        let news = stage.tell(4, 2);
-        stage.admit(2, &news);
+}
+
+/// Logs a send to the next node of the line that nothing gives.
+fn offer_falsely(stage: &mut Stage, liar: usize) {
+    let link = stage.held(liar, &format!("link(r-{})", liar - 1));
+    let path: Vec<_> = (0..=liar).rev().map(|node| format!("r-{node}")).collect();
+    let sent = format!("advert(to r-{}, {PREFIX}, 0, [{}])", liar + 1, path.join(", "));
+    stage.log(liar, Entry::Flush);
+    stage.forge(liar, stage.derived(liar, "export", &sent, link, &[link]));
+}
+
+/// `r-4` gives or drops the prefix, and tells `r-2`.
+fn chatter(stage: &mut Stage) {
+    let is_given = !stage.nodes[4].engine.select(&stage.pattern(ORIGIN)).is_empty();
+    let write = if is_given { Stage::retract } else { Stage::put };
+    stage.deliver(2, 4);
+    write(stage, 4, ORIGIN);
+    let news = stage.tell(4, 2);
+    stage.admit(2, &news);
+}
+
+fn deliver_after(stage: &mut Stage, liar: usize, ms: u64, news_ms: &[u64]) {
+    let start = stage.now;
+    for &after in news_ms {
+        stage.close(start.plus_ms(after).ms_since(stage.now));
+        chatter(stage);
     }
-    stage.close(dated.plus_ms(ms).ms_since(stage.now));
-    stage.deliver(2, 3);
+    stage.close(start.plus_ms(ms).ms_since(stage.now));
+    stage.deliver(liar, liar + 1);
+}
+
+fn ask(mut stage: Stage) -> Answer {
     stage.close(1_000);
     burst(&stage, 3, ROUTE)
+}
+
+#[track_caller]
+fn assert_leads_to_the_withdrawal(answer: &Answer) {
+    assert!(answer.complete && answer.names_a_liar(), "{:#?}", answer.missing);
+    let leads = leads(answer);
+    assert!(leads.contains(&("r-0", Kind::Retract, ORIGIN)), "the lead is hidden: {leads:?}");
 }
 
 #[test]
@@ -40,9 +78,88 @@ fn later_news_and_silence_do_not_hide_the_lead() {
         [(2_300, &[2_200]), (3_000, &chatter), (4_000, &[1_500, 3_500]), (8_000, &[])];
     for (ms, news_ms) in cases {
         let answer = held_back(ms, news_ms);
-        assert!(answer.complete && answer.names_a_liar(), "{answer:#?}");
-        let leads = leads(&answer);
-        assert!(leads.contains(&("r-0", Kind::Retract, ORIGIN)), "{ms} {news_ms:?}: {leads:?}");
-        assert_eq!(leads.iter().any(|lead| lead.0 == "r-4"), !news_ms.is_empty(), "{leads:?}");
+        assert_leads_to_the_withdrawal(&answer);
+        assert_eq!(leads(&answer).iter().any(|lead| lead.0 == "r-4"), !news_ms.is_empty());
     }
+}
+
+#[test]
+fn news_on_both_sides_of_the_step_does_not_hide_the_lead() {
+    for (ms, news_ms) in [(400, &[300][..]), (3_000, &[300, 900, 1_500, 2_100, 2_700])] {
+        let mut stage = line();
+        chatter(&mut stage);
+        stage.close(500);
+        withdraw(&mut stage, 1);
+        stage.close(10);
+        let withdrawal = stage.tell(1, 2);
+        stage.accept(2, &withdrawal);
+        offer_falsely(&mut stage, 2);
+        deliver_after(&mut stage, 2, ms, news_ms);
+        assert_leads_to_the_withdrawal(&ask(stage));
+    }
+}
+
+#[test]
+fn a_step_that_is_dated_before_the_news_does_not_hide_it() {
+    let mut stage = line();
+    offer_falsely(&mut stage, 2);
+    stage.close(2_000);
+    withdraw(&mut stage, 2);
+    deliver_after(&mut stage, 2, 5_500, &[]);
+    assert_leads_to_the_withdrawal(&ask(stage));
+}
+
+#[test]
+fn a_liar_that_holds_its_step_back_from_another_does_not_hide_the_lead() {
+    for (ms, news_ms) in [(8_000, &[][..]), (3_000, &[2_500])] {
+        let mut stage = line();
+        withdraw(&mut stage, 1);
+        offer_falsely(&mut stage, 1);
+        deliver_after(&mut stage, 1, ms, news_ms);
+        stage.close(1);
+        offer_falsely(&mut stage, 2);
+        stage.deliver(2, 3);
+        assert_leads_to_the_withdrawal(&ask(stage));
+    }
+}
+
+#[test]
+fn minutes_of_news_leave_the_answer_complete() {
+    let news_ms: Vec<_> = (1..=150).map(|second| second * 1_100).collect();
+    assert_leads_to_the_withdrawal(&held_back(166_000, &news_ms));
+}
+
+#[test]
+fn a_step_that_was_held_back_for_too_long_to_search_has_its_lead_and_a_gap() {
+    assert_leads_to_the_withdrawal(&held_back(1_000_000, &[]));
+    let answer = held_back(1_100_000, &[]);
+    assert!(matches!(&answer.missing[..], [gap] if gap.node == "r-2"), "{:#?}", answer.missing);
+    assert!(leads(&answer).contains(&("r-0", Kind::Retract, ORIGIN)));
+}
+
+/// The logs are those of a node that lied for no reason, or because of the later news.
+#[test]
+#[should_panic(expected = "the lead is hidden")]
+fn known_issue_a_step_that_is_dated_late_does_not_hide_the_lead() {
+    let mut stage = line();
+    withdraw(&mut stage, 2);
+    stage.close(2_000);
+    chatter(&mut stage);
+    offer_falsely(&mut stage, 2);
+    stage.deliver(2, 3);
+    assert_leads_to_the_withdrawal(&ask(stage));
+}
+
+/// The logs are those of a lie that came before the news, and of a correct `r-2` on a slow link.
+#[test]
+#[should_panic(expected = "the lead is hidden")]
+fn known_issue_an_accomplice_that_agrees_to_an_early_date_does_not_hide_the_lead() {
+    let mut stage = line();
+    offer_falsely(&mut stage, 1);
+    stage.deliver(1, 2);
+    stage.flush(2);
+    stage.close(500);
+    withdraw(&mut stage, 1);
+    stage.deliver(2, 3);
+    assert_leads_to_the_withdrawal(&ask(stage));
 }
