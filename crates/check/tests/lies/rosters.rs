@@ -310,6 +310,32 @@ fn what_a_key_signed_before_it_was_replaced_stands_for_the_hold_time() {
     assert!(answer.is_clean(), "{answer:#?}");
 }
 
+/// `r-0` is quarantined before it has sealed its last offer, and comes back with a new key.
+#[test]
+fn a_node_that_is_back_with_a_new_key_is_the_only_gap_until_it_has_sealed() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    stage.put(0, &format!("originate({PREFIX})"));
+    stage.settle();
+    stage.nodes[0].is_dead = true;
+    stage.close(500);
+    let pattern = stage.pattern(ROUTE);
+    let question = stage.question(Subject::Why { node: id(1), pattern, change: None });
+    stage.amend(|roster| roster.nodes[0].standing = Standing::Quarantined);
+    stage.amend(|roster| {
+        (roster.nodes[0].standing, roster.nodes[0].key) = (Standing::Active, key(50).public());
+    });
+    (1..stage.nodes.len()).for_each(|node| stage.upgrade(node));
+    stage.nodes[0].signer.key = key(50);
+    stage.nodes[0].signer.follow(stage.cluster.rosters());
+    stage.close(1_000);
+    let gaps = stage.walk(question.clone()).1.answer.missing;
+    assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.node == "r-0" && gap.retry), "{gaps:#?}");
+    stage.nodes[0].is_dead = false;
+    stage.close(1_000);
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean(), "{answer:#?}");
+}
+
 #[test]
 fn a_true_upgrade_is_a_verified_cause() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
