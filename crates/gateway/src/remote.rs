@@ -16,7 +16,7 @@ use hyper_util::rt::TokioExecutor;
 use inquest_check::seal::Uncertified;
 use inquest_check::{Answer, Certified, Cluster, Proof, Question, Rejected, Subject, Verdict};
 use inquest_net::Lead;
-use inquest_query::{Size, in_lane};
+use inquest_query::in_front;
 use inquest_roster::{NodeId, Rosters, Time, decode, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -157,7 +157,7 @@ impl Remote {
         known: Vec<Certified>,
     ) -> Result<(Answer, Proof), RemoteError> {
         let (remote, question) = (self.clone(), question.clone());
-        in_lane(Size::Bytes(reply.len()), move || remote.check_here(&question, &reply, known)).await
+        in_front(move || remote.check_here(&question, &reply, known)).await
     }
 
     fn check_here(

@@ -12,9 +12,10 @@ use inquest_check::{Answer, ChangeKind, Cluster, save_answer};
 use inquest_gateway::Remote;
 use inquest_net::Dir;
 use inquest_query::screen::Screen;
-use inquest_query::{Asker, Noted, Query, Source, Typed, Verb, with_early_cause};
+use inquest_query::{Asker, Noted, Query, Source, Typed, Verb, unless_starved, with_early_cause};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
+use tokio::time::Instant;
 
 use crate::exit;
 use crate::serve::TokenSource;
@@ -142,7 +143,7 @@ async fn ask_nodes(
     dir: &Dir,
     json: bool,
 ) -> anyhow::Result<ExitCode> {
-    let asker = Asker::open(dir)?;
+    let (began, asker) = (Instant::now(), Asker::open(dir)?);
     let typed = Typed::read(&asker, verb, query, &Zoned::now()).await??;
 
     let style = ProgressStyle::with_template("{spinner} {human_pos} checks done")?;
@@ -153,9 +154,9 @@ async fn ask_nodes(
         }
     };
     let inquiry = asker.ask_watched(typed.question.clone(), progress);
-    let inquiry = showing_cause(&asker, &typed, inquiry, &bar).await;
+    let inquiry = unless_starved(began, showing_cause(&asker, &typed, inquiry, &bar)).await;
     bar.finish_and_clear();
-    let inquiry = inquiry?;
+    let inquiry = inquiry??;
 
     report(
         &inquiry.answer,
@@ -180,10 +181,11 @@ async fn ask_gateway(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let key = save.as_ref().map(|_| dir.operator_key()).transpose()?;
-    let known = remote.cluster();
+    let (began, known) = (Instant::now(), remote.cluster());
     let typed = Typed::read(remote, verb, query, &Zoned::now()).await??;
-    let (answer, proof) =
-        showing_cause(remote, &typed, remote.ask(&typed.question), &ProgressBar::hidden()).await?;
+    let bar = ProgressBar::hidden();
+    let asked = showing_cause(remote, &typed, remote.ask(&typed.question), &bar);
+    let (answer, proof) = unless_starved(began, asked).await??;
     report(&answer, &typed.review(remote, &answer).await?, typed.names_clock, json)?;
     let rosters = remote.cluster().rosters().clone();
     if rosters.supersedes(known.rosters()) {

@@ -31,4 +31,10 @@ impl CpuTimes {
         let running = self.running.saturating_sub(earlier.running);
         4 * running >= 3 * span && 4 * self.waiting.saturating_sub(earlier.waiting) <= running
     }
+
+    /// Whether it waited for a core for half of the `span` since `earlier`, and for longer than it ran.
+    pub fn was_starved(self, earlier: Self, span: Duration) -> bool {
+        let waiting = self.waiting.saturating_sub(earlier.waiting);
+        2 * waiting >= span && waiting > self.running.saturating_sub(earlier.running)
+    }
 }

@@ -82,6 +82,12 @@ pub async fn in_lane<T: Send + 'static>(
     Lane::default().run(size, (), |()| work()).await.1
 }
 
+/// Runs work that is all that its process waits for. It gives way to nothing, and leaves the caller
+/// free to stop waiting.
+pub async fn in_front<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    PROMPT.run(0, work).await
+}
+
 impl Lane {
     /// Whether the nodes should let other questions go first.
     pub fn is_large(&self) -> bool {
@@ -113,14 +119,7 @@ impl Lane {
         } else {
             return in_place(run);
         };
-        let (done, outcome) = tokio::sync::oneshot::channel();
-        pool.submit(used, move || {
-            if !done.is_closed() {
-                drop(done.send(catch_unwind(AssertUnwindSafe(run))));
-            }
-        });
-        let outcome = outcome.await.expect("the pool runs all that is awaited");
-        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+        pool.run(used, run).await
     }
 }
 
@@ -149,6 +148,21 @@ impl Pool {
         let threads = ThreadPoolBuilder::new().thread_name(|_| name.into()).start_handler(yielding);
         let threads = threads.stack_size(STACK_BYTES).build();
         Self { threads: threads.expect("the system can start threads"), queue: Mutex::default() }
+    }
+
+    async fn run<T: Send + 'static>(
+        &'static self,
+        used: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        self.submit(used, move || {
+            if !done.is_closed() {
+                drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+            }
+        });
+        let outcome = outcome.await.expect("the pool runs all that is awaited");
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     fn submit(&'static self, used: u64, work: impl FnOnce() + Send + 'static) {
@@ -191,6 +205,14 @@ mod tests {
         begun.await.unwrap();
         tokio::spawn(async move { end.send(()) });
         assert_eq!(long.await.unwrap(), Ok(()));
+    }
+
+    #[tokio::test]
+    async fn work_in_front_keeps_its_priority_and_need_not_be_awaited() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        assert_eq!(in_front(niceness).await, niceness());
+        let (_end, ended) = std::sync::mpsc::channel::<()>();
+        assert!(in_front(move || ended.recv()).now_or_never().is_none());
     }
 
     #[tokio::test]
