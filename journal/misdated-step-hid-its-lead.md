@@ -12,7 +12,10 @@
 **Fix.** The looks are at the false step and at each second from the liar's last step on the trail. None depends on another, so they cannot loop and take no further round trips each.
 They have their own limit. The last message that the liar logged is followed too, if its sender has been quiet since.
 
-**Tests.** One for each row, in `held_back.rs`.
+An incident run then had one complete answer in 1,000 with no lead at all, behind a false step whose path passed a second liar. Only the first and last news were followed.
+Now, while there is no lead at a correct node, so are each sender's other bursts of the last 5 s. That answer's proof was not read, so this cause is a guess that was staged.
+
+**Tests.** One for each row, and two for the other news, in `held_back.rs`.
 
 **Cost.** A look for each second, in silence too. Past 1,024 of them there is a permanent gap at the liar.
 

@@ -39,6 +39,15 @@ fn offer_falsely(stage: &mut Stage, liar: usize) {
     stage.forge(liar, stage.derived(liar, "export", &sent, link, &[link]));
 }
 
+fn lie_unprompted(stage: &mut Stage, to: usize, cost: u32) {
+    let link = stage.held(4, &format!("link(r-{to})"));
+    let sent = format!("advert(to r-{to}, {PREFIX}, {cost}, [r-4])");
+    stage.open(4, to);
+    stage.log(4, Entry::Flush);
+    stage.forge(4, stage.derived(4, "export", &sent, link, &[link]));
+    stage.deliver(4, to);
+}
+
 /// `r-4` gives or drops the prefix, and tells `r-2`.
 fn chatter(stage: &mut Stage) {
     let is_given = !stage.nodes[4].engine.select(&stage.pattern(ORIGIN)).is_empty();
@@ -120,6 +129,43 @@ fn a_liar_that_holds_its_step_back_from_another_does_not_hide_the_lead() {
         offer_falsely(&mut stage, 2);
         stage.deliver(2, 3);
         assert_leads_to_the_withdrawal(&ask(stage));
+    }
+}
+
+/// `r-4` lies for no reason, just before the withdrawal reaches `r-2` and again after it.
+#[test]
+fn news_that_ends_at_another_liar_does_not_hide_the_rest() {
+    for ms in [100, 3_000] {
+        let mut stage = line();
+        lie_unprompted(&mut stage, 2, 0);
+        stage.close(100);
+        withdraw(&mut stage, 2);
+        stage.close(ms);
+        lie_unprompted(&mut stage, 2, 1);
+        offer_falsely(&mut stage, 2);
+        stage.deliver(2, 3);
+        assert_leads_to_the_withdrawal(&ask(stage));
+    }
+}
+
+/// `r-1` passes on the withdrawal, and later a lie of `r-4`, which does not hear it.
+#[test]
+fn a_senders_later_news_from_a_liar_hides_only_what_is_over_five_seconds_old() {
+    for (ms, has_lead) in [(2_500, true), (5_500, false)] {
+        let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (1, 4, 9)]);
+        stage.reset(4, 1);
+        stage.nodes[1].outgoing[4] = None;
+        stage.wait(6);
+        withdraw(&mut stage, 2);
+        stage.close(ms);
+        lie_unprompted(&mut stage, 1, 0);
+        let news = stage.tell(1, 2);
+        stage.admit(2, &news);
+        offer_falsely(&mut stage, 2);
+        stage.deliver(2, 3);
+        let answer = ask(stage);
+        assert!(answer.complete, "{:#?}", answer.missing);
+        assert_eq!(leads(&answer).contains(&("r-0", Kind::Retract, ORIGIN)), has_lead, "{ms}");
     }
 }
 
