@@ -26,4 +26,4 @@ would not help, since it takes the same logs to learn that. The test is `a_busy_
 **Cost.** `lab bench incident --nodes 24 --rate 50 --seed 1 --qps 3 --seconds 30 --window-s 10`, debug builds on 4 cores of a busy machine, one run each: all 90 answers were right before and after.
 The p50 went from 97 to 206 ms, the p99 from 496 to 581 ms, and the gateway's CPU for each question from 76 to 116 ms. A `why` about a route takes 130 to 220 ms longer, and is partial while a node of its region has no source.
 
-**Limit.** A region has 8 to 128 nodes. Beyond that the answer has a `LIMIT` line. A node that saw no change is not looked behind, since its messages would be the same.
+**Limit.** A region has 8 to 128 nodes. Beyond that the answer has a `LIMIT` line, and can still miss such a change: `known_issue_a_change_beyond_a_full_region_is_missed`. A node that saw no change is not looked behind, since its messages would be the same.

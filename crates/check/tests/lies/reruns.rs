@@ -149,11 +149,7 @@ fn a_rerun_of_too_many_nodes_says_so_and_keeps_the_cause() {
 /// Each log of a busy fleet would add as much to read as that of `r-1`.
 #[test]
 fn a_busy_node_has_a_smaller_region() {
-    let links: Vec<_> = (1..30).map(|node| (node - 1, node, 1)).collect();
-    let mut stage = Stage::of(30, STANDARD, &links);
-    stage.put(0, ORIGIN);
-    stage.wait(7);
-    (0..10_000).for_each(|job| _ = stage.put(1, &format!("job(j{job})")));
+    let mut stage = long_line(10_000);
     let cause = format!("r-0@{}", stage.retract(0, ORIGIN));
     stage.wait(1);
     let why = burst(&stage, 1, ROUTE);
@@ -161,6 +157,17 @@ fn a_busy_node_has_a_smaller_region() {
     let is_small =
         |it: &String| (8..15).any(|nodes| it.contains(&format!("nearest {nodes} nodes")));
     assert!(matches!(&why.limits[..], [it] if is_small(it)), "{:?}", why.limits);
+}
+
+#[test]
+fn a_far_fallback_is_shown_in_a_quiet_fleet() {
+    withdraw_both_ends(0);
+}
+
+#[test]
+#[should_panic(expected = "the withdrawal of the fallback is not shown")]
+fn known_issue_a_change_beyond_a_full_region_is_missed() {
+    withdraw_both_ends(10_000);
 }
 
 /// The origin is the last to be taken in, so its offer is one that the region does not account for.
@@ -229,4 +236,25 @@ fn items(idle: usize, counted: usize) -> Stage {
     (idle..idle + counted).for_each(|item| _ = stage.put(0, &format!("item({item}, 1)")));
     stage.wait(7);
     stage
+}
+
+/// Thirty nodes with an origin at each end. `r-1` has just been given so many other inputs.
+fn long_line(inputs: usize) -> Stage {
+    let links: Vec<_> = (1..30).map(|node| (node - 1, node, 1)).collect();
+    let mut stage = Stage::of(30, STANDARD, &links);
+    stage.put(0, ORIGIN);
+    stage.put(29, ORIGIN);
+    stage.wait(7);
+    (0..inputs).for_each(|job| _ = stage.put(1, &format!("job(j{job})")));
+    stage
+}
+
+fn withdraw_both_ends(inputs: usize) {
+    let mut stage = long_line(inputs);
+    let fallback = format!("r-29@{}", stage.retract(29, ORIGIN));
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let is_shown = burst(&stage, 1, ROUTE).vertices.iter().any(|it| it.id == fallback);
+    assert!(is_shown, "the withdrawal of the fallback is not shown");
 }
