@@ -28,8 +28,16 @@ export class Graph {
     if (this.isForward) return;
     const firsts = this.all(this.answer.bursts?.map((burst) => burst.first) ?? []);
     const behind = this.answer.vertices.filter((vertex) => vertex.behind);
-    for (const vertex of behind) this.#towardRoot.set(vertex.id, this.get(vertex.behind) ?? vertex);
-    this.#spreadFrom([...firsts, this.root ?? [], ...behind].flat());
+    // A rerun links a lead straight to the question. The steps that it set off tell more.
+    const triggers = new Set(this.answer.vertices.map((vertex) => vertex.trigger));
+    const isPassed = (/** @type {Vertex} */ v) => triggers.has(v.id) && v.trigger === null;
+    const starts = behind.filter((vertex) => !isPassed(vertex));
+    const link = (/** @type {Vertex} */ v) => this.#towardRoot.set(v.id, this.get(v.behind) ?? v);
+    starts.forEach(link);
+    this.#spreadFrom([...firsts, this.root ?? [], ...starts].flat());
+    const unreached = behind.filter((vertex) => !this.#towardRoot.has(vertex.id));
+    unreached.forEach(link);
+    this.#spreadFrom(unreached);
   }
 
   /** @param {string | null | undefined} id */
@@ -50,6 +58,11 @@ export class Graph {
   /** @param {Vertex} vertex */
   gapsUnder(vertex) {
     return this.#gaps.get(vertex.id) ?? [];
+  }
+
+  /** Whether its path goes on by `behind`, and not by an edge. @param {Vertex} [vertex] */
+  isLoose(vertex) {
+    return Boolean(vertex?.behind && this.#towardRoot.get(vertex.id)?.id === vertex.behind);
   }
 
   /** The vertex whose path best tells the story. */

@@ -78,7 +78,7 @@ export class Lanes {
     /** A log that many steps need is drawn as missing once. @type {Set<string>} */
     const drawn = new Set();
     const rows = this.graph.fold(this.#path, this.#wanted).flatMap((row) => this.#rows(row, drawn));
-    this.#body.replaceChildren(...withLanes(rows), this.#foldAgain() ?? "");
+    this.#body.replaceChildren(...withLanes(rows, this.graph), this.#foldAgain() ?? "");
     const marked = rows.find((row) => row.vertex === this.#wanted.selected)?.element;
     marked?.setAttribute("aria-current", "true");
     if (hadFocus) marked?.focus({ preventScroll: true });
@@ -121,9 +121,9 @@ export class Lanes {
 
 /**
  * Gives each row its own piece of the picture, so that a row can be as tall as its text.
- * @param {Row[]} rows
+ * @param {Row[]} rows @param {Graph} graph
  */
-function withLanes(rows) {
+function withLanes(rows, graph) {
   const nodes = [...new Set(rows.flatMap((row) => row.node ?? []))];
   const lanePx = LANE_PX * Math.min(1, WIDE_LANES / nodes.length);
   const x = (/** @type {string} */ node) => LANE_PX / 2 + nodes.indexOf(node) * lanePx;
@@ -141,7 +141,7 @@ function withLanes(rows) {
   for (const [index, [end, { node = "" }]] of steps.entries()) {
     const [start, earlier] = steps[index - 1] ?? [end, {}];
     const [from, to] = [x(earlier.node ?? node), x(node)];
-    const kind = end - start > 1 || earlier.vertex?.behind ? "edge broken" : "edge";
+    const kind = end - start > 1 || graph.isLoose(earlier.vertex) ? "edge broken" : "edge";
     for (let at = start + 1; at <= end; at++) {
       crossings.set(at, { kind, x: from + ((to - from) * (at - start - 0.5)) / (end - start) });
     }

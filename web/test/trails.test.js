@@ -102,6 +102,7 @@ test("a cause behind a liar is a lead, and its lie has what still rests on it", 
   await lab.run("lab", "lie", "r-5", "false-cause");
   await lab.run("put", "r-0", "originate(10.6.0.0/16)");
   await lab.until("LEAD", "why", "r-7", "10.6.0.0/16");
+  await lab.until("and r-4 told r-5 so", "why", "r-7", "10.6.0.0/16");
   await open(url, { verb: "why", node: "r-7", tuple: "10.6.0.0/16" });
   assert.match(await text("#verdict"), /r-5 lied.*Not established.*Lead\s+r-0 put originate/s);
   await page.locator("#verdict").getByRole("button", { name: "r-0 put originate" }).click();

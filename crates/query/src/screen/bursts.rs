@@ -126,7 +126,9 @@ impl<'a> Screen<'a> {
         let leads = leads.unique_by(|lead| (lead.kind, &lead.node, &lead.tuple));
         let line = |lead: &'a Vertex| {
             let time = self.clock(&lead.time, "%T%.3f");
-            let mut starts = self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
+            let starts = self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());
+            // A rerun links the lead itself to the question, which says nothing about the way.
+            let mut starts = starts.filter(|start| start.id != lead.id).chain([lead]);
             let start = starts.find(|&start| self.chain(start).iter().any(|v| v.id == lead.id));
             let ends = start.and_then(|start| Some((start, self.vertex(start.behind.as_ref()?)?)));
             let told = ends.filter(|(start, _)| start.rule.is_some()).map(|(start, under)| {
