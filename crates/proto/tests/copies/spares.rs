@@ -171,6 +171,42 @@ fn an_emptied_keeper_of_a_dead_owner_says_that_it_lacks_that_log() {
     assert_whole_when_refilled(&mut fleet, 1);
 }
 
+/// Node 1 has come first in node 0's line too late to be a holder, as a node that is added does.
+fn with_a_gone_owner_and_a_latecomer() -> Fleet {
+    let mut fleet = Fleet::new(7, 0);
+    fleet.run(3_000);
+    fleet.kill(1);
+    fleet.run(30_000);
+    assert_eq!(fleet.holders(0), [2, 3, 4]);
+    fleet.kill(0);
+    fleet.run(25_000);
+    fleet.restart_on(1, MemoryDisk::new(0));
+    fleet
+}
+
+#[test]
+fn a_latecomer_does_not_wait_for_the_log_of_a_gone_owner_that_has_its_keepers() {
+    let mut fleet = with_a_gone_owner_and_a_latecomer();
+    fleet.run_until(15_000, |fleet| fleet.nodes[1].refilling == Some(Vec::new()));
+}
+
+#[test]
+fn an_emptied_keeper_of_a_gone_owner_waits_for_that_log_wherever_it_is_in_line() {
+    for (dead, wiped) in [(None, 4), (Some(2), 1)] {
+        let mut fleet = with_a_gone_owner_and_a_latecomer();
+        dead.into_iter().for_each(|node| fleet.kill(node));
+        fleet.run(30_000);
+        assert!(fleet.whole_copies(0).contains(&wiped));
+        fleet.restart_on(wiped, MemoryDisk::new(0));
+        fleet.meddler = Box::new(|from, to, message| {
+            (!matches!(message, CopyMessage::Adopt(_))).then_some((from, to, message))
+        });
+        fleet.run(20_000);
+        let lacking = fleet.nodes[usize::from(wiped)].refilling.as_ref().unwrap();
+        assert!(lacking.contains(&NodeId(0)), "{wiped}: {lacking:?}");
+    }
+}
+
 #[track_caller]
 fn assert_whole_when_refilled(fleet: &mut Fleet, node: u16) {
     assert!(!fleet.whole_copies(0).contains(&node));

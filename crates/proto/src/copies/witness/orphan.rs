@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use inquest_check::{Certified, Row};
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_roster::{COPIES, NodeId, Rosters, Time};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
@@ -41,6 +41,14 @@ pub(super) fn is_gone(seal: &Certified, owner: NodeId) -> bool {
     seal.row(owner).is_some_and(|row| row.head.body.closed.plus_ms(GONE_MS) < seal.time())
 }
 
+/// The order in which nodes are asked to keep the log.
+pub(super) fn candidates(row: &Row, rosters: &Rosters) -> impl Iterator<Item = NodeId> {
+    let holders = &row.holders[..row.holders.len().min(COPIES)];
+    let line = rosters.duties().witness_line(row.head.signer);
+    let active = holders.iter().copied().filter(|&node| rosters.latest().is_active(node));
+    active.chain(line.filter(|node| !holders.contains(node)))
+}
+
 impl Orphan {
     pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
         let (owner, rosters) = (store.owner(), context.cluster.rosters());
@@ -52,11 +60,8 @@ impl Orphan {
         };
         self.next_round = context.now.plus_ms(ROUND_MS);
         self.handed_over.clear();
-        let holders = &row.holders[..row.holders.len().min(COPIES)];
-        let line = rosters.duties().witness_line(owner).filter(|node| !holders.contains(node));
-        let active = holders.iter().copied().filter(|&node| rosters.latest().is_active(node));
         let mut keepers = Vec::new();
-        for node in active.chain(line) {
+        for node in candidates(row, rosters) {
             let unanswered = self.unanswered.entry(node).or_default();
             if *unanswered < SILENT_ROUNDS {
                 keepers.push(node);

@@ -4,15 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_check::{Certified, Cluster};
 use inquest_roster::{COPIES, NodeId, Time};
 
-use super::Context;
 use super::replica::Replica;
+use super::{Context, orphan};
 
 /// How long an owner, or the keepers of one that is gone, have to offer a log. If they do not, they
 /// have found other witnesses.
 const OFFER_MS: u64 = 60_000;
 const SEAL_AGE_MS: u64 = 5_000;
+/// A keeper whose own log ends this long before the seal may soon be passed over.
+const SILENT_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Refill {
@@ -38,8 +41,7 @@ impl Refill {
         }
         let seal = context.last_seal()?;
         let since = *self.since.get_or_insert_with(|| {
-            let line = |owner| cluster.rosters().duties().witness_line(owner).take(COPIES);
-            let is_kept = |&owner: &NodeId| owner == me || line(owner).any(|node| node == me);
+            let is_kept = |&owner: &NodeId| owner == me || may_keep(me, owner, seal, cluster);
             let owners = cluster.roster().members().map(|(owner, _)| owner);
             self.lacking.extend(owners.filter(is_kept));
             now
@@ -54,4 +56,18 @@ impl Refill {
         });
         Some(self.lacking.iter().copied().collect())
     }
+}
+
+/// An owner that is gone does not go back to its line. Its log stays with those who hold it, and
+/// passes on only in place of one that is silent.
+fn may_keep(me: NodeId, owner: NodeId, seal: &Certified, cluster: &Cluster) -> bool {
+    let is_gone = !cluster.roster().is_active(owner) || orphan::is_gone(seal, owner);
+    let Some(row) = seal.row(owner).filter(|_| is_gone) else {
+        return cluster.rosters().duties().witness_line(owner).take(COPIES).any(|node| node == me);
+    };
+    let runs = |node| {
+        seal.row(node).is_some_and(|row| seal.time().ms_since(row.head.body.closed) <= SILENT_MS)
+    };
+    let candidates = orphan::candidates(row, cluster.rosters());
+    candidates.filter(|&node| node == me || runs(node)).take(COPIES).any(|node| node == me)
 }
