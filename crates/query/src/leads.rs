@@ -204,7 +204,8 @@ mod tests {
         let mut slow = poll(0, 7);
         slow.replies.iter_mut().for_each(|(_, now)| *now = now.minus_ms(LEAD_MS));
         let lead = slow.lead_at(NOW.minus_ms(2 * LEAD_MS));
-        assert_eq!((lead.ms, lead.is_skipped), (0, false));
+        let relative_ms = [LEAD_MS + SLACK_MS; 2];
+        assert_eq!(lead, Lead { relative_ms, has_led: true, ..Lead::default() });
     }
 
     /// The fleet was off for a minute, until ten seconds ago, and its clocks are right.

@@ -2,6 +2,7 @@
 
 use inquest_log::{Commitment, Cursor, Entry, Record, ResetReason};
 use inquest_roster::{NodeId, Time};
+use inquest_rules::{Cause, Event};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -185,14 +186,21 @@ fn a_claimed_absence_leaves_a_withdrawal_out_no_longer_than_a_slow_peer_could() 
         let withdrawal = wire.records(0).into_iter().find(|it| is_send(&it.entry)).unwrap();
         pause_all(&mut wire, sender_away_ms);
         let mut left_out_until = Time(0);
-        for until in [held.until, withdrawal.position + 1].into_iter().cycle().take(150) {
+        let cursors = [held.until, withdrawal.position + 1].into_iter().cycle();
+        for (turn, until) in (0..150).zip(cursors) {
             wire.run(200);
             let after = withdrawal.time.minus_ms(if until == held.until { 0 } else { 30_000 });
-            for Commitment { time, position, sent, .. } in
-                answer_to(&mut wire, LinkMessage::Renew { held: Cursor { until, ..held }, after })
-            {
-                assert!(position <= withdrawal.position || time >= withdrawal.time);
-                if sent.unwrap().until <= withdrawal.position {
+            let signed =
+                answer_to(&mut wire, LinkMessage::Renew { held: Cursor { until, ..held }, after });
+            if turn < 2 && sender_away_ms < limit_ms {
+                let last = signed.last().unwrap();
+                assert!(last.time == wire.now && last.sent.unwrap().until > withdrawal.position);
+            }
+            for Commitment { time, position, sent, .. } in signed {
+                let covers = sent.unwrap().until > withdrawal.position;
+                assert_eq!(covers, position > withdrawal.position);
+                assert!(!covers || time >= withdrawal.time);
+                if !covers {
                     left_out_until = left_out_until.max(time);
                 }
             }
@@ -380,4 +388,79 @@ fn a_paused_node_keeps_its_link_from_a_sender_that_is_restarting() {
 fn known_issue_a_paused_node_dates_a_message_by_its_send_if_the_sender_has_stopped() {
     let (wire, woke) = paused_while_its_sender_stops();
     assert_appeared_once_since(&wire, 1, 10, woke);
+}
+
+/// Pauses of up to 75 s, with messages on their way, and restarts in and after them.
+#[test]
+fn long_pauses_lose_double_and_reorder_no_message() {
+    for seed in 0..20 {
+        let (mut wire, mut rng) = (converged(3, seed), ChaCha8Rng::seed_from_u64(seed));
+        if seed % 2 == 0 {
+            (wire.loss, wire.duplication, wire.max_delay_ms) = (0.03, 0.05, 60);
+        }
+        wire.outdated.extend((seed % 5 == 0).then_some(1));
+        for _ in 0..4 {
+            for _ in 0..6 {
+                let (number, present) = (rng.random_range(10..16), rng.random());
+                wire.write(0, originations(number..number + 1), present);
+                wire.write(2, originations(number + 10..number + 11), present);
+                wire.run(rng.random_range(1..40));
+            }
+            let ms = rng.random_range(3_000..[15_000, 75_000][seed as usize / 2 % 2]);
+            if rng.random_bool(0.25) {
+                wire.ends[1].paused_until = wire.now.plus_ms(ms);
+                wire.run(ms.saturating_sub(rng.random_range(0..8_000)));
+                wire.stop_for(0, rng.random_range(0..12_000));
+            } else {
+                for end in &mut wire.ends {
+                    end.paused_until = wire.now.plus_ms(ms + rng.random_range(0..3_000));
+                }
+                wire.run(ms + rng.random_range(0..3_000));
+                match rng.random_range(0..3) {
+                    0 => wire.restart(rng.random_range(0..3)),
+                    1 => pause_all(&mut wire, ms / 2),
+                    _ => {}
+                }
+            }
+            wire.run(rng.random_range(0..6_000));
+        }
+        wire.loss = 0.0;
+        wire.run(35_000);
+        for (from, to) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+            assert_taken_as_sent(&wire, from, to, seed);
+        }
+        wire.audit();
+    }
+}
+
+/// Each session's messages are taken once, in order and after their sends, and the last one's all.
+fn assert_taken_as_sent(wire: &Wire, from: u16, to: u16, seed: u64) {
+    let sender = wire.records(from.into());
+    let is_open = |it: &Record| it.entry == Entry::Open { peer: NodeId(to) };
+    let is_send = |it: &&Record| {
+        it.entry.event().is_some_and(|it| it.tuple.is_outgoing() && it.tuple.peer() == NodeId(to))
+    };
+    let sessions = sender.split(is_open).map(|it| it.iter().filter(is_send).collect::<Vec<_>>());
+    let sessions: Vec<_> = sessions.collect();
+    let mut due = [].iter();
+    let mut last = None;
+    for record in wire.records(to.into()) {
+        let Some(Event { tuple, cause: Cause::Receive { sent_at }, .. }) = record.entry.event()
+        else {
+            if matches!(record.entry, Entry::Reset { peer, .. } if peer == NodeId(from)) {
+                due = [].iter();
+            }
+            continue;
+        };
+        if tuple.peer() != NodeId(from) {
+            continue;
+        }
+        let opened =
+            sessions.iter().find(|it| it.first().is_some_and(|it| it.position == *sent_at));
+        due = opened.map_or(due, |session| session.iter());
+        let send = due.next().filter(|it| it.position == *sent_at && it.time <= record.time);
+        assert!(send.is_some() && last < Some(*sent_at), "seed {seed}: {record:?}");
+        last = Some(*sent_at);
+    }
+    assert_eq!(last, sender.iter().rfind(is_send).map(|it| it.position), "seed {seed}");
 }
