@@ -17,7 +17,7 @@ And a notary in doubt at first greeted nobody back, to keep its clock from them.
 
 **Cost.** Three new messages, which 0.2.0 ignores. A notary that boots waits for their replies while it asks for later seals, 2 s at most. Correcting only the notaries' slow clocks no
 longer moves the cluster's time: about half of the nodes must be corrected. If more nodes than may lie were frozen with both of their clocks while the notaries rebooted, the cluster starts
-from their time, and leaps after 20 s unless they are most of the fleet.
+from their time, and leaps within a minute unless they are most of the fleet.
 
 **What cannot be done.** Take a fleet whose clocks are all right and step an hour ahead, and one whose clocks are all an hour slow and are corrected. Every machine reads the same wall and
 monotonic clocks in both, and gets the same messages. The second must follow the step, so the first does. The same holds for a boot of every machine, and for a step of most of them, since

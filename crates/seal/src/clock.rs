@@ -99,8 +99,7 @@ impl Clocks {
         self.slewed = self.slewed.max(now.steady.minus_ms(MAX_UNSEEN_MS));
         let step_ms = now.steady.ms_since(self.slewed) / SLEW_PERIOD_MS;
         self.slewed = self.slewed.plus_ms(step_ms * SLEW_PERIOD_MS);
-        let limit = self.limit.filter(|&(_, until)| now.steady < until);
-        let wall = limit.map_or(now.wall, |(limit, _)| now.wall.min(limit.advanced_to(now)));
+        let wall = self.limited_wall(now);
         self.set(within(wall, self.own(now), step_ms), now);
         let is_ahead = self.is_wall_ahead(Now { wall, ..now });
         self.tell_step_at =
@@ -121,17 +120,20 @@ impl Clocks {
     pub fn held_step(&mut self, now: Now) -> Option<Time> {
         let at = self.tell_step_at.as_mut().filter(|at| **at <= now.steady)?;
         *at = now.steady.plus_ms(TELL_STEP_MS);
-        Some(now.wall)
+        Some(self.limited_wall(now))
     }
 
     /// Follows the steps as far as a quorum has gone, so liars and a minority of wrong clocks
-    /// cannot. Returns whether it did, and then all readings are old.
+    /// cannot. A notary whose clock is there already has no step to tell, and counts by that clock.
+    /// Returns whether it did, and then all readings are old.
     pub fn hear_step(&mut self, from: NodeId, wall: Time, committee: &Committee, now: Now) -> bool {
         self.steps.insert(from, Reading { clock: wall, at: now.steady });
         self.steps.retain(|&notary, step| {
             committee.seats(notary) && now.steady.ms_since(step.at) <= 3 * TELL_STEP_MS
         });
-        let mut walls: Vec<_> = self.steps.values().map(|step| step.advanced_to(now)).collect();
+        let told = committee.notaries.iter();
+        let told = told.filter_map(|notary| self.steps.get(notary).or(self.others.get(notary)));
+        let mut walls: Vec<_> = told.map(|reading| reading.advanced_to(now)).collect();
         walls.sort_unstable_by(|a, b| b.cmp(a));
         let agreed = walls.get(committee.quorum - 1);
         let Some(&wall) = agreed.filter(|it| it.ms_since(self.own(now)) > MIN_STEP_MS) else {
@@ -176,6 +178,11 @@ impl Clocks {
         let mut clocks: Vec<_> = others.chain([&self.own]).map(|it| it.advanced_to(now)).collect();
         let middle = (clocks.len() - 1) / 2;
         *clocks.select_nth_unstable(middle).1
+    }
+
+    fn limited_wall(&self, now: Now) -> Time {
+        let limit = self.limit.filter(|&(_, until)| now.steady < until);
+        limit.map_or(now.wall, |(limit, _)| now.wall.min(limit.advanced_to(now)))
     }
 
     fn set(&mut self, clock: Time, now: Now) {

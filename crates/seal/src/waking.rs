@@ -4,6 +4,10 @@
 //! voted in some round, it must have seen a quorum wish for that round or, for round 0, precommit
 //! the height before. So if more notaries deny having come that far than a quorum leaves out, plus
 //! the liars, it never voted there. A fleet that starts cold loses a round or two this way.
+//!
+//! A denial from an old or empty disk proves nothing, and a whole quorum may be on such disks. So
+//! at the height that it finds the fleet at, a notary that has too few denials from that very height
+//! also leaves out every round that any other notary has come to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,9 +17,14 @@ use inquest_roster::NodeId;
 use crate::committee::Committee;
 use crate::{Quorum, Standing};
 
+/// A liar can claim any round, so no later one than this is left out on one notary's word.
+const MAX_CLAIMED_ROUND: u32 = 3;
+
 pub(crate) struct Waking {
     /// The height and the last wish on this notary's own disk.
     saved: (u64, u32),
+    /// The height after the latest seal that it knew of before it was free to vote.
+    pub found: u64,
     /// Each notary's first reply, which says the least, unless it has left its history since.
     replies: BTreeMap<NodeId, Reach>,
     /// The latest lock that a reply has shown. It may be one that this notary has forgotten.
@@ -30,7 +39,7 @@ struct Reach {
 
 impl Waking {
     pub fn new(height: u64, wished: u32) -> Self {
-        Self { saved: (height, wished), replies: BTreeMap::new(), lock: None }
+        Self { saved: (height, wished), found: height, replies: BTreeMap::new(), lock: None }
     }
 
     pub fn has_heard(&self, notary: NodeId) -> bool {
@@ -58,9 +67,14 @@ impl Waking {
         // A committee of four or fewer has no notary to spare for both a liar and a crash.
         let needed = (committee.blocking() + committee.max_liars).min(committee.quorum - 1);
         let replies = committee.notaries.iter().filter_map(|notary| self.replies.get(notary));
+        let denials = replies.clone().filter(|reach| reach.falls_short_of(height, round));
+        let are_current = denials.clone().filter(|reach| reach.height == height).count() >= needed;
+        let claimed = replies.filter(|reach| reach.height == height).map(|reach| reach.round).max();
+        let is_unclaimed = round > claimed.unwrap_or(0).min(MAX_CLAIMED_ROUND);
         (height, round) > self.saved
             && self.lock.as_ref().is_none_or(|lock| lock.header.height <= height)
-            && replies.filter(|reach| reach.falls_short_of(height, round)).count() >= needed
+            && denials.count() >= needed
+            && (height != self.found || are_current || is_unclaimed)
     }
 }
 

@@ -122,3 +122,51 @@ fn a_pause_while_notaries_ask_the_time_sets_no_clock_back() {
         fleet.run_until(10_000, Fleet::is_healthy);
     }
 }
+
+/// Such a clock is not believed at the start, so the notaries have the outage to make up.
+#[test]
+fn notaries_that_boot_with_clocks_far_ahead_leap_only_to_the_time_of_the_fleet() {
+    let mut fleet = Fleet::healthy(20, 1);
+    let notaries = fleet.notaries();
+    notaries.iter().for_each(|&notary| fleet.machine(notary).crash());
+    fleet.run(60_000);
+    notaries.iter().for_each(|&notary| fleet.machine(notary).clock_error_ms = 9_000 * HOUR_MS);
+    fleet.start_all();
+    fleet.run(90_000);
+    assert!(lead_ms(&fleet) < 1_000 && fleet.is_healthy(), "{}", lead_ms(&fleet));
+}
+
+/// The fleet was off for an hour. One node was frozen meanwhile, and vouches for the old time. With
+/// the liar's word, that sets half of the correct notaries back.
+#[test]
+fn a_liar_and_a_frozen_node_do_not_keep_the_notaries_apart() {
+    for seed in seeds(3) {
+        let mut fleet = Fleet::healthy(8, seed);
+        let notaries = fleet.notaries();
+        fleet.machine(notaries[0]).lie = Some(Lie::SplitsClocks(HOUR_MS as u64));
+        for &notary in &notaries[1..] {
+            fleet.machine(notary).crash();
+            fleet.machine(notary).clock_error_ms = HOUR_MS;
+        }
+        fleet.run(1_000);
+        fleet.start_all();
+        fleet.run_until(120_000, |fleet| lead_ms(fleet) > HOUR_MS as u64 - 10_000);
+    }
+}
+
+#[test]
+fn a_restart_before_the_fleet_has_replied_makes_no_fast_clock_believed() {
+    let mut fleet = Fleet::healthy(20, 1);
+    let notaries = fleet.notaries();
+    for &notary in &notaries {
+        fleet.machine(notary).crash();
+        fleet.machine(notary).clock_error_ms = HOUR_MS;
+    }
+    fleet.run(1_000);
+    fleet.start_all();
+    fleet.run(2);
+    let now = fleet.now();
+    notaries.iter().for_each(|&notary| fleet.machine(notary).restart(now, notary.0.into()));
+    fleet.run(20_000);
+    assert!(lead_ms(&fleet) < 1_000 && fleet.is_healthy(), "{}", lead_ms(&fleet));
+}

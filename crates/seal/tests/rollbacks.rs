@@ -75,6 +75,53 @@ fn a_quorum_of_empty_disks_waits_for_the_other_notaries() {
     }
 }
 
+/// The crash comes at each point of a round, and in later rounds after leaders have failed.
+#[test]
+fn a_quorum_of_empty_disks_does_not_vote_again_in_the_round_of_the_crash() {
+    for (nodes, late, fails_first) in [(4, 1, false), (7, 2, false), (4, 1, true), (7, 1, true)] {
+        for (seed, crash_ms) in (0..12).map(|it| (it, 10 * (it % 4))) {
+            let mut fleet = Fleet::healthy(nodes, seed);
+            let leader = fleet.leader();
+            if fails_first {
+                fleet.machine(leader).lie = Some(Lie::NeverProposes);
+            }
+            fleet.promises.proposers.clear();
+            fleet.run_until(10_000, |fleet| !fleet.promises.proposers.is_empty());
+            fleet.run(crash_ms);
+            fleet.machines.iter_mut().for_each(|machine| machine.crash());
+            fleet.machine(leader).lie = None;
+            let (height, notaries) = (fleet.promises.height(), fleet.notaries());
+            for &notary in &notaries[late..] {
+                fleet.machine(notary).disk = Saved::default();
+                fleet.start(notary);
+            }
+            fleet.run(seed % 3 * 1_000);
+            fleet.start_all();
+            fleet.run_until(15_000, |it| it.promises.height() > height + 1 && it.is_healthy());
+        }
+    }
+}
+
+/// What is left is just what would be left if they had crashed before that round.
+#[test]
+#[should_panic(expected = "voted twice")]
+fn known_issue_a_quorum_of_empty_disks_votes_again_in_a_round_that_no_other_notary_saw() {
+    let mut fleet = Fleet::healthy(4, 1);
+    let (leader, mut wiped) = (fleet.leader(), fleet.notaries());
+    wiped.retain(|&notary| notary != leader);
+    fleet.machine(leader).crash();
+    fleet.run(100);
+    fleet.promises.proposers.clear();
+    fleet.run_until(10_000, |fleet| !fleet.promises.proposers.is_empty());
+    fleet.run(20);
+    for notary in wiped {
+        fleet.machine(notary).crash();
+        fleet.machine(notary).disk = Saved::default();
+    }
+    fleet.start_all();
+    fleet.run(15_000);
+}
+
 /// The only node that saw the later seals is down when the notaries come back.
 #[test]
 fn a_late_node_proves_to_all_that_there_are_two_histories() {

@@ -232,7 +232,7 @@ impl Running {
         let Some(saves) = self.notary.start_saving(now) else { return Ok(false) };
         let mut files = self.files.take().expect("the last write has given the files back");
         let (tell, done) = channel();
-        let anchor = Anchor::new(boot, now.steady, self.notary.clock(now));
+        let anchor = self.notary.clock(now).map(|clock| Anchor::new(boot, now.steady, clock));
         aside(Box::new(move || drop(tell.send(files.write(saves, anchor).map(|()| files)))));
         self.writing = Some(Writing { done, since: now.steady, next_poll: now.steady });
         Ok(true)
@@ -247,8 +247,10 @@ impl Drop for Writing {
 }
 
 impl Files {
-    fn write(&mut self, saves: Vec<Save>, anchor: Anchor) -> io::Result<()> {
-        if self.anchor.is_none_or(|saved| !saved.is_near(&anchor)) {
+    fn write(&mut self, saves: Vec<Save>, anchor: Option<Anchor>) -> io::Result<()> {
+        if let Some(anchor) = anchor
+            && self.anchor.is_none_or(|saved| !saved.is_near(&anchor))
+        {
             anchor.save(&self.folder)?;
             self.anchor = Some(anchor);
         }
@@ -272,7 +274,7 @@ impl Machine for NotaryMachine {
                 tracing::error!(%error, "the notary cannot save its votes, and stops voting until it can");
             }
             if let Some(Running { notary, .. }) = self.running.take() {
-                self.anchor = Some(Anchor::new(self.boot, now.steady, notary.clock(now)));
+                self.anchor = notary.clock(now).map(|it| Anchor::new(self.boot, now.steady, it));
             }
             self.start_at = now.steady.plus_ms(RETRY_MS);
         }

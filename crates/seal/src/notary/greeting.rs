@@ -136,6 +136,13 @@ impl Notary {
         }
     }
 
+    pub(super) fn note_height_found(&mut self) {
+        let known = self.shown().map_or(self.tip.header(), |excerpt| &excerpt.header).height;
+        if self.holds_back() {
+            self.waking.iter_mut().for_each(|waking| waking.found = known.saturating_add(1));
+        }
+    }
+
     /// Whether no earlier run of this notary can have voted in this round.
     pub(super) fn may_vote(&mut self) -> bool {
         let height = &self.height;

@@ -29,9 +29,13 @@ pub(super) struct Timekeeping {
     start: Start,
 }
 
-/// This node's wall clock when it last agreed with a seal.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Agreement(Option<Reading>);
+pub(super) struct Agreement {
+    /// This node's wall clock when it last agreed with a seal.
+    last: Option<Reading>,
+    /// When the first seal after that came, on the steady clock.
+    broken: Option<Time>,
+}
 
 /// Whether the clock that the notary started with is believed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +57,10 @@ impl Timekeeping {
         self.start = Start::Settled;
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.start == Start::Settled
+    }
+
     /// Meanwhile the notary neither votes nor tells others its clock.
     pub fn doubts_start(&self) -> bool {
         matches!(self.start, Start::AskingUntil(_))
@@ -72,13 +80,14 @@ impl Timekeeping {
 impl Agreement {
     pub fn see_seal(&mut self, sealed: Time, now: Now) {
         if now.wall.0.abs_diff(sealed.0) <= MIN_STEP_MS {
-            self.0 = Some(Reading { clock: now.wall, at: now.steady });
+            *self = Self { last: Some(Reading { clock: now.wall, at: now.steady }), broken: None };
+        } else if now.steady.ms_since(*self.broken.get_or_insert(now.steady)) > DRIFTED_MS {
+            self.last = None;
         }
-        self.0.take_if(|agreed| now.steady.ms_since(agreed.at) > DRIFTED_MS);
     }
 
     fn vouch(self, now: Now) -> Option<Time> {
-        let step_ms = self.0?.advanced_to(now).0.abs_diff(now.wall.0);
+        let step_ms = self.last?.advanced_to(now).0.abs_diff(now.wall.0);
         (step_ms <= MIN_STEP_MS).then_some(now.wall)
     }
 }

@@ -140,6 +140,16 @@ impl Machine {
         });
     }
 
+    /// Starts the process again on a machine that stays up, so that the notary's clock goes on.
+    pub fn restart(&mut self, now: Time, random: u64) {
+        let clocks = self.clocks(now.0 * 1_000);
+        let clock = self.process.as_ref().and_then(|process| process.notary.clock(clocks));
+        self.start(now.0 * 1_000, random);
+        if let Some((process, clock)) = self.process.as_mut().zip(clock) {
+            process.notary.continue_clock(clock);
+        }
+    }
+
     pub fn pause_until(&mut self, time: Time) {
         self.process.iter_mut().for_each(|process| process.busy_us = time.0 * 1_000);
     }
