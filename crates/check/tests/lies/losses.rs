@@ -197,3 +197,21 @@ fn a_node_that_acknowledges_as_another_run_is_named_although_it_logs_on() {
     stage.put(1, "originate(11.0.0.0/8)");
     assert_is_a_loss(&route_after(&mut stage, 1));
 }
+
+/// No acknowledgement is older than what it acknowledges, whatever its date.
+#[test]
+fn a_backdated_acknowledgement_is_still_held_against_its_node() {
+    for (run, early_ms) in [(1, 3_600_000), (2, 2_500), (2, 7_000), (2, 3_600_000)] {
+        let mut stage = Stage::new(&[(0, 1, 1)]);
+        stage.close(1_000);
+        let mut ack = unlogged_acknowledgement(&mut stage);
+        let (signer, said) = (&mut stage.nodes[1].signer, ack.commitment.body);
+        let own = std::mem::replace(&mut signer.incarnation, Incarnation([run; 8]));
+        ack.commitment = signer.sign(Commitment { time: said.time.minus_ms(early_ms), ..said });
+        signer.incarnation = own;
+        stage.accept(0, &ack);
+        stage.put(1, "originate(11.0.0.0/8)");
+        let answer = route_after(&mut stage, 1);
+        assert_eq!(answer.named(), ["r-1 false-ack"], "run {run}, {early_ms} ms early");
+    }
+}
