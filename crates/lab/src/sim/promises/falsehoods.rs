@@ -15,6 +15,8 @@ use itertools::Itertools;
 use crate::sim::asking::Asked;
 use crate::sim::truth::{Comparison, Truth};
 
+/// The pause that ends a burst.
+pub(super) const QUIET_MS: u64 = 5_000;
 const EFFECTS: &str = "`effects`";
 const TOLD_OTHERWISE: &str = "is not what its receiver was sent";
 

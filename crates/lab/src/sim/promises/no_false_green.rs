@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::{Answer, Subject};
+use inquest_log::Entry;
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Tuple};
+use inquest_rules::{Cause, Pattern, Program, Tuple};
 
 use super::Finding;
 use super::answers::{Answers, Judged};
-use super::falsehoods::{logged_trigger, record_of};
+use super::falsehoods::{QUIET_MS, logged_trigger, record_of};
 use crate::sim::truth::Truth;
 
 pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
@@ -134,10 +135,27 @@ fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vert
     else {
         return false;
     };
-    let (Some(event), Some(last)) = (truth.event(from, position), truth.event(node, last)) else {
-        return cause.kind == Kind::Reset;
+    let (Some(record), Some(end), Some(last)) =
+        (truth.record(from, position), truth.record(node, last), truth.event(node, last))
+    else {
+        return false;
     };
-    let is_read = |at, tuple: &Tuple| is_upstream(truth, (at, tuple), (node, &last.tuple));
+    if record.time > end.time.plus_ms(QUIET_MS) {
+        return false;
+    }
+    let Some(event) = record.entry.event() else {
+        let Entry::Reset { peer, .. } = record.entry else { return false };
+        return is_upstream(truth, from, (node, &last.tuple), |_, source| {
+            source.is_message() && source.peer().is_none_or(|it| it == peer)
+        });
+    };
+    let is_read = |at, read: &Tuple| {
+        is_upstream(truth, at, (node, &last.tuple), |program, source| {
+            // `sources` looks through choices.
+            let kind = program.table(read.table()).map(|it| it.kind);
+            source.matches_key(read.key()) || kind == Some(inquest_rules::Kind::Choice)
+        })
+    };
     if !event.tuple.is_outgoing() {
         return matches!(event.cause, Cause::Input | Cause::Choice { .. })
             && is_read(from, &event.tuple);
@@ -151,30 +169,25 @@ fn bears_from_afar(truth: &Truth, answer: &Answer, cause: &Vertex, effect: &Vert
     (!was_taken || truth.liars.contains(&receiver)) && is_read(receiver, &belief)
 }
 
-/// Whether the rules read one node's input, choice or belief for a key of another, through any messages.
+/// Whether the rules read such an input or belief of one node for a key of another, through any messages.
 fn is_upstream(
     truth: &Truth,
-    (at, read): (NodeId, &Tuple),
+    at: NodeId,
     (node, tuple): (NodeId, &Tuple),
+    is_such: impl Fn(&Program, &Pattern) -> bool,
 ) -> bool {
     (0..).map_while(|version| truth.cluster.program(version)).any(|program| {
-        let is_choice =
-            program.table(read.table()).is_some_and(|it| it.kind == inquest_rules::Kind::Choice);
         let mut queue = Vec::from_iter(program.pattern_of_key(tuple.key()).map(|it| (node, it)));
         let mut seen = BTreeSet::new();
         while let Some((node, keys)) = queue.pop() {
             for source in program.sources(node, &keys) {
-                if node == at && source.matches_key(read.key()) {
+                if node == at && is_such(program, &source) {
                     return true;
                 } else if source.is_message() && seen.insert((node, source.clone())) {
                     let senders = (0..truth.logs.len()).map(|it| NodeId(it as _));
                     let senders = senders.filter(|&it| source.peer().is_none_or(|peer| peer == it));
                     queue.extend(senders.map(|sender| (sender, source.mirrored(node))));
                 }
-            }
-            // `sources` looks through choices.
-            if is_choice && node == at {
-                return true;
             }
         }
         false

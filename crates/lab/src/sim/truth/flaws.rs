@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_log::{Entry, Record};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Cause, Event, Kind, Tuple};
+use inquest_rules::{Cause, Event, Kind, Pattern, Tuple};
 
 use super::lawful::LawfulRun;
 use super::rules::{Derivation, Rules, State};
@@ -140,6 +140,15 @@ impl<'a> Comparison<'a> {
         let candidates =
             self.derivations(tuple, moment, &self.run.state(self.rules(moment), moment));
         candidates.into_iter().next().map(|best| best.tuple)
+    }
+
+    /// The same for all keys of a pattern.
+    pub fn owed_under(&self, pattern: &Pattern, moment: usize) -> Vec<Tuple> {
+        let rules = self.rules(moment);
+        let candidates =
+            rules.candidates(self.node, pattern.table(), &self.run.state(rules, moment));
+        let best = candidates.into_values().filter_map(|it| Some(it.into_iter().next()?.tuple));
+        best.filter(|tuple| pattern.covering().iter().any(|it| it.matches(tuple))).collect()
     }
 
     pub fn event(&self, position: Position) -> Option<&'a Event> {

@@ -6,10 +6,7 @@ use inquest_roster::Position;
 use inquest_rules::Tuple;
 use itertools::Itertools;
 
-use super::{Part, on_its_way, record_of};
-
-/// The pause that ends a burst.
-const QUIET_MS: u64 = 5_000;
+use super::{Part, QUIET_MS, on_its_way, record_of};
 
 impl Part<'_> {
     pub(super) fn tuples(&self) -> Option<&'static str> {
@@ -32,10 +29,14 @@ impl Part<'_> {
                 held.iter().map(|it| self.show(it)).sorted_unstable().eq(shown.iter().cloned())
             };
             // A liar that has logged no flush since a send lost its grounds could have logged one.
-            let stays =
-                |it: &&Tuple| !it.is_outgoing() || self.comparison.owed(it, moment).is_some();
+            // That would have brought every other send up to date too.
+            let is_shown_after_flush = |flush| {
+                let owed = self.comparison.owed_under(pattern, flush);
+                owed.iter().all(|it| held.contains(&it)) && is_shown(&owed.iter().collect_vec())
+            };
+            let mut unflushed = run.moments[moment].last_flush..=moment;
             is_shown(&held)
-                || is_liar && is_shown(&held.iter().copied().filter(stays).collect_vec())
+                || is_liar && pattern.is_outgoing() && unflushed.any(is_shown_after_flush)
         });
         (!is_so).then_some("is not what the node should have held")
     }
