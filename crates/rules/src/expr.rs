@@ -33,7 +33,7 @@ pub(crate) struct Span {
     end: u32,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Expr {
     Slot(Slot),
     Apply(Function, Vec<Expr>),

@@ -23,7 +23,7 @@ pub(crate) enum Step {
 }
 
 /// A lookup of an atom, when certain slots are bound.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Probe {
     pub atom: Atom,
     /// The atom's place in the support, if it is a plain one.

@@ -80,6 +80,14 @@ impl Program {
         }
     }
 
+    /// Whether an earlier or later version has the same rules and preferences for a table.
+    pub fn derives_alike(&self, other: &Self, table: TableId) -> bool {
+        let Some((ours, theirs)) = self.table(table).zip(other.table(table)) else { return false };
+        let [our_rules, their_rules] = [self, other]
+            .map(|it| it.writers_of(ours.head_space()).map(|rule| (&rule.head, &rule.body)));
+        ours.preferences == theirs.preferences && our_rules.eq(their_rules)
+    }
+
     /// Checks that `tuple` is canonical: a whole tuple if `present`, and otherwise a key alone.
     pub fn validate(&self, tuple: &Tuple, present: bool) -> Result<(), Invalid> {
         let table = self.table(tuple.table()).ok_or(Invalid::UnknownTable)?;

@@ -20,7 +20,7 @@ pub(crate) struct Rule {
     pub by_key_in_log: Plan,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Body {
     /// The plain atoms, each of which contributes one record to the support.
     pub atoms: Vec<Atom>,
@@ -32,7 +32,7 @@ pub(crate) struct Body {
     pub locals: Slots,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Atom {
     pub space: u8,
     /// In stored order. `None` is `_`.
@@ -42,7 +42,7 @@ pub(crate) struct Atom {
 }
 
 /// A part of a body that has at most one outcome once the slots that it `needs` are bound.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Filter {
     pub check: Check,
     pub needs: Slots,
@@ -50,7 +50,7 @@ pub(crate) struct Filter {
     pub text: String,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) enum Check {
     Let { slot: Slot, value: Expr },
     Test { left: Expr, relation: Relation, right: Expr, expected: bool },

@@ -41,7 +41,7 @@ pub struct Table {
 }
 
 /// One criterion for choosing among the candidates for a key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Preference {
     /// A value column, whose declared and stored places are the same.
     pub column: usize,

@@ -293,6 +293,37 @@ fn a_key_that_rests_on_a_choice_keeps_its_causes() {
     judge_stories(0..100, |_| on_a_choice(World::pipeline(), ":- up(P)"));
 }
 
+#[test]
+fn new_rules_for_other_tables_change_no_cause() {
+    let add_a_rule: Disturbance = |stage, _| {
+        add_rules(
+            stage,
+            " input lit(k: text). derived seen(k: text). rule see: seen(K) :- lit(K).",
+        );
+    };
+    judge_disturbed(0..60, |_| World::election(), add_a_rule);
+    judge_disturbed(0..60, |random| World::routing(random, 6), add_a_rule);
+}
+
+#[test]
+#[should_panic(expected = "it blames a bystander")]
+fn known_issue_a_new_rule_for_the_asked_table_stops_the_rerun() {
+    judge_disturbed(
+        6..7,
+        |_| World::election(),
+        |stage, _| {
+            add_rules(stage, " input lit(k: text). rule crown: leader(K) :- lit(K).");
+        },
+    );
+}
+
+fn add_rules(stage: &mut Stage, rules: &str) {
+    stage.settle();
+    stage.close(1);
+    stage.amend(|roster| roster.program += rules);
+    (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
+}
+
 /// The sender opens a new session at once.
 fn reset_a_link(stage: &mut Stage, random: &mut ChaCha8Rng) {
     stage.settle();

@@ -1,7 +1,9 @@
 //! The reruns of `why` and `effects`, on large states and beside liars and resets.
 
+use inquest_check::answer::Status;
 use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
+use inquest_roster::Standing;
 use inquest_rules::{Cause, Event, STANDARD};
 
 use crate::bursts::{LINE, ORIGIN, burst, quiet};
@@ -201,6 +203,69 @@ fn a_very_large_answer_reruns_no_loop_and_says_so() {
             "{:?}",
             effects.limits
         );
+    }
+}
+
+/// Only the log of `r-3` shows that the second origin went.
+#[test]
+fn a_retired_node_whose_log_is_out_of_reach_is_a_gap_in_a_rerun() {
+    let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
+    stage.put(3, ORIGIN);
+    stage.wait(7);
+    stage.put(3, "deny(r-2, 10.0.0.0/8)");
+    stage.retract(0, ORIGIN);
+    stage.wait(1);
+    let question = stage.question(Subject::Burst { node: id(0), pattern: stage.pattern(ROUTE) });
+    stage.wait(1);
+    stage.amend_noting(Some(3), |roster| roster.nodes[3].standing = Standing::Retired);
+    let whole = stage.walk(question.clone()).1.answer;
+    assert!(whole.is_clean() && whole.vertices.iter().any(|it| it.node == "r-3"), "{whole:#?}");
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(3)).then_some(reply));
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.missing.iter().any(|gap| gap.node == "r-3"), "{answer:#?}");
+}
+
+/// The new rule reads the ban, and its tuple does not cite that.
+#[test]
+fn effects_say_so_if_a_new_rule_may_depend_on_the_change() {
+    let mut stage = voters(1, 0);
+    stage.put(0, "ban(k)");
+    stage.wait(7);
+    stage.retract(0, "ban(k)");
+    stage.wait(1);
+    let rule = " derived free(k: text). rule clear: free(K) :- on(K), not ban(K).";
+    stage.amend(|roster| roster.program += rule);
+    stage.upgrade(0);
+    stage.wait(1);
+    let effects =
+        stage.ask(Subject::Effects { node: id(0), pattern: Some(stage.pattern("ban(k)")) });
+    assert!(matches!(&effects.limits[..], [it] if it.contains("change of rules")), "{effects:#?}");
+}
+
+/// `r-1` objects only while it is not asked. Without its log, the objection seems to stand in any
+/// case, and so the win seems to need that `r-0` stopped asking.
+#[test]
+fn a_rerun_beside_a_gap_verifies_no_effect_that_the_complete_answer_lacks() {
+    let rules = "input ask(peer: node). input up(peer: node). input go(k: text).
+        message call(peer: node). message object(peer: node).
+        derived blocked(). derived won(k: text).
+        rule calling: call(P) :- ask(P). rule sulk: object(P) :- up(P), not call(P).
+        rule block: blocked() :- ask(P), object(P). rule win: won(K) :- go(K), not blocked().";
+    let mut stage = Stage::of(2, rules, &[]);
+    stage.put(0, "ask(r-1)");
+    stage.wait(1);
+    stage.put(1, "up(r-0)");
+    stage.wait(7);
+    stage.retract(0, "ask(r-1)");
+    stage.wait(1);
+    stage.put(0, "go(k)");
+    stage.wait(1);
+    let effects = Subject::Effects { node: id(0), pattern: Some(stage.pattern("ask(r-1)")) };
+    let whole = stage.ask(effects.clone());
+    assert!(whole.is_clean() && whole.vertices.iter().all(|it| it.tuple != "won(k)"), "{whole:#?}");
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(1)).then_some(reply));
+    for vertex in stage.ask(effects).vertices.iter().filter(|it| it.status == Status::Verified) {
+        assert!(whole.vertices.iter().any(|it| it.id == vertex.id), "{vertex:#?}");
     }
 }
 

@@ -12,10 +12,13 @@ use itertools::Itertools;
 use super::rerun::{Keys, Rerun, Unfit};
 use super::search::Place;
 use crate::queries::{Period, QUIET_MS, SETTLED_MS};
-use crate::verdict::graph::{Graph, Id};
+use crate::verdict::graph::{Graph, Id, Trust};
 
 /// At how many moments the values that came and went are tried.
 const MAX_MOMENTS: usize = 8;
+
+const BESIDE_A_GAP: &str =
+    "a log that could not be read may show that it does not depend on the change";
 
 /// A record, and while its value stood.
 type Passing = (Place, RangeInclusive<Time>);
@@ -90,10 +93,15 @@ impl Graph<'_> {
             Spread { rerun, program, reached: &reached, input, has_grown: false }.run()
         });
         let Found { dependents, passing } = found.map_err(|_| self.could_not_rerun()).ok()??;
+        // An unread sender's messages stayed as they came, which can make up a difference.
+        let is_settled = !self.gaps.iter().any(|gap| gap.retry);
         for (place, above) in dependents {
             let known = self.vertices.len();
             let above = self.index_of(&Id::Record(above.0, above.1)).unwrap_or(root);
             self.add_behind(above, place, "another change set this off, but it depends on both");
+            if let Some(added) = self.vertices.get_mut(known).filter(|_| !is_settled) {
+                added.trust.lower_to(Trust::listed(BESIDE_A_GAP));
+            }
             self.expand_from(known);
         }
         Some(passing)
@@ -185,7 +193,11 @@ impl Spread<'_, '_, '_> {
     fn readers(&mut self, node: NodeId, tuple: &Tuple) -> Result<Vec<Keys>, Unfit> {
         if !tuple.is_outgoing() {
             let event = Event { tuple: tuple.key_only(), present: false, cause: Cause::Input };
-            let affected = self.program.affected(node, &event).into_iter();
+            let affected = self.program.affected(node, &event);
+            if self.rerun.other_programs(node).any(|it| it.affected(node, &event) != affected) {
+                return Err(Unfit::Unlike);
+            }
+            let affected = affected.into_iter();
             let is_choice = |keys: &Pattern| {
                 self.program.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
             };

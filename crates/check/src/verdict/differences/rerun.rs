@@ -159,6 +159,13 @@ impl<'g, 'w> Rerun<'g, 'w> {
         *self.layered.entry(keys.table()).or_insert_with(|| self.program.is_layered(keys))
     }
 
+    /// The rules that a node was under at either end of the period, unless they are those being run.
+    pub fn other_programs(&mut self, node: NodeId) -> impl Iterator<Item = &'w Program> + use<'w> {
+        let (program, ends) = (self.program, [self.period.since, self.period.until]);
+        let in_force = ends.map(|time| self.graph.program_at(node, time, Some(self.under)));
+        in_force.into_iter().flatten().filter(move |&it| !std::ptr::eq(it, program))
+    }
+
     pub fn bit_of(&self, place: Place) -> Option<Set> {
         self.bits.get(&place).copied()
     }
@@ -308,11 +315,8 @@ impl<'g, 'w> Rerun<'g, 'w> {
 
     fn derived(&mut self, keys: &Keys, run: Run) -> Result<(Vec<Tuple>, Set), Unfit> {
         let program = self.program;
-        for time in [self.period.since, self.period.until] {
-            let in_force = self.graph.program_at(keys.0, time, Some(self.under));
-            if in_force.is_some_and(|it| !std::ptr::eq(it, program)) {
-                return Err(Unfit::Unlike);
-            }
+        if !self.other_programs(keys.0).all(|it| it.derives_alike(program, keys.1.table())) {
+            return Err(Unfit::Unlike);
         }
         let mut reader = Reader { rerun: self, of: keys, run, looked_at: 0 };
         let candidates = program.evaluate(keys.0, &keys.1, &mut reader)?;
@@ -333,7 +337,7 @@ impl<'g, 'w> Rerun<'g, 'w> {
             // Where an asker ran out of time or memory is no fact about the past, so that is a gap.
             Some(Err(Unread::TooLarge)) if !is_cut(self.graph) => Err(Unfit::TooLarge),
             Some(Ok(_) | Err(Unread::Malformed(_))) => Err(Unfit::Unlike),
-            Some(Err(_)) if !is_cut(self.graph) && !self.graph.cluster.roster().is_active(node) => {
+            Some(Err(Unread::Unsealed)) if !self.graph.cluster.roster().is_active(node) => {
                 Err(Unfit::Unlike)
             }
             Some(Err(error)) => {

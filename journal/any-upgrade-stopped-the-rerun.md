@@ -1,0 +1,12 @@
+# Any change of rules stopped the rerun
+
+**How it showed.** Stories of an election, with a rule for an unrelated table added during the burst. In 60 stories, 10 answers blamed a bystander or left out a cause or an effect. They had a `LIMIT` line.
+
+**Cause.** A rerun gave up if a node was under another program at either end of the period.
+
+**Fix.** It gives up only if the rules or preferences differ for a table that it works out (`Program::derives_alike`), or, in `effects`, if the programs differ on what reads a changed tuple.
+
+**Tests.** `new_rules_for_other_tables_change_no_cause` and `effects_say_so_if_a_new_rule_may_depend_on_the_change`.
+
+**Still open.** A change to the rules that the key rests on: `known_issue_a_new_rule_for_the_asked_table_stops_the_rerun`. It would take an upgrade that can be undone at each node.
+Two programs without loops can make one together, and a rerun decides what is a loop from one program, so that was not built.
