@@ -6,7 +6,7 @@ witnesses held them. A retired node's row did return, but with its unconfirmed w
 **Cause.** A keeper could offer only a head under the owner's signature. That does not show what was sealed, and a quarantined key may be a thief's.
 
 **Fix.** Once a seal excludes an owner, each keeper saves that row with its certificate. After a rollback it offers both. Notaries then vote for that head, and for no other.
-The proof travels ahead of the head to the leader, and from the leader to all, so a liar that shows it to only some notaries cannot split the vote.
+The proof travels ahead of the head to the leader, and from the leader to all. That [was not enough](last-row-stopped-the-seals.md) against liars.
 
 | option | why not |
 |---|---|

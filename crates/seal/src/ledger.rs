@@ -145,6 +145,7 @@ impl Tip {
             (holding.signer, holding.roster_version, holding.body.blocks)
                 == (head.signer, head.roster_version, head.body.blocks)
                 && self.admits_holding(holding)
+                && self.lists(holding)
         });
         // A report that only names holders is kept whole too, so its extension must be a real one.
         let only_holders =

@@ -1,7 +1,8 @@
 //! Rows of excluded nodes that a rollback has taken back, and that a keeper has the certificate for.
 //!
 //! Such a node gets that row again, and no other. Every voter must know of it, so the proof goes
-//! ahead of the head: to the leader, and from the leader to all.
+//! ahead of the head: to the leader, and from the leader to all. Notaries that lack it could insist on
+//! a head that the others refuse. So each passes it on once, and shows it to a leader that lacks it.
 
 use std::sync::Arc;
 
@@ -17,8 +18,9 @@ impl Notary {
     pub(super) fn on_last_row(&mut self, from: NodeId, excerpt: Arc<Excerpt>) {
         let (node, version) = (excerpt.node, excerpt.header.next_roster_version);
         let Some(head) = excerpt.row.as_ref().map(|row| &row.head) else { return };
+        let known = self.tip.last_rows.get(&node).and_then(|it| it.row.as_ref());
         let is_news = head.body.blocks > sealed_blocks(self.tip.table(), node)
-            && self.tip.last_head(node).is_none_or(|it| it.body.closed < head.body.closed)
+            && known.is_none_or(|it| it.head.body.closed < head.body.closed)
             && self.rosters.is_excluded_since(node, version);
         if !is_news || !self.takes_part() {
             return;
@@ -26,7 +28,24 @@ impl Notary {
         if !is_vouched(&excerpt, &self.rosters) {
             return self.shun(from);
         }
-        self.tip.last_rows.insert(node, excerpt);
+        self.tip.last_rows.insert(node, excerpt.clone());
+        self.offers.sealed(&self.tip);
+        if self.is_seated() {
+            self.broadcast(&Message::LastRow(excerpt));
+        }
+    }
+
+    /// For the proposal that has been checked.
+    pub(super) fn correct_the_leader(&mut self) {
+        let Some((_, draft)) = &self.height.checked else { return };
+        let is_other = |&node: &NodeId| {
+            let drafted = draft.table.row(node).map(|row| &row.head);
+            drafted != self.tip.table().row(node).map(|row| &row.head)
+                && self.tip.last_head(node).is_some_and(|last| Some(last) != drafted)
+        };
+        for proof in self.last_rows_of(self.tip.last_rows.keys().copied().filter(is_other)) {
+            self.send(self.height.round.leader, proof);
+        }
     }
 
     /// The proofs for those of `nodes` that need one.

@@ -152,6 +152,7 @@ impl Notary {
         // A header that has won a quorum of prevotes may be decided, so it stands as it is.
         let objects = proposal.prevotes.is_none()
             && (self.objects_to_base(&proposed) || self.objects_to(header, came, cluster_time));
+        self.correct_the_leader();
         let (committee, lock) = (&self.height.committee, self.height.lock.as_deref());
         let mut tendermint = Tendermint::enter(committee, self.me(), proposal.round, lock);
         let casts = tendermint.proposal(&proposal, objects);
