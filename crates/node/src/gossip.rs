@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use inquest_check::{Evidence, KnownLie};
+use inquest_check::Evidence;
 use inquest_net::{Lane, Mesh};
 use inquest_roster::{Amendment, Format, NodeId, decode, encode};
 use rand::seq::IndexedRandom;
@@ -105,8 +105,7 @@ pub(crate) fn gossip(node: &Handles) {
 /// Verifies `evidence`, and saves and spreads it if it is news.
 pub(crate) fn keep(node: &Handles, evidence: &Evidence) -> Result<(), String> {
     let cluster = node.rosters.cluster();
-    let kept = evidence.kept().and_then(|_| KnownLie::check(evidence.clone(), &cluster));
-    let fault = kept.map_or_else(|| evidence.verify(&cluster), |kept| Ok(kept.fault().clone()));
+    let fault = evidence.kept().map_or_else(|| evidence.verify(&cluster), |it| it.check(&cluster));
     let fault = fault.map_err(|why| format!("not evidence: {why}"))?;
     let id = FaultId::of(&fault, evidence, &cluster);
     if node.faults.keep(id, evidence).map_err(|e| e.to_string())? {

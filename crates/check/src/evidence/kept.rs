@@ -66,12 +66,26 @@ impl Kept {
         }
     }
 
-    /// The head that the sealed log must have, for the window to be as it was before the rollback.
-    pub fn head_for(&self, scope: &Scope) -> Option<Head> {
+    /// The first head to cover the window, and then the later ones. If the sealed log has any of them,
+    /// the window is as it was before the rollback, or else these heads are not of one branch.
+    pub fn heads_for(&self, scope: &Scope) -> impl Iterator<Item = Head> + use<'_> {
         let LostSpan { from, until } = self.span();
-        let mut heads = self.heads.body.heads.iter().map(|head| head.body);
-        let head = heads.rfind(|head| head.closed >= scope.to.min(until));
-        head.filter(|_| from < scope.to && scope.from <= until)
+        let (end, is_covered) = (scope.to.min(until), from < scope.to && scope.from <= until);
+        let heads = self.heads.body.heads.iter().rev().map(|head| head.body);
+        heads.skip_while(move |head| !is_covered || head.closed < end)
+    }
+
+    /// Whether a thief may have signed the last head. A key that the owner had in the lost seal counts
+    /// after it is replaced, unless former notaries may have made up that seal too.
+    pub(super) fn is_under_former_key(&self, cluster: &Cluster) -> bool {
+        let is_vouched =
+            |it: &Arc<Excerpt>| it.certificate.has_correct_signer(&it.header, cluster.rosters());
+        let version = match self.rollback.iter().all(is_vouched) {
+            true => self.rollback[0].header.roster_version,
+            false => cluster.roster().version,
+        };
+        let last = self.heads.body.heads.first();
+        last.is_some_and(|it| cluster.key_changed(it.signer, it.roster_version, version))
     }
 
     /// Only the first in the owner's line count, since the owner names all other keepers itself.
@@ -82,7 +96,7 @@ impl Kept {
     }
 
     /// What follows if the sealed log lacks the heads.
-    pub(super) fn check(&self, cluster: &Cluster) -> Result<Fault, Unproven> {
+    pub fn check(&self, cluster: &Cluster) -> Result<Fault, Unproven> {
         let (rosters, [lost, later]) = (cluster.rosters(), &self.rollback);
         let KeptHeads { owner, heads } = &self.heads.body;
         let last = heads.first().ok_or(Unproven::False)?.body;

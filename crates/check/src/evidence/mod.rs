@@ -189,10 +189,11 @@ impl Evidence {
     }
 
     /// Whether the accused no longer has the key that it is signed with, so that a thief may.
-    /// Kept heads are a witness's word too, and outlast the key.
     pub fn is_under_former_key(&self, cluster: &Cluster) -> bool {
-        self.kept().is_none()
-            && cluster.key_changed(self.accused(), self.roster_version(), cluster.roster().version)
+        if let Some(kept) = self.kept() {
+            return kept.is_under_former_key(cluster);
+        }
+        cluster.key_changed(self.accused(), self.roster_version(), cluster.roster().version)
     }
 
     /// Whether the blocks that it cites say that they were written under a key that the head's has

@@ -46,11 +46,12 @@ impl<'w> Graph<'w> {
     pub fn look_for_kept_heads(&mut self) {
         let mut owners = None;
         for kept in self.known.iter().filter_map(|it| it.evidence().kept()) {
-            let (node, head) = (kept.heads.body.owner, kept.head_for(&self.question.scope));
-            if let Some(Head { blocks, root, closed, .. }) = head
+            let (node, mut heads) = (kept.heads.body.owner, kept.heads_for(&self.question.scope));
+            if let Some(first @ Head { blocks, closed, .. }) = heads.next()
                 && self.is_about(node, &mut owners)
-                && let Some(Finding::Extends(false)) =
-                    self.query(node, LogQuery::Extends { blocks, root }, None)
+                && self.lacks_head(node, first)
+                // Counted, so that they are all asked for at once.
+                && heads.filter(|&later| !self.lacks_head(node, later)).count() == 0
             {
                 let may_return = self.seal.row(node).is_none_or(|row| {
                     row.head.body.blocks < blocks && row.head.body.closed < closed
@@ -59,6 +60,11 @@ impl<'w> Graph<'w> {
                 self.gap(node, None, reason, may_return);
             }
         }
+    }
+
+    fn lacks_head(&mut self, node: NodeId, Head { blocks, root, .. }: Head) -> bool {
+        let finding = self.query(node, LogQuery::Extends { blocks, root }, None);
+        matches!(finding, Some(Finding::Extends(false)))
     }
 
     /// Whether the question is about that node or the whole fleet, or the answer shows its records.

@@ -1,7 +1,7 @@
 //! Rows that a restore of the notaries has taken back, while the logs that they named are whole.
 
 use inquest_roster::{COPIES, NodeId, Standing};
-use inquest_store::MemoryDisk;
+use inquest_store::{MemoryDisk, Shelf};
 
 use super::Trial;
 use crate::sim::host::Host;
@@ -89,6 +89,25 @@ fn an_excluded_node_gets_back_the_very_row_that_was_sealed_last() {
             }
         }
     }
+}
+
+/// Its keepers hold the blocks, but only a key that may have been stolen says that they were sealed.
+#[test]
+#[should_panic(expected = "its row is not back")]
+fn known_issue_a_quarantined_node_stays_a_gap_if_no_keeper_saved_its_last_row() {
+    let mut trial = Trial::of_plain_node(25);
+    let owner = trial.owner;
+    trial.back_up_all();
+    trial.exclude_while_overdue(Standing::Quarantined);
+    let sealed = trial.sealed_until();
+    trial.kill_all();
+    for host in &trial.world.hosts {
+        let shelf = Shelf::open(&host.disk.folder()).unwrap();
+        shelf.pages(owner).inspect(|copy| copy.keep_last_row(&[]).unwrap());
+    }
+    trial.stop_notaries(Stop::Restore);
+    trial.start_all_but_the_owner();
+    assert!(trial.sealed_until() == sealed, "its row is not back");
 }
 
 /// Its witnesses hold writes that were never confirmed.
@@ -208,7 +227,7 @@ impl Trial {
     }
 
     /// Those of every roster version, so that no table is left.
-    fn stop_notaries(&mut self, stop: Stop) {
+    pub(super) fn stop_notaries(&mut self, stop: Stop) {
         let rosters = self.world.cluster.rosters().clone();
         let is_seated = |node| {
             rosters.versions().any(|it| rosters.duties_at(it.version).unwrap().is_notary(node))

@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
-use inquest_check::{Answer, Evidence, Kept, KeptHeads, KnownLie, Question, Scope, Subject};
-use inquest_roster::{COPIES, Incarnation, NodeId, Signer, Time};
+use inquest_check::seal::Excerpt;
+use inquest_check::{
+    Answer, Cluster, Evidence, Kept, KeptHeads, KnownLie, Question, Scope, Subject,
+};
+use inquest_log::Head;
+use inquest_roster::{COPIES, Hash, Incarnation, NodeId, Roster, SecretKey, Signed, Signer, Time};
 
-use super::Trial;
+use super::{Fault, Trial};
 use crate::sim::asking::{ask_through, reply};
 use crate::sim::plan::{Action, Stop};
+use crate::sim::setup::root_key;
 
 /// The owner goes on from its backup, as if no witness had more. One of them has, and is then either
 /// offered the new branch or shown nothing of it. It may hear of the rollback only afterwards.
@@ -16,56 +21,67 @@ fn a_past_that_was_replaced_after_a_rollback_is_a_gap() {
     for (seed, is_hidden, is_proof_late) in
         [(27, false, false), (28, true, false), (30, false, true)]
     {
-        let mut trial = Trial::of_plain_node(seed);
-        let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
-        trial.run(50_000);
-        trial.back_up_all();
-        trial.confirm_writes();
-        trial.run(3_000);
-        let written = trial.world.now.minus_ms(2_500);
-        assert!(trial.answers(written, &[]).iter().all(|it| it.complete && !it.tuples.is_empty()));
+        replace_the_past(seed, is_hidden, is_proof_late, 12_000);
+    }
+}
 
-        trial.run(if is_proof_late { 90_000 } else { 0 });
-        let disk = trial.world.host(witness).disk.backup();
-        let (notaries, keepers) = (trial.notaries(), trial.witnesses());
-        let is_other = |it: &NodeId| ![owner, witness].contains(it) && !notaries.contains(it);
-        let prover = trial.world.nodes().find(is_other).unwrap();
-        let proof = trial.world.host(prover).disk.backup();
-        let is_hit = |it: &NodeId| {
-            is_proof_late || *it == owner || notaries.contains(it) || keepers.contains(it)
-        };
-        for node in trial.world.nodes().filter(is_hit) {
-            trial.world.act(Action::Stop(node, Stop::Restore));
-        }
-        trial.run(1_000);
-        trial.world.history.seals.clear();
-        trial.recover();
-        if is_proof_late {
-            let folder = disk.folder().subfolder("notary").unwrap();
-            folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
-        }
-        trial.world.host(witness).backup = Some(disk);
-        trial.world.act(Action::Stop(witness, Stop::Restore));
-        if is_hidden {
-            trial.world.act(Action::Stop(owner, Stop::Kill));
-        }
-        trial.world.start(witness);
+#[test]
+#[should_panic(expected = "the past has changed")]
+fn known_issue_a_replaced_past_shows_no_gap_until_a_witness_publishes() {
+    replace_the_past(28, true, false, 2_000);
+}
+
+/// Asks once the witness has been back for `wait_ms`.
+fn replace_the_past(seed: u64, is_hidden: bool, is_proof_late: bool, wait_ms: u64) {
+    let mut trial = Trial::of_plain_node(seed);
+    let (owner, witness, before) = (trial.owner, trial.plain_witness(), trial.world.now);
+    trial.run(50_000);
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.run(3_000);
+    let written = trial.world.now.minus_ms(2_500);
+    assert!(trial.answers(written, &[]).iter().all(|it| it.complete && !it.tuples.is_empty()));
+
+    trial.run(if is_proof_late { 90_000 } else { 0 });
+    let disk = trial.world.host(witness).disk.backup();
+    let (notaries, keepers) = (trial.notaries(), trial.witnesses());
+    let is_other = |it: &NodeId| ![owner, witness].contains(it) && !notaries.contains(it);
+    let prover = trial.world.nodes().find(is_other).unwrap();
+    let proof = trial.world.host(prover).disk.backup();
+    let is_hit = |it: &NodeId| {
+        is_proof_late || *it == owner || notaries.contains(it) || keepers.contains(it)
+    };
+    for node in trial.world.nodes().filter(is_hit) {
+        trial.world.act(Action::Stop(node, Stop::Restore));
+    }
+    trial.run(1_000);
+    trial.world.history.seals.clear();
+    trial.recover();
+    if is_proof_late {
+        let folder = disk.folder().subfolder("notary").unwrap();
+        folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
+    }
+    trial.world.host(witness).backup = Some(disk);
+    trial.world.act(Action::Stop(witness, Stop::Restore));
+    if is_hidden {
+        trial.world.act(Action::Stop(owner, Stop::Kill));
+    }
+    trial.world.start(witness);
+    trial.run(wait_ms);
+    if is_proof_late {
+        trial.world.host(prover).backup = Some(proof);
+        trial.world.act(Action::Stop(prover, Stop::Restore));
+        trial.world.start(prover);
         trial.run(12_000);
-        if is_proof_late {
-            trial.world.host(prover).backup = Some(proof);
-            trial.world.act(Action::Stop(prover, Stop::Restore));
-            trial.world.start(prover);
-            trial.run(12_000);
-        }
+    }
 
-        let published = trial.world.history.published.iter().filter(|(_, by, _)| *by != owner);
-        let known: Vec<_> = published.map(|(.., evidence)| evidence.clone()).collect();
-        let name = trial.world.cluster.roster().name(owner);
-        let has_gap = |it: &Answer| it.missing.iter().any(|gap| gap.node == name && !gap.retry);
-        assert!(trial.answers(written, &known).iter().all(has_gap), "the past has changed");
-        for time in [before, trial.world.now.minus_ms(20_000)] {
-            assert!(!trial.answers(time, &known).iter().any(has_gap));
-        }
+    let published = trial.world.history.published.iter().filter(|(_, by, _)| *by != owner);
+    let known: Vec<_> = published.map(|(.., evidence)| evidence.clone()).collect();
+    let name = trial.world.cluster.roster().name(owner);
+    let has_gap = |it: &Answer| it.missing.iter().any(|gap| gap.node == name && !gap.retry);
+    assert!(trial.answers(written, &known).iter().all(has_gap), "the past has changed");
+    for time in [before, trial.world.now.minus_ms(20_000)] {
+        assert!(!trial.answers(time, &known).iter().any(has_gap));
     }
 }
 
@@ -91,9 +107,7 @@ fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
         KeptHeads::lengths(blocks - 1).map(|it| copy.label(it - 1).unwrap().head).collect();
     let (cluster, stranger) = (trial.world.cluster.clone(), trial.bystander());
     let mut kept = |by: NodeId, later: &Arc<_>, heads: &[_]| {
-        let key = trial.world.host(by).key.clone();
-        let signer = Signer::new(key, cluster.rosters(), by, Incarnation::default());
-        let heads = signer.sign(KeptHeads { owner, heads: heads.to_vec() });
+        let heads = trial.signer(by).sign(KeptHeads { owner, heads: heads.to_vec() });
         Evidence::Kept(Box::new(Kept { rollback: [lost.clone(), Arc::clone(later)], heads }))
     };
     let (mut forged, mut spaced) = (heads.clone(), heads.clone());
@@ -112,7 +126,113 @@ fn a_witness_cannot_make_a_gap_in_a_log_that_is_whole() {
     assert!(trial.answers(written, &[sound]).iter().all(Answer::is_clean));
 }
 
+/// A correct node abandons a block when it loses its disk. Its witness puts that among sealed heads,
+/// where they are far apart.
+#[test]
+fn nor_with_one_abandoned_head_among_later_ones() {
+    let mut lie = Lie::after_a_rollback(31, |_| {});
+    let mut heads = lie.heads();
+    let far = heads.iter().position(|it| it.body.closed < lie.written).unwrap() - 1;
+    assert!(far > 8);
+    heads[far] = lie.abandoned(&heads[far]);
+    lie.assert_makes_no_gap(heads.clone());
+    heads[0] = lie.abandoned(&heads[0]);
+    lie.assert_makes_no_gap(heads);
+}
+
+#[test]
+fn nor_with_a_key_that_the_owner_gave_up_before_the_rollback() {
+    let mut lie = Lie::after_a_rollback(32, |trial| {
+        trial.rotate_key();
+        trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+        trial.recover();
+    });
+    let heads = lie.heads().iter().map(|head| lie.abandoned(head)).collect();
+    lie.assert_makes_no_gap(heads);
+}
+
+/// Replaced keys can make up all of it: the seals, the heads and the witness's word.
+#[test]
+fn kept_heads_outlast_the_owners_key_only_while_their_seals_are_vouched() {
+    let mut lie = Lie::after_a_rollback(33, |_| {});
+    let heads = lie.heads().iter().map(|head| lie.abandoned(head)).collect();
+    let evidence = lie.evidence(heads);
+    let (owner, notaries) = (lie.trial.owner, lie.trial.notaries());
+    let (rosters, root) = (lie.trial.world.cluster.rosters(), &root_key());
+    let counts_after_new_keys_for = |nodes: &[NodeId]| {
+        let mut roster =
+            Roster { version: rosters.latest().version + 1, ..rosters.latest().clone() };
+        for node in nodes {
+            roster.nodes[node.index()].key = SecretKey::from_seed([node.0 as u8; 32]).public();
+        }
+        let cluster = Cluster::new(rosters.extended(root, roster).unwrap()).unwrap();
+        KnownLie::check(evidence.clone(), &cluster).is_some()
+    };
+    assert!(counts_after_new_keys_for(&[owner]) && counts_after_new_keys_for(&notaries));
+    assert!(!counts_after_new_keys_for(&[notaries, vec![owner]].concat()));
+}
+
+/// What a lying witness has to work with. The owner's log is whole.
+struct Lie {
+    trial: Trial,
+    /// The owner's first key.
+    signer: Signer,
+    /// Just after some confirmed writes, and long before the rollback.
+    written: Time,
+    rollback: [Arc<Excerpt>; 2],
+}
+
+impl Lie {
+    fn after_a_rollback(seed: u64, first: Fault) -> Self {
+        let mut trial = Trial::of_plain_node(seed);
+        let (owner, signer) = (trial.owner, trial.signer(trial.owner));
+        first(&mut trial);
+        trial.confirm_writes();
+        let written = trial.world.now;
+        trial.run(60_000);
+        trial.back_up_all();
+        trial.run(5_000);
+        let lost = trial.world.history.latest_seal().unwrap().seal().excerpt(owner);
+        trial.stop_notaries(Stop::Restore);
+        trial.recover();
+        let mut seals = trial.world.history.seals.values().map(|(_, it)| it.seal().excerpt(owner));
+        let later = seals.find(|it| it.rules_out(&lost)).unwrap();
+        Self { trial, signer, written, rollback: [lost, later].map(Arc::new) }
+    }
+
+    fn heads(&self) -> Vec<Signed<Head>> {
+        let process = self.trial.world.hosts[self.trial.owner.index()].process.as_ref().unwrap();
+        let log = process.node.shelf.pages(self.trial.owner).unwrap();
+        let blocks = self.rollback[0].row.as_ref().unwrap().head.body.blocks;
+        KeptHeads::lengths(blocks).map(|it| log.label(it - 1).unwrap().head).collect()
+    }
+
+    /// Another head of that length.
+    fn abandoned(&self, head: &Signed<Head>) -> Signed<Head> {
+        self.signer.sign(Head { root: Hash::default(), ..head.body })
+    }
+
+    fn evidence(&mut self, heads: Vec<Signed<Head>>) -> Evidence {
+        let (owner, rosters) = (self.trial.owner, self.trial.world.cluster.rosters());
+        let witness = rosters.duties().witness_line(owner).next().unwrap();
+        let heads = self.trial.signer(witness).sign(KeptHeads { owner, heads });
+        Evidence::Kept(Box::new(Kept { rollback: self.rollback.clone(), heads }))
+    }
+
+    #[track_caller]
+    fn assert_makes_no_gap(&mut self, heads: Vec<Signed<Head>>) {
+        let evidence = self.evidence(heads);
+        let answers = self.trial.answers(self.written, &[evidence]);
+        assert!(answers.iter().all(|it| it.is_clean() && !it.tuples.is_empty()));
+    }
+}
+
 impl Trial {
+    fn signer(&mut self, node: NodeId) -> Signer {
+        let key = self.world.host(node).key.clone();
+        Signer::new(key, self.world.cluster.rosters(), node, Incarnation::default())
+    }
+
     pub(super) fn plain_witness(&self) -> NodeId {
         let mut witnesses = self.witnesses().into_iter().take(COPIES);
         witnesses.find(|node| !self.notaries().contains(node)).unwrap()
