@@ -29,10 +29,14 @@ fn readmit(stage: &mut Stage, node: usize) {
     readmit_noting(stage, node, true);
 }
 
-/// The node seals what it had logged before it stopped.
 fn readmit_noting(stage: &mut Stage, node: usize, notes_end: bool) {
     let noted = notes_end.then_some(node);
     stage.amend_noting(noted, |roster| roster.nodes[node].standing = Standing::Active);
+    come_back(stage, node);
+}
+
+/// The node seals what it had logged before it stopped.
+fn come_back(stage: &mut Stage, node: usize) {
     stage.nodes[node].is_dead = false;
     stage.close(1);
     (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
@@ -223,6 +227,10 @@ fn excluding_an_origin_withdraws_its_route() {
 
 #[test]
 fn a_readmission_changes_no_answer_about_the_quarantine() {
+    [true, false].into_iter().for_each(readmit_between_answers);
+}
+
+fn readmit_between_answers(notes_end: bool) {
     let mut stage = withdrawn_at(1, &[]);
     exclude(&mut stage, 1, Standing::Quarantined);
     let subjects = [
@@ -233,7 +241,7 @@ fn a_readmission_changes_no_answer_about_the_quarantine() {
     ];
     let questions = subjects.map(|subject| stage.question(subject));
     let before = questions.each_ref().map(|question| answer(&stage, question));
-    readmit(&mut stage, 1);
+    readmit_noting(&mut stage, 1, notes_end);
     for (question, before) in questions.iter().zip(before) {
         let after = answer(&stage, question);
         assert!(before.complete && after.complete, "{after:#?}");
@@ -322,6 +330,47 @@ fn an_excluded_node_whose_row_has_gone_back_is_a_gap() {
         stage.lookback_ms = 2_000;
         assert!(stage.why_not(0, ROUTE).complete);
     }
+}
+
+/// The command then notes an end that is too early, and the node seals the rest again itself.
+#[test]
+fn a_readmission_while_its_row_has_gone_back_hides_no_sealed_input() {
+    readmit_on_a_short_row(false);
+}
+
+#[test]
+#[should_panic(expected = "the input is hidden")]
+fn known_issue_a_sealed_input_is_hidden_if_the_quarantine_too_is_signed_on_the_short_row() {
+    readmit_on_a_short_row(true);
+}
+
+fn readmit_on_a_short_row(is_short_all_along: bool) {
+    let mut stage = Stage::new(&[]);
+    stage.wait(3);
+    let backup = stage.nodes[1].packer.clone();
+    stage.wait(3);
+    stage.put(1, &format!("originate({PREFIX})"));
+    stage.wait(3);
+    let whole = stage.nodes[1].packer.clone();
+    if is_short_all_along {
+        stage.nodes[1].packer = backup.clone();
+    }
+    exclude(&mut stage, 1, Standing::Quarantined);
+    stage.nodes[1].packer = whole.clone();
+    let question = stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern(ROUTE) });
+    let before = answer(&stage, &question);
+
+    stage.nodes[1].packer = backup;
+    stage.amend_noting(Some(1), |roster| roster.nodes[1].standing = Standing::Active);
+    stage.nodes[1].packer = whole;
+    come_back(&mut stage, 1);
+    let after = answer(&stage, &question);
+    assert!(before.is_clean() && after.is_clean());
+    assert_eq!(
+        (after.outcome, after.digest),
+        (before.outcome, before.digest),
+        "the input is hidden"
+    );
 }
 
 #[test]

@@ -19,10 +19,14 @@ impl Rosters {
     }
 
     /// Where the node's log ended while `version` excluded it, if it has been let back in since.
+    /// An end before one that was noted earlier comes from notaries that had lost the row, and is void.
     pub fn end_before_return(&self, node: NodeId, version: u32) -> Option<Time> {
         let mut since = self.versions.iter().skip(version as usize);
         since.next().filter(|it| !it.roster.is_active(node))?;
-        since.find(|it| it.roster.is_active(node))?.log_end(node)
+        let back = since.find(|it| it.roster.is_active(node))?;
+        let earlier = self.versions.iter().take(back.roster.version as usize);
+        let once_sealed = earlier.filter_map(|it| it.log_end(node)).max();
+        back.log_end(node).filter(|&end| Some(end) >= once_sealed)
     }
 }
 

@@ -1,0 +1,13 @@
+# A readmission hid sealed inputs
+
+**How it showed.** A node was quarantined, the notaries were restored from an earlier backup, and the node was readmitted before its row had returned. A complete `why-not` about the
+quarantine then lacked a confirmed input for good, although the node had sealed it again.
+
+**Cause.** `readmit` noted the shortened row as the end of the log, and answers read no further.
+
+**Fix.** An end is void if an earlier version has noted a later one, as the quarantine has. The log then counts as far as it is sealed, and is a gap while that is short of the earlier note.
+
+**Test.** `a_readmission_while_its_row_has_gone_back_hides_no_sealed_input`.
+
+**What is left.** As for a [readmission without a seal](readmission-changed-the-past.md), an unconfirmed input from the node's last second can enter such an answer. If the quarantine noted no end, or the short one,
+nothing in the roster shows that the row is short (`known_issue_a_sealed_input_is_hidden_if_the_quarantine_too_is_signed_on_the_short_row`).
