@@ -220,6 +220,8 @@ mod tests {
             ("03:12+01:00 +05:00", "not a time"),
             ("03:12 +0000 -0500", "not a time"),
             ("03:12 CET UTC", "not a time"),
+            ("03:12 +0100 UTC", "not a time"),
+            ("2027-01-04T03:12+00:00[Asia/Tokyo]", "disagree"),
             ("03:12 Asia/Tokyo Europe/Berlin", "not a time"),
             ("2027-01-04T03:12:07Z rael", "not a time"),
         ] {

@@ -24,7 +24,7 @@ impl Zone {
         let upper = word.to_uppercase();
         let from_utc = ["UTC", "GMT", "Z"].iter().find_map(|utc| upper.strip_prefix(utc));
         match from_utc.unwrap_or(&upper) {
-            "" => self.offset = self.offset.or(Some(Offset::UTC)),
+            "" => (*self.offset.get_or_insert(Offset::UTC) == Offset::UTC).then_some(())?,
             signed if signed.starts_with(['+', '-']) => {
                 let offset = parse_offset(signed)?;
                 let agrees = !self.has_number || self.offset == Some(offset);
@@ -52,7 +52,7 @@ impl Zone {
     pub fn offsets(&self, at: DateTime, now: &Zoned) -> Result<Vec<Offset>, Reason> {
         match (self.offset, &self.named, &self.abbreviation) {
             (Some(offset), Some(zone), _)
-                if offset != Offset::UTC && !offsets_in(zone, at).contains(&offset) =>
+                if self.has_number && !offsets_in(zone, at).contains(&offset) =>
             {
                 Err(Reason::Impossible("its offset and its zone disagree".to_owned()))
             }
