@@ -11,4 +11,4 @@ now also needs the reset with which any of its peers gave it up during that time
 Tests, in `lies/reasons/jobs.rs`: `a_task_is_not_just_running_if_its_parent_is_on_a_paused_worker`. `a_cut_link_that_the_output_would_not_take_is_no_cause` guards the
 other side: if the worker runs on and only its link to the coordinator is cut, the output still gets through, so that reset is a bystander.
 
-Cost: one more lookup at each node that a running task waits for. A pause that no peer has answered with a reset is still `not_chosen`, since the logs have no record to name.
+Cost: one more lookup at each node that a running task waits for. A pause that no peer has answered with a reset is still `not_chosen`, since the logs have no record to name. [The choice has a note](pause-without-a-reset.md).

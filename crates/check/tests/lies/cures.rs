@@ -59,7 +59,7 @@ fn under_recursion_through_a_negation_the_causes_are_the_cures() {
 #[test]
 fn of_a_lost_selection_among_routes_each_cause_matters() {
     let (mut judged, mut wrong) = (0, Vec::new());
-    for seed in 0..60 {
+    for seed in (0..60).chain([374]) {
         let story = Story::play(seed, |random| World::routing(random, 6));
         let inputs = inputs_of(&story);
         for (node, hop) in (0..6).cartesian_product(0..6).filter(|(node, hop)| node != hop) {

@@ -138,6 +138,26 @@ fn an_older_withdrawal_does_not_hide_the_exclusion_of_two_nodes_in_a_row() {
     assert_cause(&stage.why_not(4, ROUTE), Outcome::Withdrawn, "r-3", Kind::Reset);
 }
 
+/// Were it back, it would run the rules of the others.
+#[test]
+fn an_exclusion_is_a_cause_by_the_rules_that_came_after_it() {
+    for (condition, causes) in [("Cost != 9", 2), ("Cost != 2", 1)] {
+        let mut stage = after_a_move();
+        exclude(&mut stage, 2, Standing::Retired);
+        let body = format!("Peer not in Path, {condition},");
+        stage.amend(|roster| roster.program = roster.program.replace("Peer not in Path,", &body));
+        [0, 1, 3, 4].into_iter().for_each(|node| stage.upgrade(node));
+        stage.wait(2);
+        let answer = stage.why_not(4, ROUTE);
+        assert!(
+            answer.is_clean() && answer.root_causes.len() == causes,
+            "{condition}: {:?} {:?}",
+            answer.root_causes,
+            answer.missing
+        );
+    }
+}
+
 /// `r-2` took its route from `r-3`, and so had offered it none.
 #[test]
 fn an_excluded_node_that_would_have_offered_another_route_is_a_cause() {

@@ -4,6 +4,7 @@ mod addresses;
 mod jobs;
 mod planted;
 mod programs;
+mod selections;
 mod standing;
 mod staying;
 

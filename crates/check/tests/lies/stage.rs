@@ -51,6 +51,13 @@ pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }
 
+/// Past the first 199, a node has a key that [`key`] does not give.
+fn node_key(index: usize) -> SecretKey {
+    let mut seed = [index as u8; 32];
+    seed[0] = seed[0].wrapping_add((index / 199) as u8);
+    SecretKey::from_seed(seed)
+}
+
 pub fn operator() -> SecretKey {
     key(199)
 }
@@ -62,7 +69,7 @@ pub fn id(node: usize) -> NodeId {
 impl Node {
     fn new(cluster: &Cluster, index: usize, incarnation: Incarnation) -> Self {
         Self {
-            signer: Signer::new(key(index as u8), cluster.rosters(), id(index), incarnation),
+            signer: Signer::new(node_key(index), cluster.rosters(), id(index), incarnation),
             engine: Engine::new(cluster.latest_program().clone(), id(index)),
             packer: Packer::new().with_snapshot_floor(4),
             pages: PageSet::new(),
@@ -86,7 +93,7 @@ impl Stage {
     pub fn of(nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
         let member = |index: usize| Member {
             name: format!("r-{index}"),
-            key: key(index as u8).public(),
+            key: node_key(index).public(),
             address: format!("host-{index}:1"),
             standing: Standing::Active,
         };

@@ -97,7 +97,20 @@ impl<'w> Graph<'w> {
             };
             self.why_not.ways[index].leaves.extend(reset.map(|reset| (Reason::Reset, reset)));
         }
+        self.note_standstills();
         self.expand_from(first);
+    }
+
+    /// A pause that no peer has answered with a reset leaves no record that could be a cause.
+    fn note_standstills(&mut self) {
+        let leaves = self.why_not.ways.iter().flat_map(|way| &way.leaves);
+        for at in leaves.filter(|it| it.0 == Reason::NotChosen).map(|it| it.1).unique() {
+            let vertex = &mut self.vertices[at];
+            if self.why_not.stood_still.contains(&vertex.id.node()) {
+                let name = self.cluster.roster().name(vertex.id.node());
+                vertex.add_note(format!("{name} was paused or down"));
+            }
+        }
     }
 
     /// If the node of a vertex stood still, the vertex of a reset with which a peer gave it up.
@@ -108,6 +121,7 @@ impl<'w> Graph<'w> {
         else {
             return None;
         };
+        self.why_not.stood_still.insert(node);
         for &peer in standstill.peers.iter().sorted_by_key(|&&peer| Some(peer) != asked_at) {
             let gaps = self.gaps.len();
             let reset = self.severing(at, peer, node, standstill.since);

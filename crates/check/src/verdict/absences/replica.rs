@@ -4,8 +4,8 @@
 //! tuples under some keys at one node. It is read when a rule first asks for it, and a change spreads
 //! from each cell to those that have read it.
 //!
-//! Tables that rest on themselves, as routes do, are *rebuilt*: a trial empties what rests on an edit,
-//! and every belief then follows its sender. A sender whose link is down is left out.
+//! Tables that rest on themselves, as routes do, are *rebuilt*: every belief follows its sender, and a
+//! trial that does not settle soon empties what rests on its edits. A sender whose link is down is left out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -25,6 +25,8 @@ const MAX_WORK: usize = 1 << 25;
 /// And one of them. Routes can go through a great many paths before they settle.
 const WORK_IN_ONE: usize = 1 << 19;
 const WORK_IN_ONE_PER_CELL: usize = 256;
+/// And one that is yet to empty anything. Most edits change little, and so settle much sooner that way.
+const WORK_IN_PLACE: usize = 1 << 15;
 /// What it costs to run the rules for a cell, in rows.
 const WORK_PER_CELL: usize = 32;
 
@@ -57,6 +59,8 @@ struct Rebuilding {
     departed: HashMap<NodeId, Time>,
     /// The beliefs that are not what their senders give. Each trial has them catch up.
     lagging: Vec<usize>,
+    /// Unless they are to stay as they are, as a liar would keep them.
+    keeps_lag: bool,
 }
 
 struct Cell<'w> {
@@ -129,7 +133,8 @@ impl<'g, 'w> Replica<'g, 'w> {
         departed: HashMap<NodeId, Time>,
     ) -> Self {
         let open = Some(departed.keys().copied().collect());
-        Self::new(graph, root, node, keys, Some(Rebuilding { open, departed, lagging: Vec::new() }))
+        let rebuilding = Rebuilding { open, departed, ..Rebuilding::default() };
+        Self::new(graph, root, node, keys, Some(rebuilding))
     }
 
     fn new(
@@ -159,6 +164,24 @@ impl<'g, 'w> Replica<'g, 'w> {
             tuple: it.tuple,
         };
         candidates.into_iter().map(candidate).collect()
+    }
+
+    /// The nodes that what was asked about rests on, as it is.
+    pub fn upholders(&self) -> HashSet<NodeId> {
+        let (mut queue, mut seen) = (vec![0], HashSet::from_iter([0]));
+        while let Some(at) = queue.pop() {
+            let Cell { support, sends, .. } = &self.cells[at];
+            queue.extend(support.iter().chain(sends).filter(|&&it| seen.insert(it)));
+        }
+        seen.into_iter().map(|at| self.cells[at].node).collect()
+    }
+
+    /// Whether later trials leave the beliefs that lag as they are. Returns whether there are any.
+    pub fn keep_lag(&mut self, keeps_lag: bool) -> bool {
+        self.rebuilding.as_mut().is_some_and(|it| {
+            it.keeps_lag = keeps_lag;
+            !it.lagging.is_empty()
+        })
     }
 
     /// What was asked about, as it is.
@@ -215,17 +238,34 @@ impl<'g, 'w> Replica<'g, 'w> {
 
     /// What was asked about, once the fleet has settled after some edits.
     pub fn trial(&mut self, edits: &[&Edit]) -> Result<Rows, Stop> {
-        let limit = self.work + WORK_IN_ONE;
         self.changed.clear();
         let mut first = edits.iter().flat_map(|it| self.holders(it)).collect_vec();
-        if self.rebuilding.is_some() {
+        if let Some(Rebuilding { open, lagging, .. }) = &self.rebuilding {
+            if open.is_none() {
+                match self.settle([&first[..], lagging].concat(), edits, WORK_IN_PLACE, 0) {
+                    Err(Stop::TooLong) => self.changed.clear(),
+                    settled => return settled,
+                }
+            }
             first = self.clear_above(first);
         }
+        self.settle(first, edits, WORK_IN_ONE, WORK_IN_ONE_PER_CELL)
+    }
+
+    /// Runs some cells, and all that they change, with so much `work` and so much more for each cell.
+    fn settle(
+        &mut self,
+        first: Vec<usize>,
+        edits: &[&Edit],
+        work: usize,
+        per_cell: usize,
+    ) -> Result<Rows, Stop> {
+        let limit = self.work + work;
         let mut queue: VecDeque<_> = first.into_iter().unique().collect();
         let mut queued: HashSet<_> = queue.iter().copied().collect();
         let mut is_known = true;
         while let Some(at) = queue.pop_front() {
-            if self.work > MAX_WORK.min(limit + WORK_IN_ONE_PER_CELL * self.cells.len()) {
+            if self.work > MAX_WORK.min(limit + per_cell * self.cells.len()) {
                 return Err(Stop::TooLong);
             }
             queued.remove(&at);
@@ -425,13 +465,14 @@ impl<'g, 'w> Replica<'g, 'w> {
         own.retain(|edit| cell.keys.matches_key(edit.key.key()));
         own.iter().for_each(|edit| set(&mut rows, &edit.key, edit.to.as_ref()));
         let (sent, resent) = (self.sent_to(cell, false), self.sent_to(cell, true));
-        if self.rebuilding.is_some() && !cell.sends.is_empty() {
+        let catches_up = self.rebuilding.as_ref().is_some_and(|it| !it.keeps_lag);
+        if catches_up && !cell.sends.is_empty() {
             let heard: HashSet<_> = cell.sends.iter().map(|&it| self.cells[it].node).collect();
             rows.retain(|key, _| !heard.contains(&key.peer()));
         }
         for key in sent.keys().chain(resent.keys()).unique() {
             // Otherwise a belief that has not kept up with its sender would not follow it now.
-            if self.rebuilding.is_some() || rows.get(key) == sent.get(key) {
+            if catches_up || rows.get(key) == sent.get(key) {
                 set(&mut rows, key, resent.get(key));
             }
         }
@@ -463,14 +504,18 @@ impl<'g, 'w> Replica<'g, 'w> {
     /// The candidates for a cell, and what their positions stand for.
     fn evaluate(&mut self, at: usize, is_trial: bool) -> Option<(Vec<Derivation>, Vec<Place>)> {
         let (node, keys) = (self.cells[at].node, self.cells[at].keys.clone());
-        let end = self.rebuilding.as_ref().and_then(|it| it.departed.get(&node).copied());
-        let to = self.graph.question.scope.to;
-        let time = end.unwrap_or(to).min(to);
-        let program = self.graph.program_at(node, time, Some(self.root))?;
+        // An excluded node would come back to the rules of the node that misses it.
+        let has_left = self.rebuilding.as_ref().is_some_and(|it| it.departed.contains_key(&node));
+        let ruled = if has_left { self.graph.vertices[self.root].id.node() } else { node };
+        let program =
+            self.graph.program_at(ruled, self.graph.question.scope.to, Some(self.root))?;
         let mut reading =
             Reading { replica: self, reader: at, is_trial, is_whole: true, read: Vec::new() };
         let Ok(candidates) = program.evaluate(node, &keys, &mut reading);
-        reading.is_whole.then_some((candidates, reading.read))
+        // A try that wants findings is not the last. By going on, a trial wants the next ones too.
+        let Reading { is_whole, read, .. } = reading;
+        let goes_on = is_trial && self.rebuilding.is_some() && !self.graph.wanted.is_empty();
+        (is_whole || goes_on).then_some((candidates, read))
     }
 }
 

@@ -267,6 +267,25 @@ fn the_reset_that_shows_a_pause_does_not_depend_on_who_can_be_read() {
 }
 
 #[test]
+fn a_choice_at_a_node_that_stood_still_says_so_without_a_reset() {
+    for is_paused in [true, false] {
+        let mut stage = Stage::new(&[]);
+        submit(&mut stage, &[Vec::new(), vec![0]], 1);
+        stage.wait(1);
+        stage.nodes[1].is_dead = is_paused;
+        (0..3).for_each(|_| stage.close(1_000));
+        let at = stage.now.minus_ms(1);
+        stage.nodes[1].is_dead = false;
+        stage.close(1_000);
+        let answer = why_not_during(&stage, 0, at..=at, "partition(j, t1)");
+        assert!(answer.is_clean(), "{:?}", answer.missing);
+        assert_eq!(causes(&answer), ["r-1 Absent finish(j, t0)"]);
+        let cause = answer.vertices.iter().find(|it| it.id == answer.root_causes[0]).unwrap();
+        assert_eq!(cause.note.as_deref(), is_paused.then_some("r-1 was paused or down"));
+    }
+}
+
+#[test]
 fn a_cut_link_that_the_output_would_not_take_is_no_cause() {
     let (stage, at) = with_a_silent_parent(false);
     let answer = why_not_during(&stage, 0, at..=at, "partition(j, t1)");

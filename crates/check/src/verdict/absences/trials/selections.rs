@@ -37,17 +37,19 @@ impl<'w> Graph<'w> {
         trials.gather_proposed(proposed, ways);
         trials.gather_changes();
         // What was set up before the key had a value is no change, and there is a fleet's worth of it.
-        trials.suspects.retain_mut(|it| {
-            let (None, Some((_, change))) = (it.leaf, it.change) else { return true };
+        let set_up = trials.suspects.extract_if(.., |it| {
+            let (None, Some((_, change))) = (it.leaf, it.change) else { return false };
             it.edits.truncate(1);
-            change.time > since
-                || change.earlier.iter().any(Option::is_some)
-                || program.is_negated(change.key.table())
+            change.time <= since
+                && change.earlier.iter().all(Option::is_none)
+                && !program.is_negated(change.key.table())
         });
-        trials.try_sides(winner.as_ref());
+        let upholders = trials.replica.upholders();
+        let near = set_up.filter(|it| it.change.is_some_and(|(node, _)| upholders.contains(&node)));
+        let near = near.collect();
+        trials.try_sides(winner.as_ref(), near);
         if trials.suspects.iter().any(|it| it.is_open && !it.edits.is_empty()) {
-            let note = &mut trials.replica.graph.vertices[root].note;
-            *note = Some(note.take().into_iter().chain([UNTRIED.to_owned()]).join("; "));
+            trials.replica.graph.vertices[root].add_note(UNTRIED.to_owned());
         }
         trials.replica.graph.why_not.has_tried_sides = true;
         trials.finish(root)
@@ -56,9 +58,10 @@ impl<'w> Graph<'w> {
 
 const UNTRIED: &str = "not every cause could be tried, so one may not matter";
 
-impl Trials<'_, '_> {
-    fn try_sides(&mut self, winner: Option<&Candidate>) {
-        self.order().into_iter().for_each(|at| self.try_alone(at));
+impl<'w> Trials<'_, 'w> {
+    /// What was `set_up` along the winner's path is tried only if no change is a cure.
+    fn try_sides(&mut self, winner: Option<&Candidate>, set_up: Vec<Suspect<'w>>) {
+        self.try_each_alone(0);
         if !self.replica.graph.wanted.is_empty() {
             return;
         }
@@ -70,9 +73,27 @@ impl Trials<'_, '_> {
             }
         }
         if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
+            let first = self.suspects.len();
+            self.suspects.extend(set_up);
+            self.try_each_alone(first);
+        }
+        if !self.suspects.iter().any(Suspect::is_cure_if_undone) {
             let left = self.left(|it| it.leaf.is_some());
             left.into_iter().for_each(|at| self.try_against(winner, at));
         }
+    }
+
+    /// From the suspect `first` on. A message that has not arrived may be on its way, or kept back for
+    /// good, so a cure in either case counts.
+    fn try_each_alone(&mut self, first: usize) {
+        let mut order = self.order();
+        order.retain(|&at| at >= first);
+        order.iter().for_each(|&at| self.try_alone(at));
+        if self.replica.keep_lag(true) {
+            order.retain(|&at| self.suspects[at].part == Part::NoneFound);
+            order.into_iter().for_each(|at| self.try_alone(at));
+        }
+        self.replica.keep_lag(false);
     }
 
     /// It has a part in a cure if it puts the loser ahead of the `winner`, although a third candidate

@@ -1,0 +1,105 @@
+//! A route that lost a selection keeps its cause, whatever goes on in the rest of the fleet.
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Subject};
+use inquest_rules::{Cause, Event, STANDARD, Value};
+
+use super::{ORIGIN, causes};
+use crate::stage::{PREFIX, ROUTE, Stage, id};
+
+#[track_caller]
+fn assert_lost_to(answer: &Answer, origin: usize) {
+    let causes = causes(answer);
+    assert_eq!(answer.outcome, Some(Outcome::LostSelection), "{causes:?}");
+    assert!(causes.contains(&format!("r-{origin} Input {ORIGIN}")), "{causes:?}");
+}
+
+/// `r-3` reaches the origin `r-0` through `r-1` at cost 6. With `r-4` as an origin, `r-1` offers the
+/// same cost for that, and `r-2` a lower one. `r-5` is behind `r-2`, and `r-6` behind that.
+fn before_a_hijack() -> Stage {
+    let links = [(0, 1, 3), (1, 3, 3), (3, 2, 2), (2, 4, 3), (1, 4, 3), (2, 5, 1), (5, 6, 1)];
+    let mut stage = Stage::of(7, STANDARD, &links);
+    stage.put(0, ORIGIN);
+    stage.wait(2);
+    stage
+}
+
+#[test]
+fn a_new_origin_is_the_cause_although_the_loser_now_leads_there_too() {
+    let links = [(4, 1, 3), (1, 3, 3), (3, 2, 2), (2, 0, 3), (1, 0, 3)];
+    for wider in [None, Some("originate(10.0.0.0/7)")] {
+        let mut stage = Stage::new(&links);
+        stage.put(4, ORIGIN);
+        wider.iter().for_each(|wider| _ = stage.put(4, wider));
+        stage.wait(2);
+        stage.put(0, ORIGIN);
+        stage.wait(2);
+        for key in [PREFIX, "10.0.0.1"] {
+            let answer = stage.why_not(3, &format!("route({key}, r-1, 6)"));
+            assert!(answer.is_clean(), "{key} {wider:?}");
+            assert_lost_to(&answer, 0);
+        }
+    }
+}
+
+/// If `r-5` told of its origin, that would win in place of the other.
+#[test]
+fn an_origin_that_a_liar_keeps_back_does_not_hide_the_one_that_won() {
+    let mut stage = before_a_hijack();
+    stage.put(4, ORIGIN);
+    stage.wait(2);
+    let origin = stage.tuple(ORIGIN);
+    let cause = Cause::Input;
+    stage.forge(5, Event { tuple: origin, present: true, cause });
+    stage.close(1_000);
+    assert_lost_to(&stage.why_not(3, &format!("route({PREFIX}, r-1)")), 4);
+}
+
+#[test]
+fn a_node_that_cannot_be_read_does_not_hide_the_origin_that_won() {
+    for is_dead in [false, true] {
+        let mut stage = before_a_hijack();
+        stage.put(4, ORIGIN);
+        stage.wait(2);
+        stage.nodes[6].is_dead = is_dead;
+        stage.meddle =
+            Box::new(|_, request, reply| (request.head.signer.index() != 6).then_some(reply));
+        stage.wait(2);
+        let answer = stage.why_not(3, &format!("route({PREFIX}, r-1)"));
+        assert!(answer.missing.iter().all(|gap| gap.node == "r-6"));
+        assert_lost_to(&answer, 4);
+    }
+}
+
+/// One end of every link changes its cost within the window, and each of those changes is tried.
+#[test]
+fn a_hijack_in_a_large_and_busy_fleet_has_a_complete_answer() {
+    let (nodes, asker, hijacker) = (301, 150, 151);
+    let links = |node: usize| {
+        let peers = [node + 1, node + 5, node * 37 + 11].map(|peer| peer % nodes);
+        peers.map(|peer| (node, peer, 1 + (node * peer % 7) as u32))
+    };
+    let links: Vec<_> = (0..nodes).flat_map(links).filter(|it| it.0 != it.1).collect();
+    let mut stage = Stage::of(nodes, STANDARD, &links);
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    let before = stage.event(asker, stage.held(asker, ROUTE)).tuple;
+    let Some(Value::Node(hop)) = stage.cluster.latest_program().values(&before)[1] else {
+        panic!("a route has a next hop")
+    };
+    stage.put(hijacker, ORIGIN);
+    stage.wait(1);
+    let from = stage.now;
+    for more in [1, 0] {
+        for &(node, peer, cost) in &links {
+            stage.put(node, &format!("link(r-{peer}, {})", cost + more));
+        }
+        stage.wait(1);
+    }
+    let pattern = stage.pattern(&format!("route({PREFIX}, r-{})", hop.index()));
+    let mut question = stage.question(Subject::WhyNot { node: id(asker), pattern });
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean() && answer.searched_from.is_none(), "{:?}", answer.missing);
+    assert_lost_to(&answer, hijacker);
+}
