@@ -18,4 +18,4 @@ Cost: the question reads every node, as one about a withdrawn route does. It is 
 On 100 nodes, a debug build and four busy cores, it took 1.7 to 3.2 s, where a `happened` took 1.2 to 1.8 s.
 A proposed cause that the work limit leaves untried stays in the answer, with a note.
 
-If no single change cures, an input that the winner needs is named although a third candidate would then take the key. [A later review](lost-selection-beside-a-liar.md) found three more faults.
+If no single change cures, an input that the winner needs is named although a third candidate would then take the key. [A later review](lost-selection-beside-a-liar.md) found four more faults.

@@ -240,9 +240,11 @@ impl<'g, 'w> Replica<'g, 'w> {
     pub fn trial(&mut self, edits: &[&Edit]) -> Result<Rows, Stop> {
         self.changed.clear();
         let mut first = edits.iter().flat_map(|it| self.holders(it)).collect_vec();
-        if let Some(Rebuilding { open, lagging, .. }) = &self.rebuilding {
+        if let Some(Rebuilding { open, lagging, keeps_lag, .. }) = &self.rebuilding {
             if open.is_none() {
-                match self.settle([&first[..], lagging].concat(), edits, WORK_IN_PLACE, 0) {
+                // A belief that catches up is an edit too, and may take a route away.
+                first.extend(lagging.iter().filter(|_| !keeps_lag));
+                match self.settle(first.clone(), edits, WORK_IN_PLACE, 0) {
                     Err(Stop::TooLong) => self.changed.clear(),
                     settled => return settled,
                 }

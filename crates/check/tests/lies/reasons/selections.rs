@@ -103,3 +103,28 @@ fn a_hijack_in_a_large_and_busy_fleet_has_a_complete_answer() {
     assert!(answer.is_clean() && answer.searched_from.is_none(), "{:?}", answer.missing);
     assert_lost_to(&answer, hijacker);
 }
+
+/// Each of three nodes prefers the way through the next. Without one filter, they would never settle.
+#[test]
+fn a_change_that_cannot_be_tried_leaves_the_answer_complete() {
+    let rules = STANDARD
+        .replace("prefer min cost", "prefer max cost")
+        .replace("len(Path) < 128", "len(Path) < 3");
+    let mut stage = Stage::of(4, &rules, &[(0, 1, 1), (0, 3, 1), (1, 2, 1), (2, 3, 1), (3, 1, 1)]);
+    let from = stage.now;
+    for (node, peer) in [(1, 2), (2, 3), (3, 1), (1, 3)] {
+        stage.put(node, &format!("deny(r-{peer}, {PREFIX})"));
+    }
+    stage.put(0, ORIGIN);
+    stage.wait(1);
+    stage.put(0, "link(r-2, 1)");
+    stage.put(2, "link(r-0, 1)");
+    stage.wait(1);
+    let pattern = stage.pattern(&format!("route({PREFIX}, r-0)"));
+    let mut question = stage.question(Subject::WhyNot { node: id(2), pattern });
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    assert!(answer.is_clean(), "{:?}", answer.missing);
+    assert!(answer.outcome == Some(Outcome::LostSelection) && !answer.root_causes.is_empty());
+    assert!(answer.vertices[0].note.as_ref().is_some_and(|it| it.contains("not every change")));
+}

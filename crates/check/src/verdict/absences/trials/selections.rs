@@ -51,12 +51,20 @@ impl<'w> Graph<'w> {
         if trials.suspects.iter().any(|it| it.is_open && !it.edits.is_empty()) {
             trials.replica.graph.vertices[root].add_note(UNTRIED.to_owned());
         }
+        // The search has found why it lost. The trials only look for more, so to run out is no gap.
+        let from = trials.replica.graph.question.scope.from;
+        if trials.untried.take_if(|untried| *untried >= from).is_some() {
+            let graph = &mut *trials.replica.graph;
+            graph.vertices[root].add_note(UNTRIED_CHANGES.to_owned());
+            graph.unsearched = graph.unsearched.max(Some(from));
+        }
         trials.replica.graph.why_not.has_tried_sides = true;
         trials.finish(root)
     }
 }
 
 const UNTRIED: &str = "not every cause could be tried, so one may not matter";
+const UNTRIED_CHANGES: &str = "not every change could be tried, so there may be other causes";
 
 impl<'w> Trials<'_, 'w> {
     /// What was `set_up` along the winner's path is tried only if no change is a cure.
