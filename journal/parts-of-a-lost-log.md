@@ -14,5 +14,5 @@ head under the present key. A retired keeper is [given up](retired-keeper-drew-o
 
 **Cost.** `accept-loss` waits for the parts. A running retired node sends one head a second for each copy.
 
-**Not done.** A retired node may not offer its own head. Whoever has that machine could sign a later branch, which would displace the witnesses' true one.
+**Later.** A retired node may offer its own head only [with a certificate](retired-node-kept-its-own-row.md).
 For a spare's abandoned branch, see [its own entry](disowned-branch-was-sealed.md).

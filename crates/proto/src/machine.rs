@@ -81,6 +81,8 @@ pub enum Input {
     RolledBack(LostSpan),
     /// From the notary, for the owner and the witness: the time of the latest seal that is proven lost.
     LostSeal(Time),
+    /// From the notary of a retired node, for the witness: the node's row in a seal that it has seen.
+    OwnRow(Arc<inquest_check::seal::Excerpt>),
     /// From the witness, for the notary: heads of the lost time that the sealed log may lack.
     Kept(KeptHeads),
     /// From the witness, for the auditor.
@@ -94,7 +96,7 @@ impl Input {
             Self::Timer | Self::Cluster(_) => &Role::ALL,
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(_) | Self::RolledBack(_) => &[Role::Owner],
-            Self::Seal(_) => &[Role::Witness],
+            Self::Seal(_) | Self::OwnRow(_) => &[Role::Witness],
             Self::LostSeal(_) => &[Role::Owner, Role::Witness],
             Self::Kept(_) => &[Role::Notary],
             Self::Grown(_) => &[Role::Auditor],

@@ -36,6 +36,7 @@ impl Message {
         matches!(
             self,
             Self::Seal(inquest_seal::Message::AskSeal { .. })
+                | Self::Seal(inquest_seal::Message::OwnRow(..))
                 | Self::Seal(
                     inquest_seal::Message::Rollback(_) | inquest_seal::Message::LastRow(_)
                 )

@@ -74,6 +74,15 @@ fn status_lists_a_retired_node_as_lost_if_its_copies_were_all_restored() {
     assert!(!is_listed(&site));
     restore_without(&mut site, &restored, "r-1");
     eventually("r-1 under LOST", || is_listed(&site));
+
+    let has_write = |site: &Site| {
+        let output = site.command(&["history", "r-1", EARLY]).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("appeared")
+    };
+    assert!(!has_write(&site));
+    fs::copy(site.dir.roster_path(), site.path("r-1.json")).unwrap();
+    site.start("r-1");
+    eventually("the write from its own disk", || has_write(&site));
 }
 
 /// Nine nodes, and those that have a backup: all but the last, which is no notary.

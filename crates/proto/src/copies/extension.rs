@@ -1,6 +1,6 @@
-//! The proof that goes to the notaries with a head.
+//! Proofs that one head extends another.
 
-use inquest_log::{Extension, Head, Log, Read};
+use inquest_log::{Extension, Head, Log, Pages, Read};
 use inquest_store::LogStore;
 
 /// Proves `head` against a row of `sealed` blocks. Any head replaces a row that is missing or
@@ -21,4 +21,10 @@ pub(crate) fn extension(
             .extension(sealed)
             .or_else(|unread| if has_lapsed { unlinked() } else { Err(unread) }),
     }
+}
+
+/// Whether the `pages` show that the log of `later` begins with that of `earlier`.
+pub(crate) fn leads_to(earlier: &Head, later: &Head, pages: &dyn Pages) -> bool {
+    let extension = Log::new(later, pages).extension(earlier.blocks);
+    extension.is_ok_and(|it| it.proves(Some(earlier), later))
 }

@@ -1,9 +1,12 @@
 //! Both ends of a [`Fetch`].
 
+use std::iter::successors;
+
+use inquest_log::{Head, Touched};
 use inquest_roster::Rosters;
 use inquest_store::{LogStore, SignedBlock};
 
-use super::Fetch;
+use super::{Fetch, leads_to};
 
 /// A reply ends with the block that takes it past this size.
 const REPLY_BYTES: usize = 1 << 20;
@@ -23,10 +26,29 @@ impl Fetch {
         blocks
     }
 
-    /// The label of the last block that a store has before the one that is asked for.
-    pub(super) fn next_best(&self, store: &LogStore) -> Option<SignedBlock> {
+    /// The label of the last block that a store has before the one that is asked for. A replaced key
+    /// proves nothing, so under one it is the last that the pages with it link to the `sealed` head or the tail.
+    pub(super) fn next_best(
+        &self,
+        store: &LogStore,
+        rosters: &Rosters,
+        sealed: Option<Head>,
+    ) -> Option<SignedBlock> {
         let label = store.label(store.last_before(self.head.blocks.checked_sub(1)?)?)?;
-        Some(SignedBlock { label, pages: Vec::new() })
+        if rosters.later_keys(self.owner, label.head.roster_version).is_empty() {
+            return Some(SignedBlock { label, pages: Vec::new() });
+        }
+        let tail = store.head()?.body;
+        let linked = |blocks: u64| {
+            let (label, pages) =
+                (store.label(blocks.checked_sub(1)?)?, Touched::new(store.in_passing()));
+            let links =
+                sealed.iter().chain([&tail]).filter(|it| leads_to(&label.head.body, it, &pages));
+            (links.count() > 0).then(|| SignedBlock { label, pages: pages.packed() })
+        };
+        // Where a taller subtree of the history ends, fewer of the missing pages are needed.
+        successors(Some(label.head.body.blocks), |it| Some(it & it.checked_sub(1)?))
+            .find_map(linked)
     }
 
     /// The blocks of a reply, up to the first that is not what was asked for or fails `check`.

@@ -14,7 +14,7 @@ mod replicator;
 mod witness;
 
 pub use audits::{AuditMessage, AuditOutput, Audits, DRAW_EVERY, Grown, LIVE_REPLAYS, Replays};
-pub(crate) use extension::extension;
+pub(crate) use extension::{extension, leads_to};
 pub(crate) use message::is_oversize;
 pub use message::{CopyMessage, Fetch, Holding, MAX_COPIED_BYTES, Offer, Outbox, Span};
 pub(crate) use recovery::was_quarantined;

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster, Evidence, KeptHeads};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_store::{LogStore, Shelf};
@@ -212,6 +213,12 @@ impl Witness {
         self.lost_seal = self.lost_seal.max(Some(time));
     }
 
+    pub(crate) fn note_own_row(&mut self, excerpt: Arc<Excerpt>) {
+        if let Some(replica) = self.replicas.get_mut(&self.me) {
+            replica.note_own_row(excerpt);
+        }
+    }
+
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) {
         self.cluster = cluster;
     }
@@ -279,6 +286,7 @@ impl Witness {
             || line.any(|node| node == from)
             || row.is_some_and(|row| row.holders.contains(&from));
         drop(line);
+        let sealed = row.map(|row| row.head.body);
         let store = self.shelf.pages(fetch.owner);
         let store = store.filter(|store| entitled || store.keepers().contains(&from));
         self.in_flight.retain(|&(.., arrival)| now < arrival);
@@ -286,7 +294,9 @@ impl Witness {
         (!is_repeat && self.reader(from, now).has_credit(now)).then(|| {
             let mut blocks = store.as_ref().map_or(Vec::new(), |store| fetch.answer(store));
             if blocks.is_empty() && fetch.recovering && from == fetch.owner {
-                blocks.extend(store.and_then(|store| fetch.next_best(&store)));
+                blocks.extend(
+                    store.and_then(|store| fetch.next_best(&store, self.cluster.rosters(), sealed)),
+                );
             }
             let bytes = blocks.iter().map(|block| block.packed_bytes()).sum();
             self.reader(from, now).spend(bytes);

@@ -40,6 +40,8 @@ pub(super) struct NotaryMachine {
     abandoned: Abandoned,
     /// The time of the last [`Output::Seen`].
     seen: Time,
+    /// Whether the witness has been given the seal that was seen last before the retirement was known.
+    has_told_own_row: bool,
     losses: Losses,
     /// As in the last [`Output::Rollbacks`].
     rollbacks: Vec<Arc<Rollback>>,
@@ -91,6 +93,7 @@ impl NotaryMachine {
             start_at: Time(0),
             announced: Time(0),
             failing: false,
+            has_told_own_row: false,
             losses,
             rollbacks: Vec::new(),
             lost_seal: None,
@@ -112,6 +115,13 @@ impl NotaryMachine {
         };
         // The seal on its disk comes first, since this input may replace it.
         let mut spans = self.abandoned.see(running.notary.seen());
+        if self.credentials.cluster.roster().is_retired(self.credentials.me)
+            && !std::mem::replace(&mut self.has_told_own_row, true)
+        {
+            out.extend(
+                running.notary.seen().map(|seen| Output::Local(Input::OwnRow(seen.clone()))),
+            );
+        }
         let mut said = NotaryOutput::default();
         match input {
             Input::Message { from, message: Message::Seal(message) } => {

@@ -205,7 +205,7 @@ impl Owner {
                     recovery.lost_seal(time);
                 }
             }
-            Input::Seal(_) | Input::Kept(_) | Input::Grown(_) => {}
+            Input::Seal(_) | Input::OwnRow(_) | Input::Kept(_) | Input::Grown(_) => {}
         }
         Ok(())
     }

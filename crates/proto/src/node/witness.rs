@@ -15,6 +15,7 @@ impl Machine for Witness {
             }
             Input::Seal(seal) => self.seal(now.steady, seal, &mut outputs),
             Input::LostSeal(time) => self.note_lost_seal(time),
+            Input::OwnRow(excerpt) => self.note_own_row(excerpt),
             Input::Cluster(cluster) => self.set_cluster(cluster),
             _ => {}
         }

@@ -1,20 +1,19 @@
 //! Collects what the keepers have left of a log, before its node goes on without the whole.
 //!
-//! The pages that would link such a part to the sealed head are lost. So each run of blocks must end in
-//! that head, or in one that the node signed with the key that it has now.
+//! Each run of blocks must lead to the sealed head, or to one that the node signed with the key that it has now.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use inquest_log::Head;
-use inquest_roster::{NodeId, Rosters, Time};
+use inquest_roster::{NodeId, Rosters, Signed, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
 use super::branch::is_under_present_key;
 use super::remnants::Remnants;
 use crate::NEVER;
-use crate::copies::{CopyMessage, Fetch, Outbox};
+use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 
 /// A question is repeated after this long, and then after twice as long each time.
 const FETCH_TIMEOUT_MS: u64 = 1_000;
@@ -36,6 +35,8 @@ pub(crate) struct Gathering {
 struct Keeper {
     /// The head of the next block to get from it.
     wanted: Head,
+    /// The first that was wanted.
+    top: Head,
     next_ask: Time,
     timeouts: u32,
     first_asked: Option<Time>,
@@ -47,6 +48,7 @@ impl Keeper {
     fn at(wanted: Head) -> Self {
         Self {
             wanted,
+            top: wanted,
             next_ask: Time(0),
             timeouts: 0,
             first_asked: None,
@@ -81,7 +83,7 @@ impl Gathering {
         rosters: &Rosters,
     ) {
         let owner = self.store.owner();
-        let is_genuine = |head| is_under_present_key(rosters, owner, head);
+        let is_genuine = |head: &Signed<Head>| is_under_present_key(rosters, owner, head);
         match (message, &mut self.remnants) {
             (CopyMessage::Tail(Some(tail)), None) if is_genuine(tail) => {
                 self.keepers.insert(from, Keeper::at(tail.body));
@@ -94,20 +96,23 @@ impl Gathering {
                 if self.keepers.get(&from).is_some_and(|it| it.fetch(owner) == *fetch) =>
             {
                 // A keeper that lacks the block shows the last one that it has before it.
-                let shown = blocks.first().map(|block| &block.label.head);
-                let shown = shown.filter(|it| it.body.blocks < fetch.head.blocks && is_genuine(it));
-                let mut next = shown.map(|head| head.body);
+                let top = self.keepers[&from].top;
+                let is_true = |block: &&SignedBlock| {
+                    let is_linked = |later| leads_to(block.head(), later, &block.page_set());
+                    block.head().blocks < fetch.head.blocks
+                        && (is_genuine(&block.label.head) || is_linked(&sealed) || is_linked(&top))
+                };
+                let mut next = blocks.first().filter(is_true).map(|block| *block.head());
                 let mut earned_ms = 0;
                 for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
                     remnants.add(&block, None);
                     next = Some(block.label.previous);
                     earned_ms += MS_PER_BLOCK + block.packed_bytes() as u64 / BYTES_PER_MS;
                 }
-                if let Some((keeper, next)) = self.keepers.remove(&from).zip(next) {
-                    let (first_asked, patience_ms) =
-                        (keeper.first_asked, keeper.patience_ms + earned_ms);
-                    self.keepers
-                        .insert(from, Keeper { first_asked, patience_ms, ..Keeper::at(next) });
+                if let Some((mut keeper, next)) = self.keepers.remove(&from).zip(next) {
+                    (keeper.wanted, keeper.next_ask, keeper.timeouts) = (next, Time(0), 0);
+                    keeper.patience_ms += earned_ms;
+                    self.keepers.insert(from, keeper);
                 }
             }
             _ => {}

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
+use inquest_log::Extension;
 use inquest_roster::NodeId;
 
 use super::Notary;
-use crate::Message;
 use crate::ledger::sealed_blocks;
 use crate::rollback::is_vouched;
+use crate::{Message, Report};
 
 impl Notary {
     pub(super) fn on_last_row(&mut self, from: NodeId, excerpt: Arc<Excerpt>) {
@@ -45,6 +46,17 @@ impl Notary {
         };
         for proof in self.last_rows_of(self.tip.last_rows.keys().copied().filter(is_other)) {
             self.send(self.height.round.leader, proof);
+        }
+    }
+
+    /// Whoever has a retired machine can sign any head, but cannot have it certified.
+    pub(super) fn on_own_row(&mut self, excerpt: &Excerpt, extension: Extension) {
+        let Some(head) = excerpt.row.as_ref().map(|row| row.head.clone()) else { return };
+        if self.is_seated()
+            && self.tip.admits(&head, &extension)
+            && is_vouched(excerpt, &self.rosters)
+        {
+            self.on_rescue(Arc::new(Report { head, extension, holding: None }));
         }
     }
 

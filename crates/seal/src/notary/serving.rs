@@ -11,13 +11,22 @@ const MAX_REPORTS_PER_MESSAGE: usize = 64;
 
 impl Notary {
     pub(super) fn on_report(&mut self, from: NodeId, report: Arc<Report>) {
+        match self.is_seated() {
+            true if from == report.head.signer => self.accept(report),
+            true => self.on_rescue(report),
+            false => {}
+        }
+    }
+
+    pub(super) fn on_rescue(&mut self, report: Arc<Report>) {
         let (tip, rosters, now) = (&self.tip, &self.rosters, self.now.steady);
-        let report = match self.is_seated() {
-            true if from == report.head.signer => Some(report),
-            true => self.reports.rescues.take(report, tip, rosters, now),
-            false => None,
-        };
-        if report.is_some_and(|report| self.reports.accept(report, tip, rosters, now)) {
+        if let Some(report) = self.reports.rescues.take(report, tip, rosters, now) {
+            self.accept(report);
+        }
+    }
+
+    fn accept(&mut self, report: Arc<Report>) {
+        if self.reports.accept(report, &self.tip, &self.rosters, self.now.steady) {
             self.forward_soon();
         }
     }

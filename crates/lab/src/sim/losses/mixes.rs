@@ -124,7 +124,7 @@ fn suffer_a_mix(seed: u64, retires_keeper: bool) {
     }
 }
 
-fn has_row(world: &World, keeper: NodeId, owner: NodeId) -> bool {
+pub(super) fn has_row(world: &World, keeper: NodeId, owner: NodeId) -> bool {
     let head = world.history.latest_seal().unwrap().row(owner).unwrap().head.body;
     let mut copy =
         world.hosts[keeper.index()].process.iter().flat_map(|it| it.node.shelf.pages(owner));

@@ -1,12 +1,15 @@
 //! Writes whose only copy is part of a log, or is with a node that has been retired.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use inquest_log::{Log, Packer};
 use inquest_proto::copies::CopyMessage;
 use inquest_proto::{Author, Input, Message, Role};
-use inquest_roster::{COPIES, NodeId, Standing};
-use inquest_store::{MemoryDisk, Shelf, SignedBlock};
+use inquest_roster::{COPIES, NodeId, Signer, Standing};
+use inquest_store::{Label, MemoryDisk, Shelf, SignedBlock};
 
+use super::mixes::has_row;
 use super::{Action, Stop, Trial};
 
 const FIRST: &str = "evict(first, t)";
@@ -45,7 +48,42 @@ fn so_it_is_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head() {
     trial.rotate_key();
     trial.lose_all_copies_but(keeper);
     trial.accept_loss();
-    assert!(trial.stands(GONE));
+    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [true, true]);
+}
+
+/// The thief signs another last block for the run before the gap, and has the keeper show it.
+#[test]
+fn but_not_with_a_block_that_a_thief_of_the_old_key_has_put_there() {
+    let mut trial = Trial::of_plain_node(35);
+    let (keeper, owner) = (trial.plain_witness(), trial.owner);
+    let stolen = trial.world.host(owner).key.clone();
+    trial.leave_a_gap_at(keeper);
+    let copy = Shelf::open(&trial.world.host(keeper).disk.folder()).unwrap().log(owner).unwrap();
+    while copy.survey() {}
+    let last = copy.label(copy.whole_from() - 2).unwrap();
+    let (previous, incarnation) = (last.previous, last.head.incarnation);
+    let signer = Signer::new(stolen, trial.world.cluster.rosters(), owner, incarnation);
+    let mut packer = Packer::resume(&Log::new(&previous, &copy)).unwrap();
+    let block = packer.close(last.head.body.closed.plus_ms(1), incarnation, 0);
+    let label = Label { head: signer.sign(block.head), previous };
+    let forged = SignedBlock { label, pages: block.pages };
+    drop(copy);
+    trial.world.meddler = Box::new(move |_, _, mut message| {
+        if let Message::Copy(CopyMessage::Fetched(fetch, blocks)) = &mut message {
+            assert_ne!(fetch.head, *forged.head(), "a forged head is taken up");
+            if let Some(shown) =
+                blocks.first_mut().filter(|it| it.head().blocks < fetch.head.blocks)
+            {
+                shown.label = forged.label.clone();
+                shown.pages.extend(forged.pages.iter().cloned());
+            }
+        }
+        Some(message)
+    });
+    trial.rotate_key();
+    trial.lose_all_copies_but(keeper);
+    trial.accept_loss();
+    assert_eq!([FIRST, GONE].map(|it| trial.stands(it)), [false, true]);
 }
 
 #[test]
@@ -129,6 +167,63 @@ fn known_issue_so_does_one_whose_keeper_was_never_told_so() {
     trial.abandon_a_long_branch();
     trial.restore_without_the_owner_and_a_witness(false);
     trial.assert_nothing_is_lost();
+}
+
+/// It is retired before the restore or after it, and restarts once it has seen the restored seals.
+#[test]
+fn a_retired_node_gets_its_sealed_row_back_from_its_own_disk() {
+    for (seed, is_retired_first) in [(41, true), (42, false)] {
+        let mut trial = Trial::of_plain_node(seed);
+        let owner = trial.owner;
+        trial.back_up_all();
+        trial.confirm_writes();
+        let sealed = trial.world.history.latest_seal().unwrap().row(owner).unwrap().head.body;
+        trial.write_while_cut_off();
+        trial.world.act(Action::Stop(owner, Stop::Kill));
+        trial.world.act(Action::Mend);
+        if is_retired_first {
+            trial.take_out(owner, true);
+        }
+        trial.restore_all_but(owner);
+        if !is_retired_first {
+            trial.take_out(owner, true);
+        }
+        for run_ms in [3_000, 60_000] {
+            trial.world.act(Action::Stop(owner, Stop::Kill));
+            trial.world.start(owner);
+            trial.run(run_ms);
+        }
+        trial.world.act(Action::Stop(owner, Stop::Wipe));
+        trial.world.history.confirmed.retain(|&(writer, ..)| writer == owner);
+        trial.assert_nothing_is_lost();
+        let row = trial.world.history.latest_seal().unwrap().row(owner).unwrap();
+        assert!(
+            row.head.body.closed < sealed.closed.plus_ms(2_000),
+            "an unconfirmed write is sealed"
+        );
+        assert!(trial.world.cluster.roster().active().any(|it| has_row(&trial.world, it, owner)));
+    }
+}
+
+#[test]
+fn but_no_row_that_it_has_made_up() {
+    let mut trial = Trial::of_plain_node(43);
+    let owner = trial.owner;
+    trial.back_up_all();
+    trial.confirm_writes();
+    trial.restore_all_but(owner);
+    trial.take_out(owner, true);
+    let row = |trial: &Trial| trial.world.history.latest_seal().unwrap().row(owner).cloned();
+    let restored = row(&trial);
+    trial.world.meddler = Box::new(move |from, to, mut message| {
+        if let Message::Seal(inquest_seal::Message::OwnRow(excerpt, _)) = &mut message {
+            Arc::make_mut(excerpt).certificate = Default::default();
+        }
+        (from != owner || to == owner || message.hands_over_a_log(from)).then_some(message)
+    });
+    trial.world.start(owner);
+    trial.run(60_000);
+    assert_eq!(row(&trial), restored);
 }
 
 /// It steps from one true head to the next, each just in time, and gives no block.
@@ -261,7 +356,7 @@ impl Trial {
         let process = self.world.hosts[self.owner.index()].process.as_ref().unwrap();
         let store = process.node.shelf.pages(self.owner).unwrap();
         let (head, key) = (store.head().unwrap().body, self.change(text, true).tuple);
-        let log = inquest_log::Log::new(&head, &store);
+        let log = Log::new(&head, &store);
         let origin = log.block(head.blocks - 1).unwrap().origin;
         assert!(origin > 0);
         let is_given = |record: inquest_log::Record| {

@@ -38,8 +38,7 @@ impl LastRow {
             }
             return;
         };
-        let closed = |row: Option<&Row>| row.map_or(Time(0), |row| row.head.body.closed);
-        let kept = closed(self.excerpt.as_ref().and_then(|it| it.row.as_ref()));
+        let kept = self.closed();
         if kept < closed(seal.row(owner)) {
             *self = Self { excerpt: Some(Arc::new(seal.seal().excerpt(owner))), was_lost: false };
         } else if kept > closed(seal.row(owner)) && !self.was_lost {
@@ -47,6 +46,27 @@ impl LastRow {
         } else {
             return;
         }
+        self.save(store);
+    }
+
+    /// Takes a row of this node's own log, if that is later than the one that it has.
+    pub fn keep(&mut self, excerpt: Arc<Excerpt>, store: &LogStore) {
+        if self.closed() < closed(excerpt.row.as_ref()) {
+            *self = Self { excerpt: Some(excerpt), was_lost: false };
+            self.save(store);
+        }
+    }
+
+    /// The row that the notaries have lost, whether or not its log had ended there.
+    pub fn taken_back(&self) -> Option<&Arc<Excerpt>> {
+        self.excerpt.as_ref().filter(|_| self.was_lost)
+    }
+
+    fn closed(&self) -> Time {
+        closed(self.excerpt.as_ref().and_then(|it| it.row.as_ref()))
+    }
+
+    fn save(&self, store: &LogStore) {
         if let Err(error) = store.keep_last_row(&encode(self)) {
             tracing::error!("{error}");
         }
@@ -60,8 +80,12 @@ impl LastRow {
                 && it.certificate.has_correct_signer(&it.header, rosters)
                 && excludes(seal, it.node, context)
         };
-        self.excerpt.as_ref().filter(|_| self.was_lost).filter(is_last)
+        self.taken_back().filter(is_last)
     }
+}
+
+fn closed(row: Option<&Row>) -> Time {
+    row.map_or(Time(0), |row| row.head.body.closed)
 }
 
 /// Whether the seal after this one can take no head of `owner`.

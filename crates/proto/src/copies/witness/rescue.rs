@@ -5,6 +5,7 @@
 //! A spare lets the owner's witnesses speak first, and so waits for those that are down.
 //! A row takes only one branch. So one that the owner has disowned also waits for retired witnesses.
 //! For an excluded owner, a keeper offers the [row that was sealed last](LastRow), if it has that.
+//! A retired owner offers the last row that it saw sealed, and nothing on its own signature.
 
 use std::sync::Arc;
 
@@ -31,7 +32,7 @@ pub(super) struct Rescue {
     /// How many rounds have gone by since then without a word from the owner.
     rounds: u32,
     next_round: Time,
-    last_row: LastRow,
+    pub last_row: LastRow,
     /// The last tail that the owner has disowned.
     disowned: Option<Head>,
 }
@@ -76,8 +77,19 @@ impl Rescue {
         };
         let (rosters, owner) = (context.cluster.rosters(), store.owner());
         let proof = self.last_row.lost(seal, context).cloned();
-        let head =
-            proof.as_ref().and_then(|it| it.row.as_ref()).map_or(tail, |row| row.head.clone());
+        let own = self.last_row.taken_back().filter(|_| owner == context.me).cloned();
+        let sealed = proof.as_ref().or(own.as_ref()).and_then(|it| it.row.as_ref());
+        let head = sealed.map_or(tail, |row| row.head.clone());
+        if owner == context.me {
+            if own.is_none() {
+                return;
+            }
+            // No active node may have these blocks, and none would ask a retired one for them.
+            if seal.row(owner).is_some_and(|row| row.head == head) {
+                let line = rosters.duties().witness_line(owner).take(COPIES);
+                line.for_each(|keeper| context.send(keeper, CopyMessage::Adopt(owner)));
+            }
+        }
         let is_behind =
             |row: &Row| row.head.body.closed < lost && row.head.body.blocks < head.body.blocks;
         if context.now < self.next_round || !seal.row(owner).is_none_or(is_behind) {
@@ -104,8 +116,11 @@ impl Rescue {
             row.is_some_and(|row| has_lapsed(row, seal.time(), rosters, rosters.latest().version));
         let sealed = row.map_or(0, |row| row.body.blocks);
         let Ok(extension) = extension(store, &head.body, sealed, has_lapsed) else { return };
-        let report = Arc::new(Report { head, extension, holding: None });
-        for message in proof.map(Message::LastRow).into_iter().chain([Message::Report(report)]) {
+        let report = match own {
+            Some(excerpt) => Message::OwnRow(excerpt, Box::new(extension)),
+            None => Message::Report(Arc::new(Report { head, extension, holding: None })),
+        };
+        for message in proof.map(Message::LastRow).into_iter().chain([report]) {
             let offer = |notary| WitnessOutput::Report(notary, message.clone());
             context.out.extend(rescuers(rosters, owner).map(offer));
         }

@@ -1,0 +1,13 @@
+# Parts under a replaced key were dropped at the first gap
+
+**How it showed.** A node lost its log and got a new key. One keeper had all but one block. `accept-loss` took only the blocks after the gap.
+
+**Cause.** The run before a gap counted only if the present key had signed its last head. But the history tree often still links it to the sealed head.
+
+**Fix.** The keeper sends the pages that prove this along with the head. If the gap has taken some of them, it tries earlier heads at which a taller subtree ends.
+
+**Tests.** `so_it_is_under_a_new_key_with_the_blocks_that_lead_to_the_sealed_head` and the next, in `crates/lab/src/sim/losses/remnants.rs`.
+
+**Cost.** One proof for each gap.
+
+**What is left.** Without such a proof, as when a keeper has only the start of the log, the owner sees only signatures of the old key. A thief of that key and one lying keeper can show the same for any writes.
