@@ -9,7 +9,7 @@
    A trial now first lets its edit spread in place, and empties only if that does not settle soon. That answer is now complete, but took 104 s in a debug build on four busy cores, and 12 s with 240 changes.
    It is too slow for a test; the one on 301 nodes guards the shape.
 4. `lab bench incident` on 140 nodes with 5% liars gave 2 of 160 answers the gap "it depends on too many changes to try them all". That run was not repeated. A likely cause is that a lagging belief caught up
-   without what rests on it being emptied, so that each trial chased dead paths; it is now emptied. Whatever the cause, trials of a lost selection that run out now leave the search's causes and a note, and no gap.
+   without what rests on it being emptied, so that each trial chased dead paths; it is now emptied. Whatever the cause, trials of a lost selection that run out now leave the search's causes and a `LIMIT` line, and no gap.
    Test: `a_change_that_cannot_be_tried_leaves_the_answer_complete`.
 
 The tests are in `lies/reasons/selections.rs`. It also has the hijack that `lab bench incident` once judged wrong on `2ce0cde`, as far as the answer lets it be rebuilt: the loser had the same cost for the new origin,

@@ -52,7 +52,7 @@ pub struct Answer {
     /// time, short of the lookback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub searched_from: Option<String>,
-    /// `why` and `effects`: a sentence for each search for further causes or effects that stopped early.
+    /// A sentence for each search for further causes or effects that stopped early.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub limits: Vec<String>,
     /// Set if the list of changes, an old condition or the reach of an old event was held against

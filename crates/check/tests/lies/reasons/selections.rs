@@ -101,6 +101,7 @@ fn a_hijack_in_a_large_and_busy_fleet_has_a_complete_answer() {
     question.scope.from = from;
     let answer = stage.walk(question).1.answer;
     assert!(answer.is_clean() && answer.searched_from.is_none(), "{:?}", answer.missing);
+    assert!(answer.limits.is_empty(), "{:?}", answer.limits);
     assert_lost_to(&answer, hijacker);
 }
 
@@ -126,5 +127,5 @@ fn a_change_that_cannot_be_tried_leaves_the_answer_complete() {
     let answer = stage.walk(question).1.answer;
     assert!(answer.is_clean(), "{:?}", answer.missing);
     assert!(answer.outcome == Some(Outcome::LostSelection) && !answer.root_causes.is_empty());
-    assert!(answer.vertices[0].note.as_ref().is_some_and(|it| it.contains("not every change")));
+    assert!(answer.limits.iter().any(|it| it.contains("not every change")));
 }

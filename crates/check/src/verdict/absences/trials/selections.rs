@@ -55,7 +55,7 @@ impl<'w> Graph<'w> {
         let from = trials.replica.graph.question.scope.from;
         if trials.untried.take_if(|untried| *untried >= from).is_some() {
             let graph = &mut *trials.replica.graph;
-            graph.vertices[root].add_note(UNTRIED_CHANGES.to_owned());
+            graph.trails.limits.insert(UNTRIED_CHANGES.to_owned());
             graph.unsearched = graph.unsearched.max(Some(from));
         }
         trials.replica.graph.why_not.has_tried_sides = true;
