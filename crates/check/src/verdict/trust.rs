@@ -22,7 +22,8 @@ impl Graph<'_> {
         while let Some(at) = queue.pop() {
             if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
                 let added = usize::from(!self.gaps.is_empty() && self.trails.passed.contains(&at));
-                queue.extend(&self.vertices[at].next[added..]);
+                let next = self.vertices[at].next[added..].iter();
+                queue.extend(next.filter(|&&next| !self.why_not.tentative.contains(&(at, next))));
                 queue.extend(self.trails.unshown.get(&at).into_iter().flatten());
                 queue.extend(behind_resets.get(&at).into_iter().flatten());
             }

@@ -1,11 +1,11 @@
 //! Asking again only fills in: what a partial answer verifies is in the complete one.
 
 use inquest_check::Answer;
-use inquest_check::answer::{Kind, Status};
+use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_log::Entry;
 
 use crate::bursts::{ORIGIN, burst};
-use crate::stage::{ROUTE, Stage, id};
+use crate::stage::{ROUTE, Reading, Stage, id};
 
 fn pass(stage: &mut Stage, hops: &[(usize, usize)]) {
     for &(from, to) in hops {
@@ -19,13 +19,10 @@ fn pass(stage: &mut Stage, hops: &[(usize, usize)]) {
 fn assert_only_fills_in(mut stage: Stage, unserved: usize) -> Answer {
     let whole = burst(&stage, 4, ROUTE);
     assert!(whole.is_clean(), "{whole:#?}");
-    stage.meddle =
-        Box::new(move |_, request, reply| (request.head.signer != id(unserved)).then_some(reply));
+    withhold(&mut stage, unserved);
     let partial = burst(&stage, 4, ROUTE);
     assert!(!partial.complete);
-    for vertex in partial.vertices.iter().filter(|it| it.status == Status::Verified) {
-        assert!(whole.vertices.iter().any(|it| it.id == vertex.id), "{vertex:#?}");
-    }
+    assert_eq!(verified_beyond(&partial, &whole), None);
     partial
 }
 
@@ -78,4 +75,51 @@ fn a_complete_answer_verifies_a_trigger_that_only_a_lead_added() {
     assert!(answer.complete && !answer.faults.is_empty(), "{answer:#?}");
     let lost = answer.vertices.iter().find(|it| it.id == lost).unwrap();
     assert_eq!((lost.kind, lost.status), (Kind::Disappear, Status::Verified));
+}
+
+/// A bid of `r-1` would reach `r-0` directly and by way of `r-2` and `r-3`, so bids never outnumber
+/// echoes. Without the log of `r-2`, its ban seems to be all that is in the way.
+#[test]
+fn a_cure_that_was_tried_without_some_log_is_only_a_lead() {
+    let rules = "
+        input on(k: text). input ban(k: text). input to(peer: node). input from(peer: node).
+        input next(peer: node). input last(peer: node). input far(peer: node).
+        message bid(peer: node, k: text). message tip(peer: node, k: text).
+        message echo(peer: node, k: text).
+        derived bids(k: text -> n: int). derived echoes(k: text -> n: int). derived won(k: text).
+        rule ask: bid(P, K) :- to(P), on(K), not ban(K).
+        rule pass: tip(P, K) :- next(P), from(Q), bid(Q, K).
+        rule repeat: echo(P, K) :- last(P), from(Q), tip(Q, K).
+        rule near: bids(K, N) :- on(K), from(P), N = count bid(P, K).
+        rule distant: echoes(K, N) :- on(K), far(P), N = count echo(P, K).
+        rule win: won(K) :- bids(K, A), echoes(K, B), A > B.";
+    let mut stage = Stage::of(4, rules, &[]);
+    let wiring = [
+        ["from(r-1)", "far(r-3)"],
+        ["to(r-0)", "to(r-2)"],
+        ["from(r-1)", "next(r-3)"],
+        ["from(r-2)", "last(r-0)"],
+    ];
+    for (node, inputs) in wiring.into_iter().enumerate() {
+        inputs.into_iter().for_each(|input| _ = stage.put(node, input));
+    }
+    let ban = format!("r-1@{}", stage.put(1, "ban(k)"));
+    (0..2).for_each(|node| _ = stage.put(node, "on(k)"));
+    stage.wait(7);
+    let whole = stage.why_not(0, "won(k)");
+    assert!(whole.is_clean(), "{whole:#?}");
+    withhold(&mut stage, 2);
+    let partial = stage.why_not(0, "won(k)");
+    assert_eq!(verified_beyond(&partial, &whole), None);
+    assert_eq!((partial.root_status(), partial.leads), (Status::Verified, Some(vec![ban])));
+}
+
+fn withhold(stage: &mut Stage, unserved: usize) {
+    stage.meddle =
+        Box::new(move |_, request, reply| (request.head.signer != id(unserved)).then_some(reply));
+}
+
+fn verified_beyond<'a>(partial: &'a Answer, whole: &Answer) -> Option<&'a Vertex> {
+    let mut verified = partial.vertices.iter().filter(|it| it.status == Status::Verified);
+    verified.find(|vertex| whole.vertices.iter().all(|it| it.id != vertex.id))
 }

@@ -42,3 +42,8 @@ fn a_backdated_withdrawal_is_no_gap_at_its_correct_sender() {
 fn a_doubted_send_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist() {
     assert_eq!(run(2_300_009_038, None).violations, []);
 }
+
+#[test]
+fn a_partial_why_not_verifies_no_path_of_a_trial() {
+    assert_eq!(run(2_300_010_946, None).violations, []);
+}
