@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use inquest_log::{Batch, Commitment, Cursor, Key, LinkKey, Read};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_log::{Batch, Commitment, Cursor, Key, LinkKey, Read, Span};
+use inquest_roster::{NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Tuple};
 
-use super::delivery::last_reset;
+use super::delivery::{last_reset, last_start};
 use super::first_that_holds;
 use crate::view::{gallop, message_in};
 use crate::{Claim, Link, View};
@@ -138,12 +138,18 @@ impl Receipt {
             return Ok(Self::Offence(claim));
         }
         let claimed = last.and_then(|last| Some((last.position, message_in(&last)?.sent_at)));
-        let receipt = claimed.map(|(position, _)| Self::of(view, position)).transpose()?;
-        if let (Some(Self::Signed { batch, .. }), Some((received, _))) = (&receipt, claimed)
-            && batch.commitment.body.sent.is_some_and(|span| span.session != cursor.session)
-            && let Some(claim) = kept_over_a_reset(view, key, received..before.max(received))?
-        {
-            return Ok(Self::Offence(claim));
+        let mut receipt = claimed.map(|(position, _)| Self::of(view, position)).transpose()?;
+        if let (Some(Self::Signed { batch, .. }), Some((received, _))) = (&receipt, claimed) {
+            let since = received..before.max(received);
+            let restart = reused_at(view, &batch.commitment, since.clone())?;
+            let is_earlier = restart.is_some()
+                || batch.commitment.body.sent.is_some_and(|span| span.session != cursor.session);
+            if is_earlier && let Some(claim) = kept_over_a_reset(view, key, since)? {
+                return Ok(Self::Offence(claim));
+            } else if let Some(position) = restart {
+                receipt =
+                    first_that_holds(view, [Claim::BrokenChain { position }])?.map(Self::Offence);
+            }
         }
         match (receipt, sent_at) {
             (Some(forged @ Self::Offence(_)), _) => Ok(forged),
@@ -168,16 +174,22 @@ impl Receipt {
         let held = view.link(peer, before)?.map(|link| link.cursor.session);
         let session = held.filter(|&held| held < session).unwrap_or(session);
         let covering = |at: Position| {
-            let link = view.link(peer, at)?;
-            Ok(link
-                .and_then(|link| Some((link.position, link.commitment.body.sent?)))
-                .filter(|(_, span)| span.session == session && span.until > sent_at))
+            let covers = |span: Span| span.session == session && span.until > sent_at;
+            Ok(view.link(peer, at)?.filter(|link| link.commitment.body.sent.is_some_and(covers)))
         };
-        let back = gallop(before, |back| Ok(covering(before - back)?.is_some()))?;
-        let Some((position, span)) = covering(before.saturating_sub(back - 1))? else {
-            return Ok(Self::Unsettled);
+        let first_covering = |from: Position| {
+            let back = gallop(before - from, |back| Ok(covering(before - back)?.is_some()))?;
+            covering(before.saturating_sub(back - 1))
         };
-        let batch = view.batch(position)?.filter(|_| span.from <= sent_at);
+        let mut first = first_covering(0)?;
+        if let Some(link) = &first
+            && let Some(restart) = reused_at(view, &link.commitment, link.position + 1..before)?
+        {
+            first = first_covering(restart)?;
+        }
+        let Some(Link { position, commitment, .. }) = first else { return Ok(Self::Unsettled) };
+        let has_send = commitment.body.sent.is_some_and(|span| span.from <= sent_at);
+        let batch = view.batch(position)?.filter(|_| has_send);
         let Some((batch, receives)) = batch else {
             return Self::offence(
                 view,
@@ -204,6 +216,23 @@ impl Receipt {
 
     fn offence(view: &View, claims: impl IntoIterator<Item = Claim>) -> Read<Self> {
         Ok(first_that_holds(view, claims)?.map_or(Self::Unsettled, Self::Offence))
+    }
+}
+
+/// Where, in `span`, the number of the session of an `earlier` commitment was last used again. A
+/// sender that has lost its log can open a session at the position of a lost one.
+fn reused_at(
+    view: &View,
+    earlier: &Signed<Commitment>,
+    span: Range<Position>,
+) -> Read<Option<Position>> {
+    let is_alike = |held: &Link| {
+        held.commitment.incarnation != earlier.incarnation
+            && earlier.body.sent.is_some_and(|it| it.session == held.cursor.session)
+    };
+    match view.link(earlier.signer, span.end)?.filter(is_alike) {
+        Some(_) => last_start(view, earlier.signer, span),
+        None => Ok(None),
     }
 }
 

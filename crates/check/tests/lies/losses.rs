@@ -2,8 +2,9 @@
 
 use inquest_check::answer::{Gap, Kind, Status};
 use inquest_check::{Answer, FaultKind, Subject};
-use inquest_log::{Batch, Commitment, Cursor, Entry};
+use inquest_log::{Batch, Commitment, Cursor, Entry, ResetReason};
 use inquest_roster::Incarnation;
+use itertools::Itertools;
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 use crate::withheld::without_each_page;
@@ -213,5 +214,48 @@ fn a_backdated_acknowledgement_is_still_held_against_its_node() {
         stage.put(1, "originate(11.0.0.0/8)");
         let answer = route_after(&mut stage, 1);
         assert_eq!(answer.named(), ["r-1 false-ack"], "run {run}, {early_ms} ms early");
+    }
+}
+
+/// `r-0` loses its log after so many changes to its offer. Gives the first batch of its next session,
+/// which it opens at the same position.
+fn session_number_used_again(changes: usize) -> (Stage, Batch) {
+    let (mut stage, origin) = (Stage::converged(&[(0, 1, 1)]), format!("originate({PREFIX})"));
+    stage.wait(7);
+    for write in [Stage::retract, Stage::put].into_iter().take(changes) {
+        write(&mut stage, 0, &origin);
+        stage.settle();
+    }
+    stage.wipe(0);
+    stage.close(1_000);
+    stage.put(0, "link(r-1, 1)");
+    stage.put(0, &origin);
+    let offer = stage.tell(0, 1);
+    assert_eq!(
+        offer.commitment.body.sent.unwrap().session,
+        stage.nodes[1].incoming[0].unwrap().session
+    );
+    (stage, offer)
+}
+
+/// The heartbeats move the places at which a search for the batch looks.
+#[test]
+fn a_batch_of_a_lost_session_is_no_excuse_for_ignoring_one_with_the_same_number() {
+    let cases = itertools::iproduct!(0..3, 0..8, [true, false], [true, false]);
+    for case @ (changes, heartbeats, resets, takes) in cases {
+        let (mut stage, offer) = session_number_used_again(changes);
+        if resets {
+            stage.reset_for(1, 0, ResetReason::Reopened);
+        } else if takes || changes == 0 {
+            // With no reset and no change, what it goes on believing is the new offer to the letter.
+            continue;
+        }
+        (if takes { Stage::accept } else { Stage::accept_unindexed })(&mut stage, 1, &offer);
+        (0..heartbeats).for_each(|_| stage.deliver(0, 1));
+        stage.settle();
+        let answer = route_after(&mut stage, 1);
+        let liars = answer.faults.iter().filter(|it| it.kind == FaultKind::Lied);
+        let liars: Vec<_> = liars.map(|it| &it.node).dedup().collect();
+        assert_eq!(liars, if takes { &[][..] } else { &["r-1"] }, "{case:?}");
     }
 }

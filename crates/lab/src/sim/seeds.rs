@@ -47,3 +47,8 @@ fn a_doubted_send_that_was_not_taken_is_no_gap_at_a_node_that_does_not_exist() {
 fn a_partial_why_not_verifies_no_path_of_a_trial() {
     assert_eq!(run(2_300_010_946, None).violations, []);
 }
+
+#[test]
+fn a_restored_sender_that_uses_a_session_number_again_hides_no_rival() {
+    assert_eq!(run(2_300_011_126, None).violations, []);
+}
