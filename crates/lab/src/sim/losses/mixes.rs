@@ -34,6 +34,13 @@ fn so_it_does_if_its_keeper_is_retired_for_being_late() {
     seeds().for_each(|seed| suffer_a_mix(seed, true));
 }
 
+/// The owner, its first three witnesses and the keeper are all retired.
+#[test]
+#[should_panic(expected = "lost a write")]
+fn known_issue_so_it_does_after_five_retirements() {
+    suffer_a_mix(852, true);
+}
+
 /// The keeper is not named in the restored row, and its first writes are under the former key.
 #[test]
 fn a_late_keeper_gives_back_writes_from_before_a_rotation() {
