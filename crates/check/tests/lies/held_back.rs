@@ -3,16 +3,17 @@
 use inquest_check::Answer;
 use inquest_check::answer::Kind;
 use inquest_log::Entry;
+use itertools::Itertools;
 
 use crate::bursts::{ORIGIN, burst, leads, quiet};
 use crate::stage::{PREFIX, ROUTE, Stage};
 
-/// `r-2` hears of a withdrawal, and goes on offering the route to `r-3`. It holds that offer back
+/// `r-2` hears of a withdrawal, and logs a false offer or withdrawal for `r-3`. It holds that back
 /// for `ms`, and meanwhile `r-4` tells it of another route at each of `news_ms`.
-fn held_back(ms: u64, news_ms: &[u64]) -> Answer {
+fn held_back(is_offer: bool, ms: u64, news_ms: &[u64]) -> Answer {
     let mut stage = line();
     withdraw(&mut stage, 2);
-    offer_falsely(&mut stage, 2);
+    send_falsely(&mut stage, 2, is_offer);
     deliver_after(&mut stage, 2, ms, news_ms);
     ask(stage)
 }
@@ -30,13 +31,18 @@ fn withdraw(stage: &mut Stage, to: usize) {
     }
 }
 
-/// Logs a send to the next node of the line that nothing gives.
 fn offer_falsely(stage: &mut Stage, liar: usize) {
+    send_falsely(stage, liar, true);
+}
+
+/// Logs a send to the next node of the line that its trigger does not give.
+fn send_falsely(stage: &mut Stage, liar: usize, is_offer: bool) {
     let link = stage.held(liar, &format!("link(r-{})", liar - 1));
     let path: Vec<_> = (0..=liar).rev().map(|node| format!("r-{node}")).collect();
     let sent = format!("advert(to r-{}, {PREFIX}, 0, [{}])", liar + 1, path.join(", "));
     stage.log(liar, Entry::Flush);
-    stage.forge(liar, stage.derived(liar, "export", &sent, link, &[link]));
+    let support = Vec::from_iter(is_offer.then_some(link));
+    stage.forge(liar, stage.derived(liar, "export", &sent, link, &support));
 }
 
 fn lie_unprompted(stage: &mut Stage, to: usize, cost: u32) {
@@ -85,8 +91,8 @@ fn later_news_and_silence_do_not_hide_the_lead() {
     let chatter = [300, 900, 1_500, 2_100, 2_700];
     let cases: [(u64, &[u64]); 4] =
         [(2_300, &[2_200]), (3_000, &chatter), (4_000, &[1_500, 3_500]), (8_000, &[])];
-    for (ms, news_ms) in cases {
-        let answer = held_back(ms, news_ms);
+    for (is_offer, (ms, news_ms)) in [true, false].into_iter().cartesian_product(cases) {
+        let answer = held_back(is_offer, ms, news_ms);
         assert_leads_to_the_withdrawal(&answer);
         assert_eq!(leads(&answer).iter().any(|lead| lead.0 == "r-4"), !news_ms.is_empty());
     }
@@ -172,13 +178,13 @@ fn a_senders_later_news_from_a_liar_hides_only_what_is_over_five_seconds_old() {
 #[test]
 fn minutes_of_news_leave_the_answer_complete() {
     let news_ms: Vec<_> = (1..=150).map(|second| second * 1_100).collect();
-    assert_leads_to_the_withdrawal(&held_back(166_000, &news_ms));
+    assert_leads_to_the_withdrawal(&held_back(true, 166_000, &news_ms));
 }
 
 #[test]
 fn a_step_that_was_held_back_for_too_long_to_search_has_its_lead_and_a_gap() {
-    assert_leads_to_the_withdrawal(&held_back(1_000_000, &[]));
-    let answer = held_back(1_100_000, &[]);
+    assert_leads_to_the_withdrawal(&held_back(true, 1_000_000, &[]));
+    let answer = held_back(true, 1_100_000, &[]);
     assert!(matches!(&answer.missing[..], [gap] if gap.node == "r-2"), "{:#?}", answer.missing);
     assert!(leads(&answer).contains(&("r-0", Kind::Retract, ORIGIN)));
 }
