@@ -23,8 +23,8 @@ passed the receiver's test too.
 
 **Wrong guess.** Comparing only the two ends of the burst misses a filter that was set and lifted within it.
 
-**Still open.** A better offer that never came, because a node on its way stood still, leaves no record at the node that is asked. `why`
-does not show that node (`known_issue_a_better_offer_that_never_came_is_not_explained`).
+**Fixed later.** A better offer that never came, because a node on its way stood still, leaves no record at the node that is asked. `why`
+did not show that node, and [now does](an-offer-that-never-came.md).
 
 **What failed.** An edge to the removal that came first can close a circle, which made a healthy answer unverified. It is now only `behind`.
 
