@@ -22,6 +22,9 @@ export class Lanes {
   #path = [];
   /** The vertex whose path is shown. @type {Vertex | undefined} */
   through;
+  // `messages` shows each hop's send and receive. It is off because verified ones hide the steps
+  // that decide. Turn it on to see when a message left and arrived. The gain was not measured, and
+  // it has no journal entry.
   /** @type {Parameters<Graph["fold"]>[1]} */
   #wanted = { opened: new Set(), messages: false };
 

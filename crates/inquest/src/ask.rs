@@ -31,6 +31,10 @@ pub enum Command {
         node: Option<String>,
         tuple: Option<String>,
         /// Give the whole trail of the last change, with nothing folded
+        // Shows every step behind one change. Off because that trail is large and often misses the
+        // cause: on 80 nodes it had 2,730 vertices and named the withdrawal in 11 of 24 answers,
+        // against 16 vertices and 48 of 48 (journal/bursts.md). Turn it on when the last step
+        // itself is in doubt.
         #[arg(long)]
         last: bool,
         /// Explain the last change of this kind
@@ -47,6 +51,8 @@ pub enum Command {
         #[command(flatten)]
         about: About,
         /// Explain why it never went away
+        // Asks the opposite question, so it is off. Turn it on for a tuple that stands and should
+        // not. The gain was not measured; journal/gone-by-key-alone.md has how it searches.
         #[arg(long)]
         gone: bool,
     },
@@ -112,6 +118,8 @@ pub struct Options {
 #[derive(clap::Args)]
 struct Handling {
     /// Write the answer with its proofs, for `check` and `show`
+    // Lets anyone check the answer offline. Off because it writes a file, of 20.8 MB for 49,571
+    // vertices (journal/gateway.md). Turn it on for a postmortem, or before logs expire.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     #[command(flatten)]
@@ -121,6 +129,9 @@ struct Handling {
 #[derive(clap::Args)]
 pub struct Via {
     /// Ask through `inquest serve` at this URL. A proof is still checked here
+    // Saves the handshakes and round trips to the nodes. Off because it needs a running gateway,
+    // and the proof is checked twice: a median of 100 to 277 ms against 29 to 49 ms for a warm
+    // asker (journal/gateway.md). Turn it on when the nodes are far away or out of reach.
     #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
     gateway: Option<String>,
     #[command(flatten)]

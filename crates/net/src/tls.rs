@@ -80,6 +80,9 @@ impl Dialer {
             _ => builder.with_client_cert_resolver(Arc::new(own_key)),
         };
         config.alpn_protocols = vec![named(protocol, self.cluster)];
+        // Resuming would shorten a reconnect; that gain was not measured. It is off at both ends,
+        // so that each connection proves its key against the current roster
+        // (journal/library-assumptions.md). Turn it on only if tickets end with a revocation.
         config.resumption = Resumption::disabled();
 
         let connect =

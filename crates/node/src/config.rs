@@ -31,8 +31,14 @@ pub struct Config {
     /// Where to listen, if not at the roster's address.
     pub listen: Option<SocketAddr>,
     /// The Unix socket of the application stream.
+    // Lets a local program give inputs and watch tables. Off unless the file sets it, because
+    // whoever can open it can write. Set it on nodes that run an application. The gain was not
+    // measured, and it has no journal entry.
     pub socket: Option<PathBuf>,
     /// Where to serve `/metrics` and `/ready`.
+    // Feeds alerts and readiness checks. Off unless the file sets it, because it has no
+    // authentication. Set it in production, on a private address. The gain was not measured, and it
+    // has no journal entry.
     pub metrics: Option<SocketAddr>,
 }
 

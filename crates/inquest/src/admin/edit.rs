@@ -67,6 +67,9 @@ pub enum Edit {
         #[arg(value_parser = public_key)]
         key: PublicKey,
         /// Let it give inputs too
+        // Lets the key change inputs and accept a loss. Off so that a leaked key can only read.
+        // Turn it on for those who operate the fleet. The gain was not measured, and it has no
+        // journal entry.
         #[arg(long)]
         write: bool,
     },

@@ -45,12 +45,21 @@ pub struct Options {
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=100_000))]
     pub qps: u32,
     /// incident, everyday: run the command line for each question, with nothing warm
+    // Adds the cost of starting and connecting: in 0.1.0 a median of 84 to 90 ms, against 25 to 32
+    // ms warm (journal/runs/release-1-question-figures.md). Off because a process for each question
+    // loads the machine that measures. Turn it on to see what an operator at a terminal waits.
     #[arg(long, conflicts_with = "round_trip_ms")]
     pub cold: bool,
     /// Ask over HTTP, and check each proof here. With no URL, starts `inquest serve`, as incident does anyway
+    // Adds the cost of HTTP and of a second check: in 0.1.0 a median of 49 to 69 ms, against 25 to
+    // 32 ms (journal/runs/release-1-question-figures.md). Off so that the other workloads time the
+    // asker alone. Turn it on to measure a gateway.
     #[arg(long, value_name = "URL", conflicts_with_all = ["cold", "round_trip_ms"])]
     pub gateway: Option<Option<String>>,
     /// incident: ask from this process over warm connections, with no gateway
+    // Leaves out the gateway's share of the wait. Off because a team in an incident shares a
+    // gateway. Turn it on to tell a slow gateway from a slow fleet. Its gain for this workload was
+    // not measured; journal/gateway.md has it for `everyday`.
     #[arg(long, conflicts_with_all = ["cold", "gateway"])]
     pub direct: bool,
     /// incident: the task graph of its jobs, as WfCommons JSON [default: a shuffle of 25 tasks]
@@ -63,18 +72,33 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub incidents: Option<PathBuf>,
     /// incident: also ask this many different wide questions at once
+    // Shows whether large answers hold up small ones. Off because they change the load that is
+    // measured. Turn it on after a change to how questions share an asker.
+    // journal/large-beside-small.md has the runs.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub beside_wide: u32,
     /// incident: freeze a quarter of the machines, all neighbours, for the whole run
+    // Measures answers in a large outage: on 300 nodes a median of 204 ms against 69 ms, and 27%
+    // without their cause (journal/runs/incident.md). Off because the usual run has every node up.
+    // Turn it on after a change to hedging or to gaps.
     #[arg(long)]
     pub silence_quarter: bool,
     /// everyday: let every node chase each withdrawal, which makes answers of thousands of vertices
+    // Gives much larger answers: up to 2,000 vertices on 64 nodes, against 445
+    // (journal/benchmark-design.md). Off because their size then grows with the fleet, so runs do
+    // not compare. Turn it on to measure a fleet with no filters.
     #[arg(long)]
     pub unbounded: bool,
     /// wide, deep: also estimate the published approach, which replays a log for each vertex
+    // Gives a baseline: 611 ms a vertex (journal/runs/release-1-question-figures.md). Off because
+    // it lengthens the run and measures nothing that users run. Turn it on to compare with that
+    // approach.
     #[arg(long)]
     pub published: bool,
     /// incident, everyday: kill every node of one machine during a burst
+    // Measures answers across a failure: on 300 nodes a p99 of 474 ms against 443 ms
+    // (journal/runs/incident.md). Off because the usual run has every node up. Turn it on after a
+    // change to how witnesses stand in.
     #[arg(long)]
     pub kill_machine: bool,
     /// wide, deep: about how large an answer is
@@ -96,12 +120,18 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
     pub repeats: u32,
     /// Added to each of the asker's round trips [default: 20 for deep, else 0]
+    // Stands in for a wide network. Off except for `deep`, whose wait is its round trips. Turn it
+    // on to estimate the wait from another site. The gain was not measured; journal/depth.md has
+    // the runs that use it.
     #[arg(long, value_name = "MS")]
     pub round_trip_ms: Option<u64>,
     /// old: how long the fleet records on each day of its past
     #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = value_parser!(u64).range(5..=80_000))]
     pub daily_s: u64,
     /// recover: delete the node's data before it restarts
+    // Adds the time to fetch the log from witnesses. Off because most restarts keep their disk.
+    // Turn it on to learn what replacing a disk takes. journal/copies-are-pulled-newest-first.md
+    // has the design; it does not measure this switch.
     #[arg(long)]
     pub wipe: bool,
 }

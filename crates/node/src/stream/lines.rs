@@ -34,6 +34,10 @@ struct Line<'a> {
     who: String,
     #[serde(default)]
     why: String,
+    // Confirms in about half a second, against one to two (docs/rules.md; the design is in
+    // journal/confirming-at-the-seal.md). Off because it closes a block early, and small blocks
+    // take more syncs and disk; that cost was not measured. Turn it on when someone waits for the
+    // write.
     #[serde(default)]
     urgent: bool,
     watch: Option<Vec<String>>,
