@@ -63,7 +63,7 @@ pub struct Answer {
     pub tuples: Vec<String>,
     /// `find`: who held each of `tuples`.
     pub nodes: Vec<String>,
-    /// Of the members: those that left during the window, and how far their logs count.
+    /// Of the members: those that are out but whose logs reach into the window, and how far their logs count.
     #[serde(skip)]
     pub leavers: Vec<(inquest_roster::NodeId, inquest_roster::Time)>,
     /// The latest changes in the window, oldest first.

@@ -23,6 +23,19 @@ fn a_retired_origin_still_explains_what_it_withdrew() {
 }
 
 #[test]
+fn a_window_that_is_older_than_the_cluster_has_the_changes_of_a_retired_node() {
+    let cluster = Cluster::line(5);
+    cluster.write("put", "r-4", "originate(10.4.0.0/16)");
+    cluster.run(&["roster", "retire", "r-4"]).ok();
+    cluster.write("put", "r-0", "link(r-1, 2)");
+    for place in [&[][..], &["--node", "r-4"]] {
+        let question = [&["changes", "originate(_)"], place].concat();
+        let ran = eventually(|| cluster.run(&question).tried());
+        assert!(ran.stdout.contains("originate(10.4.0.0/16)  at r-4"), "{ran}");
+    }
+}
+
+#[test]
 fn later_rosters_neither_open_nor_close_a_gap() {
     let cluster = Cluster::line(6);
     let exits = |at: &str, code| {

@@ -19,24 +19,59 @@ enum Vote {
     Under(u32),
     /// The log ends earlier, under this version.
     AtLeast(u32),
+    /// The log begins later, under this version.
+    AtMost(u32),
     Unread(Unread),
+}
+
+/// The rosters that give the members of a time. They differ while a change spreads.
+#[derive(Clone, Copy)]
+struct InForce<'w> {
+    /// What most nodes were under.
+    common: &'w Roster,
+    /// What the notaries may have been under, who confirm the writes of the nodes that it adds.
+    newest: &'w Roster,
+}
+
+impl InForce<'_> {
+    fn has(self, node: NodeId) -> bool {
+        self.common.is_active(node) || self.newest.is_active(node)
+    }
+}
+
+impl Vote {
+    fn has_reached(self, roster: &Roster) -> bool {
+        matches!(self, Self::Under(it) | Self::AtLeast(it) if it >= roster.version)
+    }
 }
 
 impl<'w> Graph<'w> {
     /// The nodes that were active at the end of the window. Empty while a finding is wanted.
     pub fn fleet(&mut self) -> Vec<NodeId> {
-        self.roster_at(self.question.scope.to).into_iter().flat_map(Roster::active).collect()
+        let Some(last) = self.in_force(self.question.scope.to) else { return Vec::new() };
+        last.newest.members().map(|(node, _)| node).filter(|&node| last.has(node)).collect()
     }
 
-    /// The nodes that were active in the window and no longer at its end, each with its
+    /// The nodes that are out at the end of the window and whose logs reach into it, each with its
     /// [end](Graph::end_of_excluded).
     pub fn leavers(&mut self) -> Vec<(NodeId, Time)> {
         let (scope, rosters) = (self.question.scope, self.cluster.rosters());
-        let last = self.roster_at(scope.to).filter(|it| it.active().count() < it.nodes.len());
-        let Some(last) = last else { return Vec::new() };
-        let Some(first) = self.roster_at(scope.from) else { return Vec::new() };
-        let leavers = rosters.left_between(first.version, last.version).into_iter();
-        leavers.map(|node| (node, self.end_of_excluded(node, last.version, scope.from))).collect()
+        let Some(last) = self.in_force(scope.to) else { return Vec::new() };
+        let version = last.newest.version;
+        let mut out = rosters.left_between(0, version);
+        out.retain(|&node| !last.has(node));
+        // A log that goes on after a readmission does not show where it had ended.
+        let has_end = |&node: &NodeId| {
+            rosters.is_excluded_since(node, version)
+                || rosters.end_before_return(node, version).is_some()
+        };
+        if !out.iter().all(has_end) {
+            let Some(first) = self.in_force(scope.from) else { return Vec::new() };
+            let left = rosters.left_between(first.common.version, version);
+            out.retain(|node| has_end(node) || left.contains(node));
+        }
+        let ends = out.into_iter().map(|it| (it, self.end_of_excluded(it, version, scope.from)));
+        ends.filter(|&(_, end)| end >= scope.from.max(Time(1))).collect()
     }
 
     /// How far the log goes of a node that `version` excludes: what it seals after a readmission does
@@ -65,41 +100,68 @@ impl<'w> Graph<'w> {
         self.members.extend(self.leavers.iter().map(|(node, _)| node));
     }
 
-    /// A roster with the members of a time. None while a finding is wanted.
+    /// None while a finding is wanted.
     ///
-    /// Each change of members holds once most of the nodes that it keeps have taken it up. An answer
-    /// is complete only with all of their logs, so no later node or roster can turn that vote.
-    fn roster_at(&mut self, time: Time) -> Option<&'w Roster> {
-        let versions = || self.cluster.rosters().versions();
-        let mut roster = versions().next()?;
-        let changes =
-            versions().tuple_windows().filter(|(old, new)| !old.active().eq(new.active()));
-        let changes = changes.map(|(_, new)| new).collect_vec();
-        let votes = if changes.is_empty() { BTreeMap::new() } else { self.votes(time)? };
+    /// Each change of members holds once most of the nodes that it keeps have taken it up. A node that
+    /// it adds counts sooner, once more of them have than can be liars. An answer is complete only with
+    /// all of their logs, so no later node or roster can turn that vote.
+    fn in_force(&mut self, time: Time) -> Option<InForce<'w>> {
+        let rosters = self.cluster.rosters();
+        let mut common = rosters.versions().next()?;
+        let changes = rosters.versions().tuple_windows();
+        let changes = changes.filter(|(old, new)| !old.active().eq(new.active()));
+        let mut changes = changes.map(|(_, new)| new).peekable();
+        let votes = if changes.peek().is_none() { BTreeMap::new() } else { self.votes(time)? };
+        let cast = |roster: &Roster| {
+            roster.active().filter_map(|node| Some((node, *votes.get(&node)?))).collect_vec()
+        };
+        while let Some(next) = changes.next_if(|next| self.is_carried(next, &cast(common), time)) {
+            common = next;
+        }
+        let (votes, liars) = (cast(common), rosters.duties_at(common.version)?.max_liars());
+        let mut newest = common;
         for next in changes {
-            let (mut lead, mut is_opposed, mut unread) = (0_isize, false, Vec::new());
-            for node in roster.active().filter(|&node| next.is_active(node)) {
-                match votes.get(&node) {
-                    Some(&(Vote::Under(it) | Vote::AtLeast(it))) if it >= next.version => lead += 1,
-                    Some(Vote::Under(_)) => (lead, is_opposed) = (lead - 1, true),
-                    Some(&Vote::Unread(error)) => unread.push((node, error)),
-                    Some(Vote::AtLeast(_)) | None => {}
+            let reached = votes.iter().filter(|(_, vote)| vote.has_reached(next)).count();
+            if reached <= liars {
+                let unread = votes.iter().filter(|(_, vote)| matches!(vote, Vote::Unread(_)));
+                if reached + unread.count() > liars {
+                    self.list_unread(&votes, time);
                 }
-            }
-            if lead.unsigned_abs() <= unread.len() {
-                for (node, error) in unread {
-                    self.unread(node, Task::Query(LogQuery::Version(time)), error, None);
-                }
-            }
-            if is_opposed && lead <= 0 {
                 break;
             }
-            roster = next;
+            newest = next;
         }
-        Some(roster)
+        Some(InForce { common, newest })
     }
 
-    /// A log that began later has no say, and nor has one that has lost that time.
+    /// Where the running nodes that it keeps have no majority, any log that is known to have been
+    /// under an earlier roster decides against it.
+    fn is_carried(&mut self, next: &Roster, votes: &[(NodeId, Vote)], time: Time) -> bool {
+        let (mut lead, mut is_opposed, mut unread) = (0_isize, false, 0);
+        for &(node, vote) in votes {
+            let weight = isize::from(next.is_active(node));
+            match vote {
+                _ if vote.has_reached(next) => lead += weight,
+                Vote::Under(_) => (lead, is_opposed) = (lead - weight, true),
+                Vote::AtMost(version) => is_opposed |= version < next.version,
+                Vote::Unread(_) => unread += weight,
+                Vote::AtLeast(_) => {}
+            }
+        }
+        if lead.abs() <= unread && (unread > 0 || !is_opposed) {
+            self.list_unread(votes, time);
+        }
+        lead > 0 || !is_opposed
+    }
+
+    fn list_unread(&mut self, votes: &[(NodeId, Vote)], time: Time) {
+        for &(node, vote) in votes {
+            if let Vote::Unread(error) = vote {
+                self.unread(node, Task::Query(LogQuery::Version(time)), error, None);
+            }
+        }
+    }
+
     fn votes(&mut self, time: Time) -> Option<BTreeMap<NodeId, Vote>> {
         let (task, wanted) = (Task::Query(LogQuery::Version(time)), self.wanted.len());
         let mut votes = BTreeMap::new();
@@ -109,6 +171,7 @@ impl<'w> Graph<'w> {
             } else {
                 match self.find(head.signer, &task) {
                     Some(Ok(&Finding::Version(_, Some(version)))) => Vote::Under(version),
+                    Some(Ok(&Finding::Version(first, None))) => Vote::AtMost(first),
                     Some(Err(error)) => Vote::Unread(error),
                     _ => continue,
                 }

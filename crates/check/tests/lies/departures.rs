@@ -3,8 +3,8 @@
 use inquest_check::answer::{Kind, Outcome};
 use inquest_check::{Answer, Question, Subject};
 use inquest_log::{Entry, Message, ResetReason};
-use inquest_roster::{Member, Standing};
-use inquest_rules::Engine;
+use inquest_roster::{Member, Standing, Time};
+use inquest_rules::{Engine, STANDARD};
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, key};
 
@@ -41,6 +41,15 @@ fn come_back(stage: &mut Stage, node: usize) {
     stage.close(1);
     (0..stage.nodes.len()).for_each(|node| stage.upgrade(node));
     stage.close(1_000);
+}
+
+fn add_a_node(stage: &mut Stage) {
+    stage.amend(|roster| {
+        let number = roster.nodes.len() as u8;
+        let (name, key) = (format!("r-{number}"), key(number).public());
+        let standing = Standing::Active;
+        roster.nodes.push(Member { name, key, standing, ..roster.nodes[0].clone() });
+    });
 }
 
 fn withdrawn_at(node: usize, links: &[(usize, usize, u32)]) -> Stage {
@@ -450,10 +459,7 @@ fn nodes_that_have_yet_to_start_are_gaps_only_since_they_were_added() {
     let past = fleet_questions(&stage);
     let before = past.each_ref().map(|question| answer(&stage, question));
     stage.close(1_000);
-    stage.amend(|roster| {
-        let (name, key) = ("r-5".to_owned(), key(5).public());
-        roster.nodes.push(Member { name, key, ..roster.nodes[0].clone() });
-    });
+    add_a_node(&mut stage);
     (0..5).for_each(|node| stage.upgrade(node));
     stage.close(1_000);
     for ((question, before), now) in past.iter().zip(before).zip(fleet_questions(&stage)) {
@@ -462,4 +468,83 @@ fn nodes_that_have_yet_to_start_are_gaps_only_since_they_were_added() {
         assert_eq!((after.digest, after.nodes), (before.digest, before.nodes));
         assert_eq!(answer(&stage, &now).missing[0].node, "r-5");
     }
+}
+
+fn members(stage: &Stage, from: Time, to: Time) -> Answer {
+    let mut question = stage.question(Subject::Members);
+    (question.scope.from, question.scope.to) = (from, to);
+    answer(stage, &question)
+}
+
+#[test]
+fn a_window_that_begins_before_the_cluster_has_the_nodes_that_left() {
+    for standing in EXCLUDED {
+        let mut stage = Stage::new(&[]);
+        stage.put(1, &format!("originate({PREFIX})"));
+        stage.wait(3);
+        exclude(&mut stage, 1, standing);
+        let (from, to) = (stage.now.minus_ms(600_000), stage.now.minus_ms(1));
+        let before = members(&stage, from, to);
+        assert!(before.complete && before.nodes.contains(&"r-1".into()), "{:?}", before.nodes);
+        readmit_noting(&mut stage, 1, standing == Standing::Retired);
+        assert_eq!(members(&stage, from, to).nodes, before.nodes);
+    }
+}
+
+#[test]
+fn the_time_before_the_cluster_has_its_founders() {
+    let mut stage = Stage::new(&[]);
+    let time = stage.now.minus_ms(600_000);
+    let before = members(&stage, time, time);
+    exclude(&mut stage, 1, Standing::Retired);
+    add_a_node(&mut stage);
+    let after = members(&stage, time, time);
+    assert!(after.complete && after.nodes == before.nodes, "{:?}", after.nodes);
+}
+
+#[test]
+fn nodes_that_had_yet_to_start_do_not_retire_those_that_were_running() {
+    let mut stage = Stage::of(3, STANDARD, &[]);
+    stage.put(1, &format!("originate({PREFIX})"));
+    stage.wait(1);
+    add_a_node(&mut stage);
+    (0..3).for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    let [find, ..] = fleet_questions(&stage);
+    stage.amend(|roster| (0..3).for_each(|node| roster.nodes[node].standing = Standing::Retired));
+    stage.join_new_nodes();
+    stage.nodes[..3].iter_mut().for_each(|node| node.is_dead = true);
+    stage.close(1_000);
+    let found = answer(&stage, &find);
+    assert!(found.complete && found.nodes == ["r-1"], "{found:#?}");
+}
+
+/// The others are cut off from the notaries, who confirm the new node's writes.
+#[test]
+fn a_new_node_counts_once_more_nodes_have_its_roster_than_can_be_liars() {
+    for (informed, holders) in [(1, &[][..]), (2, &["r-5"])] {
+        let mut stage = Stage::new(&[]);
+        add_a_node(&mut stage);
+        stage.join_new_nodes();
+        (0..informed).for_each(|node| stage.upgrade(node));
+        stage.put(5, &format!("originate({PREFIX})"));
+        stage.close(1_000);
+        let [find, _, members] = fleet_questions(&stage).map(|it| answer(&stage, &it));
+        assert!(find.complete && find.nodes == holders, "{find:#?}");
+        assert_eq!(members.nodes.len(), 5 + holders.len());
+    }
+}
+
+/// It is cut off with the notaries, who still confirm its writes.
+#[test]
+fn a_node_that_most_have_excluded_is_read_as_far_as_it_has_sealed() {
+    let mut stage = Stage::new(&[]);
+    stage.amend(|roster| roster.nodes[1].standing = Standing::Retired);
+    [0, 2, 3].into_iter().for_each(|node| stage.upgrade(node));
+    stage.close(1_000);
+    let from = stage.now;
+    stage.put(1, &format!("originate({PREFIX})"));
+    stage.close(1_000);
+    let window = members(&stage, from, stage.now.minus_ms(1));
+    assert!(window.complete && window.nodes.contains(&"r-1".into()), "{:?}", window.nodes);
 }
