@@ -20,4 +20,4 @@ among the first six in the line, at or since that tail, is retired.
 **Cost.** If the retired node never returns, the disowned branch stays on the spare's disk and the row stays a gap. Its writes had been logged again, and all of those copies were lost.
 A liar can disown a true tail, to the same effect on its own row.
 
-**What is left.** A spare that did not meet the owner between the two restores was never told. The test is `known_issue_so_does_one_whose_keeper_was_never_told_so`.
+**What is left.** A spare that did not meet the owner between the two restores was never told. It now [learns from the seal](spare-was-never-told.md).

@@ -42,6 +42,7 @@ impl Message {
                 )
                 | Self::Copy(CopyMessage::Adopt(_) | CopyMessage::Fetched(..))
                 | Self::Copy(CopyMessage::Tail(Some(_)) | CopyMessage::Stray(_))
+                | Self::Copy(CopyMessage::AskEnd(_) | CopyMessage::AskStart(_))
         )
     }
 

@@ -152,12 +152,12 @@ impl LogStore {
         self.0.folder.save(LAST_ROW_FILE, proof)
     }
 
-    /// Whether the owner has said that its log went on without the block that ends in `head`.
+    /// Whether the owner's log is known to have gone on without the block that ends in `head`.
     pub fn is_disowned(&self, head: &Head) -> io::Result<bool> {
         Ok(self.0.folder.load(DISOWNED_FILE)?.is_some_and(|root| root == head.root.0))
     }
 
-    /// Saves that word, in place of any earlier one.
+    /// Saves that, in place of any earlier such head.
     pub fn disown(&self, head: &Head) -> io::Result<()> {
         self.0.folder.save(DISOWNED_FILE, &head.root.0)
     }

@@ -1,6 +1,6 @@
 //! What owners and witnesses say to each other.
 
-use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId};
+use inquest_log::{Extension, Head, MAX_CONTENT_BYTES, Packed, PageId};
 use inquest_roster::{NodeId, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,13 @@ pub enum CopyMessage {
     Stray(Signed<Head>),
     /// "My log has gone on without that block."
     Disowned(Head),
+    /// "You are overdue, but if you run: where does your copy of this node's log end?"
+    AskEnd(NodeId),
+    End(NodeId, Option<Head>),
+    /// "From which head does this span of a sealed log go on?" Answered only if the sender has it.
+    AskStart(Span),
+    /// With the proof that the span's head extends it.
+    Start(NodeId, Head, Box<Extension>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

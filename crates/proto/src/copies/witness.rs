@@ -8,6 +8,7 @@ mod intake;
 mod last_row;
 mod lost_time;
 mod orphan;
+mod parting;
 mod refill;
 mod repair;
 mod replica;
@@ -141,6 +142,20 @@ impl Witness {
             }
             CopyMessage::Disowned(head) => {
                 return self.with_replica(from, now, out, |replica, _| replica.disowned(&head));
+            }
+            CopyMessage::AskEnd(owner) => {
+                let tail = self.shelf.pages(owner).and_then(|log| log.head());
+                Some(CopyMessage::End(owner, tail.map(|tail| tail.body)))
+            }
+            CopyMessage::End(owner, tail) => {
+                return self.with_replica(owner, now, out, |replica, _| replica.ends(from, tail));
+            }
+            CopyMessage::AskStart(span) if self.reader(from, now).has_credit(now) => {
+                self.reader(from, now).spend(0);
+                self.shelf.pages(span.owner).and_then(|log| parting::start_of(&span, &log))
+            }
+            CopyMessage::Start(owner, start, proof) => {
+                return self.with_replica(owner, now, out, |it, _| it.starts(&start, &proof));
             }
             CopyMessage::Fetched(fetch, blocks) => {
                 return self.with_replica(fetch.owner, now, out, |replica, context| {

@@ -34,11 +34,11 @@ fn so_it_does_if_its_keeper_is_retired_for_being_late() {
     seeds().for_each(|seed| suffer_a_mix(seed, true));
 }
 
-/// The owner, its first three witnesses and the keeper are all retired.
+/// The owner, its first three witnesses and the keeper are all retired. A present witness runs, but
+/// is overdue until an operator accepts the loss of its own log.
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_so_it_does_after_five_retirements() {
-    suffer_a_mix(852, true);
+fn so_it_does_after_five_retirements() {
+    [852, 899].into_iter().for_each(|seed| suffer_a_mix(seed, true));
 }
 
 /// The keeper is not named in the restored row, and its first writes are under the former key.

@@ -217,13 +217,19 @@ impl Trial {
 
     /// A spare keeps it through a restore of the fleet. The backups can be used again.
     pub(super) fn abandon_a_long_branch(&mut self) {
+        self.abandon_a_branch(400);
+        self.recover();
+    }
+
+    /// Gives the spare, which is still down.
+    pub(super) fn abandon_a_branch(&mut self, writes: usize) -> NodeId {
         let spare = self.back_up_before_a_spare();
         let copy = |host: &Host| host.backup.as_ref().map(MemoryDisk::backup);
         let backups: Vec<_> = self.world.hosts.iter().map(copy).collect();
-        self.churn(400);
+        self.churn(writes);
         self.restore_all_but(spare);
-        self.recover();
         self.world.hosts.iter_mut().zip(backups).for_each(|(host, backup)| host.backup = backup);
+        spare
     }
 
     /// Those of every roster version, so that no table is left.

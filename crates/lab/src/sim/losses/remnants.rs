@@ -158,15 +158,48 @@ fn a_branch_that_its_node_has_disowned_waits_for_a_retired_witness() {
 }
 
 #[test]
-#[should_panic(expected = "lost a write")]
-fn known_issue_so_does_one_whose_keeper_was_never_told_so() {
+fn so_does_one_whose_keeper_was_never_told_so() {
     let mut trial = Trial::of_plain_node(38);
-    trial.world.meddler = Box::new(|_, _, message| {
-        (!matches!(message, Message::Copy(CopyMessage::Disowned(_)))).then_some(message)
-    });
+    trial.hide_disowning();
     trial.abandon_a_long_branch();
     trial.restore_without_the_owner_and_a_witness(false);
     trial.assert_nothing_is_lost();
+}
+
+/// The spare returns only when the log is longer than its copy.
+#[test]
+fn so_does_one_that_looks_like_a_prefix_of_the_sealed_log() {
+    let mut trial = Trial::of_plain_node(38);
+    trial.hide_disowning();
+    let spare = trial.abandon_a_branch(0);
+    trial.run(30_000);
+    trial.recover();
+    assert!(trial.is_shorter_and_disowned(spare));
+    trial.restore_without_the_owner_and_a_witness(false);
+    trial.assert_nothing_is_lost();
+}
+
+/// The holders lie that the sealed log has another block where the spare's copy ends.
+#[test]
+fn a_true_prefix_is_not_taken_for_an_abandoned_branch() {
+    for lies in [false, true] {
+        let mut trial = Trial::of_plain_node(38);
+        let (spare, answers) = (trial.back_up_before_a_spare(), Arc::new(AtomicU32::new(0)));
+        let count = answers.clone();
+        trial.world.meddler = Box::new(move |_, to, mut message| {
+            if let Message::Copy(CopyMessage::Start(_, start, _)) = &mut message {
+                count.fetch_add(u32::from(to == spare), Ordering::Relaxed);
+                start.root.0[0] ^= u8::from(lies);
+            }
+            Some(message)
+        });
+        trial.world.act(Action::Stop(spare, Stop::Kill));
+        trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+        trial.world.nodes().filter(|&it| it != spare).for_each(|it| trial.world.start(it));
+        trial.run(46_000);
+        trial.recover();
+        assert!(answers.load(Ordering::Relaxed) > 0 && !trial.is_shorter_and_disowned(spare));
+    }
 }
 
 /// It is retired before the restore or after it, and restarts once it has seen the restored seals.
@@ -251,6 +284,20 @@ fn a_retired_keeper_cannot_draw_out_an_accepted_loss() {
 }
 
 impl Trial {
+    fn hide_disowning(&mut self) {
+        self.world.meddler = Box::new(|_, _, message| {
+            (!matches!(message, Message::Copy(CopyMessage::Disowned(_)))).then_some(message)
+        });
+    }
+
+    fn is_shorter_and_disowned(&self, keeper: NodeId) -> bool {
+        let process = self.world.hosts[keeper.index()].process.as_ref().unwrap();
+        let copy = process.node.shelf.pages(self.owner).unwrap();
+        let row = self.world.history.latest_seal().unwrap().row(self.owner).unwrap();
+        let tail = copy.head().unwrap().body;
+        tail.blocks < row.head.body.blocks && copy.is_disowned(&tail).unwrap()
+    }
+
     /// The witness has the only newer copy. It is retired, and started long afterwards.
     fn restore_without_the_owner_and_a_witness(&mut self, retires_owner: bool) {
         let (keeper, owner, witnesses) = (self.plain_witness(), self.owner, self.witnesses());

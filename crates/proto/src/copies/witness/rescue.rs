@@ -3,10 +3,11 @@
 //! Without a rollback nothing is offered: what was not sealed was never confirmed. Every keeper gives
 //! the owner the same time to answer, so that one with an abandoned branch has no head start.
 //! A spare lets the owner's witnesses speak first, and so waits for those that are down.
-//! A row takes only one branch. So one that the owner has disowned also waits for retired witnesses.
+//! A row takes only one branch. So one that the owner has [abandoned](Parting) also waits for retired witnesses.
 //! For an excluded owner, a keeper offers the [row that was sealed last](LastRow), if it has that.
 //! A retired owner offers the last row that it saw sealed, and nothing on its own signature.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inquest_check::{Certified, Row};
@@ -16,7 +17,9 @@ use inquest_seal::{Message, Report, has_lapsed, rescuers};
 use inquest_store::LogStore;
 
 use super::last_row::LastRow;
+use super::parting::Parting;
 use super::{Context, WitnessOutput};
+use crate::NEVER;
 use crate::copies::{CopyMessage, extension};
 
 /// An owner that answers none of this many questions in a row is gone.
@@ -33,30 +36,20 @@ pub(super) struct Rescue {
     rounds: u32,
     next_round: Time,
     pub last_row: LastRow,
-    /// The last tail that the owner has disowned.
-    disowned: Option<Head>,
+    pub parting: Parting,
+    /// When the copies end that overdue witnesses have, by their own word since that rollback.
+    ends: BTreeMap<NodeId, Time>,
 }
 
 impl Rescue {
     pub fn new(store: &LogStore) -> Self {
-        let tail = store.head().map(|tail| tail.body);
-        let disowned = tail.filter(|tail| store.is_disowned(tail).unwrap_or(true));
-        let last_row = LastRow::load(store);
-        Self { lost: Time(0), rounds: 0, next_round: Time(0), last_row, disowned }
+        let (last_row, parting) = (LastRow::load(store), Parting::load(store));
+        let ends = BTreeMap::new();
+        Self { lost: Time(0), rounds: 0, next_round: Time(0), last_row, parting, ends }
     }
 
-    /// The owner says that its log lacks `head`.
-    pub fn disowned(&mut self, head: &Head, store: &LogStore) {
-        if store.head().is_some_and(|tail| tail.body == *head)
-            && self.disowned.replace(*head) != Some(*head)
-            && let Err(error) = store.disown(head)
-        {
-            tracing::error!("{error}");
-        }
-    }
-
-    pub fn is_disowned(&self, store: &LogStore) -> bool {
-        store.head().is_some_and(|tail| Some(tail.body) == self.disowned)
+    pub fn witness_spoke(&mut self, witness: NodeId, tail: Option<Head>) {
+        self.ends.entry(witness).and_modify(|end| *end = tail.map_or(Time(0), |it| it.closed));
     }
 
     pub fn owner_spoke(&mut self) {
@@ -67,9 +60,11 @@ impl Rescue {
     pub fn tend(&mut self, store: &LogStore, context: &mut Context) {
         let Some(tail) = store.head() else { return };
         self.last_row.tend(store, context);
+        self.parting.tend(store, context);
         let Some(lost) = context.lost_seal else { return };
         if self.lost != lost {
             (self.lost, self.rounds, self.next_round) = (lost, 0, context.now);
+            self.ends.clear();
         }
         // A seal from before the rollback still has the row.
         let Some(seal) = context.last_seal().filter(|seal| seal.time() > lost) else {
@@ -96,8 +91,8 @@ impl Rescue {
             return;
         }
         let awaits_retired =
-            self.is_disowned(store) && has_retired_successor(&head, rosters, context.me);
-        if proof.is_none() && (awaits_retired || awaits_witness(seal, owner, context)) {
+            self.parting.is_disowned(store) && has_retired_successor(&head, rosters, context.me);
+        if proof.is_none() && (awaits_retired || self.awaits_witness(&head, seal, context)) {
             self.rounds = 0;
             context.recent_seal(LONG_PAUSE_MS);
             return;
@@ -125,16 +120,31 @@ impl Rescue {
             context.out.extend(rescuers(rosters, owner).map(offer));
         }
     }
+
+    /// Whether an overdue witness may have a later copy than `head`. One that only waits for its own
+    /// log can say that it has none.
+    fn awaits_witness(
+        &mut self,
+        head: &Signed<Head>,
+        seal: &Certified,
+        context: &mut Context,
+    ) -> bool {
+        let mut awaited = overdue_witnesses(seal, head.signer, context);
+        awaited.retain(|&node| *self.ends.entry(node).or_insert(NEVER) > head.body.closed);
+        awaited.iter().for_each(|&node| context.send(node, CopyMessage::AskEnd(head.signer)));
+        !awaited.is_empty()
+    }
 }
 
-/// Whether this node is only a spare, and a witness that the roster or the row names is down.
-fn awaits_witness(seal: &Certified, owner: NodeId, context: &Context) -> bool {
+/// If this node is only a spare, the overdue witnesses that the roster or the row names.
+fn overdue_witnesses(seal: &Certified, owner: NodeId, context: &Context) -> BTreeSet<NodeId> {
     let rosters = context.cluster.rosters();
     let named = seal.row(owner).into_iter().flat_map(|row| row.holders.iter().take(COPIES));
-    let witnesses: Vec<_> =
+    let mut witnesses: BTreeSet<_> =
         rosters.duties().witness_line(owner).take(COPIES).chain(named.copied()).collect();
-    let is_down = |&node: &NodeId| rosters.latest().is_active(node) && seal.is_overdue(node);
-    !witnesses.contains(&context.me) && witnesses.iter().any(is_down)
+    let is_spare = !witnesses.contains(&context.me);
+    witnesses.retain(|&node| is_spare && rosters.latest().is_active(node) && seal.is_overdue(node));
+    witnesses
 }
 
 /// Whether another node that may have kept the log since `tail`, as a witness or a spare, is retired.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::Evidence;
-use inquest_log::Head;
+use inquest_log::{Extension, Head};
 use inquest_roster::{COPIES, NodeId, Signed};
 use inquest_store::SignedBlock;
 
@@ -41,7 +41,17 @@ impl Replica {
     }
 
     pub fn disowned(&mut self, head: &Head) {
-        self.rescue.disowned(head, &self.store);
+        self.rescue.parting.disown(head, &self.store);
+    }
+
+    /// Takes an answer to [`CopyMessage::AskStart`].
+    pub fn starts(&mut self, start: &Head, proof: &Extension) {
+        self.rescue.parting.shown(start, proof, &self.store);
+    }
+
+    /// Takes an answer to [`CopyMessage::AskEnd`].
+    pub fn ends(&mut self, witness: NodeId, tail: Option<Head>) {
+        self.rescue.witness_spoke(witness, tail);
     }
 
     /// Asks an owner that makes no offers whether it is still there. One that is only slow, or has
@@ -74,7 +84,7 @@ impl Replica {
 
     pub fn adopted_by(&mut self, keeper: NodeId, tail: Option<Head>, context: &mut Context) {
         // The keeper would take a disowned branch for the owner's last.
-        let tail = tail.filter(|_| !self.rescue.is_disowned(&self.store));
+        let tail = tail.filter(|_| !self.rescue.parting.is_disowned(&self.store));
         if let Duty::Orphan(orphan) = &mut self.duty {
             orphan.answered(keeper, tail, &self.store, context);
         }
