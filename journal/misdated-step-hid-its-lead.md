@@ -19,5 +19,5 @@ Now, while there is no lead at a correct node, so are each sender's other bursts
 
 **Cost.** A look for each second, in silence too. Past 1,024 of them there is a permanent gap at the liar.
 
-**Still open.** A step that is dated late, or dated early with an accomplice that passes it on under that date. Each leaves the logs of a run in which that news was
-not the reason. Showing it would mean showing all older news, or news from after the lie. Both are `known_issue_…` tests.
+**Left open, and [fixed since](late-date-hid-its-lead.md).** A step that is dated late, or dated early with an accomplice that passes it on under that date. Each leaves the logs of a run in which that news was
+not the reason. Showing it would mean showing all older news, or news from after the lie.

@@ -156,8 +156,8 @@ fn news_that_ends_at_another_liar_does_not_hide_the_rest() {
 
 /// `r-1` passes on the withdrawal, and later a lie of `r-4`, which does not hear it.
 #[test]
-fn a_senders_later_news_from_a_liar_hides_only_what_is_over_five_seconds_old() {
-    for (ms, has_lead) in [(2_500, true), (5_500, false)] {
+fn a_senders_later_news_from_a_liar_does_not_hide_the_lead() {
+    for ms in [2_500, 5_500] {
         let mut stage = quiet(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (1, 4, 9)]);
         stage.reset(4, 1);
         stage.nodes[1].outgoing[4] = None;
@@ -169,9 +169,7 @@ fn a_senders_later_news_from_a_liar_hides_only_what_is_over_five_seconds_old() {
         stage.admit(2, &news);
         offer_falsely(&mut stage, 2);
         stage.deliver(2, 3);
-        let answer = ask(stage);
-        assert!(answer.complete, "{:#?}", answer.missing);
-        assert_eq!(leads(&answer).contains(&("r-0", Kind::Retract, ORIGIN)), has_lead, "{ms}");
+        assert_leads_to_the_withdrawal(&ask(stage));
     }
 }
 
@@ -189,23 +187,23 @@ fn a_step_that_was_held_back_for_too_long_to_search_has_its_lead_and_a_gap() {
     assert!(leads(&answer).contains(&("r-0", Kind::Retract, ORIGIN)));
 }
 
-/// The logs are those of a node that lied for no reason, or because of the later news.
 #[test]
-#[should_panic(expected = "the lead is hidden")]
-fn known_issue_a_step_that_is_dated_late_does_not_hide_the_lead() {
-    let mut stage = line();
-    withdraw(&mut stage, 2);
-    stage.close(2_000);
-    chatter(&mut stage);
-    offer_falsely(&mut stage, 2);
-    stage.deliver(2, 3);
-    assert_leads_to_the_withdrawal(&ask(stage));
+fn a_step_that_is_dated_late_does_not_hide_the_lead() {
+    for (ms, has_news) in [(2_000, true), (8_000, false), (8_000, true), (500_000, true)] {
+        let mut stage = line();
+        withdraw(&mut stage, 2);
+        stage.close(ms);
+        if has_news {
+            chatter(&mut stage);
+        }
+        offer_falsely(&mut stage, 2);
+        stage.deliver(2, 3);
+        assert_leads_to_the_withdrawal(&ask(stage));
+    }
 }
 
-/// The logs are those of a lie that came before the news, and of a correct `r-2` on a slow link.
 #[test]
-#[should_panic(expected = "the lead is hidden")]
-fn known_issue_an_accomplice_that_agrees_to_an_early_date_does_not_hide_the_lead() {
+fn an_accomplice_that_agrees_to_an_early_date_does_not_hide_the_lead() {
     let mut stage = line();
     offer_falsely(&mut stage, 1);
     stage.deliver(1, 2);
@@ -214,4 +212,26 @@ fn known_issue_an_accomplice_that_agrees_to_an_early_date_does_not_hide_the_lead
     withdraw(&mut stage, 1);
     stage.deliver(2, 3);
     assert_leads_to_the_withdrawal(&ask(stage));
+}
+
+#[test]
+fn an_input_that_the_liar_kept_back_is_a_lead() {
+    let mut stage = line();
+    stage.put(2, "link(r-1, 5)");
+    stage.close(8_000);
+    offer_falsely(&mut stage, 2);
+    stage.deliver(2, 3);
+    assert_eq!(leads(&ask(stage)), [("r-2", Kind::Input, "link(r-1, 5)")]);
+}
+
+#[test]
+fn old_news_that_was_passed_on_or_changed_nothing_is_no_lead() {
+    let mut stage = line();
+    chatter(&mut stage);
+    stage.wait(8);
+    offer_falsely(&mut stage, 2);
+    stage.deliver(2, 3);
+    let answer = ask(stage);
+    assert!(answer.complete && answer.names_a_liar(), "{:#?}", answer.missing);
+    assert_eq!(leads(&answer), []);
 }
