@@ -3,9 +3,10 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use inquest_check::Cluster;
 use inquest_net::{CallError, Dir, Request, Response};
 use inquest_query::screen::printable;
-use inquest_query::{AskError, Asker, resolve};
+use inquest_query::{AskError, Asker, resolve_at_node};
 use inquest_rules::find_node;
 
 use crate::exit;
@@ -23,8 +24,8 @@ pub struct Args {
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
-    let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
-    asker.locate(node).await;
+    let read = |cluster: &Cluster| Ok((find_node(cluster.roster(), &args.node)?, ()));
+    let (node, ()) = resolve_at_node(&asker, read).await?;
     let name = asker.cluster().roster().name(node);
     let request = Request::AcceptLoss { why: args.why };
     let Ok(reply) = tokio::time::timeout(PATIENCE, asker.client().call(node, &request)).await

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use inquest_check::Cluster;
 use inquest_net::{CallError, Change, Dir, Refusal, Request};
-use inquest_query::{AskError, Asker, BadQuery, resolve};
+use inquest_query::{AskError, Asker, BadQuery, resolve_at_node};
 use inquest_rules::{Kind, find_node};
 use tokio::time::timeout;
 
@@ -53,8 +53,7 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
         let changes: Result<Vec<_>, BadQuery> = args.tuples.iter().map(change).collect();
         Ok((find_node(roster, &args.node)?, changes?))
     };
-    let (node, changes) = resolve(&asker, parse).await?;
-    asker.locate(node).await;
+    let (node, changes) = resolve_at_node(&asker, parse).await?;
     // What fails at this point has not been sent.
     if let Ok(Err(error)) = timeout(GREETING, asker.client().call(node, &Request::Status)).await {
         Err(AskError::Call { node: asker.cluster().roster().name(node), error })?;

@@ -45,7 +45,7 @@ pub use early::with_early_cause;
 pub use fleet::{Fleet, HorizonState, NodeStatus, STALE_MS};
 pub use lane::{Size, in_front, in_lane};
 pub use query::{BadQuery, Query, Verb};
-pub use source::{Source, resolve};
+pub use source::{Source, resolve, resolve_at_node};
 pub use starved::{Starved, unless_starved};
 pub use typed::{Noted, Typed};
 pub use walking::{Inquiry, Stage};

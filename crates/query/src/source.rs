@@ -19,6 +19,11 @@ pub trait Source: Sync {
     /// The newest sealed instant. Getting it also brings [`Source::cluster`] up to date.
     fn horizon(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send;
 
+    /// Brings [`Source::cluster`] up to date, unless that was done a moment ago.
+    fn catch_up(&self) -> impl Future<Output = ()> + Send {
+        async { drop(self.horizon().await) }
+    }
+
     /// What `sealed` stands for in a window.
     fn newest_sealed(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send {
         self.horizon()
@@ -49,6 +54,7 @@ pub trait Source: Sync {
 }
 
 /// Reads what an operator typed, which may name something in a roster version yet to be learned.
+/// An address or a name with a domain may also stand for another node in that version.
 pub async fn resolve<T>(
     source: &impl Source,
     read: impl Fn(&Cluster) -> Result<T, BadQuery>,
@@ -57,7 +63,26 @@ pub async fn resolve<T>(
         Err(error) if error.may_need_newer_roster() && source.horizon().await.is_ok() => {
             read(&source.cluster())
         }
-        read => read,
+        Err(error) => Err(error),
+        Ok(_) => {
+            source.catch_up().await;
+            read(&source.cluster())
+        }
+    }
+}
+
+/// The same for an order to one node, which may know of a version that no seal has yet.
+pub async fn resolve_at_node<T>(
+    asker: &Asker,
+    read: impl Fn(&Cluster) -> Result<(NodeId, T), BadQuery>,
+) -> Result<(NodeId, T), BadQuery> {
+    let (mut node, _) = resolve(asker, &read).await?;
+    loop {
+        asker.locate(node).await;
+        let (meant, order) = read(&asker.cluster())?;
+        if std::mem::replace(&mut node, meant) == meant {
+            return Ok((node, order));
+        }
     }
 }
 
@@ -70,6 +95,10 @@ impl Source for Asker {
 
     async fn horizon(&self) -> Result<Time, AskError> {
         Ok(self.seal().await?.horizon())
+    }
+
+    async fn catch_up(&self) {
+        let _best_effort = self.seal_for(Time(0)).await;
     }
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {

@@ -230,7 +230,15 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
         return Err(word.mistake("a column is empty").hint("`_` matches anything"));
     }
     let text = match pasted::unquote(word.text) {
-        Some((content, len)) if len == word.text.len() => content,
+        Some((content, len)) if len == word.text.len() => match pasted::unknown_escape(word.text) {
+            None => content,
+            Some(c) => {
+                let mistake = word.mistake(format!("`\\{}` is no escape", c.escape_debug()));
+                return Err(
+                    mistake.hint(r"write a backslash as `\\`, and any other character as it is")
+                );
+            }
+        },
         _ => word.text.to_owned(),
     };
     let not_a = |what: &str| word.mistake(format!("`{}` is not {what}", text.escape_debug()));

@@ -45,6 +45,24 @@ fn a_node_joins_and_another_retires() {
     site.assert_nobody_is_accused();
 }
 
+/// By the old file, `r-1.ams` is `r-1` with a domain.
+#[test]
+fn an_old_roster_file_takes_no_new_node_for_another() {
+    let mut site = Site::running(4);
+    let (old_roster, address) = (fs::read(site.dir.roster_path()).unwrap(), site.free_address());
+    site.run(&["roster", "add", "r-1.ams", &address.to_string()]);
+    site.start("r-1.ams");
+    site.await_ready("r-1.ams");
+    let run_with_old_file = |arguments: &[&str]| {
+        fs::write(site.dir.roster_path(), &old_roster).unwrap();
+        site.run(arguments)
+    };
+    run_with_old_file(&["put", "r-1.ams", "originate(10.4.0.0/16)"]);
+    assert_eq!(site.run(&["find", "originate(_)"])["nodes"], json!(["r-1.ams"]));
+    let held = run_with_old_file(&["get", "r-1.ams", "originate(_)"]);
+    assert_eq!(held["tuples"], json!(["originate(10.4.0.0/16)"]));
+}
+
 #[test]
 fn a_node_stops_for_a_new_key_and_comes_back_with_it() {
     let mut site = routed(5);

@@ -29,19 +29,26 @@ pub fn find_node(roster: &Roster, text: &str) -> Result<NodeId, UnknownNode> {
     }
     let name = unpasted(text);
     let name = name.trim_end_matches([':', ',', '.']);
-    let short = name.split_once('.').filter(|(_, domain)| domain.contains(char::is_alphabetic));
+    // Beside `edge.fra`, what follows `edge.` may be another node's name, and not a domain.
+    let is_stem = |known: &str| roster.members().any(|(_, it)| after(known, &it.name).is_some());
+    let has_domain = |known: &str| {
+        after(known, name).is_some_and(|it| it.contains(char::is_alphabetic)) && !is_stem(known)
+    };
     let mut fitting = roster.members().filter(|(_, member)| {
         let host = member.address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']));
         let is = |known: &str| !name.is_empty() && known.eq_ignore_ascii_case(name);
-        is(&member.name)
-            || is(&member.address)
-            || host.is_some_and(is)
-            || short.is_some_and(|(short, _)| member.name.eq_ignore_ascii_case(short))
+        is(&member.name) || is(&member.address) || host.is_some_and(is) || has_domain(&member.name)
     });
     match (fitting.next(), fitting.next()) {
         (Some((node, _)), None) => Ok(node),
         _ => roster.find(name),
     }
+}
+
+/// What follows `stem` and a dot.
+fn after<'a>(stem: &str, name: &'a str) -> Option<&'a str> {
+    let (start, rest) = name.split_at_checked(stem.len())?;
+    rest.strip_prefix('.').filter(|_| start.eq_ignore_ascii_case(stem))
 }
 
 pub(super) fn is_blank(c: char) -> bool {
@@ -64,6 +71,13 @@ pub(super) fn unquote(text: &str) -> Option<(String, usize)> {
     let rest = &text[open.len_utf8()..];
     let (at, close) = rest.match_indices(closers).next()?;
     Some((rest[..at].to_owned(), open.len_utf8() + at + close.len()))
+}
+
+/// The first character after a backslash in a quoted text that is no quote or backslash.
+pub(super) fn unknown_escape(quoted: &str) -> Option<char> {
+    let mut chars = quoted.strip_prefix(['"', '\''])?.chars();
+    let mut escaped = std::iter::from_fn(|| chars.find(|&c| c == '\\').and_then(|_| chars.next()));
+    escaped.find(|c| !matches!(c, '\\' | '"' | '\''))
 }
 
 /// An address, perhaps with a port, brackets or an interface.
@@ -110,13 +124,13 @@ mod tests {
 
     fn read(text: &str) -> Result<String, String> {
         let member = |number| Member {
-            name: format!("r-{number}"),
+            name: ["r-0", "r-1", "r-2", "r-3", "edge", "edge.fra"][usize::from(number)].into(),
             key: PublicKey([number; 32]),
             address: format!("192.0.2.{}:740{number}", number.min(2)),
             standing: Standing::Active,
         };
         let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
-        let nodes = (0..4).map(member).collect();
+        let nodes = (0..6).map(member).collect();
         let roster = Roster { version: 0, nodes, operators, program, timing };
         let routing = include_str!("../../../../programs/routing.rules");
         let jobs = include_str!("../../../../programs/jobs.rules");
@@ -139,6 +153,10 @@ mod tests {
             ("[2001:DB8::1]:443", "route(2001:db8::1)"),
             ("route(*, R\u{2011}3)", "route(_, r-3, _, _)"),
             ("link(r-1.example.com)", "link(r-1)"),
+            ("link(edge.fra.example.com)", "link(edge.fra)"),
+            ("link(Edge.FRA)", "link(edge.fra)"),
+            ("link(Edge)", "link(edge)"),
+            (r#"done('C:\\temp \' \"')"#, r#"done("C:\\temp ' \"")"#),
             ("link(192.0.2.1)", "link(r-1)"),
             ("done(“Nightly”)", "done(Nightly)"),
             ("task(“a, b”, ‘c’)", "task(\"a, b\", c)"),
@@ -163,6 +181,9 @@ mod tests {
             "10.4.0.0 0.0.255.255",
             "link(192.0.2.2)",
             "link(r-1.1)",
+            "link(edge.fr)",
+            r#"done("C:\temp")"#,
+            r"done('caf\u00e9')",
         ] {
             assert!(read(text).is_err(), "{text}");
         }
