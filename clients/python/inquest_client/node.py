@@ -203,7 +203,11 @@ class _Connection:
         self.node: str = hello["node"]
 
     def send(self, line: dict[str, Any]) -> None:
-        text = json.dumps(line, separators=(",", ":")).encode() + b"\n"
+        try:
+            written = json.dumps(line, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+            text = written.encode() + b"\n"
+        except ValueError as error:
+            raise InquestError(f"cannot send that as JSON in UTF-8: {error}") from None
         if len(text) > MAX_LINE_BYTES:
             raise InquestError(f"a line holds at most {MAX_LINE_BYTES} bytes; split the batch")
         try:

@@ -87,6 +87,8 @@ class RealNodes(unittest.TestCase):
             node.put("orignate(10.0.0.0/8)").logged(PATIENCE)
         with self.assertRaisesRegex(InquestError, "no table `routes`"):
             node.watch("routes").next(PATIENCE)
+        with self.assertRaisesRegex(InquestError, "surrogate"):
+            node.put("job(x)", why="caf\udce9").logged(PATIENCE)
         mixed = node.put("originate(10.5.0.0/16)", 'finish("job", "task", 1)')
         self.assertEqual(list(mixed.logged(PATIENCE).rejected), [1])
         with self.assertRaisesRegex(InquestError, "cannot reach a node"):

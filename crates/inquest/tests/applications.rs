@@ -76,6 +76,28 @@ fn all_that_an_application_sent_is_logged_although_it_reads_no_reply() {
 }
 
 #[test]
+fn a_watch_gets_its_state_although_the_application_has_closed_its_sending_side() {
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    ["link", "job"].into_iter().for_each(|table| script.send(&json!({"watch": [table]})));
+    script.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    ["hello", "state", "state"].into_iter().for_each(|kind| drop(script.expect(kind)));
+    assert_eq!(script.0.read_line(&mut String::new()).unwrap(), 0);
+}
+
+#[test]
+fn the_error_for_a_text_that_is_not_unicode_has_its_batchs_id() {
+    let cluster = Cluster::line(2);
+    let mut script = Application::connect(&cluster);
+    script.expect("hello");
+    for why in [&br"caf\udce9"[..], b"caf\xe9"] {
+        let line = [br#"{"why":""#, why, br#"","changes":[],"id":7}"#, b"\n"].concat();
+        script.0.get_mut().write_all(&line).unwrap();
+        assert_eq!(script.expect("error")["id"], 7);
+    }
+}
+
+#[test]
 fn each_watch_gets_a_table_once_however_often_it_names_it() {
     let cluster = Cluster::line(2);
     cluster.write("put", "r-0", "originate(10.1.0.0/16)");

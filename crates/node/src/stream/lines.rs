@@ -43,6 +43,12 @@ struct Line<'a> {
     watch: Option<Vec<String>>,
 }
 
+/// Any line with an id, even if its texts are not Unicode.
+#[derive(Deserialize)]
+struct Numbered {
+    id: u64,
+}
+
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Edit<'a> {
@@ -107,8 +113,7 @@ impl Incoming {
             return Ok(Self::Blank);
         }
         let line: Line = serde_json::from_slice(text).map_err(|error| {
-            let loose = serde_json::from_slice::<serde_json::Value>(text);
-            let id = loose.ok().and_then(|line| line.get("id")?.as_u64());
+            let id = serde_json::from_slice(text).ok().map(|line: Numbered| line.id);
             Outgoing::error(id, &error.to_string())
         })?;
         let Line { id, who, why, urgent, .. } = line;

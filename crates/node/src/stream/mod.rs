@@ -206,7 +206,8 @@ async fn report_confirmed(
 
 /// Takes a line's changes only when the last is written, so a slow reader's backlog stays in its
 /// [`Subscription`], where it is bounded. Each watch costs a copy of its tables, so the next waits
-/// until that is written. No reply comes between the lines of one state.
+/// until that is written. No reply comes between the lines of one state. A watch's first state counts
+/// as its reply.
 async fn write(
     app: &App,
     mut writer: OwnedWriteHalf,
@@ -214,12 +215,12 @@ async fn write(
     mut watches: mpsc::Receiver<Vec<TableId>>,
 ) -> io::Result<()> {
     let (mut watched, mut batch) = (None::<Subscription>, Vec::new());
-    let (mut awaits_state, mut is_in_state) = (false, false);
-    loop {
+    let (mut awaits_state, mut is_in_state, mut has_replied) = (false, false, false);
+    while !has_replied || awaits_state || is_in_state || !watches.is_empty() {
         tokio::select! {
             biased;
-            count = replies.recv_many(&mut batch, MAX_QUEUED), if !is_in_state => match count {
-                0 => return Ok(()),
+            count = replies.recv_many(&mut batch, MAX_QUEUED), if !is_in_state && !has_replied => match count {
+                0 => has_replied = true,
                 _ => writer.write_all(&text(batch.drain(..))?).await?,
             },
             Some(tables) = watches.recv(), if !awaits_state && !is_in_state => {
@@ -229,11 +230,13 @@ async fn write(
                 (awaits_state, is_in_state) = (false, matches!(part, Part::State { more: true, .. }));
                 writer.write_all(&text([Outgoing::update(&part, &app.cluster())])?).await?;
                 if matches!(part, Part::Abandoned) {
-                    return Ok(());
+                    break;
                 }
             }
+            else => break,
         }
     }
+    Ok(())
 }
 
 fn text(lines: impl IntoIterator<Item = Outgoing>) -> io::Result<Vec<u8>> {
