@@ -179,6 +179,10 @@ mod tests {
             "Mon 04 Jan 2027 04:12:07 AM CET",
             "Mon, 04 Jan 2027 03:12:07 +0000",
             "2027-01-04 03:12:07 +0000 UTC",
+            "2027-01-04 04:12:07.000 +0100 CET",
+            "2027-01-03 22:12:07 -0500 EST",
+            "2027-01-04 11:12:07 +0800 CST",
+            "2027-01-04 04:12:07 +0100 CET Europe/Paris",
             "2027-01-04 05:12:07 UTC+2",
             "2027-01-04 04:12:07 CET (UTC +1)",
             "Mon, 04 Jan 2027 11:12:07 +0800 (SGT)",
@@ -219,6 +223,13 @@ mod tests {
             ("03:12:07-03:12:30", "not a time"),
             ("03:12+01:00 +05:00", "not a time"),
             ("03:12 +0000 -0500", "not a time"),
+            ("03:12 +0100 EST", "EST means -05:00, so it and +01:00 disagree"),
+            ("2026-07-04 03:12 -0400 EST", "disagree"),
+            ("03:12 +0100 CEST", "disagree"),
+            ("03:12 +0100 EST Europe/Berlin", "disagree"),
+            ("03:12 EST Asia/Tokyo", "disagree"),
+            ("2027-01-03 +0100 EST", "disagree"),
+            ("2027-01-03 +0100 Asia/Tokyo", "disagree"),
             ("03:12 CET UTC", "not a time"),
             ("03:12 +0100 UTC", "not a time"),
             ("2027-01-04T03:12+00:00[Asia/Tokyo]", "disagree"),
@@ -262,8 +273,16 @@ mod tests {
 
     #[test]
     fn what_looks_like_a_range_is_never_an_offset_silently() {
-        assert!(read("03:00-04:00", WINTER).unwrap().note.unwrap().contains("--from"));
+        for text in ["03:00-04:00", "today 01:00-02:00", "Jan 3 01:00-02:00"] {
+            assert!(read(text, WINTER).unwrap().note.unwrap().contains("--from"), "{text}");
+        }
         assert_eq!(read("2027-01-04T03:00-04:00", WINTER).unwrap().note, None);
+    }
+
+    #[test]
+    fn an_unknown_word_beside_an_offset_is_never_ignored_silently() {
+        assert!(read("03:12 +0100 rael", WINTER).unwrap().note.unwrap().contains("RAEL"));
+        assert_eq!(read("03:12 +0100 CET", WINTER).unwrap().note, None);
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub(super) struct Stamp {
     weekday: Option<Weekday>,
     clock: Option<civil::Time>,
     has_seconds: bool,
+    /// Whether the date and the time of day are one word.
+    is_joined: bool,
     zone: Zone,
 }
 
@@ -43,11 +45,14 @@ impl Stamp {
         let Some(clock) = self.clock else {
             let date = date.ok_or(Reason::Unreadable)?;
             let next = date.tomorrow().map_err(|_| Reason::Unreadable)?;
+            // The clocks may have changed during the day.
+            let agrees_on = |day: Date| self.zone.check_agreement(day.into());
+            agrees_on(next).or_else(|_| agrees_on(date))?;
             let (first, end) = (self.zone.start_of(date, now)?, self.zone.start_of(next, now)?);
             return Ok(When {
                 first: first.into(),
                 last: Time::from(end).minus_ms(1),
-                note: None,
+                note: self.zone.note(date.into()),
                 clock: None,
                 is_relative: false,
             });
@@ -58,13 +63,15 @@ impl Stamp {
         };
         let first = Time::from(first);
         let last = if self.has_seconds { first } else { first.plus_ms(MINUTE_MS - 1) };
-        let note = note.into_iter().chain(self.range_note()).reduce(|a, b| format!("{a}; {b}"));
+        let notes = [note, self.range_note(), self.zone.note(date.unwrap_or(today).into())];
+        let note = notes.into_iter().flatten().reduce(|a, b| format!("{a}; {b}"));
         Ok(When { first, last, note, clock: None, is_relative: false })
     }
 
-    /// `03:00-04:00` looks like two times of day.
+    /// `03:00-04:00` looks like two times of day. A log's stamp has a date, and seconds or a `T`.
     fn range_note(&self) -> Option<String> {
-        let offset = self.zone.range_like.as_ref().filter(|_| self.date.is_empty())?;
+        let is_logged = self.date.len() > 1 && (self.has_seconds || self.is_joined);
+        let offset = self.zone.range_like.as_ref().filter(|_| !is_logged)?;
         Some(format!("{offset} is read as an offset from UTC; give a range with --from and --to"))
     }
 
@@ -99,6 +106,7 @@ impl Stamp {
             None => ("", word),
         };
         self.take_date(date);
+        self.is_joined = !date.is_empty();
         let end = rest.find(|c: char| !c.is_ascii_digit() && !":.,".contains(c));
         let (clock, rest) = rest.split_at(end.unwrap_or(rest.len()));
         let padding = if clock.find(':')? == 1 { "0" } else { "" };

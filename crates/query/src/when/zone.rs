@@ -50,18 +50,43 @@ impl Zone {
 
     /// The offsets at which clocks showed `at`, earliest instant first. None if they skipped it.
     pub fn offsets(&self, at: DateTime, now: &Zoned) -> Result<Vec<Offset>, Reason> {
+        self.check_agreement(at)?;
         match (self.offset, &self.named, &self.abbreviation) {
-            (Some(offset), Some(zone), _)
-                if self.has_number && !offsets_in(zone, at).contains(&offset) =>
-            {
-                Err(Reason::Impossible("its offset and its zone disagree".to_owned()))
-            }
             (Some(offset), ..) => Ok(vec![offset]),
             (None, zone, Some(abbreviation)) => {
                 Ok(vec![abbreviated(abbreviation, zone.as_ref().unwrap_or(now.time_zone()), at)?])
             }
             (None, zone, None) => Ok(offsets_in(zone.as_ref().unwrap_or(now.time_zone()), at)),
         }
+    }
+
+    /// The same zone may be given in up to three ways. `Z` beside a name is no contradiction.
+    pub fn check_agreement(&self, at: DateTime) -> Result<(), Reason> {
+        let number = self.offset.filter(|_| self.has_number);
+        let mut offsets = number.map(|offset| vec![offset]);
+        if let Some(in_zone) = self.named.as_ref().map(|zone| offsets_in(zone, at)) {
+            if number.is_some_and(|offset| !in_zone.contains(&offset)) {
+                return Err(Reason::Impossible("its offset and its zone disagree".to_owned()));
+            }
+            offsets.get_or_insert(in_zone);
+        }
+        let (Some(offsets), Some(name)) = (offsets, &self.abbreviation) else { return Ok(()) };
+        let meant = meanings(name, at);
+        if meant.is_empty() || meant.iter().any(|offset| offsets.contains(offset)) {
+            return Ok(());
+        }
+        let other = number.map_or("its zone".to_owned(), Self::show);
+        Err(Reason::Impossible(format!(
+            "{name} means {}, so it and {other} disagree; leave one out",
+            either(&meant)
+        )))
+    }
+
+    /// Some logs explain an offset by an abbreviation that the time zone database lacks.
+    pub fn note(&self, at: DateTime) -> Option<String> {
+        let name = self.abbreviation.as_ref().filter(|_| self.has_number)?;
+        let note = format!("{name} is no known zone, so only the offset counts");
+        meanings(name, at).is_empty().then_some(note)
     }
 
     pub fn today(&self, now: &Zoned) -> Date {
@@ -113,31 +138,39 @@ fn offsets_in(zone: &TimeZone, at: DateTime) -> Vec<Offset> {
 }
 
 /// What an abbreviation meant at that time in the reader's own zone, or else in all that used it.
-/// People write PST in summer too, when only Manila does. So the other season's meanings count.
 fn abbreviated(name: &str, own: &TimeZone, at: DateTime) -> Result<Offset, Reason> {
-    let meaning = |zone: &TimeZone, at| {
-        offsets_in(zone, at).into_iter().find(|offset| {
-            let instant = offset.to_timestamp(at);
-            instant.is_ok_and(|t| zone.to_offset_info(t).abbreviation().eq_ignore_ascii_case(name))
-        })
-    };
-    if let Some(offset) = meaning(own, at) {
+    if let Some(offset) = meaning(name, own, at) {
         return Ok(offset);
     }
-    let meanings = |at| {
-        let zones = tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok());
-        zones.filter_map(|zone| meaning(&zone, at)).collect_vec()
-    };
-    let mut offsets = meanings(at);
-    if !offsets.is_empty() {
-        offsets.extend(meanings(at.saturating_sub(6.months())));
+    if in_every_zone(name, at).next().is_none() {
+        return Err(Reason::Impossible(format!("no zone was called {name} on {}", at.date())));
     }
-    match offsets.into_iter().sorted().dedup().collect_vec()[..] {
-        [] => Err(Reason::Impossible(format!("no zone was called {name} on {}", at.date()))),
+    match meanings(name, at)[..] {
         [only] => Ok(only),
         ref several => {
-            let offsets = several.iter().map(|&offset| Zone::show(offset)).join(" or ");
-            Err(Reason::Ambiguous(format!("in place of {name}, write {offsets}")))
+            Err(Reason::Ambiguous(format!("in place of {name}, write {}", either(several))))
         }
     }
+}
+
+/// People write PST in summer too, when only Manila does. So the other season's meanings count.
+fn meanings(name: &str, at: DateTime) -> Vec<Offset> {
+    let seasons = [at, at.saturating_sub(6.months())];
+    seasons.into_iter().flat_map(|at| in_every_zone(name, at)).sorted().dedup().collect()
+}
+
+fn in_every_zone(name: &str, at: DateTime) -> impl Iterator<Item = Offset> {
+    let zones = tz::db().available().filter_map(|zone| TimeZone::get(zone.as_str()).ok());
+    zones.filter_map(move |zone| meaning(name, &zone, at))
+}
+
+fn meaning(name: &str, zone: &TimeZone, at: DateTime) -> Option<Offset> {
+    offsets_in(zone, at).into_iter().find(|offset| {
+        let instant = offset.to_timestamp(at);
+        instant.is_ok_and(|t| zone.to_offset_info(t).abbreviation().eq_ignore_ascii_case(name))
+    })
+}
+
+fn either(offsets: &[Offset]) -> String {
+    offsets.iter().map(|&offset| Zone::show(offset)).join(" or ")
 }
