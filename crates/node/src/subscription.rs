@@ -8,7 +8,7 @@ mod feed;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inquest_proto::{Change, Input};
 use inquest_rules::TableId;
@@ -24,6 +24,8 @@ use crate::stop::Stopped;
 /// No copy of the state is made while there are so many unread ones, with so many tuples in all.
 const MAX_COPIES: usize = 2;
 const MAX_COPIED_TUPLES: usize = 1_000_000;
+/// A running node has a review about once a second. Nobody could read in any time beyond this.
+const REVIEWS_APART: Duration = Duration::from_secs(2);
 
 pub struct Subscription {
     subscribers: Arc<Subscribers>,
@@ -55,6 +57,7 @@ struct Feeds {
     copies: Vec<Weak<Vec<Change>>>,
     /// How many changes there have been.
     published: usize,
+    reviewed: Option<Instant>,
 }
 
 impl Subscription {
@@ -69,7 +72,7 @@ impl Subscription {
         let mut feeds = subscribers.0.lock();
         let id = feeds.next_id();
         feeds.by_id.insert(id, Feed::new(tables.clone(), filled.clone()));
-        feeds.ask_for_copy(&inboxes, Instant::now());
+        feeds.ask_for_copy(&inboxes);
         drop(feeds);
         Self { subscribers, inboxes, stopped, id, tables, filled }
     }
@@ -136,12 +139,23 @@ impl Subscribers {
         let tables = Slice::of_each_table(copy);
         feeds.by_id.values_mut().for_each(|feed| feed.start(&copied, &tables, now));
         drop(tables);
-        feeds.ask_for_copy(inboxes, now);
+        feeds.ask_for_copy(inboxes);
     }
 
-    /// Call now and then, for subscribers that wait until others have read their copies.
+    /// Call about once a second, for subscribers that wait until others have read their copies.
     pub fn review(&self, inboxes: &Inboxes, now: Instant) {
-        self.0.lock().ask_for_copy(inboxes, now);
+        let feeds = &mut *self.0.lock();
+        if let Some(stopped) = feeds.reviewed.replace(now).map(|last| last + REVIEWS_APART) {
+            feeds.by_id.values_mut().for_each(|feed| feed.excuse(stopped, now));
+        }
+        let is_awaited = feeds.by_id.values().any(|feed| feed.awaited_tables().is_some());
+        if is_awaited && feeds.asked.is_none() && !feeds.has_room() {
+            // One copy leaves room for another. Sparing it keeps slow readers from ousting each
+            // other for ever.
+            let spared = feeds.by_id.values().filter_map(|feed| feed.copy_being_read(now)).min();
+            feeds.by_id.values_mut().for_each(|feed| feed.drop_state_if_overdue(spared, now));
+        }
+        feeds.ask_for_copy(inboxes);
     }
 
     /// Makes every subscriber start again from the whole state.
@@ -175,23 +189,17 @@ impl Feeds {
         let feed = self.by_id.get_mut(&id)?;
         let part = feed.take(most, now);
         if feed.awaited_tables().is_some() {
-            self.ask_for_copy(inboxes, now);
+            self.ask_for_copy(inboxes);
         }
         part
     }
 
-    fn ask_for_copy(&mut self, inboxes: &Inboxes, now: Instant) {
+    fn ask_for_copy(&mut self, inboxes: &Inboxes) {
         let mut awaited = self.by_id.values().filter_map(Feed::awaited_tables).peekable();
         if self.asked.is_some() || awaited.peek().is_none() {
             return;
         }
         let tables = awaited.flatten().copied().unique().collect_vec();
-        if !self.has_room() {
-            // One copy leaves room for another. Sparing it keeps slow readers from ousting each
-            // other for ever.
-            let spared = self.by_id.values().filter_map(|feed| feed.copy_being_read(now)).min();
-            self.by_id.values_mut().for_each(|feed| feed.drop_state_if_overdue(spared, now));
-        }
         if self.has_room() {
             let id = self.next_id();
             self.asked = Some((id, tables.clone()));

@@ -146,6 +146,14 @@ impl Feed {
         }
     }
 
+    /// The node did not run from `stopped` until `now`, so that is no part of the time to read.
+    pub fn excuse(&mut self, stopped: Instant, now: Instant) {
+        let Some(state) = &mut self.state else { return };
+        let lost_since = |time: Instant| now.saturating_duration_since(stopped.max(time));
+        state.due += lost_since(state.copied);
+        state.last_read = state.last_read.map(|read| read + lost_since(read));
+    }
+
     /// When its copy was made, unless it has stalled.
     pub fn copy_being_read(&self, now: Instant) -> Option<Instant> {
         let state = self.state.as_ref()?;

@@ -70,8 +70,11 @@ impl Node {
         follower
     }
 
+    /// The node runs until `now`.
     fn review_at(&self, now: Instant) {
-        self.subscribers.review(&self.inboxes, now);
+        let last = self.subscribers.0.lock().reviewed.unwrap_or(now);
+        let earlier = (1..).map(|seconds| last + MOMENT * seconds).take_while(|&it| it < now);
+        earlier.chain([now]).for_each(|time| self.subscribers.review(&self.inboxes, time));
     }
 }
 
@@ -164,6 +167,22 @@ fn the_oldest_copy_that_is_being_read_is_finished_however_slowly() {
         assert!(matches!(other.take(1), Some(Part::Abandoned)));
         assert_eq!(state(&slow, usize::MAX), (node.changes(0, 4..tuples), false));
     }
+}
+
+#[test]
+fn a_pause_of_the_node_is_not_held_against_its_watchers() {
+    let (node, tuples) = (Node::new(), MAX_COPIED_TUPLES / 2);
+    let reading = [(); 2].map(|()| (node.subscribe(&[0]), node.copy(tuples)).0);
+    let (_waiting, paused) = (node.subscribe(&[1]), Instant::now());
+    assert!(reading.iter().all(|it| state(it, 1).1));
+    node.review_at(paused);
+    let woke = paused + 6 * READING_TIME;
+    node.subscribers.review(&node.inboxes, woke);
+    for watcher in &reading {
+        assert!(matches!(watcher.take_at(1, woke), Some(Part::State { more: true, .. })));
+    }
+    node.review_at(woke + READING_TIME + MOMENT);
+    assert!(matches!(reading[1].take(1), Some(Part::Abandoned)), "its time runs again");
 }
 
 #[test]
