@@ -16,4 +16,4 @@ seconds on many cores outweigh it.
 
 **Cost.** At a gateway with other questions, or on a system without `/proc/self/task/*/schedstat`, every gap for time has `retry`.
 
-**What is left.** A question that misses its limit by under a third may still be finished by a second try, and any may be by a faster machine.
+**What is left.** A faster machine may finish any question. One that missed its limit by under a third was [fixed later](permanent-after-three-quarters.md).

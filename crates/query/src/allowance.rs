@@ -1,7 +1,7 @@
 //! What one question may spend. Past that, all that it has not checked is a gap.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use inquest_check::Cut;
@@ -17,7 +17,8 @@ const LAST_START: Duration = Duration::from_secs(50);
 const QUESTION_TIME: Duration = Duration::from_secs(90);
 /// Less, so that one log that is huge or served drop by drop leaves time for the others.
 const JOB_TIME: Duration = Duration::from_secs(40);
-/// A lack of time would come again only if the checks ran freely for this much of it.
+/// Checks that have run freely for this much of their time may make up for the rest. Only then
+/// would a lack of time come again.
 const FREE_SHARE: f64 = 0.75;
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 
@@ -31,10 +32,20 @@ pub(crate) struct Deadlines {
 /// For one attempt. Clones are spent together.
 #[derive(Clone)]
 pub(crate) struct Allowance {
-    deadline: Instant,
+    attempt: Arc<Term>,
+    /// Of the question.
+    end: Instant,
     is_ended: Arc<AtomicBool>,
     /// For how long the checks have had the machine, and not waited for anything.
     free_ms: Arc<AtomicU64>,
+}
+
+/// The time of an attempt or a job.
+struct Term {
+    began: Instant,
+    allowed: Duration,
+    free_before_ms: u64,
+    cut: OnceLock<Cut>,
 }
 
 /// See [`Allowance::until_dropped`].
@@ -51,8 +62,14 @@ impl Deadlines {
     }
 
     pub fn attempt(self) -> Allowance {
-        let deadline = self.end.min(Instant::now() + ATTEMPT_TIME);
-        Allowance { deadline, is_ended: Arc::default(), free_ms: Arc::default() }
+        let attempt = Arc::new(Term::starting_now(ATTEMPT_TIME, 0));
+        Allowance { attempt, end: self.end, is_ended: Arc::default(), free_ms: Arc::default() }
+    }
+}
+
+impl Term {
+    fn starting_now(allowed: Duration, free_before_ms: u64) -> Self {
+        Self { began: Instant::now(), allowed, free_before_ms, cut: OnceLock::new() }
     }
 }
 
@@ -64,10 +81,10 @@ impl Allowance {
         loop {
             sleep(SAMPLE_EVERY).await;
             let (now, times) = (Instant::now(), cpu());
-            let span = now - last.0;
-            if times.zip(last.1).is_some_and(|(times, earlier)| times.ran_freely(earlier, span)) {
+            if let Some((times, earlier)) = times.zip(last.1) {
                 // A late sample may follow a pause of the whole process.
-                self.free_ms.fetch_add(span.min(2 * SAMPLE_EVERY).as_millis() as u64, Relaxed);
+                let free = times.free_time(earlier, (now - last.0).min(2 * SAMPLE_EVERY));
+                self.free_ms.fetch_add(free.as_millis() as u64, Relaxed);
             }
             last = (now, times);
         }
@@ -76,7 +93,7 @@ impl Allowance {
     /// None until it is spent. Time that went to other work, a pause or slow sources says nothing
     /// about the question's size.
     pub fn cut(&self) -> Option<Cut> {
-        let is_late = || self.late(self.deadline, ATTEMPT_TIME, 0);
+        let is_late = || self.late(&self.attempt);
         self.is_ended.load(Relaxed).then_some(Cut::TooLarge).or_else(is_late)
     }
 
@@ -92,16 +109,21 @@ impl Allowance {
 
     /// The same for a job that starts now.
     pub fn for_job(&self) -> impl Fn() -> Option<Cut> + Send + Sync + use<> {
-        let (whole, deadline) = (self.clone(), Instant::now() + JOB_TIME);
-        let free_before_ms = self.free_ms.load(Relaxed);
-        move || whole.cut().or_else(|| whole.late(deadline, JOB_TIME, free_before_ms))
+        let (whole, job) = (self.clone(), Term::starting_now(JOB_TIME, self.free_ms.load(Relaxed)));
+        move || whole.cut().or_else(|| whole.late(&job))
     }
 
-    fn late(&self, deadline: Instant, allowed: Duration, free_before_ms: u64) -> Option<Cut> {
-        (Instant::now() > deadline).then(|| {
-            let free = Duration::from_millis(self.free_ms.load(Relaxed) - free_before_ms);
-            if free >= allowed.mul_f64(FREE_SHARE) { Cut::TooLarge } else { Cut::OutOfTime }
-        })
+    fn late(&self, term: &Term) -> Option<Cut> {
+        let now = Instant::now();
+        if now > self.end.min(term.began + term.allowed) {
+            let free = Duration::from_millis(self.free_ms.load(Relaxed) - term.free_before_ms);
+            if free >= term.allowed {
+                term.cut.get_or_init(|| Cut::TooLarge);
+            } else if now > self.end || free < (now - term.began).mul_f64(FREE_SHARE) {
+                term.cut.get_or_init(|| Cut::OutOfTime);
+            }
+        }
+        term.cut.get().copied()
     }
 }
 
@@ -166,10 +188,23 @@ mod tests {
         ] {
             let allowance = timed(Deadlines::starting_now(), running, waiting, is_alone);
             let job = allowance.for_job();
-            sleep(JOB_TIME + SAMPLE_EVERY).await;
+            // The first sample counts for nothing, and the many cores lose a 31st of their time.
+            let made_up = if cut == Cut::TooLarge { 7 * SAMPLE_EVERY } else { SAMPLE_EVERY };
+            sleep(JOB_TIME + made_up).await;
             assert_eq!([job(), allowance.cut()], [Some(cut), None], "{why}");
             sleep(ATTEMPT_TIME - JOB_TIME).await;
             assert_eq!([job(), allowance.cut()], [Some(cut); 2], "{why}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lack_of_time_is_permanent_only_after_all_that_a_second_try_could_have() {
+        for (running, waiting) in [(0.8, 0.0), (0.8, 0.2), (8.0, 2.0)] {
+            let allowance = timed(Deadlines::starting_now(), running, waiting, true);
+            sleep(ATTEMPT_TIME.div_f64(0.8)).await;
+            assert_eq!(allowance.cut(), None);
+            sleep(4 * SAMPLE_EVERY).await;
+            assert_eq!(allowance.cut(), Some(Cut::TooLarge));
         }
     }
 

@@ -26,10 +26,11 @@ impl CpuTimes {
         })
     }
 
-    /// Whether it was at work for most of the `span` since `earlier`, and seldom waited for a core.
-    pub fn ran_freely(self, earlier: Self, span: Duration) -> bool {
+    /// How much of the `span` since `earlier` its work would have taken with nothing to wait for.
+    pub fn free_time(self, earlier: Self, span: Duration) -> Duration {
         let running = self.running.saturating_sub(earlier.running);
-        4 * running >= 3 * span && 4 * self.waiting.saturating_sub(earlier.waiting) <= running
+        let ready = running + self.waiting.saturating_sub(earlier.waiting);
+        running.mul_f64(span.div_duration_f64(ready).min(1.0))
     }
 
     /// Whether it waited for a core for half of the `span` since `earlier`, and for longer than it ran.
