@@ -8,10 +8,11 @@ use inquest_check::answer::Accusation;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::fault_in_full;
-use inquest_query::{Asker, Audit, Query, read_in_cluster_time, resolve};
+use inquest_query::{Asker, Audit, Query, read_in_cluster_time, resolve, unless_starved};
 use inquest_rules::find_node;
 use jiff::Zoned;
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::ask::Window;
 use crate::exit;
@@ -30,7 +31,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
-    let asker = Asker::open(dir)?;
+    let (began, asker) = (Instant::now(), Asker::open(dir)?);
     let mut query = Query::from(args.window);
     let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
     let (now, about) = (Zoned::now(), |&scope: &_| Some((Some(node), scope)));
@@ -40,7 +41,8 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     if [&query.at, &query.around, &query.from].iter().all(|time| time.is_none()) {
         scope.from = scope.to.minus_ms(DEFAULT_SPAN_MS);
     }
-    let Audit { from, to, blocks, records, faults, missing } = asker.audit(node, scope).await?;
+    let Audit { from, to, blocks, records, faults, missing } =
+        unless_starved(began, asker.audit(node, scope)).await??;
 
     let cluster = asker.cluster();
     let name = &cluster.roster().name(node);

@@ -3,9 +3,10 @@
 use std::process::ExitCode;
 
 use inquest_net::Dir;
-use inquest_query::{Asker, Query, ask_changes};
+use inquest_query::{Asker, Query, ask_changes, unless_starved};
 use jiff::Zoned;
 use jiff::tz::TimeZone;
+use tokio::time::Instant;
 
 use crate::ask::{Via, Window};
 use crate::exit;
@@ -26,10 +27,10 @@ pub struct Args {
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let query = Query { node: args.node, tuple: Some(args.tuple), ..args.window.into() };
-    let now = Zoned::now();
+    let (began, now) = (Instant::now(), Zoned::now());
     let changes = match args.via.gateway(dir)? {
-        None => ask_changes(&Asker::open(dir)?, query, &now).await??,
-        Some(remote) => ask_changes(&remote, query, &now).await??,
+        None => unless_starved(began, ask_changes(&Asker::open(dir)?, query, &now)).await???,
+        Some(remote) => unless_starved(began, ask_changes(&remote, query, &now)).await???,
     };
     if json {
         exit::print_json(&changes)?;

@@ -8,9 +8,10 @@ use inquest_check::answer::Accusation;
 use inquest_check::{Answer, Checked, Cluster, Content, Match, check_file};
 use inquest_net::{Dir, read_rosters};
 use inquest_query::screen::{Screen, fault_in_full};
-use inquest_query::{Verb, export};
+use inquest_query::{Verb, export, in_front, unless_starved};
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::{ask, exit};
 
@@ -44,10 +45,14 @@ enum Format {
     Prov,
 }
 
-pub fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
+pub async fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let trusted = Cluster::new(read_rosters(&args.roster.unwrap_or_else(|| dir.roster_path()))?)?;
-    let checked = check_file(read_text(&args.file)?.as_bytes(), &trusted);
-    let checked = checked.with_context(|| format!("{} does not check", args.file.display()))?;
+    let checking = in_front(move || {
+        let checked = check_file(read_text(&args.file)?.as_bytes(), &trusted);
+        let checked = checked.with_context(|| format!("{} does not check", args.file.display()))?;
+        anyhow::Ok((checked, trusted))
+    });
+    let (checked, trusted) = unless_starved(Instant::now(), checking).await??;
     if json {
         exit::print_json(&checked_json(&checked, &trusted))?;
     } else {

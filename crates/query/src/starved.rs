@@ -1,7 +1,8 @@
 //! The end of a question on a machine that has no time for it.
 //!
-//! The checks of a question end with its allowance. The last pass over them and the check of a
-//! gateway's proof are bounded only by their work, which takes any time on cores that others hold.
+//! The checks of a question end with its allowance. The last pass over them, the check of a
+//! proof and an audit's replay are bounded only by their work, which takes any time on cores
+//! that others hold.
 
 use std::time::Duration;
 
