@@ -9,4 +9,4 @@
 **Cost.** A flood of offers can keep the gossip thread busy, and delay each peer's item by one offer.
 
 **What is left.** A stranger that sends 32 MiB while a real offer is on its way, or faster than the node decodes, still displaces it. Nothing tells the two apart before the root's signature on the whole version has come.
-`known_issue_a_long_offer_passes_while_later_junk_fills_the_room` shows it.
+That was [fixed later](junk-displaced-a-long-offer.md), with a new form of offer and other tests.

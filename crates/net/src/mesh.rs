@@ -22,9 +22,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::calls::{Call, Caller};
 use crate::directory::{Directory, Former, Party};
-use crate::offers::{self, MAX_OFFERED_BYTES};
+use crate::offers::{self, Arriving};
 use crate::outbox::Outbox;
-use crate::partials::Partials;
 use crate::tls::{Accepted, Acceptor, Dialer, Stream, explain, is_other_key};
 use crate::wire::{Lane, MAX_MESSAGE_BYTES, Traffic, Wire};
 
@@ -66,7 +65,7 @@ struct Shared {
     acceptor: Acceptor,
     dials: Semaphore,
     operators: Semaphore,
-    offered_bytes: Partials,
+    arriving: Arriving,
     last_operator: AtomicU64,
     wire: Wire,
     peers: Mutex<HashMap<NodeId, Arc<Peer>>>,
@@ -108,7 +107,7 @@ impl Mesh {
             directory,
             dials: Semaphore::new(MAX_DIALS),
             operators: Semaphore::new(MAX_OPERATOR_CONNECTIONS),
-            offered_bytes: Partials::new(MAX_OFFERED_BYTES),
+            arriving: Arriving::default(),
             last_operator: AtomicU64::new(0),
             wire: Wire::default(),
             peers: Mutex::default(),
@@ -261,12 +260,12 @@ impl Mesh {
 
     /// The key that a new connection proves, unless it only brings roster versions.
     async fn meet(&self, socket: TcpStream) -> io::Result<Option<(PublicKey, Stream)>> {
-        let Shared { acceptor, directory, handler, offered_bytes, .. } = &*self.0;
+        let Shared { acceptor, directory, handler, arriving, .. } = &*self.0;
         match acceptor.accept(socket).await? {
             Accepted::Listed(key, stream) => Ok(Some((key, stream))),
             Accepted::Offer(stream) => {
-                let known = directory.borrow().rosters.latest().version;
-                handler.offered(offers::take(stream, known, offered_bytes).await?);
+                let offered = |offer| handler.offered(offer);
+                offers::take(stream, directory.subscribe(), arriving, offered).await?;
                 Ok(None)
             }
         }

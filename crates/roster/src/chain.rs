@@ -1,5 +1,6 @@
 //! Every version of the roster, chained from one root key.
 
+mod content;
 mod file;
 mod log_ends;
 mod stranded;
@@ -123,11 +124,16 @@ impl Rosters {
 
     /// As many of the versions after `known` as fit one message, and at least one if there is any.
     pub fn page_after(&self, known: u32) -> Vec<Amendment> {
+        self.page_within(known, PAGE_BYTES)
+    }
+
+    /// The same for a message of at most so many bytes.
+    pub fn page_within(&self, known: u32, most_bytes: usize) -> Vec<Amendment> {
         let mut bytes = 0;
         let fits = |amendment: &Amendment| {
             let is_first = bytes == 0;
             bytes += crate::encode(amendment).len();
-            is_first || bytes <= PAGE_BYTES
+            is_first || bytes <= most_bytes
         };
         self.amendments_after(known).take_while(fits).collect()
     }
@@ -283,16 +289,8 @@ impl Rosters {
         log_ends: &LogEnds,
     ) -> Hash {
         let previous = self.versions.last().map(|version| version.fingerprint);
-        match (format, changes) {
-            _ if !log_ends.is_empty() => {
-                Hash::of_value("roster changes and log ends", &(previous, changes, log_ends))
-            }
-            (Format::First, _) => Hash::of_value("roster", &(self.root, previous, next)),
-            (Format::Second, None) => Hash::of_value("first roster", &(self.root, next)),
-            (Format::Second, Some(changes)) => {
-                Hash::of_value("roster changes", &(previous, changes))
-            }
-        }
+        let (kind, bytes) = self.content(previous, format, next, changes, log_ends);
+        Hash::of(kind, &bytes)
     }
 
     fn push(
@@ -309,7 +307,7 @@ impl Rosters {
             .map(|format| {
                 (format, self.fingerprint_with(format, &roster, changes.as_ref(), &log_ends))
             })
-            .find(|(_, hash)| !self.root.is_weak() && self.root.verifies(&hash.0, &signature))
+            .find(|(_, hash)| self.is_signed(hash, &signature))
             .ok_or(RosterError::Unsigned(version))?;
         if last.is_none() && !log_ends.is_empty() {
             return Err(RosterError::Unsigned(version));

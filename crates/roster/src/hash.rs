@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Hash(pub [u8; 32]);
 
+/// Makes a [`Hash`](struct@Hash) of bytes that come piece by piece, with their kind and a zero in front.
+pub struct Hasher(Context);
+
 impl Hash {
     /// Hashes `bytes` under a `kind`, so that no two kinds of content share a digest.
     pub fn of(kind: &str, bytes: &[u8]) -> Self {
@@ -15,15 +18,29 @@ impl Hash {
 
     /// As [`Hash::of`] the parts end to end.
     pub fn of_parts(kind: &str, parts: &[&[u8]]) -> Self {
-        let mut context = Context::new(&SHA256);
-        context.update(kind.as_bytes());
-        context.update(&[0]);
-        parts.iter().for_each(|part| context.update(part));
-        Self(context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+        let mut hasher = Hasher::default();
+        [kind.as_bytes(), &[0]].iter().chain(parts).for_each(|part| hasher.update(part));
+        hasher.finish()
     }
 
     pub fn of_value<T: Serialize + ?Sized>(kind: &str, value: &T) -> Self {
         Self::of(kind, &crate::encode(value))
+    }
+}
+
+impl Default for Hasher {
+    fn default() -> Self {
+        Self(Context::new(&SHA256))
+    }
+}
+
+impl Hasher {
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub fn finish(self) -> Hash {
+        Hash(self.0.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 }
 

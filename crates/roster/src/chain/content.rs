@@ -1,0 +1,58 @@
+//! The bytes whose hash is a version's fingerprint, which the root key signs.
+
+use super::{Format, Rosters};
+use crate::amendment::Changes;
+use crate::{Amendment, Hash, LogEnds, PublicKey, Roster, Signature, decode, encode};
+
+const WHOLE: &str = "roster";
+const FOUNDING: &str = "first roster";
+const CHANGES: &str = "roster changes";
+const CHANGES_AND_ENDS: &str = "roster changes and log ends";
+
+impl Rosters {
+    pub fn is_signed(&self, fingerprint: &Hash, signature: &Signature) -> bool {
+        !self.root.is_weak() && self.root.verifies(&fingerprint.0, signature)
+    }
+
+    /// What a [`Hasher`](crate::Hasher) makes the fingerprint of an amendment from.
+    pub fn signed_bytes(&self, version: u32) -> Option<Vec<u8>> {
+        let previous = self.fingerprint_at(version.checked_sub(1)?);
+        let it = self.versions.get(version as usize)?;
+        let (kind, bytes) =
+            self.content(previous, it.format, &it.roster, it.changes.as_ref(), &it.log_ends);
+        Some([kind.as_bytes(), &[0], &bytes].concat())
+    }
+
+    /// The amendment with these [signed bytes](Self::signed_bytes), if it follows the latest version.
+    pub fn next_from(&self, signed: &[u8], signature: Signature) -> Option<Amendment> {
+        let of_kind = |kind: &str| signed.strip_prefix(kind.as_bytes())?.strip_prefix(&[0]);
+        let (previous, changes, log_ends) = if let Some(bytes) = of_kind(WHOLE) {
+            let (_, previous, next): (PublicKey, Option<Hash>, Roster) = decode(bytes).ok()?;
+            (previous, Changes::between(self.latest(), &next), LogEnds::new())
+        } else if let Some(bytes) = of_kind(CHANGES) {
+            let (previous, changes) = decode(bytes).ok()?;
+            (previous, changes, LogEnds::new())
+        } else {
+            let (previous, changes, log_ends): (_, Option<Changes>, _) =
+                decode(of_kind(CHANGES_AND_ENDS)?).ok()?;
+            (previous, changes?, log_ends)
+        };
+        (previous == Some(self.fingerprint())).then_some(Amendment { changes, log_ends, signature })
+    }
+
+    pub(super) fn content(
+        &self,
+        previous: Option<Hash>,
+        format: Format,
+        next: &Roster,
+        changes: Option<&Changes>,
+        log_ends: &LogEnds,
+    ) -> (&'static str, Vec<u8>) {
+        match (format, changes) {
+            _ if !log_ends.is_empty() => (CHANGES_AND_ENDS, encode(&(previous, changes, log_ends))),
+            (Format::First, _) => (WHOLE, encode(&(self.root, previous, next))),
+            (Format::Second, None) => (FOUNDING, encode(&(self.root, next))),
+            (Format::Second, Some(changes)) => (CHANGES, encode(&(previous, changes))),
+        }
+    }
+}
