@@ -24,10 +24,6 @@ impl Source for Queued<'_> {
         Ok(self.0.asker.horizon().await?)
     }
 
-    async fn catch_up(&self) {
-        self.0.asker.catch_up().await;
-    }
-
     async fn present(&self, node: Option<NodeId>) -> Result<Time, Problem> {
         self.0.present(node).await
     }

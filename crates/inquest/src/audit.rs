@@ -33,7 +33,9 @@ pub struct Args {
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let (began, asker) = (Instant::now(), Asker::open(dir)?);
     let mut query = Query::from(args.window);
-    let node = resolve(&asker, |cluster| Ok(find_node(cluster.roster(), &args.node)?)).await?;
+    let node =
+        resolve(&asker, &[&args.node], |cluster| Ok(find_node(cluster.roster(), &args.node)?))
+            .await?;
     let (now, about) = (Zoned::now(), |&scope: &_| Some((Some(node), scope)));
     let dated = read_in_cluster_time(&asker, &mut query, &now, Query::scope, about).await??;
     let (mut scope, notes) = dated.covering_both(|scope| scope);

@@ -25,7 +25,7 @@ pub struct Args {
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let asker = Asker::open(dir)?;
     let read = |cluster: &Cluster| Ok((find_node(cluster.roster(), &args.node)?, ()));
-    let (node, ()) = resolve_at_node(&asker, read).await?;
+    let (node, ()) = resolve_at_node(&asker, &[&args.node], read).await?;
     let name = asker.cluster().roster().name(node);
     let request = Request::AcceptLoss { why: args.why };
     let Ok(reply) = tokio::time::timeout(PATIENCE, asker.client().call(node, &request)).await

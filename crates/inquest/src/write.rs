@@ -53,7 +53,8 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
         let changes: Result<Vec<_>, BadQuery> = args.tuples.iter().map(change).collect();
         Ok((find_node(roster, &args.node)?, changes?))
     };
-    let (node, changes) = resolve_at_node(&asker, parse).await?;
+    let typed = Vec::from_iter([&args.node].into_iter().chain(&args.tuples));
+    let (node, changes) = resolve_at_node(&asker, &typed, parse).await?;
     // What fails at this point has not been sent.
     if let Ok(Err(error)) = timeout(GREETING, asker.client().call(node, &Request::Status)).await {
         Err(AskError::Call { node: asker.cluster().roster().name(node), error })?;

@@ -54,7 +54,8 @@ pub async fn read_in_cluster_time<S: Source, T>(
     query.pin_sealed(source).await?;
     let now = &now_of(source, query, now).await?;
     let when = |text: &String| When::parse(text, now).ok();
-    let first = resolve(source, |cluster| read(query, cluster, now)).await;
+    let words = Vec::from_iter([&query.node, &query.tuple, &query.event].into_iter().flatten());
+    let first = resolve(source, &words, |cluster| read(query, cluster, now)).await;
     let (cluster, mut notes) = (source.cluster(), query.notes(now));
     let Some((node, typed)) = first.as_ref().ok().and_then(&about) else {
         return Ok(first.map(|read| Dated { read, if_real: None, notes, names_clock }));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use inquest_check::{Answer, Cluster, Question};
 use inquest_net::Lead;
 use inquest_roster::{NodeId, Time};
+use inquest_rules::has_alias;
 
 use crate::{AskError, Asker, BadQuery, Changes, ChangesQuestion};
 
@@ -18,11 +19,6 @@ pub trait Source: Sync {
 
     /// The newest sealed instant. Getting it also brings [`Source::cluster`] up to date.
     fn horizon(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send;
-
-    /// Brings [`Source::cluster`] up to date, unless that was done a moment ago.
-    fn catch_up(&self) -> impl Future<Output = ()> + Send {
-        async { drop(self.horizon().await) }
-    }
 
     /// What `sealed` stands for in a window.
     fn newest_sealed(&self) -> impl Future<Output = Result<Time, Self::Error>> + Send {
@@ -57,26 +53,29 @@ pub trait Source: Sync {
 /// An address or a name with a domain may also stand for another node in that version.
 pub async fn resolve<T>(
     source: &impl Source,
+    typed: &[&String],
     read: impl Fn(&Cluster) -> Result<T, BadQuery>,
 ) -> Result<T, BadQuery> {
-    match read(&source.cluster()) {
-        Err(error) if error.may_need_newer_roster() && source.horizon().await.is_ok() => {
-            read(&source.cluster())
-        }
-        Err(error) => Err(error),
-        Ok(_) => {
-            source.catch_up().await;
-            read(&source.cluster())
-        }
+    let known = source.cluster();
+    let first = read(&known);
+    let may_differ = match &first {
+        Ok(_) => typed.iter().any(|text| has_alias(known.roster(), text)),
+        Err(error) => error.may_need_newer_roster(),
+    };
+    if !may_differ {
+        return first;
     }
+    let _best_effort = source.horizon().await;
+    read(&source.cluster())
 }
 
 /// The same for an order to one node, which may know of a version that no seal has yet.
 pub async fn resolve_at_node<T>(
     asker: &Asker,
+    typed: &[&String],
     read: impl Fn(&Cluster) -> Result<(NodeId, T), BadQuery>,
 ) -> Result<(NodeId, T), BadQuery> {
-    let (mut node, _) = resolve(asker, &read).await?;
+    let (mut node, _) = resolve(asker, typed, &read).await?;
     loop {
         asker.locate(node).await;
         let (meant, order) = read(&asker.cluster())?;
@@ -95,10 +94,6 @@ impl Source for Asker {
 
     async fn horizon(&self) -> Result<Time, AskError> {
         Ok(self.seal().await?.horizon())
-    }
-
-    async fn catch_up(&self) {
-        let _best_effort = self.seal_for(Time(0)).await;
     }
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {

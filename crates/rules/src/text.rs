@@ -7,7 +7,7 @@ mod pasted;
 use inquest_roster::{NodeId, Roster};
 use ipnet::IpNet;
 
-pub use self::pasted::{find_node, unpasted};
+pub use self::pasted::{find_node, has_alias, unpasted};
 use crate::syntax::{Mistake, Word};
 use crate::{Invalid, Kind, ParseError, Pattern, Program, Table, Tuple, Type, Value};
 

@@ -61,6 +61,9 @@ fn an_old_roster_file_takes_no_new_node_for_another() {
     assert_eq!(site.run(&["find", "originate(_)"])["nodes"], json!(["r-1.ams"]));
     let held = run_with_old_file(&["get", "r-1.ams", "originate(_)"]);
     assert_eq!(held["tuples"], json!(["originate(10.4.0.0/16)"]));
+    run_with_old_file(&["put", "r-0", "link(r-1.ams, 5)"]);
+    let held = run_with_old_file(&["get", "r-0", "link(r-1.ams)"]);
+    assert_eq!(held["tuples"], json!(["link(r-1.ams, 5)"]));
 }
 
 #[test]

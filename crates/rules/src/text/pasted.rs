@@ -27,8 +27,23 @@ pub fn find_node(roster: &Roster, text: &str) -> Result<NodeId, UnknownNode> {
     if let Some((node, _)) = roster.members().find(|(_, member)| member.name == text) {
         return Ok(node);
     }
-    let name = unpasted(text);
-    let name = name.trim_end_matches([':', ',', '.']);
+    by_alias(roster, text).map_or_else(|| roster.find(&bare(text)), Ok)
+}
+
+/// Whether a node, a tuple or an event's id may give a node in another way than by its exact name. In
+/// a later roster, that can stand for another node.
+pub fn has_alias(roster: &Roster, text: &str) -> bool {
+    let words = text.split(['(', ')', ',', '@']).map(str::trim);
+    let mut words = words.flat_map(|word| [word, word.trim_matches(['[', ']'])]);
+    words.any(|word| by_alias(roster, word).is_some_and(|node| roster.name(node) != word))
+}
+
+fn bare(text: &str) -> String {
+    unpasted(text).trim_end_matches([':', ',', '.']).to_owned()
+}
+
+fn by_alias(roster: &Roster, text: &str) -> Option<NodeId> {
+    let name = &bare(text)[..];
     // Beside `edge.fra`, what follows `edge.` may be another node's name, and not a domain.
     let is_stem = |known: &str| roster.members().any(|(_, it)| after(known, &it.name).is_some());
     let has_domain = |known: &str| {
@@ -39,10 +54,7 @@ pub fn find_node(roster: &Roster, text: &str) -> Result<NodeId, UnknownNode> {
         let is = |known: &str| !name.is_empty() && known.eq_ignore_ascii_case(name);
         is(&member.name) || is(&member.address) || host.is_some_and(is) || has_domain(&member.name)
     });
-    match (fitting.next(), fitting.next()) {
-        (Some((node, _)), None) => Ok(node),
-        _ => roster.find(name),
-    }
+    fitting.next().filter(|_| fitting.next().is_none()).map(|(node, _)| node)
 }
 
 /// What follows `stem` and a dot.
