@@ -330,11 +330,16 @@ fn an_accepted_loss_keeps_every_choice_and_its_gap_outlasts_a_new_key_and_the_no
     };
     await_gap(&["get", "r-1", "budget(_)"]);
     await_gap(&["find", "budget(sky)"]);
+    await_gap(&["why-not", "r-5", "route(10.9.0.0/16)"]);
+    await_gap(&["audit", "r-1"]);
 
     start(&cluster, 2..5);
     confirm(&cluster, "r-2", SEALED);
     cluster.run(&["roster", "rotate", "r-1"]).ok();
     cluster.await_exit("r-1");
+    await_gap(&["get", "r-1", "budget(_)"]);
+    await_gap(&["changes", "budget", "--node", "r-1"]);
+    assert!(cluster.run(&["status"]).stdout.contains("r-1 (perhaps)"));
     start(&cluster, 1..2);
     confirm(&cluster, "r-1", SEALED);
     await_gap(&["get", "r-1", "budget(_)"]);

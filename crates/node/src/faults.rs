@@ -1,10 +1,12 @@
 //! The evidence that a node keeps: a file for each piece, and an index of them in memory.
 
+use std::cmp::Reverse;
 use std::io;
 
 use inquest_check::{Cluster, Evidence, Fault, FaultKind};
 use inquest_roster::{Hash, NodeId, Roster, decode, encode};
 use inquest_store::Folder;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +18,9 @@ const MAX_PIECES: usize = 3;
 const MAX_LOST_SPANS: usize = 12;
 /// How the digest of a lost span begins.
 const LOST_SPAN: &[u8] = b"span";
-/// Each witness has places of its own for the heads that it kept, so the owner cannot fill them.
-const MAX_KEPT: usize = 4;
+/// Each key of a witness has places of its own for the heads that it kept. So neither the owner nor
+/// the thief of another key can fill them.
+const MAX_KEPT: usize = 8;
 /// How their digest begins. The witness follows.
 const KEPT: &[u8] = b"kept";
 
@@ -25,7 +28,8 @@ const KEPT: &[u8] = b"kept";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FaultId {
     pub node: NodeId,
-    /// Tells a readmitted machine's faults from those of the one before it.
+    /// Tells a readmitted machine's faults from those of the one before it. For kept heads, it is
+    /// about the witness.
     key_since: u32,
     kind: FaultKind,
     digest: [u8; 8],
@@ -48,11 +52,12 @@ impl FaultId {
             let tagged = [LOST_SPAN, &Hash::of_value("lost span", &span).0].concat();
             digest = *tagged.first_chunk().expect("a hash has 32 bytes");
         }
-        let mut key_since = key_since(fault.node, evidence.roster_version(), cluster);
+        let signer = evidence.kept().map_or(fault.node, |kept| kept.heads.signer);
+        let key_since = key_since(signer, evidence.roster_version(), cluster);
         if let Some(kept) = evidence.kept() {
             let hash = Hash::of_value("kept heads", &kept.name());
             let tagged = [KEPT, &kept.heads.signer.0.to_le_bytes(), &hash.0].concat();
-            (digest, key_since) = (*tagged.first_chunk().expect("a hash has 32 bytes"), 0);
+            digest = *tagged.first_chunk().expect("a hash has 32 bytes");
         }
         Self { node: fault.node, key_since, kind: fault.kind, digest }
     }
@@ -108,12 +113,12 @@ impl Faults {
             .collect()
     }
 
-    /// The faults that can change an answer: lies, and lost spans. And kept heads, which can too.
+    /// The faults that can change an answer: lies, and lost spans under any key. And kept heads, which can too.
     pub fn for_askers(&self, cluster: &Cluster) -> Vec<FaultId> {
-        let losses = self.current(FaultKind::LostData, cluster);
-        let spans = losses.into_iter().filter(FaultId::is_lost_span);
-        let kept = self.ids().into_iter().filter(|id| id.keeper().is_some());
-        self.current(FaultKind::Lied, cluster).into_iter().chain(spans).chain(kept).collect()
+        let losses = self.ids().into_iter().filter(|id| id.is_lost_span() || id.keeper().is_some());
+        // An asker reads only so many pieces, and the earlier keys are the likelier to be stolen.
+        let losses = losses.sorted_by_key(|id| Reverse(id.key_since));
+        self.current(FaultKind::Lied, cluster).into_iter().chain(losses).collect()
     }
 
     pub fn wants(&self, id: &FaultId) -> bool {

@@ -101,9 +101,8 @@ impl RequestHandler {
             }
             Request::Liars => {
                 let counts = faults.for_askers(&self.cluster()).into_iter().counts_by(|id| id.node);
-                Response::Liars(
-                    counts.into_iter().map(|(node, count)| (node, count as u8)).collect(),
-                )
+                let capped = |(node, count)| (node, u8::try_from(count).unwrap_or(u8::MAX));
+                Response::Liars(counts.into_iter().map(capped).collect())
             }
             Request::LiesOf(liar) => {
                 let ids =

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::answer::Accusation;
-use inquest_check::{Certified, Cluster, Evidence};
+use inquest_check::{Certified, Cluster, Evidence, LostSpan};
 use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_proto::Rollback;
 use inquest_roster::{COPIES, NodeId, Standing, Time};
@@ -61,7 +61,8 @@ pub struct Fleet {
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
     pub faults: Vec<Accusation>,
-    /// The nodes that are out, and whose logs a restore of the notaries may have cut short.
+    /// The nodes that are out, and whose logs a restore of the notaries may have cut short. And those
+    /// that admitted a loss under a key that has been replaced.
     #[serde(default)]
     pub cut_short: Vec<String>,
     /// The evidence for each of `faults`.
@@ -111,10 +112,13 @@ impl Asker {
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let short = reports.iter().filter(|(_, it)| it.is_short_of_copies);
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
+        let mut doubted = Vec::new();
         for evidence in offered.into_iter().unique_by(inquest_roster::encode) {
             if let Ok(fault) = evidence.verify(&cluster) {
                 let accusation = Accusation::of(&fault, roster);
                 let is_former = evidence.is_under_former_key(&cluster);
+                doubted
+                    .extend(evidence.lost_span().filter(|_| is_former).map(|it| (fault.node, it)));
                 let proven = if is_former { &mut former } else { &mut current };
                 proven.entry((fault.node, fault.kind)).or_insert((accusation, evidence));
             }
@@ -154,7 +158,7 @@ impl Asker {
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             faults_complete,
             faults,
-            cut_short: cut_short(&cluster, &seal, &rollbacks),
+            cut_short: cut_short(&cluster, &seal, &rollbacks, &doubted),
             evidence,
             former_faults,
             former_evidence,
@@ -237,8 +241,14 @@ impl Asker {
 }
 
 /// A node that is out admits nothing, and its row cannot show whether the node had gone on under the lost
-/// seals. A rollback counts for as long as questions can be asked about its time.
-fn cut_short(cluster: &Cluster, seal: &Certified, rollbacks: &[Rollback]) -> Vec<String> {
+/// seals. A rollback counts for as long as questions can be asked about its time. So does a span
+/// that is `doubted`, since the key that admitted it has been replaced.
+fn cut_short(
+    cluster: &Cluster,
+    seal: &Certified,
+    rollbacks: &[Rollback],
+    doubted: &[(NodeId, LostSpan)],
+) -> Vec<String> {
     let (roster, rosters) = (cluster.roster(), cluster.rosters());
     let oldest = seal.time().minus_ms(roster.timing.retention_ms);
     let is_short = |&node: &NodeId| {
@@ -246,6 +256,7 @@ fn cut_short(cluster: &Cluster, seal: &Certified, rollbacks: &[Rollback]) -> Vec
         let mut recent = rollbacks.iter().filter(|it| it.lost.header.time >= oldest);
         !roster.is_active(node)
             && recent.any(|it| it.may_concern(node, rosters) && end < it.lost.header.horizon)
+            || doubted.iter().any(|(it, span)| *it == node && span.until >= oldest)
     };
     roster.members().map(|(node, _)| node).filter(is_short).map(|node| roster.name(node)).collect()
 }

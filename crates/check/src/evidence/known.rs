@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
+use inquest_roster::PublicKey;
 use parking_lot::Mutex;
 
 use crate::{Cluster, Evidence, Fault, FaultKind};
 
-/// A proven lie or an admitted [`LostSpan`](crate::LostSpan), under a key that its node still had when this was checked.
+/// A proven lie, under a key that its node still had when this was checked. Or an admitted [`LostSpan`](crate::LostSpan), under any key.
 /// Or genuine [`Kept`](crate::Kept) heads, whose fault names their owner and is never shown.
 #[derive(Debug)]
 pub struct KnownLie {
     evidence: Evidence,
     fault: Fault,
+    key: PublicKey,
+    is_under_former_key: bool,
     /// The roster version that it was checked under.
     version: u32,
     /// What the last check under another version gave.
@@ -25,10 +28,14 @@ impl KnownLie {
             Some(kept) => kept.check(cluster).ok()?,
             None => evidence.verify(cluster).ok().filter(matters)?,
         };
-        let is_own = !evidence.is_under_former_key(cluster) && !evidence.is_inherited(cluster);
+        let signer = evidence.kept().map_or(fault.node, |kept| kept.heads.signer);
+        let key = cluster.rosters().version(evidence.roster_version())?.member(signer)?.key;
+        let is_own = !evidence.has_lapsed(cluster) && !evidence.is_inherited(cluster);
         is_own.then_some(Self {
+            is_under_former_key: evidence.is_under_former_key(cluster),
             evidence,
             fault,
+            key,
             version: cluster.roster().version,
             rechecked: None.into(),
         })
@@ -53,5 +60,15 @@ impl KnownLie {
 
     pub fn fault(&self) -> &Fault {
         &self.fault
+    }
+
+    /// The key of the accused that it is signed with. For kept heads, that of the witness.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    /// Only a lost span can be. It still makes a gap, but its fault is not shown.
+    pub fn is_under_former_key(&self) -> bool {
+        self.is_under_former_key
     }
 }

@@ -196,6 +196,11 @@ impl Evidence {
         cluster.key_changed(self.accused(), self.roster_version(), cluster.roster().version)
     }
 
+    /// Whether it no longer bears on answers. A new key does not bring lost writes back, so their span does.
+    pub fn has_lapsed(&self, cluster: &Cluster) -> bool {
+        self.lost_span().is_none() && self.is_under_former_key(cluster)
+    }
+
     /// Whether the blocks that it cites say that they were written under a key that the head's has
     /// replaced. A readmitted machine signs heads over the lies of the one before it.
     pub fn is_inherited(&self, cluster: &Cluster) -> bool {

@@ -109,7 +109,7 @@ fn replace_the_keys_of_notaries(stage: &mut Stage) {
 }
 
 /// Gives `r-0` a new key, and returns the old one.
-fn rotate(stage: &mut Stage) -> Signer {
+pub fn rotate(stage: &mut Stage) -> Signer {
     let stolen = stage.nodes[0].signer.clone();
     stage.amend(|roster| roster.nodes[0].key = key(50).public());
     stage.nodes[0].signer.key = key(50);

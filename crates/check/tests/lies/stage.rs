@@ -424,9 +424,12 @@ impl Stage {
         Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
     }
 
-    /// Every answer must also check offline.
     pub fn walk(&self, question: Question) -> (Walk, Verdict) {
-        let mut walk = self.start(question);
+        self.finish(self.start(question))
+    }
+
+    /// Every answer must also check offline.
+    pub fn finish(&self, mut walk: Walk) -> (Walk, Verdict) {
         let verdict = walk.run(|source, request| self.reply(source, request));
         let offline = walk.proof().check(&self.cluster).unwrap().answer;
         assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);

@@ -1,8 +1,12 @@
 //! A log that is sealed anew after a rollback, without blocks that one of its witnesses has.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::sync::Arc;
 
-use inquest_roster::{COPIES, NodeId};
+use inquest_check::{Evidence, Kept, KeptHeads};
+use inquest_net::{Request, Response, read_key};
+use inquest_roster::{COPIES, Incarnation, NodeId, Signer};
 
 use crate::founding::lose_disk;
 use crate::site::{Site, eventually};
@@ -11,6 +15,42 @@ const WRITE: &str = "originate(10.4.0.0/16)";
 
 #[test]
 fn a_witness_makes_the_replaced_time_a_gap_without_the_owners_help() {
+    replace_the_past(|_, _, _| {});
+}
+
+#[test]
+fn a_thief_of_its_old_key_cannot_fill_the_places_for_its_heads() {
+    replace_the_past(|site, owner, witness| {
+        let (key, rosters) = (read_key(&site.dir.key_path(witness)), site.dir.rosters().unwrap());
+        let thief = Signer::new(key.unwrap(), &rosters, site.node(witness), Incarnation([7; 8]));
+        site.run(&["roster", "rotate", witness]);
+        site.await_exit(witness);
+        site.start(witness);
+        site.await_ready(witness);
+        let notaries = rosters.duties().notaries().iter().map(|&it| rosters.latest().name(it));
+        let notaries: Vec<_> = notaries.collect();
+        let Ok(Response::Rollbacks(proofs)) = site.call(&notaries[0], &Request::Rollbacks) else {
+            panic!("no proof of the rollback");
+        };
+        // More than notaries and askers have places for, each with a true head that makes no gap.
+        let (owner, mut roots) = (site.node(owner), BTreeSet::new());
+        eventually("the thief's heads", || {
+            let asked = site.call(&notaries[0], &Request::Seal { after: None });
+            let Ok(Response::Seal(Some(seal))) = asked else { return false };
+            let head = seal.table.row(owner).unwrap().head.clone();
+            if roots.insert(head.body.root) {
+                let heads = thief.sign(KeptHeads { owner, heads: vec![head] });
+                let kept = Kept { rollback: proofs[0].clone().map(Arc::new), heads };
+                let accusation = Request::Accuse(Box::new(Evidence::Kept(Box::new(kept))));
+                notaries.iter().for_each(|it| drop(site.call(it, &accusation).unwrap()));
+            }
+            roots.len() > 8
+        });
+    });
+}
+
+/// `meanwhile` gets the owner and the witness, while that has yet to find its old copy.
+fn replace_the_past(meanwhile: impl Fn(&mut Site, &str, &str)) {
     let mut site = Site::running(8);
     // r-7 is no notary, and keeps its disk.
     let restored: Vec<_> = (0..7).map(|number| format!("r-{number}")).collect();
@@ -34,6 +74,7 @@ fn a_witness_makes_the_replaced_time_a_gap_without_the_owners_help() {
     restored.iter().for_each(|name| site.start(name));
     restored.iter().for_each(|name| site.await_ready(name));
     site.put(owner, "originate(10.5.0.0/16)");
+    meanwhile(&mut site, owner, witness);
     [owner, witness].iter().for_each(|name| site.kill(name));
     fs::remove_dir_all(site.path(&copy)).unwrap();
     site.copy("copy", &copy);

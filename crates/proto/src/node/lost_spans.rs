@@ -1,6 +1,6 @@
 //! The spans that the node has admitted to lack writes in.
 //!
-//! An admission counts only under the key that its node has now, so each start signs them all again.
+//! An admission names its node only under the key that it has now, so each start signs them all again.
 
 use std::io;
 

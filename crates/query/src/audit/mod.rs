@@ -4,7 +4,7 @@ mod remote;
 
 use std::ops::Range;
 
-use inquest_check::{Cluster, Evidence, Fault, Refused, Row, Scope};
+use inquest_check::{Certified, Cluster, Evidence, Fault, FaultKind, Refused, Row, Scope};
 use inquest_log::{Log, Read, Unread};
 use inquest_proto::Auditor;
 use inquest_roster::{NodeId, Time};
@@ -42,9 +42,29 @@ impl Asker {
             return Ok(Audit { missing, ..Audit::default() });
         };
         row.holders = inquest_find::keepers(&self.cluster(), node, &row.holders).split_off(1);
+        let losses = self.losses_of(node, scope.until(seal.horizon()), &seal).await?;
         let (cluster, remote) = (self.cluster(), Remote::new(self.client().clone(), &row));
         let replay = tokio::task::spawn_blocking(move || replay(&cluster, &row, &remote, scope));
-        Ok(replay.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
+        let mut audit =
+            replay.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        audit.missing.extend(losses);
+        Ok(audit)
+    }
+
+    /// What the log lacks in the window, and no replay would show.
+    async fn losses_of(
+        &self,
+        node: NodeId,
+        scope: Scope,
+        seal: &Certified,
+    ) -> Result<Vec<String>, AskError> {
+        let known = self.walker().known_lies(&self.cluster(), |it| it == node).await;
+        if known.iter().all(|it| it.fault().kind == FaultKind::Lied) {
+            return Ok(Vec::new());
+        }
+        let name = self.cluster().roster().name(node);
+        let gaps = self.members(seal, scope).await?.missing.into_iter();
+        Ok(gaps.filter(|gap| gap.node == name).map(|gap| gap.reason).collect())
     }
 }
 

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inquest_check::{Certified, Cluster, LostSpan, Question, Scope, Subject, Verifier};
+use inquest_check::{Answer, Certified, Cluster, LostSpan, Question, Scope, Subject, Verifier};
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
 use inquest_roster::{NodeId, Time};
@@ -192,7 +192,7 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     }
     let known = asker.walker().known_lies(&cluster, |node| tally.counts.contains_key(&node)).await;
     for loss in known {
-        if let Some(span) = loss.evidence().lost_span() {
+        if let Some(span) = loss.evidence().lost_span().filter(|_| !loss.is_under_former_key()) {
             tally.note_lost_span(loss.fault().node, span, question.scope);
         }
     }
@@ -205,21 +205,16 @@ async fn members(
     seal: &Certified,
     question: &ChangesQuestion,
 ) -> Result<(Vec<NodeId>, Leavers, Gaps), AskError> {
-    let (cluster, scope) = (asker.cluster(), Scope { lookback_ms: 0, ..question.scope });
+    let (cluster, scope) = (asker.cluster(), question.scope);
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
         && let known = asker.walker().known_lies(&cluster, |it| it == node).await
-        && known.iter().all(|it| it.evidence().kept().is_none())
+        && known.iter().all(|it| it.evidence().kept().is_none() && !it.is_under_former_key())
     {
         return Ok((vec![node], Leavers::new(), Gaps::new()));
     }
-    let members = Question { subject: Subject::Members, scope };
-    let answer = asker
-        .walker()
-        .walk(cluster.clone(), seal, &members, Deadlines::starting_now(), &mut |_| {})
-        .await?
-        .answer;
+    let answer = asker.members(seal, scope).await?;
     let asked = |name: &str| {
         cluster.roster().find(name).ok().filter(|&node| question.node.is_none_or(|it| it == node))
     };
@@ -227,6 +222,16 @@ async fn members(
     let gaps = gaps.filter_map(|gap| Some((asked(&gap.node)?, (gap.reason, gap.retry))));
     let nodes = answer.nodes.iter().filter_map(|name| asked(name)).collect();
     Ok((nodes, answer.leavers.into_iter().collect(), gaps.collect()))
+}
+
+impl Asker {
+    /// The fleet of a window, with a gap for each log that lacks a part of it.
+    pub(crate) async fn members(&self, seal: &Certified, scope: Scope) -> Result<Answer, AskError> {
+        let scope = Scope { lookback_ms: 0, ..scope };
+        let (members, deadlines) =
+            (Question { subject: Subject::Members, scope }, Deadlines::starting_now());
+        Ok(self.walker().walk(self.cluster(), seal, &members, deadlines, &mut |_| {}).await?.answer)
+    }
 }
 
 impl Tally {

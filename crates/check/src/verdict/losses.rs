@@ -1,0 +1,139 @@
+//! Losses that a log does not show: spans that its node has admitted, and heads that a witness kept.
+//!
+//! Each is a gap in an answer that covers it, and in one that has searched back through it in vain.
+
+use std::sync::Arc;
+
+use inquest_log::Head;
+use inquest_roster::{NodeId, Position, Time};
+use itertools::Itertools;
+
+use super::graph::Graph;
+use crate::queries::{Finding, Left, WhyNotFinding};
+use crate::{ChangeKind, FaultKind, Kept, KnownLie, LogQuery, LostSpan, Scope};
+
+impl<'w> Graph<'w> {
+    /// Lists the losses in the window, at the nodes that the question or the answer is about.
+    pub fn note_losses(&mut self) {
+        let losses = self.known.iter().map(|it| it.fault()).filter(|it| it.kind != FaultKind::Lied);
+        let mut nodes = losses.map(|fault| fault.node).dedup().collect_vec();
+        if let Some(asked) = self.question.subject.about().0.filter(|_| !nodes.is_empty()) {
+            let owners = self.owners();
+            nodes.retain(|node| *node == asked || owners.contains(node));
+        }
+        nodes.into_iter().for_each(|node| self.note_losses_since(node, self.question.scope.from));
+    }
+
+    /// Lists the losses in the time that a finding speaks for.
+    pub fn note_losses_under(&mut self, node: NodeId, query: &LogQuery, finding: &Finding) {
+        if self.losses_of(node).next().is_some()
+            && let Some(from) = self.searched_from(node, query, finding)
+        {
+            self.note_losses_since(node, from);
+        }
+    }
+
+    /// A tuple that stands needs no search. One that is missing may have been given in any lost span
+    /// since it last went.
+    fn searched_from(&mut self, node: NodeId, query: &LogQuery, finding: &Finding) -> Option<Time> {
+        let scope = self.question.scope;
+        let as_far_as = |cut: Option<Time>| Some(cut.unwrap_or_default().max(scope.cutoff()));
+        match finding {
+            Finding::Removal(removal) => match removal.position {
+                Some(position) => as_far_as(Some(self.time_of(node, position)?)),
+                None => as_far_as(removal.unsearched),
+            },
+            Finding::Changes(changes) if scope.is_instant() => match changes.latest.last() {
+                Some(last) if last.kind == ChangeKind::Disappear => as_far_as(Some(last.time)),
+                Some(_) => None,
+                None => as_far_as(changes.unsearched),
+            },
+            &Finding::WhyNot(WhyNotFinding::Left(Left::Withdrawn(position))) => {
+                as_far_as(Some(self.time_of(node, position)?))
+            }
+            &Finding::WhyNot(WhyNotFinding::Left(Left::Nothing(cut))) => as_far_as(cut),
+            Finding::WhyNot(WhyNotFinding::Prefixes(found, cut)) if found.is_empty() => {
+                as_far_as(*cut)
+            }
+            _ => query.spans_the_window().then_some(scope.from),
+        }
+    }
+
+    fn time_of(&mut self, node: NodeId, position: Position) -> Option<Time> {
+        match self.query(node, LogQuery::step(position), None)? {
+            Finding::Step(step) => Some(step.record.time),
+            _ => None,
+        }
+    }
+
+    fn losses_of(&self, node: NodeId) -> impl Iterator<Item = &'w Arc<KnownLie>> + use<'w> {
+        let known = &self.known[self.known.partition_point(|it| it.fault().node < node)..];
+        let own = known.iter().take_while(move |it| it.fault().node == node);
+        own.filter(|it| it.fault().kind != FaultKind::Lied)
+    }
+
+    fn note_losses_since(&mut self, node: NodeId, from: Time) {
+        let scope = Scope { from, ..self.question.scope };
+        for loss in self.losses_of(node) {
+            if let Some(kept) = loss.evidence().kept() {
+                self.look_for_kept_heads(kept, &scope);
+            } else if let Some(span) = loss.evidence().lost_span() {
+                self.admit_lost_span(loss, span, &scope);
+            }
+        }
+    }
+
+    /// A replaced key may be a thief's. So it names nobody, and speaks only for the time before the
+    /// node's first block under a later one.
+    fn admit_lost_span(&mut self, loss: &'w KnownLie, span: LostSpan, scope: &Scope) {
+        let (node, LostSpan { from, until }) = (loss.fault().node, span);
+        if from >= scope.to || until < scope.from {
+            return;
+        }
+        if loss.is_under_former_key() {
+            let version = self.version_before(node, from.plus_ms(1).max(scope.from));
+            let signed = loss.evidence().roster_version();
+            if version.is_none_or(|version| self.cluster.key_changed(node, signed, version)) {
+                return;
+            }
+        } else {
+            self.admit_fault(loss.fault().clone(), loss.evidence(), None);
+        }
+        self.gap(node, None, &format!("it lacked writes from {from} to {until}"), false);
+    }
+
+    /// That of the last block that closed before `time`. None if the log has yet to be read, or is a gap.
+    fn version_before(&mut self, node: NodeId, time: Time) -> Option<u32> {
+        match self.seal.row(node).map(|row| &row.head) {
+            None => Some(0),
+            Some(head) if head.body.closed < time => Some(head.roster_version),
+            Some(_) => match self.query(node, LogQuery::Version(time), None)? {
+                &Finding::Version(before, _) => Some(before),
+                _ => None,
+            },
+        }
+    }
+
+    /// It is a gap if a log lacks what a witness had of it before a rollback.
+    fn look_for_kept_heads(&mut self, kept: &Kept, scope: &Scope) {
+        let (node, mut heads) = (kept.heads.body.owner, kept.heads_for(scope));
+        if let Some(first @ Head { blocks, closed, .. }) = heads.next()
+            && self.lacks_head(node, first)
+            // Counted, so that they are all asked for at once.
+            && heads.filter(|&later| !self.lacks_head(node, later)).count() == 0
+        {
+            let may_return = self
+                .seal
+                .row(node)
+                .is_none_or(|row| row.head.body.blocks < blocks && row.head.body.closed < closed);
+            let reason =
+                "its sealed log lacks blocks that it had signed before the notaries were restored";
+            self.gap(node, None, reason, may_return);
+        }
+    }
+
+    fn lacks_head(&mut self, node: NodeId, Head { blocks, root, .. }: Head) -> bool {
+        let finding = self.query(node, LogQuery::Extends { blocks, root }, None);
+        matches!(finding, Some(Finding::Extends(false)))
+    }
+}

@@ -1,0 +1,146 @@
+//! Losses that a node has admitted beside its log.
+
+use std::sync::Arc;
+
+use inquest_check::answer::Outcome;
+use inquest_check::{Answer, Evidence, KnownLie, LostSpan, Question, Subject};
+use inquest_roster::{Signer, Time};
+
+use crate::rosters::rotate;
+use crate::stage::{Reading, Stage, id};
+
+const LOST: &str = "originate(172.16.0.0/16)";
+const LOST_ROUTE: &str = "route(172.16.0.0/16)";
+
+#[test]
+fn a_search_that_finds_nothing_has_a_gap_for_a_span_that_it_went_through() {
+    for was_withdrawn in [false, true] {
+        let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+        if was_withdrawn {
+            give_and_withdraw(&mut stage);
+        }
+        let (loss, _) = lose_some_seconds(&mut stage);
+        for subject in searches(&stage) {
+            let answer = ask(&stage, stage.question(subject), &loss);
+            assert!(has_gap(&answer), "{was_withdrawn} {:?} {:?}", answer.question, answer.outcome);
+            assert_ne!(answer.outcome, Some(Outcome::NeverOriginated));
+        }
+    }
+}
+
+#[test]
+fn but_not_for_one_before_the_last_withdrawal_or_the_lookback() {
+    for is_withdrawn in [false, true] {
+        let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+        let (loss, _) = lose_some_seconds(&mut stage);
+        match is_withdrawn {
+            true => give_and_withdraw(&mut stage),
+            false => stage.lookback_ms = 2_000,
+        }
+        let standing =
+            Subject::Why { node: id(1), pattern: stage.pattern("route(_)"), change: None };
+        for subject in searches(&stage).into_iter().chain([standing, get(&stage)]) {
+            let answer = ask(&stage, stage.question(subject), &loss);
+            assert!(answer.complete, "{:?} {:?}", answer.question, answer.missing);
+        }
+    }
+}
+
+/// Nothing links the node that is asked to the one with the loss.
+#[test]
+fn a_why_not_that_asks_the_whole_fleet_has_a_gap_for_a_span_in_its_window() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (2, 3, 1)]);
+    let (loss, during) = lose_some_seconds(&mut stage);
+    let subject = Subject::WhyNot { node: id(3), pattern: stage.pattern(LOST_ROUTE) };
+    let answer = ask(&stage, at(&stage, subject, during), &loss);
+    assert!(has_gap(&answer) && answer.outcome == Some(Outcome::Unknown));
+}
+
+#[test]
+fn a_span_stays_a_gap_under_a_new_key_and_names_nobody() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let (loss, during) = lose_some_seconds(&mut stage);
+    let question = at(&stage, get(&stage), during);
+    assert_eq!(ask(&stage, question.clone(), &loss).named(), ["r-0 lost-span"]);
+    rotate(&mut stage);
+    let answer = ask(&stage, question, &loss);
+    assert!(has_gap(&answer) && answer.faults.is_empty());
+}
+
+#[test]
+fn a_thief_of_the_old_key_makes_no_gap_after_the_first_block_under_the_new_one() {
+    let (stage, forged, _) = forge_a_span_for_all_time();
+    assert!(ask(&stage, stage.question(get(&stage)), &forged).is_clean());
+}
+
+/// Nothing dates an admission, so the asker sees the same as after a true loss.
+#[test]
+#[should_panic(expected = "a whole log has a gap")]
+fn known_issue_nor_in_the_time_of_the_old_key() {
+    let (stage, forged, before) = forge_a_span_for_all_time();
+    let answer = ask(&stage, at(&stage, get(&stage), before), &forged);
+    assert!(answer.complete, "a whole log has a gap");
+}
+
+/// Also gives a time before the rotation.
+fn forge_a_span_for_all_time() -> (Stage, Evidence, Time) {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let (before, stolen) = (stage.now.minus_ms(1), rotate(&mut stage));
+    stage.wait(2);
+    (stage, admit(&stolen, Time(0), Time(u64::MAX)), before)
+}
+
+fn searches(stage: &Stage) -> [Subject; 6] {
+    let (input, route) = (|| stage.pattern(LOST), || stage.pattern(LOST_ROUTE));
+    [
+        Subject::WhyNot { node: id(0), pattern: input() },
+        Subject::WhyNot { node: id(1), pattern: route() },
+        Subject::WhyNot { node: id(3), pattern: route() },
+        Subject::WhyNot { node: id(3), pattern: stage.pattern("route(172.16.1.1)") },
+        Subject::Why { node: id(0), pattern: route(), change: None },
+        Subject::Effects { node: id(0), pattern: Some(input()) },
+    ]
+}
+
+fn get(stage: &Stage) -> Subject {
+    Subject::Get { node: id(0), pattern: stage.pattern(LOST) }
+}
+
+fn give_and_withdraw(stage: &mut Stage) {
+    stage.put(0, LOST);
+    stage.wait(2);
+    stage.retract(0, LOST);
+    stage.wait(2);
+}
+
+/// At `r-0`. Gives its admission, and a time in the span.
+fn lose_some_seconds(stage: &mut Stage) -> (Evidence, Time) {
+    let from = stage.now;
+    stage.wait(3);
+    let loss = admit(&stage.nodes[0].signer, from, stage.now);
+    stage.wait(5);
+    (loss, from.plus_ms(1_500))
+}
+
+fn admit(signer: &Signer, from: Time, until: Time) -> Evidence {
+    Evidence::LostSpan(signer.sign(LostSpan { from, until }))
+}
+
+fn at(stage: &Stage, subject: Subject, time: Time) -> Question {
+    let mut question = stage.question(subject);
+    (question.scope.from, question.scope.to) = (time, time);
+    question
+}
+
+fn ask(stage: &Stage, question: Question, loss: &Evidence) -> Answer {
+    let mut walk = stage.start(question);
+    if let Some(known) = KnownLie::check(loss.clone(), &stage.cluster) {
+        walk.know(Arc::new(known));
+    }
+    stage.finish(walk).1.answer
+}
+
+fn has_gap(answer: &Answer) -> bool {
+    let mut gaps = answer.missing.iter();
+    gaps.any(|gap| gap.node == "r-0" && !gap.retry && gap.reason.contains("lacked writes"))
+}
