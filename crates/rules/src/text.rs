@@ -80,12 +80,16 @@ impl Program {
         if values[table.key_columns..].iter().all(Option::is_none) {
             values.truncate(table.key_columns);
         }
-        let shown = |value: &Option<Value>| match value {
+        let mut stored: Vec<_> = (0..table.columns.len() as u8).map(Some).collect();
+        table.to_declared(&mut stored);
+        let shown = |(value, column): (&Option<Value>, _)| match value {
             None => "_".to_owned(),
-            Some(Value::Prefix(net)) if pattern.address() && is_host(net) => net.addr().to_string(),
+            Some(Value::Prefix(net)) if column == pattern.address_column && is_host(net) => {
+                net.addr().to_string()
+            }
             Some(value) => value.show(roster),
         };
-        let columns = values.iter().map(shown).collect::<Vec<_>>().join(", ");
+        let columns = values.iter().zip(stored).map(shown).collect::<Vec<_>>().join(", ");
         format!("{}({}{columns})", table.name, if pattern.is_outgoing() { SENT_TO } else { "" })
     }
 
@@ -184,7 +188,10 @@ impl<'a> Typed<'a> {
         let (mut values, mut address) = (Vec::new(), None);
         for (index, (&word, column)) in arguments.iter().zip(&table.columns).enumerate() {
             if column.ty == Type::Prefix && pasted::address(&unpasted(word.text)).is_some() {
-                address = address.or(Some(index));
+                if address.replace(index).is_some() {
+                    let mistake = word.mistake("only one column may be an address");
+                    return Err(mistake.hint("give the others as prefixes, or as `_`"));
+                }
             }
             let is_given = !matches!(word.text, "_" | "*");
             values.push(is_given.then(|| value(word, column.ty, roster)).transpose()?);

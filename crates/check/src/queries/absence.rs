@@ -98,7 +98,7 @@ impl Absence {
             Some(found) => found,
             None => {
                 let window = view.position_after(scope.from)?..view.position_after(scope.to)?;
-                let held = held_during(view, pattern, window.clone())?;
+                let held = held_during(view, scope, pattern)?;
                 (Sweep::new(view, scope, pattern, held).across(window.clone())?, window.end)
             }
         };
@@ -302,13 +302,21 @@ pub(super) fn removal(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Rem
     Ok(Removal { position: Some(last.position), took_a_match, unsearched })
 }
 
-fn held_during(view: &View, pattern: &Pattern, window: Range<Position>) -> Read<Vec<Record>> {
-    let mut held: Vec<_> =
-        view.live(pattern, window.start)?.iter().map(|(_, r)| r.clone()).collect();
-    for version in all_versions(view, pattern, window)?.iter().filter(|version| version.live) {
+fn held_during(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Vec<Record>> {
+    let standing = view.live(pattern, view.position_after(scope.from)?)?;
+    let mut held: Vec<_> = standing.into_iter().map(|(_, record)| record).collect();
+    let later = all_versions(view, pattern, logged_during(view, scope)?)?;
+    for version in later.iter().filter(|version| version.live) {
         held.push(view.log.record(version.position)?);
     }
     held.retain(|record| record.entry.event().is_some_and(|event| pattern.matches(&event.tuple)));
     held.sort_by_key(|record| record.position);
+    held.dedup_by_key(|record| record.position);
     Ok(held)
+}
+
+/// The records of a window, with those of its first millisecond. An instant is a state, and has none.
+fn logged_during(view: &View, scope: &Scope) -> Read<Range<Position>> {
+    let before = scope.from.minus_ms((!scope.is_instant()).into());
+    Ok(view.position_after(before)?..view.position_after(scope.to)?)
 }

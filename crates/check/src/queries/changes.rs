@@ -10,7 +10,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Event, Pattern, Tuple};
 
 pub(crate) use self::address::Resolved;
-pub(super) use self::address::{longest_match, resolve, resolve_within};
+pub(super) use self::address::{is_in_key, longest_match, resolve, resolve_within};
 use super::{Loss, first_that_holds};
 use crate::{ChangeKind, Claim, Scope, View};
 
@@ -139,6 +139,10 @@ impl Changes {
 }
 
 impl Changed {
+    fn sides(&self) -> impl Iterator<Item = &Tuple> + Clone {
+        std::iter::once(&self.tuple).chain(&self.before)
+    }
+
     /// False if its record only renews the causes of a value, or drops an input that was gone.
     pub fn is_real(&self) -> bool {
         !self.drops_nothing
@@ -210,10 +214,7 @@ impl Search<'_> {
         let Some(in_force) = longest_match(self.view, self.pattern, end)? else { return Ok(None) };
         let standing = self.view.live(&in_force, end)?;
         let newest = standing.into_iter().map(|(_, record)| record).max_by_key(|r| r.position);
-        Ok(match newest {
-            Some(record) => changed(self.view, &record)?.filter(|change| self.wanted(change)),
-            None => None,
-        })
+        newest.map_or(Ok(None), |record| self.wanted(&record))
     }
 
     fn matching(&mut self, version: &Version) -> Read<Option<Changed>> {
@@ -224,14 +225,17 @@ impl Search<'_> {
             self.found.offence = first_that_holds(self.view, [claim])?;
             return Ok(None);
         }
-        Ok(changed(self.view, &record)?.filter(|change| self.wanted(change)))
+        self.wanted(&record)
     }
 
-    fn wanted(&self, change: &Changed) -> bool {
-        let mut sides = std::iter::once(&change.tuple).chain(&change.before);
-        let by_key = self.pattern.keys_only() == *self.pattern;
-        let matches = |tuple| self.pattern.covering().iter().any(|it| it.matches(tuple));
-        self.kind.is_none_or(|kind| kind == change.kind) && (by_key || sides.any(matches))
+    /// The change that a record made, if it is one of those that were asked for.
+    fn wanted(&self, record: &Record) -> Read<Option<Changed>> {
+        let is_of_kind = |change: &Changed| self.kind.is_none_or(|kind| kind == change.kind);
+        let Some(change) = changed(self.view, record)?.filter(is_of_kind) else { return Ok(None) };
+        let matches = self.pattern.keys_only() == *self.pattern
+            || address::longest_among(self.pattern, change.sides()).is_some()
+            || address::moves_a_match(self.view, self.pattern, &change)?;
+        Ok(matches.then_some(change))
     }
 }
 

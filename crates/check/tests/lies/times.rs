@@ -1,8 +1,9 @@
-//! Liars who pick their dates.
+//! Liars who pick their dates, and the ends of a window.
 
-use inquest_check::Subject;
-use inquest_check::answer::{Kind, Status};
+use inquest_check::answer::{Kind, Outcome, Status};
+use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
+use inquest_roster::Time;
 
 use crate::stage::{PREFIX, ROUTE, Reading, Stage, id};
 
@@ -172,4 +173,43 @@ fn a_circle_of_causes_is_not_verified() {
     stage.close(1_000);
     let answer = stage.why_event(1, stage.held(1, ROUTE));
     assert_eq!(answer.root_status(), Status::Unverified, "{answer:#?}");
+}
+
+/// A question about the window that begins at `from`, which is the time of a record.
+fn from_then_on(stage: &Stage, from: Time, subject: Subject) -> Answer {
+    let mut question = stage.question(subject);
+    question.scope.from = from;
+    stage.walk(question).1.answer
+}
+
+#[test]
+fn the_effects_of_a_window_include_a_withdrawal_in_its_first_millisecond() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    stage.retract(0, &format!("originate({PREFIX})"));
+    stage.flush(0);
+    let from = stage.now;
+    stage.wait(6);
+    let answer = from_then_on(&stage, from, Subject::Effects { node: id(0), pattern: None });
+    assert!(answer.is_clean());
+    assert!(answer.vertices.iter().any(|it| it.node == "r-2" && it.tuple.starts_with("route")));
+}
+
+#[test]
+fn a_tuple_that_came_and_went_in_the_first_millisecond_happened() {
+    let (mut stage, origin) = (Stage::converged(&[(0, 1, 1)]), format!("originate({PREFIX})"));
+    stage.retract(0, &origin);
+    stage.put(0, "originate(11.0.0.0/8)");
+    stage.retract(0, "originate(11.0.0.0/8)");
+    let from = stage.now;
+    stage.wait(6);
+    for (asked, outcome) in [
+        ("route(11.0.0.0/8)", Outcome::Happened),
+        ("route(11.1.1.1)", Outcome::Happened),
+        (ROUTE, Outcome::Withdrawn),
+        ("route(10.1.1.1)", Outcome::Withdrawn),
+    ] {
+        let subject = Subject::WhyNot { node: id(0), pattern: stage.pattern(asked) };
+        let answer = from_then_on(&stage, from, subject);
+        assert!(answer.is_clean() && answer.outcome == Some(outcome), "{asked}: {answer:#?}");
+    }
 }

@@ -92,6 +92,16 @@ fn a_mistake_in_a_tuple_has_a_place_and_a_fix() {
 }
 
 #[test]
+fn only_one_column_may_be_an_address() {
+    let network = Network::new("input acl(from: prefix, to: prefix).", 1);
+    let refused = network.program.parse_pattern("acl(10.1.1.1, 10.2.2.2)", &network.roster);
+    assert!(refused.unwrap_err().to_string().contains("only one column may be an address"));
+    for text in ["acl(10.1.1.1, 10.2.2.2/32)", "acl(10.1.1.1/32, 10.2.2.2)"] {
+        assert_eq!(network.program.show_pattern(&network.pattern(text), &network.roster), text);
+    }
+}
+
+#[test]
 fn patterns_take_wildcards_quotes_and_addresses() {
     let network = Network::new(STANDARD, 3);
     let show = |pattern| network.program.show_pattern(&pattern, &network.roster);

@@ -1,15 +1,19 @@
 //! An address stands for its longest match at each instant: the longest prefix that covers it, of
-//! those whose keys the node holds.
+//! those whose keys the node holds. In a value column, it is the longest that a tuple has there.
 
 use std::ops::Range;
 
 use inquest_log::{Reach, Read, Searched};
 use inquest_roster::Position;
-use inquest_rules::Pattern;
+use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
-use super::{SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, recent_versions, under_prefix, versions};
-use crate::{Scope, View};
+use super::{
+    Changed, Changes, SNAPSHOTS_FOR_ALL, SNAPSHOTS_FOR_ONE, Search, recent_versions, under_prefix,
+    versions,
+};
+use crate::view::tuples_matching;
+use crate::{ChangeKind, Scope, View};
 
 #[derive(Debug)]
 pub(crate) struct Resolved {
@@ -21,7 +25,7 @@ pub(crate) struct Resolved {
     pub others: Vec<Pattern>,
 }
 
-pub(super) fn is_in_key(pattern: &Pattern) -> bool {
+pub(crate) fn is_in_key(pattern: &Pattern) -> bool {
     pattern.address() && pattern.keys_only().address()
 }
 
@@ -34,7 +38,31 @@ pub(crate) fn longest_match(
     if !pattern.address() {
         return Ok(Some(pattern.clone()));
     }
-    Ok(first_held(view, &pattern.covering(), before)?.cloned())
+    if is_in_key(pattern) {
+        return Ok(first_held(view, &pattern.covering(), before)?.cloned());
+    }
+    let live = view.live(pattern, before)?;
+    let held = live.iter().filter_map(|(_, record)| record.entry.event());
+    Ok(longest_among(pattern, held.map(|event| &event.tuple)))
+}
+
+/// The longest prefix of an address that one of `tuples` matches.
+pub(super) fn longest_among<'t>(
+    pattern: &Pattern,
+    tuples: impl Iterator<Item = &'t Tuple> + Clone,
+) -> Option<Pattern> {
+    pattern.covering().into_iter().find(|prefix| tuples.clone().any(|tuple| prefix.matches(tuple)))
+}
+
+/// Whether a prefix that came took the address from a match, or one that went gave it back to one.
+pub(super) fn moves_a_match(view: &View, pattern: &Pattern, change: &Changed) -> Read<bool> {
+    if !is_in_key(pattern) || change.kind == ChangeKind::Flip || change.position < view.floor {
+        return Ok(false);
+    }
+    let without = change.position + u64::from(change.kind == ChangeKind::Disappear);
+    let Some(in_force) = longest_match(view, pattern, without)? else { return Ok(false) };
+    let live = view.live(&in_force, without)?;
+    Ok(!tuples_matching(&in_force, live.iter().map(|(_, record)| record)).is_empty())
 }
 
 pub(crate) fn resolve(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Resolved> {
@@ -54,6 +82,11 @@ pub(crate) fn resolve_within(
     let mut others = down_to(pattern, held.as_ref());
     let place = if held.is_some() {
         Some(others.len() - 1)
+    } else if !is_in_key(pattern) {
+        let mut search = Search { view, pattern, kind: None, found: Changes::default() };
+        let last = search.last_before(end, snapshots)?;
+        let last = longest_among(pattern, last.iter().flat_map(Changed::sides));
+        others.iter().position(|it| Some(it) == last.as_ref())
     } else {
         let mut last = versions(view, pattern, start..end, 1)?.0;
         if last.is_empty() {

@@ -72,6 +72,67 @@ fn the_withdrawal_of_a_longer_prefix_is_the_last_change() {
     assert_reason(&stage.why_not(2, "route(10.4.1.1, r-3)"), Outcome::Withdrawn, &withdrawal);
 }
 
+#[test]
+fn a_longer_prefix_that_takes_the_address_from_a_hop_or_gives_it_back_is_a_change() {
+    let mut stage = Stage::new(&chain(5));
+    stage.put(0, WIDE);
+    stage.wait(6);
+    let (node, via) = (id(2), stage.pattern("route(10.4.1.1, r-1)"));
+    for (write, kind) in
+        [(Stage::put as fn(&mut Stage, usize, &str) -> _, "Input"), (Stage::retract, "Retract")]
+    {
+        let from = stage.now;
+        write(&mut stage, 4, NARROW);
+        stage.wait(6);
+        let pattern = || via.clone();
+        let history = since(&stage, from, |_| Subject::History { node, pattern: pattern() });
+        assert_eq!(listed(&history), ["10.4.0.0/22"]);
+        let mut subjects = vec![
+            Subject::Why { node, pattern: pattern(), change: None },
+            Subject::Burst { node, pattern: pattern() },
+        ];
+        subjects.extend((kind == "Retract").then(|| Subject::WhyNot { node, pattern: pattern() }));
+        for subject in subjects {
+            let answer = since(&stage, from, |_| subject);
+            assert!(answer.is_clean(), "{answer:#?}");
+            assert_eq!(causes(&answer)[0], format!("r-4 {kind} {NARROW}"));
+        }
+        let pattern = stage.pattern("route(10.4.1.1, r-0)");
+        assert!(since(&stage, from, |_| Subject::History { node, pattern }).changes.is_empty());
+    }
+}
+
+#[test]
+fn an_address_in_a_value_means_the_prefix_that_covers_it() {
+    let program = "input lease(customer: text -> block: prefix).
+        derived served(customer: text -> block: prefix).
+        rule serve: served(C, B) :- lease(C, B).";
+    let mut stage = Stage::of(2, program, &[]);
+    stage.put(0, "lease(acme, 10.4.0.0/16)");
+    stage.put(0, "lease(other, 10.5.0.0/16)");
+    stage.wait(6);
+    for table in ["lease", "served"] {
+        for customer in ["acme", "_"] {
+            let asked = format!("{table}({customer}, 10.4.9.9)");
+            let pattern = stage.pattern(&asked);
+            let get = Subject::Get { node: id(0), pattern: pattern.clone() };
+            for answer in [stage.ask(get), stage.ask(Subject::Find { pattern })] {
+                assert!(answer.is_clean(), "{answer:#?}");
+                assert_eq!(answer.tuples, [format!("{table}(acme, 10.4.0.0/16)")]);
+            }
+            assert_eq!(stage.why_not(0, &asked).outcome, Some(Outcome::Happened));
+        }
+        let pattern = stage.pattern(&format!("{table}(acme, 10.5.9.9)"));
+        assert!(stage.ask(Subject::Get { node: id(0), pattern }).tuples.is_empty());
+    }
+    stage.retract(0, "lease(acme, 10.4.0.0/16)");
+    stage.wait(6);
+    for asked in ["lease(acme, 10.4.9.9)", "served(acme, 10.4.9.9)", "served(_, 10.4.9.9)"] {
+        let answer = stage.why_not(0, asked);
+        assert_reason(&answer, Outcome::Withdrawn, "r-0 Retract lease(acme, 10.4.0.0/16)");
+    }
+}
+
 /// Prefixes come and go at random, and a list of those that stand says what the address saw.
 #[test]
 fn a_history_has_the_changes_of_whichever_prefix_was_longest() {

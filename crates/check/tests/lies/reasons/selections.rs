@@ -89,7 +89,8 @@ fn a_hijack_in_a_large_and_busy_fleet_has_a_complete_answer() {
     };
     stage.put(hijacker, ORIGIN);
     stage.wait(1);
-    let from = stage.now;
+    // The old hop is back for a moment while the first costs change.
+    let from = stage.now.plus_ms(1);
     for more in [1, 0] {
         for &(node, peer, cost) in &links {
             stage.put(node, &format!("link(r-{peer}, {})", cost + more));
