@@ -22,3 +22,9 @@ starting node may wait for any of its witnesses, and `check` may exit 3 for keys
 - That a node which has lost its whole log is still a neighbour. Its links went with its inputs, so its sessions run out with no route on them. A reset still counts in the other
   direction, and once a census shows the link again.
 - That a liar which floods seals on time. Nothing promises that. Its gap must say where its log ends, and `status` must agree and later show more.
+
+## Causes that only a rerun finds
+
+An independent tester saw `verified_is_connected` fail on 59 of 914 answers. It took a cause that is no trigger only behind a step of the same node. Since routing is rerun,
+such a change can be at any node upstream, behind the burst's last change. The check now takes that too, if it is an input, choice, reset or send, is about the same prefix or job or
+about none, and is at most 5 s later. It cannot tell whether a far link mattered; the counterfactual tests in `crates/check/tests/lies/causes.rs` do.

@@ -1,5 +1,7 @@
 """No false green, and no silent gaps."""
 
+from datetime import datetime, timedelta
+
 from ..record import QUESTIONS, READ_BACK, SUBMIT, TOO_NEW, TOO_OLD, WRITES, Call, History, Vertex
 from ..tuples import Advert, Link, Route, topic
 from . import Findings
@@ -73,10 +75,13 @@ def verified_is_connected(history: History) -> Findings:
         verified = {v.id: v for v in answer.vertices if v.status == "verified"}
         bursts = answer.reply.get("bursts", [])
         waiting = [answer.reply["root"], *(b[end] for b in bursts for end in ("first", "last"))]
+        lasts = {burst["last"] for burst in bursts}
         while waiting:
             if vertex := verified.pop(waiting.pop(), None):
                 waiting += vertex.causes
                 waiting += [v.id for v in verified.values() if _is_compared(v, vertex)]
+                if vertex.id in lasts:
+                    waiting += [v.id for v in verified.values() if _is_rerun(v, vertex)]
                 if vertex.kind == "reset":
                     waiting += [v.id for v in verified.values() if _is_undelivered(v, vertex)]
         stray = sorted({*verified, *(set(answer.reply["root_causes"]) - _verified(answer))})
@@ -94,6 +99,17 @@ def _is_compared(cause: Vertex, effect: Vertex) -> bool:
     is_related = topic(cause.tuple) in (None, topic(effect.tuple))
     is_related |= effect.tuple == f"reset({cause.node})"
     return is_related and (cause.node == effect.node or is_to_it)
+
+
+def _is_rerun(cause: Vertex, last: Vertex) -> bool:
+    """A rerun finds changes and untaken sends at any node, and puts them behind a burst's end.
+
+    Each is about the burst's prefix or job, or bears on all, and is at most 5 s after that end.
+    """
+    if cause.behind != last.id or cause.kind not in ("input", "retract", "choice", "reset", "send"):
+        return False
+    later = datetime.fromisoformat(cause.time) - datetime.fromisoformat(last.time)
+    return topic(cause.tuple) in (None, topic(last.tuple)) and later <= timedelta(seconds=5)
 
 
 def _is_undelivered(send: Vertex, reset: Vertex) -> bool:

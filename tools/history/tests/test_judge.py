@@ -266,6 +266,23 @@ class JudgeTest(unittest.TestCase):
             self.edit("why", -1, tuple=other)
             self.caught_by("verified_is_connected")
 
+    def test_a_bystander_at_another_node(self) -> None:
+        answer = self.calls["bursts"]
+        last = next(v for v in answer.vertices if v.id == answer.reply["bursts"][0]["last"])
+        found = last._replace(
+            id="r-7@9", node="r-7", kind="input", tuple="link(r-3, 1)", causes=[], behind=last.id
+        )
+        answer.vertices.append(found)
+        self.assertNotIn("verified_is_connected", self.broken())
+        for wrong in (
+            found._replace(tuple="originate(10.0.0.2/32)"),
+            found._replace(kind="appear"),
+            found._replace(time=rfc3339(60)),
+            found._replace(behind=last.trigger),
+        ):
+            answer.vertices[-1] = wrong
+            self.caught_by("verified_is_connected")
+
     def test_a_false_accusation(self) -> None:
         self.calls["healed"].reply["faults"].append({**LIED, "node": "r-3"})
         self.caught_by("no_correct_node_is_called_a_liar")
